@@ -296,7 +296,7 @@ func (x Filter_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Filter_Kind.Descriptor instead.
 func (Filter_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Tokens_Descendants int32
@@ -346,7 +346,7 @@ func (x Tokens_Descendants) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tokens_Descendants.Descriptor instead.
 func (Tokens_Descendants) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Entry_Kind int32
@@ -401,7 +401,7 @@ func (x Entry_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Entry_Kind.Descriptor instead.
 func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // A Request sets exactly one of the fields from hello on.
@@ -671,8 +671,8 @@ func (x *Hello) GetToken() string {
 	return ""
 }
 
-// A Write sets exactly one of events, register, update, deregister, cursor and
-// fence_change. Its answer has offset, epoch, writer and next.
+// A Write sets exactly one of events, register, update, deregister, cursor,
+// fence_change and command. Its answer has offset, epoch, writer and next.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, one for each client, never 0. It is private to the session's token: with
@@ -742,7 +742,8 @@ type Write struct {
 	Headers []byte `protobuf:"bytes,180,opt,name=headers,proto3" json:"headers,omitempty"`
 	// With events that are copied from elsewhere: their time, as in Entry. The writer moves it to no
 	// earlier than the shard's last, and no later than its own clock. 0 stores them without one.
-	TimeMs        *int64 `protobuf:"varint,181,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
+	TimeMs        *int64   `protobuf:"varint,181,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
+	Command       *Command `protobuf:"bytes,27,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +953,68 @@ func (x *Write) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *Write) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+// A Command is a write or a look-up that has no fields of its own in this file.
+type Command struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name under which the node's table of operations has it.
+	Operation string `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	// For that operation's state machine. At most MaxInstanceBytes in a write, and a few hundred in a look-up.
+	Args          []byte `protobuf:"bytes,2,opt,name=args,proto3" json:"args,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Command) Reset() {
+	*x = Command{}
+	mi := &file_api_session_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Command) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Command) ProtoMessage() {}
+
+func (x *Command) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Command.ProtoReflect.Descriptor instead.
+func (*Command) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Command) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *Command) GetArgs() []byte {
+	if x != nil {
+		return x.Args
+	}
+	return nil
+}
+
 // A Fence is a lock's fencing token.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -964,7 +1027,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_session_proto_msgTypes[3]
+	mi := &file_api_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1039,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[3]
+	mi := &file_api_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1052,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{3}
+	return file_api_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fence) GetLock() string {
@@ -1018,7 +1081,7 @@ type FenceChange struct {
 
 func (x *FenceChange) Reset() {
 	*x = FenceChange{}
-	mi := &file_api_session_proto_msgTypes[4]
+	mi := &file_api_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1093,7 @@ func (x *FenceChange) String() string {
 func (*FenceChange) ProtoMessage() {}
 
 func (x *FenceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[4]
+	mi := &file_api_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1106,7 @@ func (x *FenceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceChange.ProtoReflect.Descriptor instead.
 func (*FenceChange) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{4}
+	return file_api_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FenceChange) GetOfCursor() bool {
@@ -1072,7 +1135,7 @@ type KeptFence struct {
 
 func (x *KeptFence) Reset() {
 	*x = KeptFence{}
-	mi := &file_api_session_proto_msgTypes[5]
+	mi := &file_api_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1147,7 @@ func (x *KeptFence) String() string {
 func (*KeptFence) ProtoMessage() {}
 
 func (x *KeptFence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[5]
+	mi := &file_api_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1160,7 @@ func (x *KeptFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFence.ProtoReflect.Descriptor instead.
 func (*KeptFence) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{5}
+	return file_api_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeptFence) GetName() string {
@@ -1138,7 +1201,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1213,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1226,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{6}
+	return file_api_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Want) GetLeast() uint32 {
@@ -1198,7 +1261,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1273,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1286,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{7}
+	return file_api_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Offer) GetProducer() uint64 {
@@ -1272,7 +1335,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1347,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1360,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{8}
+	return file_api_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Renew) GetService() string {
@@ -1332,7 +1395,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1407,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1420,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{9}
+	return file_api_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Filter) GetKind() Filter_Kind {
@@ -1384,13 +1447,15 @@ type Lookup struct {
 	MaxStalenessUs uint64 `protobuf:"varint,2,opt,name=max_staleness_us,json=maxStalenessUs,proto3" json:"max_staleness_us,omitempty"`
 	// As in DiscoverRequest.
 	IncludeUnheard bool `protobuf:"varint,60,opt,name=include_unheard,json=includeUnheard,proto3" json:"include_unheard,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With this, the filter gives only the name, and the answer has result.
+	Command       *Command `protobuf:"bytes,20,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1467,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1480,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{10}
+	return file_api_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lookup) GetFilter() *Filter {
@@ -1437,6 +1502,13 @@ func (x *Lookup) GetIncludeUnheard() bool {
 		return x.IncludeUnheard
 	}
 	return false
+}
+
+func (x *Lookup) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
 }
 
 // Scan reads one page of the records in [from, to), by SHARD or STREAM. Its
@@ -1466,7 +1538,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1550,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1563,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{11}
+	return file_api_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Scan) GetFilter() *Filter {
@@ -1574,7 +1646,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1658,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1671,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{12}
+	return file_api_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Subscribe) GetFilter() *Filter {
@@ -1678,7 +1750,7 @@ type Admin struct {
 
 func (x *Admin) Reset() {
 	*x = Admin{}
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1762,7 @@ func (x *Admin) String() string {
 func (*Admin) ProtoMessage() {}
 
 func (x *Admin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1775,7 @@ func (x *Admin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admin.ProtoReflect.Descriptor instead.
 func (*Admin) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13}
+	return file_api_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Admin) GetStatus() bool {
@@ -1822,7 +1894,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1906,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1919,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14}
+	return file_api_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1895,7 +1967,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1979,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1992,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15}
+	return file_api_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Tokens) GetCreate() *Token {
@@ -1960,7 +2032,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2044,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2057,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16}
+	return file_api_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TokenList) GetIssued() uint64 {
@@ -2037,7 +2109,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2121,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2134,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17}
+	return file_api_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Token) GetSerial() uint64 {
@@ -2148,6 +2220,7 @@ type Response struct {
 	Cursor  []byte            `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Cursors map[string][]byte `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Fences  []*KeptFence      `protobuf:"bytes,23,rep,name=fences,proto3" json:"fences,omitempty"`
+	Result  []byte            `protobuf:"bytes,25,opt,name=result,proto3" json:"result,omitempty"`
 	// With cursor, and with the CONFLICT of an instance or a cursor: its revision, or 0 if it is absent.
 	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	// With an instance's CONFLICT: the live incarnation, or the fence's token with FENCED.
@@ -2184,7 +2257,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2269,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2282,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18}
+	return file_api_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Response) GetId() uint64 {
@@ -2327,6 +2400,13 @@ func (x *Response) GetCursors() map[string][]byte {
 func (x *Response) GetFences() []*KeptFence {
 	if x != nil {
 		return x.Fences
+	}
+	return nil
+}
+
+func (x *Response) GetResult() []byte {
+	if x != nil {
+		return x.Result
 	}
 	return nil
 }
@@ -2457,7 +2537,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2549,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2562,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19}
+	return file_api_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Entry) GetKind() Entry_Kind {
@@ -2569,7 +2649,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2661,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2674,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20}
+	return file_api_session_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Instance) GetService() string {
@@ -2704,7 +2784,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2796,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2809,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21}
+	return file_api_session_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Instances) GetInstances() []*Instance {
@@ -2761,7 +2841,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2853,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2866,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22}
+	return file_api_session_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Routes) GetCluster() uint64 {
@@ -2856,7 +2936,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2948,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2961,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{23}
+	return file_api_session_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *History) GetId() uint64 {
@@ -2913,7 +2993,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3005,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3018,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{24}
+	return file_api_session_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -3045,7 +3125,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3137,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3150,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{25}
+	return file_api_session_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -3375,7 +3455,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3467,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3480,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{26}
+	return file_api_session_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -3505,7 +3585,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3597,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3610,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{27}
+	return file_api_session_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3610,7 +3690,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3702,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3715,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{28}
+	return file_api_session_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -3684,7 +3764,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3776,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3789,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{29}
+	return file_api_session_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -3758,7 +3838,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +3850,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +3863,7 @@ func (x *Order_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order_Party.ProtoReflect.Descriptor instead.
 func (*Order_Party) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Order_Party) GetAddress() string {
@@ -3830,7 +3910,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xc1\a\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xf1\a\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -3860,7 +3940,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05fence\x18\x17 \x01(\v2\x12.tideline.v1.FenceR\x05fence\x12;\n" +
 	"\ffence_change\x18\x18 \x01(\v2\x18.tideline.v1.FenceChangeR\vfenceChange\x12\x19\n" +
 	"\aheaders\x18\xb4\x01 \x01(\fR\aheaders\x12\x1d\n" +
-	"\atime_ms\x18\xb5\x01 \x01(\x03H\bR\x06timeMs\x88\x01\x01B\n" +
+	"\atime_ms\x18\xb5\x01 \x01(\x03H\bR\x06timeMs\x88\x01\x01\x12.\n" +
+	"\acommand\x18\x1b \x01(\v2\x14.tideline.v1.CommandR\acommandB\n" +
 	"\n" +
 	"\b_if_nextB\t\n" +
 	"\a_cursorB\v\n" +
@@ -3872,7 +3953,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\r_max_revisionB\a\n" +
 	"\x05_seenB\n" +
 	"\n" +
-	"\b_time_ms\"1\n" +
+	"\b_time_ms\";\n" +
+	"\aCommand\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\tR\toperation\x12\x12\n" +
+	"\x04args\x18\x02 \x01(\fR\x04args\"1\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"B\n" +
@@ -3910,11 +3994,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06CURSOR\x10\x04\x12\v\n" +
 	"\aCURSORS\x10\x05\x12\n" +
 	"\n" +
-	"\x06FENCES\x10\x14\"\x88\x01\n" +
+	"\x06FENCES\x10\x14\"\xb8\x01\n" +
 	"\x06Lookup\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12(\n" +
 	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\x12'\n" +
-	"\x0finclude_unheard\x18< \x01(\bR\x0eincludeUnheard\"\xa0\x02\n" +
+	"\x0finclude_unheard\x18< \x01(\bR\x0eincludeUnheard\x12.\n" +
+	"\acommand\x18\x14 \x01(\v2\x14.tideline.v1.CommandR\acommand\"\xa0\x02\n" +
 	"\x04Scan\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -3986,7 +4071,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05admin\x18\x06 \x03(\tR\x05admin\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\x84\t\n" +
+	"\x06_maker\"\x9c\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -4006,7 +4091,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12\x16\n" +
 	"\x06cursor\x18\x0f \x01(\fR\x06cursor\x12<\n" +
 	"\acursors\x18\x13 \x03(\v2\".tideline.v1.Response.CursorsEntryR\acursors\x12.\n" +
-	"\x06fences\x18\x17 \x03(\v2\x16.tideline.v1.KeptFenceR\x06fences\x12\x1a\n" +
+	"\x06fences\x18\x17 \x03(\v2\x16.tideline.v1.KeptFenceR\x06fences\x12\x16\n" +
+	"\x06result\x18\x19 \x01(\fR\x06result\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12 \n" +
 	"\vincarnation\x18\x15 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\binstance\x18\x16 \x01(\fR\binstance\x12\x1f\n" +
@@ -4222,7 +4308,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),               // 0: tideline.v1.Code
 	(Restart)(0),            // 1: tideline.v1.Restart
@@ -4232,89 +4318,92 @@ var file_api_session_proto_goTypes = []any{
 	(*Request)(nil),         // 5: tideline.v1.Request
 	(*Hello)(nil),           // 6: tideline.v1.Hello
 	(*Write)(nil),           // 7: tideline.v1.Write
-	(*Fence)(nil),           // 8: tideline.v1.Fence
-	(*FenceChange)(nil),     // 9: tideline.v1.FenceChange
-	(*KeptFence)(nil),       // 10: tideline.v1.KeptFence
-	(*Want)(nil),            // 11: tideline.v1.Want
-	(*Offer)(nil),           // 12: tideline.v1.Offer
-	(*Renew)(nil),           // 13: tideline.v1.Renew
-	(*Filter)(nil),          // 14: tideline.v1.Filter
-	(*Lookup)(nil),          // 15: tideline.v1.Lookup
-	(*Scan)(nil),            // 16: tideline.v1.Scan
-	(*Subscribe)(nil),       // 17: tideline.v1.Subscribe
-	(*Admin)(nil),           // 18: tideline.v1.Admin
-	(*Order)(nil),           // 19: tideline.v1.Order
-	(*Tokens)(nil),          // 20: tideline.v1.Tokens
-	(*TokenList)(nil),       // 21: tideline.v1.TokenList
-	(*Token)(nil),           // 22: tideline.v1.Token
-	(*Response)(nil),        // 23: tideline.v1.Response
-	(*Entry)(nil),           // 24: tideline.v1.Entry
-	(*Instance)(nil),        // 25: tideline.v1.Instance
-	(*Instances)(nil),       // 26: tideline.v1.Instances
-	(*Routes)(nil),          // 27: tideline.v1.Routes
-	(*History)(nil),         // 28: tideline.v1.History
-	(*Route)(nil),           // 29: tideline.v1.Route
-	(*NodeStatus)(nil),      // 30: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),    // 31: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),     // 32: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil),   // 33: tideline.v1.SegmentStatus
-	(*Loss)(nil),            // 34: tideline.v1.Loss
-	(*Order_Party)(nil),     // 35: tideline.v1.Order.Party
-	nil,                     // 36: tideline.v1.Response.CursorsEntry
-	nil,                     // 37: tideline.v1.Instance.MetaEntry
-	nil,                     // 38: tideline.v1.NodeStatus.CountersEntry
+	(*Command)(nil),         // 8: tideline.v1.Command
+	(*Fence)(nil),           // 9: tideline.v1.Fence
+	(*FenceChange)(nil),     // 10: tideline.v1.FenceChange
+	(*KeptFence)(nil),       // 11: tideline.v1.KeptFence
+	(*Want)(nil),            // 12: tideline.v1.Want
+	(*Offer)(nil),           // 13: tideline.v1.Offer
+	(*Renew)(nil),           // 14: tideline.v1.Renew
+	(*Filter)(nil),          // 15: tideline.v1.Filter
+	(*Lookup)(nil),          // 16: tideline.v1.Lookup
+	(*Scan)(nil),            // 17: tideline.v1.Scan
+	(*Subscribe)(nil),       // 18: tideline.v1.Subscribe
+	(*Admin)(nil),           // 19: tideline.v1.Admin
+	(*Order)(nil),           // 20: tideline.v1.Order
+	(*Tokens)(nil),          // 21: tideline.v1.Tokens
+	(*TokenList)(nil),       // 22: tideline.v1.TokenList
+	(*Token)(nil),           // 23: tideline.v1.Token
+	(*Response)(nil),        // 24: tideline.v1.Response
+	(*Entry)(nil),           // 25: tideline.v1.Entry
+	(*Instance)(nil),        // 26: tideline.v1.Instance
+	(*Instances)(nil),       // 27: tideline.v1.Instances
+	(*Routes)(nil),          // 28: tideline.v1.Routes
+	(*History)(nil),         // 29: tideline.v1.History
+	(*Route)(nil),           // 30: tideline.v1.Route
+	(*NodeStatus)(nil),      // 31: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),    // 32: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),     // 33: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil),   // 34: tideline.v1.SegmentStatus
+	(*Loss)(nil),            // 35: tideline.v1.Loss
+	(*Order_Party)(nil),     // 36: tideline.v1.Order.Party
+	nil,                     // 37: tideline.v1.Response.CursorsEntry
+	nil,                     // 38: tideline.v1.Instance.MetaEntry
+	nil,                     // 39: tideline.v1.NodeStatus.CountersEntry
 }
 var file_api_session_proto_depIdxs = []int32{
 	6,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
 	7,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
-	13, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
-	15, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
-	16, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
-	17, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	18, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	20, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
-	11, // 8: tideline.v1.Request.want:type_name -> tideline.v1.Want
-	12, // 9: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
-	25, // 10: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	25, // 11: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	25, // 12: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
-	8,  // 13: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
-	9,  // 14: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
-	8,  // 15: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
-	2,  // 16: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
-	14, // 17: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
-	14, // 18: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
-	14, // 19: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	34, // 20: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	19, // 21: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	19, // 22: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	35, // 23: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	22, // 24: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	3,  // 25: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	22, // 26: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 27: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	24, // 28: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 29: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	36, // 30: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	10, // 31: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	27, // 32: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	30, // 33: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	21, // 34: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 35: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	37, // 36: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	25, // 37: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	29, // 38: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	28, // 39: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	31, // 40: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	32, // 41: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	34, // 42: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	38, // 43: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	33, // 44: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	14, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
+	16, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
+	17, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
+	18, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
+	19, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	21, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	12, // 8: tideline.v1.Request.want:type_name -> tideline.v1.Want
+	13, // 9: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
+	26, // 10: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	26, // 11: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	26, // 12: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	9,  // 13: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
+	10, // 14: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
+	8,  // 15: tideline.v1.Write.command:type_name -> tideline.v1.Command
+	9,  // 16: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
+	2,  // 17: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
+	15, // 18: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
+	8,  // 19: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
+	15, // 20: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
+	15, // 21: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
+	35, // 22: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	20, // 23: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	20, // 24: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	36, // 25: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	23, // 26: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	3,  // 27: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
+	23, // 28: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 29: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	25, // 30: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 31: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	37, // 32: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	11, // 33: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	28, // 34: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	31, // 35: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	22, // 36: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 37: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	38, // 38: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	26, // 39: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	30, // 40: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	29, // 41: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	32, // 42: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	33, // 43: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	35, // 44: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	39, // 45: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	34, // 46: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -4324,18 +4413,18 @@ func file_api_session_proto_init() {
 	}
 	file_api_session_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[13].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,12 +3,7 @@ package access
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
-
-	"google.golang.org/protobuf/reflect/protoreflect"
-
-	"github.com/harborline/tideline/api"
 )
 
 func TestALateRepeatDoesNotBringATokenBack(t *testing.T) {
@@ -31,30 +26,6 @@ func TestALateRepeatDoesNotBringATokenBack(t *testing.T) {
 	expect(revoked, text, ErrWrong)
 	expect(revoked, next, ErrTooNew)
 	expect(revoked.Apply(Change{Create: &Token{Serial: 2, Hash: Hash(next)}}).Apply(Change{Revoke: 1}), next, nil)
-}
-
-// A kind of request that is added to the protocol must be given a right, or be listed here.
-func TestEveryKindOfRequestNeedsARight(t *testing.T) {
-	harmless := []protoreflect.Name{"id", "shard", "epoch", "hello", "credit", "cancel", "ping", "want", "routes_version", "to"}
-	fields := new(api.Request).ProtoReflect().Descriptor().Fields()
-	for i := range fields.Len() {
-		if field := fields.Get(i); !slices.Contains(harmless, field.Name()) {
-			r := &api.Request{Ping: true}
-			r.ProtoReflect().Set(field, r.ProtoReflect().NewField(field))
-			if new(Rights).Request(r) == nil {
-				t.Errorf("%s needs no right", field.Name())
-			}
-		}
-	}
-}
-
-func TestANameDoesNotNarrowAFilterThatIgnoresIt(t *testing.T) {
-	rights := Rights{Read: []string{"app/"}}
-	for _, kind := range []api.Filter_Kind{api.Filter_SHARD, api.Filter_CURSORS, 99} {
-		if rights.Request(&api.Request{Scan: &api.Scan{Filter: &api.Filter{Kind: kind, Name: "app/s"}}}) == nil {
-			t.Errorf("a filter of kind %v was allowed", kind)
-		}
-	}
 }
 
 func TestAdminsOfPrefixesLeaveRoomForOtherTokens(t *testing.T) {

@@ -4,43 +4,16 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-// Request fails unless r allows a session's request. It looks at every field
-// that is set, so it doesn't matter which of several the node would act on.
-func (r *Rights) Request(q *api.Request) (err error) {
-	if q.Write != nil {
-		err = r.Need(Write, q.Write.Name)
-	}
-	if q.Offer != nil && err == nil {
-		err = r.Need(Write, q.Offer.Name)
-	}
-	if q.Renew != nil && err == nil {
-		err = r.Need(Write, q.Renew.Service)
-	}
-	if q.Lookup != nil && err == nil {
-		err = r.Need(Read, reach(q.Lookup.Filter))
-	}
-	if q.Scan != nil && err == nil {
-		err = r.Need(Read, reach(q.Scan.Filter))
-	}
-	if q.Subscribe != nil && err == nil {
-		err = r.Need(Read, reach(q.Subscribe.Filter))
-	}
-	if q.Admin != nil && err == nil {
+// Order fails unless r allows the parts of a session's request that are about the cluster
+// or its tokens. Those about a shard have their rights in the table of package operation.
+func (r *Rights) Order(q *api.Request) (err error) {
+	if q.Admin != nil {
 		err = r.Need(Admin, "")
 	}
 	if (q.Tokens != nil || q.TokenSerial != nil) && err == nil {
 		err = r.needSomeAdmin() // The rest depends on the token: see Manage.
 	}
 	return err
-}
-
-// reach returns a prefix of every name that a filter can match.
-func reach(f *api.Filter) string {
-	switch f.GetKind() {
-	case api.Filter_STREAM, api.Filter_SERVICE, api.Filter_PREFIX, api.Filter_CURSOR, api.Filter_FENCES:
-		return f.Name
-	}
-	return ""
 }
 
 // Call fails unless r allows a request to the public service. One that isn't

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/server/poller"
 	"github.com/harborline/tideline/internal/server/transport"
@@ -122,23 +123,32 @@ func weightOf(r *api.Request, size int) int {
 	case r.Hello != nil:
 		return max(size, helloBytes)
 	}
+	if op := operation.Of(r); op != nil {
+		return max(size, op.Cost)
+	}
 	return size
+}
+
+// classByPriority has the queue of each of an operation's priorities.
+var classByPriority = [...]class{
+	operation.Renewals: renewals, operation.Reads: reads, operation.Subscriptions: subscriptions,
+	operation.Changes: changes, operation.Appends: appends,
 }
 
 // classOf lets a request overtake those that it doesn't depend on. One client's
 // writes to a shard are kept in order by their sequences, and not by arrival.
 func classOf(r *api.Request) class {
-	switch {
-	case r.Renew != nil || r.Ping || r.Hello != nil:
+	switch op := operation.Of(r); {
+	case r.Ping || r.Hello != nil:
 		return renewals
-	case r.Subscribe != nil || r.Cancel:
+	case r.Cancel:
 		return subscriptions
-	case !r.IsOrderedWithWrites():
-		return reads
-	case r.Write != nil && len(r.Write.Events) == 0:
-		return changes
+	case op != nil:
+		return classByPriority[op.Priority]
+	case r.IsOrderedWithWrites():
+		return appends
 	}
-	return appends
+	return reads
 }
 
 // Receiving implements poller.Handler. A large write on a slow network must not

@@ -66,6 +66,17 @@ func (s *state) set(name string, c cursor) {
 	}
 }
 
+// Definition is saved cursors as a kind of state machine.
+var Definition = &machine.Definition{Name: "cursors", Undivided: true, New: func(s machine.Shard) machine.Machine { return New(s.Room) }}
+
+// CheckSave says what is wrong with a request to save a cursor.
+func CheckSave(r *api.Request) error {
+	if size := len(r.Write.Cursor); size > api.MaxInstanceBytes {
+		return fmt.Errorf("the cursor has %d bytes: the limit is %d", size, api.MaxInstanceBytes)
+	}
+	return nil
+}
+
 // A Machine has one shard's saved cursors. It implements machine.Machine.
 type Machine struct {
 	state
@@ -171,10 +182,7 @@ func (m *Machine) Apply(e record.Entry) {
 }
 
 // ForgetProposals implements machine.Machine.
-func (m *Machine) ForgetProposals() {
-	m.pending.Clear()
-	m.room.ForgetProposals()
-}
+func (m *Machine) ForgetProposals() { m.pending.Clear() }
 
 // Lookup answers with the cursor that a filter names, or with all of them.
 func (m *Machine) Lookup(l *api.Lookup, answer *api.Response) {

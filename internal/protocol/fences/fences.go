@@ -76,6 +76,12 @@ func (s *state) set(k key, f fence) {
 	}
 }
 
+// Definition is fences as a kind of state machine.
+var Definition = &machine.Definition{Name: "fences", New: func(machine.Shard) machine.Machine { return New() }}
+
+// CheckChange says what is wrong with a request to raise or remove a fence.
+func CheckChange(r *api.Request) error { return api.CheckFence(r.Write.Fence) }
+
 // A Machine has one shard's fences. It implements machine.Machine.
 type Machine struct {
 	state

@@ -16,6 +16,24 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
+// A Definition is a kind of machine. The table in package operation says which requests are for it.
+type Definition struct {
+	// Name is that of its section of the checkpoint, and is in each of its record.Command. It never changes.
+	Name string
+	// New returns an empty machine for one shard.
+	New func(Shard) Machine
+	// Undivided says that checkpoints from before there were sections have its state.
+	Undivided bool
+}
+
+// Shard is what a shard gives its machines.
+type Shard struct {
+	// Room is the api.MaxShardStateBytes that they share. A machine whose state callers can grow must be charged to a Room.
+	Room *Room
+	// Now is the node's clock. Apply must not let it change the state, which every replica has to reach alike.
+	Now func() time.Duration
+}
+
 // A Machine is one kind of state in one shard. It is used only in the node's turns,
 // except as Capture and Decode say.
 type Machine interface {
@@ -24,9 +42,11 @@ type Machine interface {
 	Propose(w Write) Proposal
 	// Lookup answers a read from the committed state.
 	Lookup(l *api.Lookup, answer *api.Response)
-	// Apply takes each committed record, in order, and ignores those of other machines.
+	// Apply takes the committed records in order, but for events and other
+	// machines' commands. It ignores the kinds that are not its own.
 	Apply(record.Entry)
 	// ForgetProposals says that the epoch has ended. What has not been applied never will be.
+	// The shard does the same for the Room that it has given out.
 	ForgetProposals()
 	// Capture returns a function, for any goroutine, that encodes the state as it is now.
 	// The same state must give the same bytes.
@@ -60,8 +80,10 @@ func (w Write) Bound() (revision uint64, ok bool) {
 
 // A Proposal is the record that the writer is about to append, or the reason that it refuses to.
 type Proposal struct {
-	Kind    record.Kind
-	Data    []byte
+	// Kind is record.Command, unless the machine has kinds of its own.
+	Kind record.Kind
+	Data []byte
+	// Refusal must be a code that session.proto calls final, such as CONFLICT or STATE_FULL.
 	Refusal api.Code
 }
 

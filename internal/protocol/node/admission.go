@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/operation"
 )
 
 // An admissionCheck judges a write that is not a retry. It may charge the write to a budget,
@@ -63,7 +64,7 @@ func (s *shard) admit(w write) verdict {
 	if v.refusal == 0 {
 		return v
 	}
-	w.Write.Write, w.machine = &api.Write{Name: w.Name}, nil
+	w.Write.Write, w.machine, w.priority = &api.Write{Name: w.Name}, nil, operation.Changes
 	if noRoom := s.firstVerdict(resources, w); noRoom != admitted {
 		return noRoom
 	}
@@ -102,7 +103,9 @@ const registryBacklog = 2
 const needsOtherReplicas = "the shard needs other replicas before it can take the write"
 
 // checkBacklog is backpressure. It turns events away first, so that the registry goes on under overload.
-func (s *shard) checkBacklog(w write) verdict { return s.roomFor(w.SizeVT(), len(w.Events) > 0) }
+func (s *shard) checkBacklog(w write) verdict {
+	return s.roomFor(w.SizeVT(), w.priority == operation.Appends)
+}
 
 func (s *shard) roomFor(bytes int, events bool) verdict {
 	switch backlog := s.Backlog(bytes); {

@@ -27,7 +27,7 @@ import (
 func (s *Session) key(w *api.Write) *record.Key {
 	var scratch [16 + api.MaxNameBytes + api.MaxKeyBytes]byte
 	scope := binary.LittleEndian.AppendUint64(scratch[:0], uint64(s.token))
-	scope = append(scope, byte(count(w.Register != nil)), byte(len(w.Name)))
+	scope = append(scope, bit(w.Register != nil), byte(len(w.Name)))
 	scope = append(append(scope, w.Name...), w.IdempotencyKey...)
 	sum := sha256.Sum256(scope)
 	return new(record.NewKey(record.KeyID(sum[:]), hashContents(w)))
@@ -40,8 +40,8 @@ func hashContents(w *api.Write) uint64 {
 	var h contentsHash
 	h.Reset()
 	if in := w.Register; in != nil {
-		h.number(uint64(count(w.IfAbsent)))
-		h.number(uint64(count(in.Draining)))
+		h.number(uint64(bit(w.IfAbsent)))
+		h.number(uint64(bit(in.Draining)))
 		h.number(uint64(in.TtlMs))
 		h.text(in.Instance)
 		h.text(in.Endpoint)
@@ -58,7 +58,7 @@ func hashContents(w *api.Write) uint64 {
 		}
 		return h.Sum64()
 	}
-	h.number(uint64(count(w.IfNext != nil)))
+	h.number(uint64(bit(w.IfNext != nil)))
 	h.number(w.GetIfNext())
 	for _, event := range w.Events {
 		h.number(uint64(len(event)))
@@ -152,3 +152,11 @@ const keyOutdatedReason = "keys from after the call's mark have expired, so this
 
 var keysFullReason = fmt.Sprintf("a shard keeps %d of them for about %v, and a token no more than it leaves free:"+
 	" try again with the same key, and put more events in each append", api.MaxShardKeys, api.KeysKeptFor)
+
+// bit returns 1 for true, and 0 for false.
+func bit(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
+}

@@ -1,13 +1,14 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/cursors"
 	"github.com/harborline/tideline/internal/protocol/fences"
 	"github.com/harborline/tideline/internal/protocol/machine"
+	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
@@ -15,39 +16,46 @@ import (
 
 // This file joins a shard's log to its state machines.
 
-// A section is a machine, and the name of its part of the checkpoint.
-type section struct {
-	name string
+// A runningMachine is one of a shard's machines, and its kind.
+type runningMachine struct {
 	machine.Machine
-	// inUndivided says that a checkpoint from before there were sections has its state.
-	inUndivided bool
+	kind *machine.Definition
+	// empty is its encoding without any state.
+	empty []byte
 }
 
+// startMachines starts every machine in the table of operations. The node itself knows two:
+// it runs the registry's timers, and any write may have to pass a fence.
 func (s *shard) startMachines() {
-	room := machine.NewRoom(api.MaxShardStateBytes)
-	s.registry, s.cursors, s.fences = registry.NewMachine(room, s.node.host.Now), cursors.New(room), fences.New()
+	shared := machine.Shard{Room: machine.NewRoom(api.MaxShardStateBytes), Now: s.node.host.Now}
+	s.room = shared.Room
+	for _, kind := range operation.Machines() {
+		m := kind.New(shared)
+		s.machines = append(s.machines, runningMachine{m, kind, m.Capture()()})
+	}
+	s.registry, s.fences = s.machine(registry.Definition).(*registry.Machine), s.machine(fences.Definition).(*fences.Machine)
 	s.registry.OnChange = s.registryChanged
-	s.machines = []section{{"registry", s.registry, true}, {"cursors", s.cursors, true}, {"fences", s.fences, false}}
 }
 
-// machineOf returns the machine that judges a write, or nil for events.
-func (s *shard) machineOf(w *api.Write) machine.Machine {
-	switch {
-	case len(w.Events) > 0:
-		return nil
-	case w.Cursor != nil:
-		return s.cursors
-	case w.FenceChange != nil:
-		return s.fences
+// machine returns the shard's machine of a kind, or nil for nil.
+func (s *shard) machine(kind *machine.Definition) machine.Machine {
+	for _, m := range s.machines {
+		if m.kind == kind {
+			return m.Machine
+		}
 	}
-	return s.registry
+	return nil
 }
 
 // Apply implements shardlog.App.
 func (s *shard) Apply(e record.Entry) {
-	if e.Record.Kind() != record.Event || e.Record.Fields() != nil {
+	s.fences.Apply(e) // A record of any kind may raise a fence.
+	if kind := e.Record.Kind(); kind != record.Event {
+		owner, _ := e.Record.Fields().Get(record.TagMachine)
 		for _, m := range s.machines {
-			m.Apply(e)
+			if m.kind != fences.Definition && (kind != record.Command || m.kind.Name == string(owner)) {
+				m.Apply(e)
+			}
 		}
 	}
 	if s.Info().Unsure.Has(e.Offset) {
@@ -72,12 +80,14 @@ func (s *shard) forgetProposals() {
 		return
 	}
 	s.proposalsEpoch = s.Epoch()
+	s.room.ForgetProposals()
 	for _, m := range s.machines {
 		m.ForgetProposals()
 	}
 }
 
-// Checkpoint implements shardlog.App.
+// Checkpoint implements shardlog.App. It leaves out a machine that is empty, so that
+// the nodes of a release without that machine can load it until the upgrade is finished.
 func (s *shard) Checkpoint() (encode func() []shardlog.Section) {
 	var encoders []func() []byte
 	for _, m := range s.machines {
@@ -85,25 +95,27 @@ func (s *shard) Checkpoint() (encode func() []shardlog.Section) {
 	}
 	return func() (sections []shardlog.Section) {
 		for i, m := range s.machines {
-			sections = append(sections, shardlog.Section{Name: m.name, Data: encoders[i]()})
+			if data := encoders[i](); !bytes.Equal(data, m.empty) {
+				sections = append(sections, shardlog.Section{Name: m.kind.Name, Data: data})
+			}
 		}
 		return sections
 	}
 }
 
-// Decode implements shardlog.App. A machine whose section is missing is newer than the checkpoint, and starts empty.
+// Decode implements shardlog.App. A machine whose section is missing starts empty.
 func (s *shard) Decode(sections []shardlog.Section) (restore func(), err error) {
 	data := map[string][]byte{}
 	for _, saved := range sections {
-		if saved.Name != "" && !slices.ContainsFunc(s.machines, func(m section) bool { return m.name == saved.Name }) {
+		if saved.Name != "" && !slices.ContainsFunc(s.machines, func(m runningMachine) bool { return m.kind.Name == saved.Name }) {
 			return nil, fmt.Errorf("it has a section %q, which this release doesn't know", saved.Name)
 		}
 		data[saved.Name] = saved.Data
 	}
 	restorers := make([]func(), len(s.machines))
 	for i, m := range s.machines {
-		own, divided := data[m.name]
-		if !divided && m.inUndivided {
+		own, divided := data[m.kind.Name]
+		if !divided && m.kind.Undivided {
 			own = data[""]
 		}
 		if restorers[i], err = m.Decode(own); err != nil {

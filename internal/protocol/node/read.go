@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
@@ -44,14 +45,7 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 	s.whenFreshAndUncongested(session, r, r.Lookup.MaxStalenessUs, func() {
 		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness())}
 		answer.SetExpiryHeld(s.ExpiryHeld())
-		switch r.Lookup.Filter.Kind {
-		case api.Filter_CURSOR, api.Filter_CURSORS:
-			s.cursors.Lookup(r.Lookup, answer)
-		case api.Filter_FENCES:
-			s.fences.Lookup(r.Lookup, answer)
-		default:
-			s.registry.Lookup(r.Lookup, answer)
-		}
+		s.machine(operation.Of(r).Machine).Lookup(r.Lookup, answer)
 		session.Send(answer)
 	})
 }

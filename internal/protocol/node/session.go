@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/forward"
+	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
@@ -148,7 +149,7 @@ func (s *Session) serve(r *api.Request) {
 		if len(r.Write.GetEvents()) > 0 {
 			s.noteAppend(r.Write.Cost())
 		}
-		if err := check(r, s.node.host.Map); err != nil {
+		if err := operation.Check(r, s.node.host.Map); err != nil {
 			s.fail(r, api.Code_INVALID, err.Error())
 			return
 		}

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/cursors"
 	"github.com/harborline/tideline/internal/protocol/fences"
+	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
@@ -20,10 +20,10 @@ type shard struct {
 	hub  *watch.Hub
 
 	// machines has every state machine, and proposalsEpoch is the epoch of their proposals. See machines.go.
-	machines       []section
+	machines       []runningMachine
 	proposalsEpoch record.Epoch
 	registry       *registry.Machine
-	cursors        *cursors.Machine
+	room           *machine.Room
 	fences         *fences.Machine
 
 	// The registry's leases, and heads, exist while this node serves as the writer of leasesEpoch.

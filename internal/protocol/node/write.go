@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/machine"
+	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 )
@@ -17,6 +18,9 @@ type write struct {
 	machine.Write
 	session *Session
 	request *api.Request
+	op      *operation.Operation
+	// priority is the operation's, unless this stands for a refusal.
+	priority operation.Priority
 	// machine judges it, or is nil for events.
 	machine machine.Machine
 	// key is its idempotency key, or nil.
@@ -58,10 +62,11 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 }
 
 func (s *shard) newWrite(session *Session, r *api.Request, arrived time.Duration) write {
-	w := write{session: session, request: r, machine: s.machineOf(r.Write)}
+	op := operation.Of(r)
+	w := write{session: session, request: r, op: op, priority: op.Priority, machine: s.machine(op.Machine)}
 	w.Write = machine.Write{Write: r.Write, Producer: session.producer(r.Write.Producer), Tenant: session.tenant, Offset: s.Next(), Arrived: arrived}
-	if (w.Cursor != nil || w.FenceChange != nil) && session.runsCluster() {
-		w.Tenant = access.NoTenant // A restore brings back all the tenants' cursors and fences, which is more than one share.
+	if op.Restores && session.runsCluster() {
+		w.Tenant = access.NoTenant
 	}
 	if len(w.IdempotencyKey) > 0 {
 		w.key = session.key(r.Write)
@@ -72,6 +77,9 @@ func (s *shard) newWrite(session *Session, r *api.Request, arrived time.Duration
 // propose has a write's machine judge it.
 func (s *shard) propose(w write) (machine.Proposal, verdict) {
 	proposal := w.machine.Propose(w.Write)
+	if proposal.Refusal == api.Code_OK && proposal.Kind == record.Event {
+		panic(w.op.Name + " has proposed a record without a kind")
+	}
 	if proposal.Refusal != api.Code_OVERTAKEN {
 		return proposal, refuse(proposal.Refusal)
 	}
@@ -87,6 +95,9 @@ func (s *shard) number(w write, proposal machine.Proposal, refusal byte, answer 
 	first := record.Parts{Kind: proposal.Kind, Name: w.Name, Origin: w.attempt().Origin, Data: proposal.Data}
 	if w.Fence != nil {
 		first.Fields, refusal = s.takeFence(w, refusal)
+	}
+	if refusal == 0 && first.Kind == record.Command {
+		first.Fields = first.Fields.With(record.TagMachine, []byte(w.op.Machine.Name))
 	}
 	if decidesKey(refusal) {
 		first.Key = w.key

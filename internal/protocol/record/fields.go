@@ -12,6 +12,8 @@ const (
 	TagHeaders Tag = 2
 	// TagFence is the fencing token that the record's stream or cursor takes with it. Package fences has its layout.
 	TagFence Tag = 3
+	// TagMachine is the name of a Command's state machine.
+	TagMachine Tag = 20
 )
 
 // Fields is a record's extension fields, end to end:

@@ -49,6 +49,8 @@ const (
 	KeyTick
 	// FenceChanged is a write that has nothing but its TagFence.
 	FenceChanged
+	// Command belongs to the state machine that its TagMachine names, which alone knows what its data means.
+	Command
 	kinds
 )
 

@@ -11,6 +11,9 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
+// Definition is the registry as a kind of state machine.
+var Definition = &machine.Definition{Name: "registry", Undivided: true, New: func(s machine.Shard) machine.Machine { return NewMachine(s.Room, s.Now) }}
+
 // A Machine is one shard's registry. It implements machine.Machine.
 type Machine struct {
 	Table *Table
@@ -96,7 +99,7 @@ func (m *Machine) Apply(e record.Entry) {
 
 // ForgetProposals implements machine.Machine.
 func (m *Machine) ForgetProposals() {
-	if m.room.ForgetProposals(); m.Leases != nil {
+	if m.Leases != nil {
 		m.Leases.ForgetProposals()
 	}
 }

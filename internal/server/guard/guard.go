@@ -22,7 +22,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/operation"
 )
 
 // ErrBehind means that the node may have started from an old disk, or been paused or cut off,
@@ -181,6 +183,9 @@ func (g *Guard) Issue(rights access.Rights) string {
 
 // Passing reports whether an error of Admit may go away by itself.
 func Passing(err error) bool { return errors.Is(err, ErrBehind) || errors.Is(err, access.ErrTooNew) }
+
+// Request fails unless the pass allows a session's request.
+func (p *Pass) Request(r *api.Request) error { return operation.Authorize(&p.Rights, r) }
 
 // A Pass is a token's standing with one node.
 type Pass struct {

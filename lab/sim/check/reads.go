@@ -39,8 +39,8 @@ func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asO
 	}
 	c.commit(shard, record.Offset(r.Next))
 	c.fresh(shard, r.Next, asOf)
-	if l.Filter.Kind == api.Filter_FENCES {
-		return // See fenced.go.
+	if l.Filter.Kind == api.Filter_FENCES || l.Command != nil {
+		return // See fenced.go. A new machine needs a checker of its own.
 	}
 	if l.Filter.Kind != api.Filter_CURSOR {
 		c.snapshot("P4", shard, l.Filter, l.IncludeUnheard, r)

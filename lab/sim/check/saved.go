@@ -78,6 +78,8 @@ func contentsOf(w *api.Write) []content {
 		return []content{{record.Deregistered, w.Name, w.Deregister.Instance}}
 	case w.Cursor != nil:
 		return []content{{record.CursorSaved, w.Name, string(w.Cursor)}}
+	case w.Command != nil:
+		return []content{{record.Command, w.Name, ""}}
 	case w.FenceChange != nil:
 		return []content{{record.FenceChanged, w.Name, ""}}
 	}
@@ -95,6 +97,7 @@ func (e *entry) content() content {
 		c.data = e.instance.Instance + " " + e.instance.Endpoint
 	case record.Deregistered:
 		c.data = e.instance.Instance
+	case record.Command: // Only its machine knows how its data follows from the write.
 	default:
 		c.data = string(e.Record.Data())
 	}

@@ -316,7 +316,7 @@ var All = []Mutant{
 		{"protocol/fences/checkpoint.go", "m.state = decoded", "m.state = state{kept: map[key]fence{}}"},
 	}},
 	{"21c", "replicas overlook the fence of an event", []Edit{
-		{"protocol/node/machines.go", " || e.Record.Fields() != nil", ""},
+		{"protocol/node/machines.go", "s.fences.Apply(e)", "if e.Record.Kind() != record.Event { s.fences.Apply(e) }"},
 	}},
 	{"21d", "a repeat with a later token leaves the fence where it was", []Edit{
 		{"protocol/node/write.go", "refusal != 0 && refusal != shardlog.Repeated", "refusal != 0"},

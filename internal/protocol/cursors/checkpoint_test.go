@@ -1,0 +1,66 @@
+package cursors
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/machine"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+func newMachine() *Machine { return New(machine.NewRoom(api.MaxShardStateBytes)) }
+
+func decoded(t *testing.T, section []byte) *Machine {
+	m := newMachine()
+	restore, err := m.Decode(section)
+	if err != nil {
+		t.Fatal(err)
+	}
+	restore()
+	return m
+}
+
+func TestEqualCursorsHaveEqualCheckpoints(t *testing.T) {
+	var entries []record.Entry
+	for i := range record.Offset(100) {
+		entries = append(entries, record.Entry{Offset: i, Record: record.New(record.CursorSaved, fmt.Sprint("name-", i), record.Origin{}, false, []byte{1})})
+	}
+	forward, backward := newMachine(), newMachine()
+	for _, e := range entries {
+		forward.Apply(e)
+	}
+	for _, e := range slices.Backward(entries) {
+		backward.Apply(e)
+	}
+	if section := forward.Capture()(); !bytes.Equal(section, backward.Capture()()) || !bytes.Equal(section, decoded(t, section).Capture()()) {
+		t.Error("machines with the same cursors have different checkpoints")
+	}
+}
+
+func TestACursorFromACheckpointWithoutRevisionsIsNotTakenForAbsent(t *testing.T) {
+	m := decoded(t, codec.Append(nil, map[int]any{45: []any{"the registry's"}, 46: [][]any{{"reader", 0, []byte("here")}}}))
+	var found api.Response
+	m.Lookup(&api.Lookup{Filter: &api.Filter{Kind: api.Filter_CURSOR, Name: "reader"}}, &found)
+	save := func(revision uint64) api.Code {
+		return m.Propose(machine.Write{Write: &api.Write{Name: "reader", Cursor: []byte("there"), Revision: &revision}, Offset: 9}).Refusal
+	}
+	if string(found.Cursor) != "here" || save(0) != api.Code_CONFLICT || save(found.Revision) != api.Code_OK {
+		t.Errorf("it is %q at revision %d, and a save must name exactly that", found.Cursor, found.Revision)
+	}
+}
+
+func TestACheckpointKeepsALateSaveFromBringingADeletedCursorBack(t *testing.T) {
+	m := newMachine()
+	m.Apply(record.Entry{Offset: 7, Record: record.New(record.CursorSaved, "reader", record.Origin{Producer: 1}, false, nil)})
+	m = decoded(t, m.Capture()())
+	save := func(seen uint64) api.Code {
+		return m.Propose(machine.Write{Write: &api.Write{Name: "reader", Cursor: []byte("late"), MaxRevision: &seen}, Producer: 2, Offset: 9}).Refusal
+	}
+	if before, after := save(7), save(8); before != api.Code_OVERTAKEN || after != api.Code_OK {
+		t.Errorf("a save from before the deletion got %v, and one from after it %v", before, after)
+	}
+}

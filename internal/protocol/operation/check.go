@@ -1,0 +1,149 @@
+package operation
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// maxPlainBytes is more than any honest renewal or read has. A node keeps those while
+// they wait, and a watch keeps its filter, at a price that is too low for anything larger.
+const maxPlainBytes = 1 << 10
+
+// Authorize fails unless rights allow a session's request. Of one that asks for several
+// operations it judges only the first, since Check keeps the node from serving any.
+func Authorize(rights *access.Rights, r *api.Request) error {
+	if op := Of(r); op != nil {
+		return cmp.Or(rights.Need(op.Right, op.nameOf(r)), rights.Order(r))
+	}
+	if parts(r) > 0 && !rights.RunsCluster() {
+		return unknown(r) // No right is known to be enough for it.
+	}
+	return rights.Order(r)
+}
+
+// Check says what is wrong with a request about a shard. Whatever passes is
+// safe for the rest of the node to act on.
+func Check(r *api.Request, m *shardmap.Map) error {
+	op := Of(r)
+	switch {
+	case !m.HasShard(record.ShardID(r.Shard)):
+		return fmt.Errorf("there is no shard %d: this cluster has %d", r.Shard, len(m.Shards))
+	case parts(r) != 1:
+		return errors.New("a request must ask for exactly one thing")
+	case op == nil:
+		return unknown(r)
+	case op.Since > m.ClusterVersion():
+		return fmt.Errorf("to %s needs cluster version %d: upgrade every node, and run `tideline upgrade finish`", op.Name, op.Since)
+	case r.Write == nil && r.SizeVT() > maxPlainBytes:
+		return fmt.Errorf("the request has %d bytes, and only a write may have over %d: a name has at most %d", r.SizeVT(), maxPlainBytes, api.MaxNameBytes)
+	}
+	if err := cmp.Or(op.checkWrite(r.Write, m), op.checkName(r, len(m.Shards))); err != nil || op.Check == nil {
+		return err
+	}
+	return op.Check(r)
+}
+
+// parts counts the fields of a request that are about a shard.
+func parts(r *api.Request) int {
+	return count(r.Write != nil, r.Offer != nil, r.Renew != nil, r.Lookup != nil, r.Scan != nil, r.Subscribe != nil)
+}
+
+func count(conditions ...bool) (n int) {
+	for _, c := range conditions {
+		if c {
+			n++
+		}
+	}
+	return n
+}
+
+var errNotOneWrite = errors.New("a write must do exactly one thing")
+
+// unknown explains why a request about a shard has no row in the table.
+func unknown(r *api.Request) error {
+	if c := cmp.Or(r.Write.GetCommand(), r.Lookup.GetCommand()); c != nil {
+		return fmt.Errorf("this node has no such operation as %.64q: check its name and whether it is a write, or upgrade the node", c.Operation)
+	}
+	if r.Write != nil {
+		return errNotOneWrite
+	}
+	return fmt.Errorf("this request can't filter by %v", cmp.Or(r.Lookup.GetFilter(), r.Scan.GetFilter(), r.Subscribe.GetFilter()).GetKind())
+}
+
+func (op *Operation) checkName(r *api.Request, shards int) error {
+	name := op.nameOf(r)
+	if op.About == Prefix || op.About == WholeShard {
+		if len(name) > api.MaxNameBytes {
+			return fmt.Errorf("the prefix has %d bytes: use at most %d", len(name), api.MaxNameBytes)
+		}
+		return nil
+	}
+	if err := api.CheckName(op.About, name); err != nil {
+		return err
+	}
+	if shard := api.ShardOf(name, shards); shard != r.Shard {
+		return fmt.Errorf("%s %q belongs to shard %d, not %d", op.About, name, shard, r.Shard)
+	}
+	return nil
+}
+
+// checkWrite checks what all writes have in common. It takes nil for any other request.
+func (op *Operation) checkWrite(w *api.Write, m *shardmap.Map) error {
+	switch {
+	case w == nil:
+		return nil
+	case w.Producer == 0 || w.Sequence == 0 || w.Floor > w.Sequence || w.After >= w.Sequence || w.Sequence-w.Floor > api.MaxWritesInFlight:
+		return errors.New("the write's producer, sequence, floor and after don't fit together")
+	case count(len(w.Events) > 0, w.Register != nil, w.Update != nil, w.Deregister != nil, w.Cursor != nil, w.FenceChange != nil, w.Command != nil) != 1:
+		return errNotOneWrite
+	case len(w.IdempotencyKey) > api.MaxKeyBytes:
+		return fmt.Errorf("the idempotency key has %d bytes: the limit is %d", len(w.IdempotencyKey), api.MaxKeyBytes)
+	case len(w.IdempotencyKey) > 0 && op.Takes&Key == 0:
+		return op.takesNo("idempotency key")
+	case (len(w.Headers) > 0 || w.TimeMs != nil) && len(w.Events) == 0:
+		return op.takesNo("headers or time")
+	case (len(w.Headers) > 0 || w.GetTimeMs() != 0) && m.ClusterVersion() < api.ClusterVersionHeaders:
+		return errors.New("events have no headers or times until the cluster's upgrade is finished: run `tideline upgrade finish`")
+	case w.Revision != nil && op.Takes&Revision == 0:
+		return op.takesNo("revision")
+	case w.Replaces != nil && op.Takes&Replaces == 0:
+		return op.takesNo("incarnation to replace")
+	case w.Fence != nil && op.Takes&Fence == 0:
+		return op.takesNo("fence")
+	case w.Fence != nil && api.CheckFence(w.Fence) != nil:
+		return api.CheckFence(w.Fence)
+	case len(w.Command.GetArgs()) > api.MaxInstanceBytes:
+		return fmt.Errorf("the command has %d bytes: the limit is %d", len(w.Command.Args), api.MaxInstanceBytes)
+	}
+	return cmp.Or(api.CheckHeaders(w.Headers), checkEvents(w.Events, len(w.Headers), m.Settings.MaxEventBytes))
+}
+
+func (op *Operation) takesNo(option string) error {
+	return fmt.Errorf("a request to %s takes no %s", op.Name, option)
+}
+
+func checkOffer(r *api.Request) error {
+	if r.Offer.Producer == 0 || r.Offer.Sequence == 0 {
+		return errors.New("the offer has no producer, or no sequence")
+	}
+	return nil
+}
+
+func checkEvents(events [][]byte, headerBytes, limit int) error {
+	total := 0
+	for _, event := range events {
+		if total += len(event) + headerBytes; len(event) > limit {
+			return fmt.Errorf("an event has %d bytes, and this cluster's limit is %d: split it, or store it elsewhere and append a reference", len(event), limit)
+		}
+	}
+	if len(events) > api.MaxBatchEvents || total > api.MaxBatchBytes {
+		return fmt.Errorf("the batch has %d events and %d bytes, and the limits are %d and %d: split it", len(events), total, api.MaxBatchEvents, api.MaxBatchBytes)
+	}
+	return nil
+}

@@ -1,0 +1,4 @@
+package operation
+
+// AddRows stands for an edit of table.go. It must be called before any node starts.
+func AddRows(rows ...*Operation) { table = append(table, rows...) }

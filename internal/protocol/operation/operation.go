@@ -1,0 +1,147 @@
+// Package operation has the table of every request that a shard serves: the right that it
+// needs, its priority and cost in a node's queues, and the state machine that serves it.
+// The guard, the inbox and the node all go by that table.
+//
+// To add an operation:
+//
+//  1. Write a package with a machine.Machine and its machine.Definition.
+//  2. Give each of its writes and look-ups a row in table.go. With Is: Command(name) or
+//     Query(name), it needs no field in session.proto and no kind of record, and the Go
+//     client's Command and Query call it.
+//
+// It then has rights, retries without duplicates, backpressure, failover and checkpoints.
+// counter_test.go is a whole example.
+package operation
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/machine"
+)
+
+// An Operation is one kind of request about a shard.
+type Operation struct {
+	// Name is for messages.
+	Name string
+	// Is reports whether a request is of this kind.
+	Is func(*api.Request) bool
+	// Machine serves it, if it is a write or a look-up. It is nil for what the node serves from the log or its timers.
+	Machine *machine.Definition
+	// About says what the request's name is, such as "stream". That name must belong to the
+	// shard, unless this is Prefix or WholeShard.
+	About string
+	// Right is what the caller needs over that name.
+	Right    access.Right
+	Priority Priority
+	// Cost is the least that it weighs in a node's queue, in bytes. It is for a small request that takes long to serve.
+	Cost int
+	// Takes has the options that a write of this kind may have.
+	Takes Options
+	// Restores says that a restore makes this write for all tenants. It is then more than
+	// one share, so an admin of the cluster is not charged for it.
+	Restores bool
+	// Since is the cluster version that it needs, if older releases can't apply its records.
+	Since api.ClusterVersion
+	// Check, if set, says what else is wrong with a request. Whatever passes must be safe for Machine.
+	Check func(*api.Request) error
+}
+
+// The values of About that are no single name.
+const (
+	Prefix     = "prefix"
+	WholeShard = "shard"
+)
+
+// Walk is the Cost of a request whose answer visits all of a shard's state of one kind.
+const Walk = 64 << 10
+
+// A Priority is one of a node's queues, which it serves in this order. Under overload it turns Appends away first.
+type Priority uint8
+
+const (
+	Renewals Priority = iota
+	Reads
+	Subscriptions
+	Changes
+	Appends
+)
+
+// Options is a set of the fields of api.Write that only some writes may have.
+type Options uint8
+
+const (
+	// Key is an idempotency key. Its contents are hashed in node/keys.go.
+	Key Options = 1 << iota
+	Fence
+	Revision
+	Replaces
+)
+
+// Of returns the first operation that a request asks for, or nil. Check refuses one that asks for several.
+func Of(r *api.Request) *Operation {
+	for _, op := range table {
+		if op.Is(r) {
+			return op
+		}
+	}
+	return nil
+}
+
+// Machines returns the kinds of state machine that every shard has, in the order of the table.
+func Machines() (all []*machine.Definition) {
+	for _, op := range table {
+		if op.Machine != nil && !slices.Contains(all, op.Machine) {
+			all = append(all, op.Machine)
+		}
+	}
+	return all
+}
+
+// Command picks the writes whose api.Command has this name.
+func Command(name string) func(*api.Request) bool {
+	return write(func(w *api.Write) bool { return w.Command != nil && w.Command.Operation == name })
+}
+
+// Query picks the look-ups whose api.Command has this name.
+func Query(name string) func(*api.Request) bool {
+	return func(r *api.Request) bool { return r.Lookup.GetCommand() != nil && r.Lookup.Command.Operation == name }
+}
+
+func write(is func(*api.Write) bool) func(*api.Request) bool {
+	return func(r *api.Request) bool { return r.Write != nil && is(r.Write) }
+}
+
+func lookup(kind api.Filter_Kind) func(*api.Request) bool {
+	return func(r *api.Request) bool {
+		return r.Lookup != nil && r.Lookup.Command == nil && r.Lookup.Filter.GetKind() == kind
+	}
+}
+
+func scan(kind api.Filter_Kind) func(*api.Request) bool {
+	return func(r *api.Request) bool { return r.Scan != nil && r.Scan.Filter.GetKind() == kind }
+}
+
+func watch(kind api.Filter_Kind) func(*api.Request) bool {
+	return func(r *api.Request) bool { return r.Subscribe != nil && r.Subscribe.Filter.GetKind() == kind }
+}
+
+// nameOf returns the name that a request of this kind is about. For a whole shard it is empty.
+func (op *Operation) nameOf(r *api.Request) string {
+	switch {
+	case op.About == WholeShard:
+		return ""
+	case r.Write != nil:
+		return r.Write.Name
+	case r.Renew != nil:
+		return r.Renew.Service
+	case r.Offer != nil:
+		return r.Offer.Name
+	case r.Lookup != nil:
+		return r.Lookup.Filter.GetName()
+	case r.Scan != nil:
+		return r.Scan.Filter.GetName()
+	}
+	return r.Subscribe.Filter.GetName()
+}

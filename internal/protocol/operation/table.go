@@ -1,0 +1,44 @@
+package operation
+
+import (
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/cursors"
+	"github.com/harborline/tideline/internal/protocol/fences"
+	"github.com/harborline/tideline/internal/protocol/registry"
+)
+
+// table has every request that a shard serves. Of tries the rows in order, so the most frequent come first.
+var table = []*Operation{
+	{Name: "append", Is: write(func(w *api.Write) bool { return len(w.Events) > 0 }),
+		About: "stream", Right: access.Write, Priority: Appends, Takes: Key | Fence},
+	{Name: "renew", Is: func(r *api.Request) bool { return r.Renew != nil },
+		About: "service", Right: access.Write, Priority: Renewals},
+	{Name: "offer", Is: func(r *api.Request) bool { return r.Offer != nil },
+		About: "stream", Right: access.Write, Priority: Appends, Check: checkOffer},
+
+	{Name: "read a stream", Is: scan(api.Filter_STREAM), About: "stream", Right: access.Read, Priority: Reads},
+	{Name: "read a shard", Is: scan(api.Filter_SHARD), About: WholeShard, Right: access.Read, Priority: Reads},
+	{Name: "watch a stream", Is: watch(api.Filter_STREAM), About: "stream", Right: access.Read, Priority: Subscriptions},
+	{Name: "watch a service", Is: watch(api.Filter_SERVICE), About: "service", Right: access.Read, Priority: Subscriptions},
+	{Name: "watch a prefix", Is: watch(api.Filter_PREFIX), About: Prefix, Right: access.Read, Priority: Subscriptions},
+	{Name: "watch a shard", Is: watch(api.Filter_SHARD), About: WholeShard, Right: access.Read, Priority: Subscriptions},
+
+	{Name: "register", Is: write(func(w *api.Write) bool { return w.Register != nil }), Machine: registry.Definition,
+		About: "service", Right: access.Write, Priority: Changes, Takes: Key | Replaces, Check: registry.CheckChange},
+	{Name: "update", Is: write(func(w *api.Write) bool { return w.Update != nil }), Machine: registry.Definition,
+		About: "service", Right: access.Write, Priority: Changes, Takes: Revision, Check: registry.CheckChange},
+	{Name: "deregister", Is: write(func(w *api.Write) bool { return w.Deregister != nil }), Machine: registry.Definition,
+		About: "service", Right: access.Write, Priority: Changes, Check: registry.CheckChange},
+	{Name: "discover a service", Is: lookup(api.Filter_SERVICE), Machine: registry.Definition, About: "service", Right: access.Read, Priority: Reads},
+	{Name: "discover a prefix", Is: lookup(api.Filter_PREFIX), Machine: registry.Definition, About: Prefix, Right: access.Read, Priority: Reads},
+
+	{Name: "save a cursor", Is: write(func(w *api.Write) bool { return w.Cursor != nil }), Machine: cursors.Definition,
+		About: "cursor", Right: access.Write, Priority: Changes, Takes: Revision | Fence, Restores: true, Check: cursors.CheckSave},
+	{Name: "load a cursor", Is: lookup(api.Filter_CURSOR), Machine: cursors.Definition, About: "cursor", Right: access.Read, Priority: Reads},
+	{Name: "list cursors", Is: lookup(api.Filter_CURSORS), Machine: cursors.Definition, About: WholeShard, Right: access.Read, Priority: Reads},
+
+	{Name: "change a fence", Is: write(func(w *api.Write) bool { return w.FenceChange != nil }), Machine: fences.Definition,
+		About: "stream or cursor", Right: access.Write, Priority: Changes, Takes: Fence, Restores: true, Check: fences.CheckChange},
+	{Name: "list fences", Is: lookup(api.Filter_FENCES), Machine: fences.Definition, About: Prefix, Right: access.Read, Priority: Reads, Cost: Walk},
+}
