@@ -45,6 +45,8 @@ const (
 	// MaxShardFenceBytes bounds the fences of one shard. Each counts as its two names and FenceBytes more.
 	MaxShardFenceBytes = 16 << 20
 	FenceBytes         = 128
+	// MaxAbove is the highest number that an operator may have offsets and incarnations go on above.
+	MaxAbove = 1 << 60
 	// MaxWritesInFlight is how far a write's sequence may run ahead of its floor.
 	MaxWritesInFlight = 4096
 	MinTTL            = time.Second

@@ -126,20 +126,16 @@ func isRemoved(m *api.MemberStatus) bool { return m == nil }
 
 // LossOptions are the choices that an operator has in AcceptLoss.
 type LossOptions struct {
-	// KeepTokens spares the tokens if the epoch store is rebuilt. All are revoked
-	// otherwise, since the lost disks alone may have known that one was.
-	//
-	// It saves handing out new tokens, and is off because a revoked one could work again: set it only
-	// after checking the list. The gain wasn't measured (journal/rebuilding-the-epoch-store.md).
+	// KeepTokens has no effect, since only Recover revokes tokens. See RecoverOptions.
 	KeepTokens bool
 }
 
 // AcceptLoss gives up losses that Status has listed, so that their shards can go on,
 // and returns when the cluster has agreed to all of them. One that no node lists
-// any more is not given up, and the call then ends with ErrOutcomeUnknown. Rebuilding
-// the epoch store takes a node's certificate, and a token gets ErrDenied. New positions
+// any more is not given up, and the call then ends with ErrOutcomeUnknown. It takes
+// a quorum of the epoch store: see Recover. New positions
 // go on from this machine's time of day, so it fails with ErrInvalid if most nodes contradict that.
-func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options LossOptions) error {
+func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, _ LossOptions) error {
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return err
@@ -153,7 +149,7 @@ func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options Los
 	} else if why := clockRefusal(status, now); why != "" {
 		return invalid("%s", why)
 	}
-	accept := &api.Admin{AcceptLoss: true, Losses: losses, KeepTokens: options.KeepTokens, UnixSeconds: now.Unix()}
+	accept := &api.Admin{AcceptLoss: true, Losses: losses, UnixSeconds: now.Unix()}
 	for err == nil && ctx.Err() == nil {
 		// Only a node that sees a loss proposes it, but any can tell that the map has it.
 		results, err := c.ask(ctx, deadline, c.nodes(), accept)

@@ -46,7 +46,7 @@ import (
 type Client struct {
 	config       Config
 	born         time.Time           // the zero of the session's clock
-	timeOfDay    func() time.Time    // only for AcceptLoss
+	timeOfDay    func() time.Time    // only for AcceptLoss and Recover
 	pending      *semaphore.Weighted // bytes of appends that have not ended
 	awaitingKeys *semaphore.Weighted // see maxAwaitingKeys
 	ready        chan struct{}       // closed when the first routes arrive

@@ -28,13 +28,13 @@ func TestARebuildWaitsForEveryAddressAndShowsTheTokensFirst(t *testing.T) {
 		check(t, n.Start())
 	}
 	eventually(t, "the epoch store is lost", func() bool {
-		return strings.Contains(strings.Join(c.run("status", certs)[0].Problems, " "), "lost its quorum for good")
+		return strings.Contains(strings.Join(c.run("status", certs)[0].Problems, " "), "has no quorum")
 	})
 	if tokens := c.run("token", "list", certs); !slices.ContainsFunc(tokens, func(l line) bool { return l.Name == "leaked" }) {
 		t.Errorf("the tokens that a rebuild would keep are listed as %v", tokens)
 	}
 
 	const silent = "127.0.0.1:1"
-	c.start("accept-loss", "--yes", certs, "--addr="+strings.Join(c.addrs, ",")+","+silent).fails(silent + " doesn't answer")
-	c.run("accept-loss", "--yes", certs)
+	c.start("recover", lostFlag(c.Nodes()[1:]), certs, "--addr="+strings.Join(c.addrs, ",")+","+silent).fails(silent + " doesn't answer")
+	c.run("recover", lostFlag(c.Nodes()[1:]), certs)
 }

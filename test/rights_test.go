@@ -273,11 +273,11 @@ func TestARebuildRevokesEveryTokenUnlessToldToKeepThem(t *testing.T) {
 				check(t, n.Start())
 			}
 			problems := func() string { return fmt.Sprint(c.run(asNode("status")...)[0].Problems) }
-			eventually(t, "status reports the loss", func() bool { return strings.Contains(problems(), "accept-loss") })
+			eventually(t, "status reports the loss", func() bool { return strings.Contains(problems(), "has no quorum") })
 			if listed := c.run(asNode("token", "list")...); len(listed) != 1 {
 				t.Errorf("the operator sees %d tokens to check, want one", len(listed))
 			}
-			c.run(asNode("accept-loss", "--yes", fmt.Sprint("--keep-tokens=", keep))...)
+			c.run(asNode("recover", lostFlag(lost), fmt.Sprint("--keep-tokens=", keep))...)
 			eventually(t, "status has no problems", func() bool { return problems() == "[]" })
 
 			if old := c.start("append", "s", "x", "--ca", c.CA(), "--token", c.root); keep {

@@ -5,7 +5,6 @@ package test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -40,8 +39,7 @@ func TestUnsureEventsAreGivenOnlyToThoseWhoAsk(t *testing.T) {
 		check(t, os.RemoveAll(n.Dir))
 		check(t, n.Start())
 	}
-	eventually(t, "status reports the loss", func() bool { return strings.Contains(fmt.Sprint(c.run("status")[0].Problems), "accept-loss") })
-	c.run("accept-loss", "--yes")
+	c.run("recover", lostFlag(lost))
 	c.run("append", "s", "after")
 
 	get := func(query string) string {

@@ -81,7 +81,7 @@ as TIDELINE_MAX_BYTES, and so on. A flag beats a variable. Durations are like
 	}
 	group("Events", newAppendCommand(), newReadCommand(), newWatchCommand(), newFenceCommand(), newMarkCommand())
 	group("Registry", newRegisterCommand(), newDiscoverCommand())
-	group("Cluster", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(), newNodeCommand(), newUpgradeCommand(), newVouchCommand(), newAcceptLossCommand(), newBenchCommand())
+	group("Cluster", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(), newNodeCommand(), newUpgradeCommand(), newVouchCommand(), newRecoverCommand(), newAcceptLossCommand(), newBenchCommand())
 	group("Security", newCertsCommand(), newTokenCommand())
 	group("Backups", newBackupCommand(), newRestoreCommand())
 	root.AddCommand(newVersionCommand(), newBenchNodeCommand(), newBenchThrottleCommand(), newBenchWorkerCommand(), newSuperviseCommand())

@@ -119,7 +119,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 		}
 	}
 	object := map[string]any{
-		"cluster": s.Cluster, "cluster_version": s.ClusterVersion, "leader": s.Leader, "map_version": s.MapVersion, "retention_ms": s.RetentionMs,
+		"cluster": s.Cluster, "history": s.History, "cluster_version": s.ClusterVersion, "leader": s.Leader, "map_version": s.MapVersion, "retention_ms": s.RetentionMs,
 		"shards": s.Shards, "shards_serving": s.ShardsServing, "shards_moving": s.ShardsMoving,
 		"shards_shortened": s.ShardsShortened, "nodes": nodes, "problems": append([]string{}, s.Problems...), "advice": advice,
 	}
@@ -137,8 +137,12 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 		if s.ShardsMoving > 0 {
 			serving += fmt.Sprintf(" and %d moving", s.ShardsMoving)
 		}
+		name := s.Cluster
+		if s.History != "" {
+			name += ", history " + s.History
+		}
 		fmt.Fprintf(out.stdout, "Cluster %s: %s, retention %v, cluster version %d, map version %d\n\n",
-			s.Cluster, serving, time.Duration(s.RetentionMs)*time.Millisecond, s.ClusterVersion, s.MapVersion)
+			name, serving, time.Duration(s.RetentionMs)*time.Millisecond, s.ClusterVersion, s.MapVersion)
 	}
 	if err := out.table(nodeRows(s)); err != nil {
 		return err

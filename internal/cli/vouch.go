@@ -88,12 +88,12 @@ func vouch(ctx context.Context, in invocation, yes bool) error {
 	return errors.Join(failures...)
 }
 
-// vouchPatience is how long the shards get to serve again.
-const vouchPatience = 5 * time.Second
+// servingPatience is how long the shards get to serve again.
+const servingPatience = 5 * time.Second
 
 // afterVouching says what has come of it. A shard that had two replicas on absent nodes stays down.
 func afterVouching(ctx context.Context, in invocation, absent string) string {
-	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
+	ctx, cancel := context.WithTimeout(ctx, servingPatience)
 	defer cancel()
 	if err := awaitServing(ctx, in); err != nil {
 		return fmt.Sprintf("Without %s, %v. Remove no node yet, since a shard that is down may need its disk.", absent, err)

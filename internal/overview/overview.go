@@ -38,6 +38,9 @@ func Summarize(s client.Status) *api.StatusResponse {
 	if newest.Cluster != 0 {
 		summary.Cluster = fmt.Sprintf("%016x", newest.Cluster)
 	}
+	if newest.History != 0 {
+		summary.History = fmt.Sprintf("%016x", newest.History)
+	}
 	for _, shard := range shards {
 		if shard.Serving {
 			summary.ShardsServing++
@@ -53,7 +56,7 @@ func Summarize(s client.Status) *api.StatusResponse {
 	// Causes come before their effects.
 	zones := ZonesOf(newest)
 	summary.Problems = slices.Concat(
-		splitProblems(s), RebuildWarnings(s), absenceProblems(s), linkProblems(s), overloadProblems(s), nodeProblems(summary.Nodes),
+		splitProblems(s), absenceProblems(s), linkProblems(s), overloadProblems(s), nodeProblems(summary.Nodes),
 		spellingProblems(newest), voterProblems(summary, zones), shardProblems(shards, zones), historyProblems(s), complaints(s))
 	return summary
 }

@@ -170,24 +170,13 @@ func TestAdviceOnTwoAbsentNodesSaysWhatLosesData(t *testing.T) {
 	}
 }
 
-// Node e is back on an old disk and cut off, and empty disks answer for its map's voters.
-func TestALossOfTheEpochStoreIsNotBelievedOnAnOldMap(t *testing.T) {
-	s := fiveInThreeZones()
-	stale := s.Nodes[4]
-	stale.MapVersion, stale.Leader = 3, ""
-	stale.Losses, stale.Problems = []*api.Loss{{EpochStore: true}}, []string{"lost its quorum for good"}
-	expectProblems(t, s, "e says that the epoch store is lost, but a has a newer map", "e: lost its quorum for good")
-
-	stale.MapVersion = 10
-	expectProblems(t, s, "e: lost its quorum for good")
-
-	stale.MapVersion, stale.Cluster = 3, 8
-	expectProblems(t, s, "not all of one cluster", "e: lost its quorum for good")
-}
-
 func TestASecondClusterOrStoreIsAProblem(t *testing.T) {
 	s := healthy("", "", "")
 	s.Nodes[2].Cluster++
+	expectProblems(t, s, "not all of one cluster")
+
+	s = healthy("", "", "")
+	s.Nodes[2].History++
 	expectProblems(t, s, "not all of one cluster")
 
 	s = healthy("", "", "")

@@ -7,9 +7,10 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
-// splitProblems names the nodes that go by another cluster's map, or by another store's.
+// splitProblems names the nodes that go by another cluster's map, or by another history's.
 // Each side may be well by itself, and the rest of the account is of one side only.
 func splitProblems(s client.Status) []string {
 	others := Apart(s)
@@ -24,13 +25,13 @@ func splitProblems(s client.Status) []string {
 func Apart(s client.Status) (others []string) {
 	newest := Newest(s)
 	for _, n := range s.Nodes {
-		if hasMap(n) && (n.Cluster != newest.Cluster || !IsMember(newest, n.Address)) {
+		if hasMap(n) && (n.Cluster != newest.Cluster || n.History != newest.History || !IsMember(newest, n.Address)) {
 			others = append(others, n.Address)
 		}
 	}
 	// Once a client knows one cluster, the nodes of another refuse it.
 	for addr, why := range s.Silent {
-		if errors.Is(why, client.ErrInvalid) && !IsMember(newest, addr) {
+		if errors.Is(why, client.ErrInvalid) && !IsMember(newest, addr) || errors.Is(why, clientcore.ErrOtherHistory) {
 			others = append(others, addr)
 		}
 	}

@@ -24,24 +24,23 @@ func (s *saboteur) loseTwoDisks() error {
 	if err != nil {
 		return err
 	}
-	sleep(s.ctx, callTimeout+2*time.Second)                             // No call from before the loss is left to be retried.
-	if listed, _ := s.command(s.ctx, "accept-loss"); len(listed) == 0 { // Without --yes it exits 1.
-		return errors.New("accept-loss lists nothing, though two disks are lost")
-	}
-	sleep(s.ctx, 2*time.Second)
+	sleep(s.ctx, callTimeout+4*time.Second) // No call from before the loss is left to be retried.
 	if s.status(s.ctx) == nil {
 		return errors.New("status shows no problem, though two disks are lost")
 	}
-	if err := s.acceptLoss(); err != nil {
+	if err := s.acceptLoss(nodes[1:]); err != nil {
 		return err
 	}
 	sleep(s.ctx, 10*time.Second)
 	return errors.Join(s.restart(syscall.SIGKILL, s.outage, s.nodes...), s.awaitRepair(s.ctx))
 }
 
-// acceptLoss goes on until status shows a whole cluster, since one loss can hide another.
-func (s *saboteur) acceptLoss() error {
+// acceptLoss recovers without the lost disks, and goes on until status shows a whole cluster, since one loss can hide another.
+func (s *saboteur) acceptLoss(lost []*node) error {
 	defer s.rec.finish(op{Kind: kindLoss, Sent: s.rec.now()}, nil)
+	if _, err := s.command(s.ctx, "recover", "--lost", lost[0].addr+","+lost[1].addr); err != nil {
+		return err
+	}
 	for deadline := time.Now().Add(settleLimit); ; {
 		_, acceptErr := s.command(s.ctx, "accept-loss", "--yes")
 		sleep(s.ctx, 2*time.Second)

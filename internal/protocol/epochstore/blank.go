@@ -2,6 +2,7 @@ package epochstore
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -9,21 +10,20 @@ import (
 // The restart check takes every other voter's log for a witness, which is sound while one disk at
 // a time is bad. But a voter whose Raft log was damaged knows that it has lost all of it: it is
 // blank. If those that are blank or replaced make up a quorum, they alone may have had the last
-// entries. None then votes, and the store is lost until an operator has it rebuilt. Unlike
+// entries. None then votes, and the store is lost until an operator recovers it. Unlike
 // the replaced, the blank stay members, since the rest of their disks may hold last copies.
 
 // isBlank reports whether this node has lost its Raft log, and nothing has yet made up for that.
-// It then starts a log from some peer's map, so the evidence is a damaged disk with no entries.
+// It then starts a log from some peer's map, so the evidence is a damaged disk whose log has never had an entry.
 // An old copy counts too, if a farewell has shown it up, in this boot or an earlier one.
 func (s *Store) isBlank() bool {
-	excused := s.excusedAt != 0 && s.host.Map != nil && s.host.Map.Version >= s.excusedAt
-	if !s.host.DiskDamaged() || s.raft != nil && !s.behind || excused {
+	if !s.host.DiskDamaged() || s.raft != nil && !s.behind {
 		return false
 	}
 	if f := s.farewell; f != nil {
 		return !s.isMadeGood(f.LastTerm, f.LastIndex)
 	}
-	return must(s.log.LastIndex()) < must(s.log.FirstIndex()) || !s.isMadeGood(s.log.hadTerm, s.log.hadIndex)
+	return !s.log.own || !s.isMadeGood(s.log.hadTerm, s.log.hadIndex)
 }
 
 // isMadeGood reports whether this node's log, or another voter's, is as new as a farewell's last entry.
@@ -56,13 +56,33 @@ func (s *Store) blankQuorum() (blank []shardmap.Member) {
 	return blank
 }
 
-// excuseBlank notes the boots that are blank as this node rebuilds the store at a version. What they
-// have lost was the old store's. A later boot may have lost entries of the new one, and is not excused.
-func (s *Store) excuseBlank(version uint64) {
-	s.excusedAt, s.excused = version, nil
-	for _, a := range s.answers {
-		if a.Blank {
-			s.excused = append(s.excused, a.from.Boot)
-		}
+// quorumProblem says what this node sees, if the voters that have answered with their disks and Raft logs can't
+// be a quorum. It advises nothing that gives those up: this node's map may be old, and the store sound.
+func (s *Store) quorumProblem() string {
+	voters, blank := s.host.Map.VoterList(), s.blankQuorum()
+	replaced := slices.DeleteFunc(slices.Clone(voters), func(voter shardmap.Member) bool {
+		a := s.answers[voter.Addr]
+		return !s.isRecent(a) || a.from.Node == voter.ID || !s.succeeds(a)
+	})
+	if 2*(len(replaced)+len(blank)) < len(voters) || s.Available() {
+		return ""
 	}
+	var seen []string
+	if len(replaced) > 0 {
+		seen = append(seen, "other disks answer at "+addresses(replaced)+" (put the old ones back, if they exist)")
+	}
+	if len(blank) > 0 {
+		seen = append(seen, "the Raft log is lost at "+addresses(blank)+" (don't wipe such a disk, which may have last copies)")
+	}
+	return "the epoch store has no quorum, by this node's map of " + addresses(s.host.Map.Members) + ": " + strings.Join(seen, ", and ") +
+		". If the cluster has had other members since, that map is old: mend the network. See docs/failures.md"
+}
+
+func addresses(members []shardmap.Member) string {
+	var addrs []string
+	for _, member := range members {
+		addrs = append(addrs, member.Addr)
+	}
+	slices.Sort(addrs)
+	return strings.Join(addrs, ", ")
 }

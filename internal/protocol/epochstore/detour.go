@@ -45,7 +45,7 @@ func (s *Store) hops() int {
 // That is less sure, so it is worth sealing only a shard whose appends are waiting.
 func (s *Store) HasDetour() bool {
 	next, _ := s.detour()
-	return next != 0 && s.host.Map.Version != s.lostMap
+	return next != 0
 }
 
 // tellSilentWriters sends the map to the members that have kept a shard through a long silence.
@@ -65,7 +65,7 @@ func (s *Store) tellSilentWriters(now time.Duration) {
 }
 
 func (s *Store) onUnaskedMap(encoded []byte) {
-	if m, err := shardmap.Decode(encoded); err == nil && m.Cluster == s.host.Map.Cluster {
-		s.publish(m)
+	if m, err := shardmap.Decode(encoded); err == nil {
+		s.consider(m)
 	}
 }

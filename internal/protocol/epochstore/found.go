@@ -21,7 +21,7 @@ func (s *Store) Found(o Order) error {
 	case len(o.Parties) < shardmap.Copies:
 		return fmt.Errorf("a cluster needs %d nodes or more, and there are %d", shardmap.Copies, len(o.Parties))
 	}
-	answers, err := s.gatherPledges(o)
+	answers, err := s.gatherPledges(o, nil)
 	if err != nil {
 		return err
 	}

@@ -59,6 +59,10 @@ func (s *Store) onJoin(from peer.Sender, join peer.Join) {
 	if join.Boot != s.host.From.Boot {
 		return
 	}
+	if s.host.Map.IsLone() {
+		s.takeSecond(from, join)
+		return
+	}
 	change := shardmap.MemberChange{Op: shardmap.Join, ID: from.Node, Addr: from.Addr, Zone: join.Zone}
 	if old, taken := s.host.Map.MemberAt(from.Addr); taken {
 		_, gone := s.host.Map.Tombstone(from.Node)
@@ -72,12 +76,18 @@ func (s *Store) onJoin(from peer.Sender, join peer.Join) {
 	}
 }
 
-// Astray says so if this node has no way to its epoch store, and another cluster answers at most of the
-// other addresses in --join. The directory may be the wrong one, or those addresses may have been given up while
-// the node was away. It can't tell which, so it waits, and meanwhile keeps new clients from taking it for their cluster.
+// Astray says why new clients should not take this node for their cluster, or returns "". That is so if it has no way to
+// an epoch store, and is a lone survivor, hears another history, or finds another cluster at most of the other addresses in
+// --join. The directory may then be the wrong one, or those addresses may have been given up while the node was away.
 func (s *Store) Astray() string {
 	if s.host.Map != nil && s.raft != nil && s.Available() {
 		return ""
+	}
+	if problem := s.OtherHistory(); problem != "" {
+		return problem
+	}
+	if m := s.host.Map; m != nil && m.IsLone() {
+		return "recovered, and the only member: nothing is served until a second joins. Start two nodes or more with empty data directories, and --join " + s.host.From.Addr
 	}
 	var others int
 	var foreign []answer

@@ -85,10 +85,7 @@ func (s *Store) isLed(member shardmap.Member) bool {
 
 // Available reports whether the epoch store had a quorum a heartbeat ago, and
 // this node a way to it. Only then is a shard worth sealing.
-func (s *Store) Available() bool {
-	// Sealing by the map of a lost store would turn an end that is known into a guess.
-	return s.host.Map.Version != s.lostMap && (s.Leader() != 0 || s.relay() != 0)
-}
+func (s *Store) Available() bool { return s.Leader() != 0 || s.relay() != 0 }
 
 // lead does a leader's work, or sees to it that there is a leader.
 func (s *Store) lead() {

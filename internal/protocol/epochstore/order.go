@@ -7,18 +7,20 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // No node can tell a first start from one after every disk in its reach was wiped, or a quorum that
-// is gone from one that is cut off. So only an operator's order begins a cluster (found.go).
+// is gone from one that is cut off. So only an operator's order begins a cluster (found.go)
+// or a new history of one (recover.go).
 //
 // The order goes to one node, which asks each node that it names to pledge itself. It names their
 // boots, so a copy that arrives after any of them has restarted, perhaps on another disk, does
 // nothing. The node that is asked keeps nothing of the order: the operator's client repeats it.
 
-// An Order is an operator's word to begin a cluster.
+// An Order is an operator's word to begin a cluster or a history.
 type Order struct {
 	// ID is random, and becomes the id of what the order begins.
 	ID      uint64
@@ -38,7 +40,7 @@ func pendingf(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrPending, fmt.Sprintf(format, args...))
 }
 
-// A pledge keeps a node out of other orders, so that two operators at once don't begin two clusters with it.
+// A pledge keeps a node out of other orders, so that two operators at once don't begin two things with it.
 type pledge struct {
 	order uint64
 	// at is when it was last asked for.
@@ -56,7 +58,8 @@ func (s *Store) pledgeTo(order uint64) bool {
 }
 
 // gatherPledges asks every party for its pledge, and returns their answers once all have given it.
-func (s *Store) gatherPledges(o Order) (answers []answer, err error) {
+// heldFrom is as in peer.Order.
+func (s *Store) gatherPledges(o Order, heldFrom []record.Epoch) (answers []answer, err error) {
 	if !slices.Contains(o.Parties, Party{s.host.From.Addr, s.host.From.Boot}) {
 		return nil, restarted(s.host.From.Addr)
 	}
@@ -64,7 +67,7 @@ func (s *Store) gatherPledges(o Order) (answers []answer, err error) {
 		return nil, pendingf("%s is carrying out another order", s.host.From.Addr)
 	}
 	for _, p := range o.Parties {
-		s.askAt(p.Addr).Order = &peer.Order{ID: o.ID, Boot: p.Boot}
+		s.askAt(p.Addr).Order = &peer.Order{ID: o.ID, Boot: p.Boot, HeldFrom: heldFrom}
 	}
 	for _, p := range o.Parties {
 		switch a := s.pledges[p.Addr]; {

@@ -35,7 +35,6 @@ func (s *Store) ask() {
 		for _, member := range m.Members {
 			addrs = append(slices.Clip(addrs), member.Addr)
 		}
-		addrs = append(addrs, s.outsiders()...)
 	}
 	// The successor of a replaced disk may have restarted, and forgotten who called.
 	if m != nil && s.Leader() == s.host.ID() {
@@ -46,6 +45,7 @@ func (s *Store) ask() {
 		addrs = append(slices.Clip(addrs), s.newer.addr)
 		s.newer.version = 0
 	}
+	addrs, s.toAsk = slices.Concat(addrs, s.toAsk), nil
 	for _, addr := range addrs {
 		s.askAt(addr)
 	}
@@ -54,11 +54,13 @@ func (s *Store) ask() {
 func (s *Store) askAt(addr string) *peer.StatusRequest {
 	ask := &peer.StatusRequest{Addr: addr, Farewell: s.farewellFor(addr), Fence: s.fence}
 	if m := s.host.Map; m != nil {
-		if ask.MapVersion = m.Version; m.Version == s.lostMap {
-			ask.HeldFrom = m.OpenEpochs()
-		}
+		ask.MapVersion = m.Version
 	}
-	s.host.To(addr, peer.Control).StatusRequest = ask
+	e := s.host.To(addr, peer.Control)
+	if earlier := e.StatusRequest; earlier != nil { // It was made in this turn, and must lose nothing that it asks for.
+		ask.Order, ask.Survey = earlier.Order, earlier.Survey
+	}
+	e.StatusRequest = ask
 	return ask
 }
 
@@ -66,8 +68,9 @@ func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
 	m := s.host.Map
 	s.caughtUp = s.caughtUp || beat.Health.Leads && m.Term >= beat.Health.Term && m.Version >= beat.MapVersion
 	// A member that this node has never heard of gets no heartbeats, and so always lists it as unheard.
-	if beat.MapVersion > m.Version && !m.Has(from.Node) && !slices.Contains(s.newerCallers, from.Addr) {
-		s.newerCallers = append(s.newerCallers, from.Addr)
+	if beat.MapVersion > m.Version && !m.Has(from.Node) {
+		s.newerCaller = call{addr: from.Addr, at: s.host.Now()}
+		s.askSoon(from.Addr)
 	}
 	if _, gone := m.Tombstone(from.Node); gone {
 		// No one else speaks to a former member, so tell it here.
@@ -81,21 +84,20 @@ func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
 func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	s.noteFence(from, ask)
 	standing := &peer.RaftStatus{
-		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone, Founders: s.Join,
+		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone,
 		Term: s.log.savedTerm, Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
 		SavedMap: s.log.savedMap(), Blank: s.isBlank(),
 	}
 	if o := ask.Order; o != nil {
-		standing.Order, standing.KnownCluster = o.ID, s.knownCluster()
+		standing.Order, standing.KnownCluster, standing.Held = o.ID, s.knownCluster(), s.heldFrom(o.HeldFrom)
 		standing.Pledged = o.Boot == s.host.From.Boot && s.pledgeTo(o.ID)
 	}
-	if slices.Contains(s.excused, from.Boot) {
-		standing.ExcusedAt = s.excusedAt
+	if m := s.host.Map; m != nil {
+		standing.MapVersion, standing.History, standing.Available = m.Version, m.History(), ask.Order != nil && s.Available()
 	}
 	standing.LastTerm, standing.LastIndex = s.log.last()
 	standing.Promoting = s.log.pendingPromotions()
 	s.keepFarewell(from, ask, standing)
-	standing.Held = s.heldFrom(ask.HeldFrom)
 	if m := s.host.Map; ask.Survey && m != nil && m.Version >= ask.MapVersion {
 		standing.Surveyed, standing.WholeShards = true, s.WholeShards()
 	}
@@ -118,34 +120,39 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 	if s.host.Map != nil && from.Addr != standing.Asked && s.host.Map.Knows(standing.Asked) {
 		return
 	}
+	m, err := shardmap.Decode(standing.Map)
+	standing.Map = nil
+	a := answer{from: from, RaftStatus: standing, at: s.host.Now()}
+	if standing.Order != 0 {
+		s.pledges[standing.Asked] = a
+	}
+	if own := s.host.Map; own != nil && !s.foreign(from) && standing.MapVersion != 0 && standing.History != own.History() {
+		s.otherHistory = call{from.Addr, standing.History, a.at}
+		if err == nil {
+			s.consider(m)
+		}
+		return
+	}
 	// A late answer to the first round must not replace one to the second. Its log may
 	// lack an entry that this node has forgotten.
 	if last := s.answers[standing.Asked]; last.from.Node == from.Node && standing.Term < s.fence && s.fence <= last.Term {
 		return
 	}
-	encoded := standing.Map
-	standing.Map = nil
-	s.answers[standing.Asked] = answer{from: from, RaftStatus: standing, at: s.host.Now()}
-	if standing.Order != 0 {
-		s.pledges[standing.Asked] = s.answers[standing.Asked]
-	}
-	if s.foreign(from) {
+	if s.answers[standing.Asked] = a; s.foreign(from) {
 		return
 	}
-	s.excusedAt = max(s.excusedAt, standing.ExcusedAt)
 	if standing.Farewell != nil && s.farewell == nil {
 		s.inherit(standing.Farewell)
 	}
 	if standing.Asked == s.retirement.keeper && s.retirement.keeper != "" {
 		s.onKeepersAnswer(standing)
 	}
-	m, err := shardmap.Decode(encoded)
 	switch {
 	case s.host.Map == nil && err == nil:
 		s.join(from, standing, m)
 	case err == nil && m.Cluster == s.host.Map.Cluster && m.Version > s.host.Map.Version:
 		s.host.Count(coverage.MapFromPeer)
-		s.publish(m)
+		s.consider(m)
 	}
 	if s.host.Map != nil {
 		s.check()

@@ -19,10 +19,12 @@ func (s *Session) admin(r *api.Request) {
 		s.vouch(r)
 	case m.Found != nil:
 		s.obey(r, m.Found, n.store.Found)
-	case m.AcceptLoss && n.log != nil:
-		s.acceptLoss(r)
+	case m.Recover != nil:
+		s.recover(r)
 	case n.log == nil || !n.store.Available():
 		s.fail(r, api.Code_RETRY, n.store.Problem())
+	case m.AcceptLoss:
+		s.acceptLoss(r)
 	case m.FinishUpgrade != 0:
 		s.finishUpgrade(r)
 	case m.Hold != 0:

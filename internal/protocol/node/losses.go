@@ -13,9 +13,6 @@ import (
 // the loss, so the client's retries make up for a lost proposal or a restart.
 
 func (n *Node) losses() (losses []*api.Loss) {
-	if n.store.Lost() {
-		losses = append(losses, &api.Loss{EpochStore: true})
-	}
 	for _, l := range n.log.Losses() {
 		losses = append(losses, &api.Loss{Shard: uint32(l.Shard), Epoch: uint64(l.Epoch), From: uint64(l.Range.From), To: uint64(l.Range.To)})
 	}
@@ -23,26 +20,12 @@ func (n *Node) losses() (losses []*api.Loss) {
 }
 
 func (s *Session) acceptLoss(r *api.Request) {
-	store := s.node.store
-	order := shardmap.Order{UnixSeconds: r.Admin.UnixSeconds, KeepTokens: r.Admin.KeepTokens}
-	switch rebuild := slices.ContainsFunc(r.Admin.Losses, (*api.Loss).GetEpochStore); {
-	case store.Available():
-		s.giveUpRecords(r)
-	case rebuild && s.hasToken():
-		s.fail(r, api.Code_DENIED, needsCertificate)
-	case rebuild && store.Rebuild(order, func() { s.giveUpRecords(r) }):
-	default:
-		s.fail(r, api.Code_RETRY, store.Problem())
-	}
-}
-
-func (s *Session) giveUpRecords(r *api.Request) {
 	n := s.node
 	var left []shardmap.Loss
 	for _, l := range r.Admin.Losses {
 		span := record.Range{From: record.Offset(l.From), To: record.Offset(l.To)}
 		loss := shardmap.Loss{Shard: record.ShardID(l.Shard), Epoch: record.Epoch(l.Epoch), Range: span}
-		if !l.EpochStore && !n.host.Map.Accepted(loss) {
+		if !n.host.Map.Accepted(loss) {
 			left = append(left, loss)
 		}
 	}

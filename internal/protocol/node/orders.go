@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
@@ -30,4 +31,14 @@ func (s *Session) obey(r *api.Request, given *api.Order, carryOut func(epochstor
 	default:
 		s.Send(&api.Response{Id: r.Id})
 	}
+}
+
+func (s *Session) recover(r *api.Request) {
+	given := r.Admin.Recover
+	if given.Above > api.MaxAbove {
+		s.fail(r, api.Code_INVALID, fmt.Sprintf("offsets can't go on above %d: the limit is %d", given.Above, uint64(api.MaxAbove)))
+		return
+	}
+	recovery := shardmap.Recovery{UnixSeconds: r.Admin.UnixSeconds, Above: given.Above, KeepTokens: r.Admin.KeepTokens}
+	s.obey(r, given, func(o epochstore.Order) error { return s.node.store.Recover(o, given.Lost, recovery) })
 }

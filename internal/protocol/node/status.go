@@ -18,6 +18,8 @@ type served struct{ events, renewals, expiries, marks, revivals, lookups, scans 
 func (n *Node) problems() (problems []string) {
 	if problem := n.store.Problem(); problem != "" {
 		problems = append(problems, problem)
+	} else if problem := n.store.OtherHistory(); problem != "" {
+		problems = append(problems, problem)
 	}
 	if n.log != nil {
 		problems = slices.Concat(problems, n.log.Problems(), n.detector.Problems())
@@ -104,7 +106,7 @@ func (n *Node) Status() *api.NodeStatus {
 			status.UnheardLeases += uint64(s.registry.Leases.Unheard())
 		}
 	}
-	status.Losses, status.RebuildAwaits, status.SavedMapVersion = n.losses(), n.store.RebuildAwaits(), n.store.SavedMap()
+	status.History, status.Losses, status.SavedMapVersion = m.History(), n.losses(), n.store.SavedMap()
 	return status
 }
 

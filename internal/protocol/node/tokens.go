@@ -47,10 +47,10 @@ func (s *Session) mayRead(name string) bool {
 	return !s.hasToken() || token != nil && token.Rights.Need(access.Read, name) == nil
 }
 
-// TokensToKeep returns the tokens that a rebuild from this node's map could keep, if one is due.
+// TokensToKeep returns the tokens that a recovery from this node's map could keep, if there is no quorum.
 // They are only to be shown, since any may have been revoked.
 func (n *Node) TokensToKeep() (tokens access.Tokens, due bool) {
-	if !n.store.Lost() {
+	if !n.store.LongUnavailable() {
 		return tokens, false
 	}
 	return n.host.Map.Tokens, true

@@ -15,7 +15,7 @@ type MetaMessages struct {
 	Join          *Join          `cbor:"3,keyasint,omitempty"`
 	Raft          [][]byte       `cbor:"4,keyasint,omitempty"`
 	Proposals     []Proposal     `cbor:"5,keyasint,omitempty"`
-	// Map is for a writer that may have no way to ask for it.
+	// Map is for a writer that may have no way to ask for it, or for the members of a new history.
 	Map []byte `cbor:"6,keyasint,omitempty"`
 	// Tokens comes with records and confirmations, for a node whose map may lack a revocation.
 	Tokens *LiveTokens `cbor:"7,keyasint,omitempty"`
@@ -38,8 +38,6 @@ type StatusRequest struct {
 	Fence uint64 `cbor:"3,keyasint,omitempty"`
 	// Survey asks which shards the receiver has whole, since an operator wants a member removed.
 	Survey bool `cbor:"4,keyasint,omitempty"`
-	// HeldFrom has an epoch for each shard, if the sender has seen the epoch store lost.
-	HeldFrom []record.Epoch `cbor:"6,keyasint,omitempty"`
 	// Order asks the receiver to pledge itself to an operator's order: see epochstore/order.go.
 	Order *Order `cbor:"7,keyasint,omitempty"`
 }
@@ -48,6 +46,8 @@ type StatusRequest struct {
 type Order struct {
 	ID   uint64        `cbor:"1,keyasint"`
 	Boot shardmap.Boot `cbor:"2,keyasint"`
+	// HeldFrom has an epoch for each shard, if the order is to recover.
+	HeldFrom []record.Epoch `cbor:"3,keyasint,omitempty"`
 }
 
 // RaftStatus is a node's place in the epoch store.
@@ -56,9 +56,11 @@ type RaftStatus struct {
 	Asker shardmap.Boot `cbor:"1,keyasint"`
 	// Stamp is the sender's clock, for a Join to quote.
 	Stamp time.Duration `cbor:"2,keyasint"`
-	// Zone and Founders are how the sender was started.
-	Zone     string   `cbor:"3,keyasint,omitempty"`
-	Founders []string `cbor:"4,keyasint,omitempty"`
+	// Zone is how the sender was started.
+	Zone string `cbor:"3,keyasint,omitempty"`
+	// MapVersion and History are those of the sender's map, or 0 if it has none.
+	MapVersion uint64 `cbor:"4,keyasint,omitempty"`
+	History    uint64 `cbor:"17,keyasint,omitempty"`
 	// Term, LastTerm and LastIndex are the sender's synced Raft term and its last entry.
 	Term      uint64 `cbor:"5,keyasint,omitempty"`
 	LastTerm  uint64 `cbor:"6,keyasint,omitempty"`
@@ -83,8 +85,6 @@ type RaftStatus struct {
 	Damaged bool `cbor:"69,keyasint,omitempty"`
 	// Blank means that the sender has lost its Raft log, and has yet to make up for it.
 	Blank bool `cbor:"16,keyasint,omitempty"`
-	// ExcusedAt is the version at which the sender rebuilt the store, if the asker was blank then.
-	ExcusedAt uint64 `cbor:"17,keyasint,omitempty"`
 	// SavedMap is the version of a map whose voters are those on the sender's disk.
 	SavedMap uint64 `cbor:"11,keyasint,omitempty"`
 	// Order is the id of the request's order, and Pledged says that the sender takes part in it.
@@ -92,11 +92,13 @@ type RaftStatus struct {
 	Order        uint64 `cbor:"19,keyasint,omitempty"`
 	Pledged      bool   `cbor:"20,keyasint,omitempty"`
 	KnownCluster string `cbor:"12,keyasint,omitempty"`
+	// Available, in the answer to an order, says that the sender reaches a leader.
+	Available bool `cbor:"200,keyasint,omitempty"`
 	// Surveyed answers a Survey, once the sender has the asker's map. WholeShards are
 	// then those that it is a home of, and lacks nothing of.
 	Surveyed    bool             `cbor:"13,keyasint,omitempty"`
 	WholeShards []record.ShardID `cbor:"14,keyasint,omitempty"`
-	// Held has, for each epoch in the StatusRequest's HeldFrom, what the sender's disk holds of that shard from there on.
+	// Held has, for each epoch in the order's HeldFrom, what the sender's disk holds of that shard from there on.
 	Held [][]record.Stretch `cbor:"18,keyasint,omitempty"`
 }
 

@@ -23,7 +23,7 @@ type Command struct {
 	Introduce []NodeID       `cbor:"18,keyasint,omitempty"`
 	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
 	By access.TokenID `cbor:"20,keyasint,omitempty"`
-	// UnixSeconds is the clock of the operator who accepted Losses. See rebuild.go.
+	// UnixSeconds is the clock of the operator who accepted Losses. See recover.go.
 	UnixSeconds int64 `cbor:"29,keyasint,omitempty"`
 	// Limited says that a node has a limit on retained bytes.
 	Limited bool `cbor:"130,keyasint,omitempty"`
@@ -140,7 +140,7 @@ func (m *Map) close(c Close) {
 		shared = min(end, max(c.Sure, open.Start))
 		c.End, c.Epoch = lost.To, max(last+guessedEpochs, record.Epoch(m.Floor))
 	}
-	s.Found = nil
+	s.Found, s.MustSkip = nil, false
 	m.noteBranch(s, record.Range{From: shared, To: c.End})
 	s.Add(Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,

@@ -16,7 +16,7 @@ func TestAFoundEpochEndsAtTheFirstRecordOfALaterOne(t *testing.T) {
 	held := func(epoch record.Epoch, from, to record.Offset) record.Stretch {
 		return record.Stretch{Epoch: epoch, Range: record.Range{From: from, To: to}}
 	}
-	m := stale.Rebuild(1, nil, Order{}).WithFound([][]record.Stretch{{
+	m := stale.Recover(Recovery{}).WithFound([][]record.Stretch{{
 		held(9, 30, 33), held(9, 35, 40), // Damage has left a gap.
 		held(8, 31, 36),                  // A close dropped all of these.
 		held(6, 15, 20), held(6, 18, 25), // Nothing is left from there to epoch 9.

@@ -68,6 +68,8 @@ type Shard struct {
 	Abandoned record.Epoch `cbor:"8,keyasint,omitempty"`
 	// RebuiltIn is the epoch that was open when the map was last rebuilt. The lost store may have closed it.
 	RebuiltIn record.Epoch `cbor:"31,keyasint,omitempty"`
+	// MustSkip has that epoch end on a guess even if it is still open, since the operator wants higher offsets.
+	MustSkip bool `cbor:"201,keyasint,omitempty"`
 	// Found is what the members' disks then held of that epoch and later ones, until it is closed. See found.go.
 	Found []record.Stretch `cbor:"34,keyasint,omitempty"`
 	// Unsure is the records of such epochs that were not known to be committed. They may have been

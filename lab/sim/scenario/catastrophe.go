@@ -11,7 +11,7 @@ import (
 
 // catastrophe destroys two disks at once, under load. That is beyond the
 // promises, so the checkers stop. What must still hold is that an operator who
-// accepts the loss gets a cluster that is whole and serves again.
+// recovers, and accepts the loss, gets a cluster that is whole and serves again.
 func (s *story) catastrophe() {
 	s.Tracef("two disks are lost at once")
 	for _, u := range s.users {
@@ -33,6 +33,12 @@ func (s *story) catastrophe() {
 	s.Every(time.Second, func() {
 		for _, n := range nodes {
 			s.users[0].Admin(n, s.LossAccepted())
+		}
+	})
+	// The nodes must refuse this unless the quorum is lost.
+	s.Every(3*time.Second, func() {
+		if to, admin := s.Recovery(s.retired...); to != nil {
+			s.Repeat(to, admin, 2*time.Second)
 		}
 	})
 	s.Await("the cluster to be whole", func() error {

@@ -70,8 +70,10 @@ func TestARebuildKeepsEveryAcknowledgedEventThatADiskStillHas(t *testing.T) {
 					n.Start()
 				}
 			}
-			s.untilSaid("lost its quorum for good")
+			s.untilSaid(noQuorum)
 			s.client.Timeout = sim.Patience
+			s.recover()
+			s.Run(3 * time.Second)
 			for deadline := s.Now() + time.Minute; len(s.Losses()) > 0; s.Run(3 * time.Second) {
 				s.acceptLoss()
 				s.expect(s.Now() < deadline, "there are still losses: %v", s.Losses())

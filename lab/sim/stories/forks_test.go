@@ -263,8 +263,8 @@ func TestAWatcherIsToldNothingOfAForkThatTheMapLacks(t *testing.T) {
 	s.WaivePromises()
 	survivor := s.Writer(0)
 	replaceDisks(s.Others(survivor)...)
-	s.untilSaid("lost its quorum for good")
-	s.client.Admin(survivor, s.LossAccepted())
+	s.untilSaid(noQuorum)
+	s.startRecovery()
 	s.until(func() bool { return w.Resyncs > 0 })
 	s.expect(s.Map().Shards[0].Fork.Epoch != 0, "the watcher has a state that may yet be dropped")
 }

@@ -22,14 +22,12 @@ func (s *story) startAndInit() {
 	s.Init(s.Nodes...)
 }
 
-// repeat sends a node an operator's request for as long as it says to try again, but for five seconds at most.
+// repeat sends a node an operator's request for as long as it says to try again, but for five seconds at most. It returns the last answer.
 func (s *story) repeat(n *sim.Node, admin *api.Admin) *api.Response {
 	s.t.Helper()
-	for limit := s.Now() + 5*time.Second; ; s.Run(20 * time.Millisecond) {
-		if answer := s.Tell(n, admin).Wait(); answer.Code != api.Code_RETRY || s.Now() > limit {
-			return answer
-		}
-	}
+	call := s.Repeat(n, admin, 5*time.Second)
+	s.Try(6*time.Second, call.IsFinal)
+	return call.Answers[len(call.Answers)-1]
 }
 
 // expectRefused wants a node to refuse an operator's request for good, with these words.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -182,7 +181,7 @@ func TestAnOldDiskRebuildsNothingWhileAListedNodeIsSilent(t *testing.T) {
 			restored.Start()
 			s.Run(5 * time.Second)
 			s.expect(len(s.Losses()) == 0, "status lists a loss")
-			s.untilSaid(newer[0].Addr, "may have a newer map")
+			s.untilSaid("that map is old")
 			s.acceptLoss(&api.Loss{EpochStore: true})
 			s.end("acknowledged")
 		})
@@ -209,7 +208,10 @@ func TestAnOldDiskHeedsTheCallsOfMembersThatItDoesNotKnow(t *testing.T) {
 			s.Run(5 * time.Second)
 			s.expect(len(s.Losses()) == 0, "status lists a loss")
 			s.expect(restored.Map().Has(newer[0].ID()) == answered, "%v has map %d", restored, restored.Map().Version)
-			s.acceptLoss(&api.Loss{EpochStore: true})
+			if !answered {
+				_, recovery := s.Recovery(append(newer, retired...)...)
+				s.expectRefused(restored, recovery, "with a newer map")
+			}
 			s.end("acknowledged")
 		})
 	}
@@ -217,9 +219,6 @@ func TestAnOldDiskHeedsTheCallsOfMembersThatItDoesNotKnow(t *testing.T) {
 
 // No list names the members that have joined since, and none of them is heard.
 func TestAnOldDiskThatIsCutOffFromAllNewerMembersRebuildsNothing(t *testing.T) {
-	if knownbug.Expect(t, "rebuild-beside-a-sound-store", `a store that works is said to be lost`) {
-		return
-	}
 	s := begin(t, sim.Config{})
 	restored, retired, newer, old := s.outgrowADisk()
 	restored.Crash()
@@ -235,10 +234,15 @@ func TestAnOldDiskThatIsCutOffFromAllNewerMembersRebuildsNothing(t *testing.T) {
 	s.end("acknowledged")
 }
 
-func TestTheAdviceToRebuildSaysWhichMembersItAssumes(t *testing.T) {
+func TestStatusSaysWhatItSeesOfALostQuorumAndAdvisesNoRecovery(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.loseTheQuorum()
-	s.untilSaid("accept-loss", "if the cluster has a member other than n1:7400, n2:7400, n3:7400", "the store may be sound")
+	s.Run(10 * time.Second)
+	s.untilSaid(noQuorum, "map of n1:7400, n2:7400, n3:7400", "other disks answer at", "that map is old")
+	problems := strings.Join(overview.Summarize(askAll(s.Nodes...)).Problems, "\n")
+	for _, command := range []string{"tideline recover", "accept-loss", "tideline init"} {
+		s.expect(!strings.Contains(problems, command), "status advises %s: %s", command, problems)
+	}
 }
 
 // Each node is asked before it has heard of the other removal.

@@ -3,6 +3,7 @@ package stories
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,9 +42,9 @@ func TestTwoVotersDisksAreLost(t *testing.T) {
 				survivor.Restart()
 			}
 			s.expectStopped()
-			s.untilSaid("the epoch store has lost its quorum for good", "accept-loss")
+			s.untilSaid(noQuorum)
 
-			s.acceptLoss()
+			s.recover()
 			next := s.client.Append(orders, "after").Must().Response
 			s.expect(next.Epoch > last.Epoch && next.Offset > last.Offset, "%v came after %v", next, last)
 			s.until(func() bool { return slices.Contains(w.Events(), "after") })
@@ -73,8 +74,8 @@ func TestARebuildKeepsWhatAForgottenCloseDroppedAndTellsItsReaders(t *testing.T)
 	s.WaivePromises()
 	replaceDisks(a, b)
 	s.Heal()
-	s.untilSaid("lost its quorum for good")
-	s.acceptLoss()
+	s.untilSaid(noQuorum)
+	s.recover()
 	s.until(func() bool { return w.Resyncs > 0 })
 	s.save("after")
 	s.Settle()
@@ -92,11 +93,11 @@ func TestAStaleCloseCannotReuseAForgottenEpoch(t *testing.T) {
 	s := begin(t, sim.Config{})
 	_, _, survivor := s.cast()
 	last, _ := s.loseTheQuorum()
-	s.untilSaid("lost its quorum for good")
+	s.untilSaid(noQuorum)
 	m := survivor.Map()
 	open := m.Shards[0].Open()
 
-	rebuilt := m.Rebuild(survivor.ID(), nil, shardmap.Order{})
+	rebuilt := m.Recover(shardmap.Recovery{History: 1})
 	stale := shardmap.Close{Epoch: open.Epoch, End: 1, Replicas: open.Replicas}
 	next := rebuilt.Apply(rebuilt.Version+1, rebuilt.Term, shardmap.Command{Closes: []shardmap.Close{stale}}).Shards[0].Open()
 	s.expect(uint64(next.Epoch) > last.Epoch && uint64(next.Start) > last.Offset, "epoch %d opens at %d", next.Epoch, next.Start)
@@ -106,9 +107,9 @@ func TestASecondRebuildFromTheSameMapReusesNoPosition(t *testing.T) {
 	s := begin(t, sim.Config{})
 	_, _, survivor := s.cast()
 	s.loseTheQuorum()
-	s.untilSaid("lost its quorum for good")
+	s.untilSaid(noQuorum)
 	stale := survivor.Disk.Clone()
-	s.acceptLoss()
+	s.recover()
 	first := s.client.Append(orders, "after the first").Must().Response
 	s.Settle()
 
@@ -116,9 +117,9 @@ func TestASecondRebuildFromTheSameMapReusesNoPosition(t *testing.T) {
 	survivor.Disk = stale
 	replaceDisks(s.Others(survivor)...)
 	survivor.Start()
-	s.untilSaid("lost its quorum for good")
-	s.acceptLoss()
-	second := s.client.Append(orders, "after the second").Must().Response
+	s.untilSaid(noQuorum)
+	s.recover()
+	second := s.NewClient().Append(orders, "after the second").Must().Response
 	s.expect(second.Epoch > first.Epoch && second.Offset > first.Offset, "%v came after %v", second, first)
 }
 
@@ -128,7 +129,7 @@ func TestARebuildRevivesNoTokenUnlessToldToKeepThem(t *testing.T) {
 	text := access.Text(cluster, 1, "since revoked")
 	stale.Tokens = stale.Tokens.Apply(access.Change{Create: &access.Token{Serial: 1, Hash: access.Hash(text)}})
 	for keep, want := range map[bool]error{false: access.ErrWrong, true: nil} {
-		tokens := stale.Rebuild(1, nil, shardmap.Order{KeepTokens: keep}).Tokens
+		tokens := stale.Recover(shardmap.Recovery{History: 1, KeepTokens: keep}).Tokens
 		if _, err := tokens.Verify(cluster, text); err != want {
 			t.Errorf("with KeepTokens %t, the token gives %v", keep, err)
 		}
@@ -142,8 +143,8 @@ func TestARebuildRevivesNoTokenUnlessToldToKeepThem(t *testing.T) {
 func TestTheFirstWriteAfterALossSurvivesABrokenConnection(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.loseTheQuorum()
-	s.untilSaid("lost its quorum for good")
-	s.acceptLoss()
+	s.untilSaid(noQuorum)
+	s.recover()
 	s.Settle()
 	s.client.Admin(s.Writer(0), &api.Admin{Status: true}).Must() // Now the client is connected.
 	s.Run(5 * time.Second)
@@ -166,10 +167,11 @@ func TestAWriteThatBeginsAsSoonAsTheStoreIsRebuiltIsStored(t *testing.T) {
 			s.Run(time.Second)
 			s.WaivePromises()
 			replaceDisks(s.Others(survivor)...)
-			s.untilSaid("lost its quorum for good")
+			s.untilSaid(noQuorum)
 
 			newcomer := s.NewClientOf(survivor)
-			newcomer.Admin(survivor, s.LossAccepted()).Must()
+			s.Run(time.Second)
+			s.expect(s.repeat(s.Recovery()).Code == api.Code_OK, "the recovery failed")
 			newcomer.Append(orders, "after").Must()
 			s.Settle()
 			entries, _ := s.surviving(orders)
@@ -181,7 +183,7 @@ func TestAWriteThatBeginsAsSoonAsTheStoreIsRebuiltIsStored(t *testing.T) {
 func TestVotersDisksThatArePutBackInTimeLoseNothing(t *testing.T) {
 	s := begin(t, sim.Config{})
 	_, disks := s.loseTheQuorum()
-	s.untilSaid("lost its quorum for good", "put those back")
+	s.untilSaid(noQuorum, "put the old ones back")
 	for _, n := range s.Nodes {
 		if disks[n] != nil {
 			n.Crash()
@@ -201,8 +203,8 @@ func TestARestartedSurvivorRebuildsFromItsNewestMap(t *testing.T) {
 	s.WaivePromises()
 	replaceDisks(s.Nodes[:2]...)
 	s.Nodes[2].Restart()
-	s.untilSaid("lost its quorum for good")
-	s.acceptLoss()
+	s.untilSaid(noQuorum)
+	s.recover()
 	s.Settle()
 	entries, _ := s.surviving(orders)
 	s.expectList(payloads(entries), "in the last epoch")
@@ -211,18 +213,21 @@ func TestARestartedSurvivorRebuildsFromItsNewestMap(t *testing.T) {
 func TestLostVotersThatTurnUpAfterAllFormNoQuorum(t *testing.T) {
 	s := begin(t, sim.Config{})
 	_, disks := s.loseTheQuorum()
-	s.untilSaid("lost its quorum for good")
-	s.acceptLoss()
+	s.untilSaid(noQuorum)
+	s.recover()
 	s.save("after")
 	s.Settle()
 
-	// One at a time, since each is the loss of the disk that had taken its place.
+	// One at a time, since each takes the place of a disk. Their maps are from beyond the fork.
 	for _, n := range s.Nodes {
-		if disks[n] != nil {
+		if own := n.Disk; disks[n] != nil {
 			n.Crash()
 			n.Disk = disks[n]
 			n.Start()
 			s.Run(time.Second)
+			s.expect(!n.Running() && strings.Contains(n.Err.Error(), "has given up this node's disk"), "it has not stopped, but for %v", n.Err)
+			n.Disk = own
+			n.Start()
 			s.Settle()
 		}
 	}
@@ -239,10 +244,10 @@ func TestShardsThatOutliveTheEpochStoreLoseNothingWhenItIsRebuilt(t *testing.T) 
 			s.client.Keep(s.client.Register(billing, "a", ttl).Must())
 			s.save("before")
 			replaceDisks(s.Voters()[:lost]...)
-			s.untilSaid("lost its quorum for good")
+			s.untilSaid(noQuorum)
 			s.save("during")
 
-			s.acceptLoss()
+			s.recover()
 			s.Settle()
 			s.Writer(0).Crash()
 			s.save("after")
@@ -257,8 +262,8 @@ func TestTheEpochStoreIsNotRebuiltWhileAMemberIsSilent(t *testing.T) {
 	silent, version := s.Writer(0), s.Map().Version
 	replaceDisks(s.Voters()[:2]...)
 	silent.Crash()
-	s.untilSaid("lost its quorum for good", silent.Addr)
-	s.acceptLoss()
+	s.untilSaid(noQuorum)
+	s.expectNoRecovery(silent.Addr + " is a member too")
 	s.Run(5 * time.Second)
 	s.expect(s.Map().Version == version, "the map was rebuilt without a member that may have a newer one")
 }
@@ -269,7 +274,7 @@ func TestTheEpochStoreIsNotRebuiltForVotersThatAreOnlyDown(t *testing.T) {
 	replaceDisks(s.Nodes[0])
 	s.Nodes[1].Crash()
 	s.Run(10 * time.Second)
-	s.acceptLoss(&api.Loss{EpochStore: true})
+	s.expectNoRecovery(s.Nodes[1].Addr + " is a member too")
 	s.expect(len(s.Losses()) == 0 && !s.Map().Shards[0].IsAbandoned(), "something was given up")
 	s.end("kept")
 }
@@ -281,7 +286,7 @@ func TestTheEpochStoreIsNotRebuiltForWantOfALeader(t *testing.T) {
 	s.Drop(raft)
 	s.Leader().Restart()
 	s.Run(10 * time.Second)
-	s.acceptLoss(&api.Loss{EpochStore: true})
+	s.expectNoRecovery("most voters are left")
 	s.expect(s.Map().Shards[0].Abandoned == 0, "a store that had all its disks was rebuilt")
 	s.end("kept")
 }
@@ -334,7 +339,9 @@ func TestARebuildAfterRandomFaultsHidesNoLoss(t *testing.T) {
 			}
 			replaceDisks(voters[:2]...)
 			s.Heal()
-			s.untilSaid("lost its quorum for good")
+			s.untilSaid(noQuorum)
+			s.recover()
+			s.Run(3 * time.Second)
 			for s.client.Timeout = sim.Patience; len(s.Losses()) > 0; s.Run(3 * time.Second) {
 				s.acceptLoss()
 				s.expect(s.Now() < 2*time.Minute, "there are still losses: %v", s.Losses())

@@ -70,8 +70,10 @@ func TestARevokedTokenGivesUpNoRecords(t *testing.T) {
 func TestATokenThatWasRevokedOnLostDisksRebuildsNothing(t *testing.T) {
 	s := beginWithAdmins(t, sim.Config{})
 	s.loseTheQuorum()
-	s.untilSaid("the epoch store has lost its quorum for good")
-	s.orderAs(liveAdmin, s.LossAccepted()) // For all that the survivor knows, it is revoked too.
+	s.untilSaid(noQuorum)
+	s.Run(2 * time.Second)
+	_, recovery := s.Recovery()
+	s.orderAs(liveAdmin, recovery) // For all that the survivor knows, it is revoked too.
 	s.expect(s.Map().Floor == 0 && len(s.Map().Tokens.Live) == 1, "the store was rebuilt")
 }
 

@@ -40,9 +40,6 @@ func TestOneTokenCannotFillTheDisksForAnother(t *testing.T) {
 }
 
 func TestAWatcherThatResumesFromItsResyncAfterALossGetsNoSecond(t *testing.T) {
-	if knownbug.Expect(t, "second-resync-after-a-loss", `it was told to resync again`) {
-		return
-	}
 	s := begin(t, sim.Config{})
 	s.WaivePromises()
 	s.client.Register(billing, "a", time.Hour).Must()
@@ -50,10 +47,27 @@ func TestAWatcherThatResumesFromItsResyncAfterALossGetsNoSecond(t *testing.T) {
 	s.save("lost")
 	s.Run(time.Second)
 	replaceDisks(s.Nodes[:2]...)
-	s.untilSaid("accept-loss")
+	s.untilSaid(noQuorum)
+	s.recover()
+	s.Settle()
+	s.expectOneResyncInAll()
+}
+
+func TestAWatcherThatResumesFromItsResyncAfterALostStateGetsNoSecond(t *testing.T) {
+	if knownbug.Expect(t, "second-resync-after-a-loss", `it was told to resync again`) {
+		return
+	}
+	s := begin(t, sim.Config{Retention: 5 * time.Second})
+	s.client.Register(billing, "a", time.Hour).Must()
+	s.untilTrimmed()
+	s.WaivePromises()
+	s.damageTheCheckpoints()
 	s.acceptLoss()
 	s.Settle()
+	s.expectOneResyncInAll()
+}
 
+func (s *story) expectOneResyncInAll() {
 	first := s.resume(sim.Service(billing), 1)
 	s.Run(5 * time.Second)
 	s.expect(first.Resyncs > 0, "the watcher had no resync")

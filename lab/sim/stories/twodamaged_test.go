@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim"
@@ -46,9 +45,9 @@ func TestVotersThatHaveLostTheirRaftLogsDoNotGoOnFromAnOldMap(t *testing.T) {
 		s.expectStopped()
 		writer.Restart() // Its log has a map again, but not the entries that it lost.
 		s.expectStopped()
-		s.untilSaid("the epoch store has lost its quorum for good", "don't wipe")
+		s.untilSaid(noQuorum, "don't wipe")
 
-		s.acceptLoss()
+		s.recover()
 		next := s.client.Append(orders, "after").Must().Response
 		s.expect(next.Epoch > last.Epoch && next.Offset > last.Offset, "%v came after %v", next, last)
 		s.Settle()
@@ -77,8 +76,8 @@ func TestARebuildKeepsAnEpochThatBeganJustBeforeThePowerFailed(t *testing.T) {
 	for _, n := range s.Nodes {
 		n.Start()
 	}
-	s.untilSaid("the epoch store has lost its quorum for good")
-	s.acceptLoss()
+	s.untilSaid(noQuorum)
+	s.recover()
 	s.Settle()
 	entries, _ := s.readPastLosses(orders, true)
 	s.expectList(payloads(entries), "old", "new")
@@ -99,8 +98,8 @@ func TestARebuildKeepsTheEventsOfAnEpochThatItsMapLacks(t *testing.T) {
 	writer.Start()
 	a.Start()
 	s.Heal()
-	s.untilSaid("the epoch store has lost its quorum for good")
-	s.acceptLoss()
+	s.untilSaid(noQuorum)
+	s.recover()
 	s.Settle()
 	entries, _ := s.readPastLosses(orders, true)
 	s.expect(len(entries) == 2, "it is on two disks, and can't be read")
@@ -189,8 +188,8 @@ func TestWhatARebuildFindsIsNeitherListedNorWatched(t *testing.T) {
 		first := s.client.Register(billing, "a", time.Hour).Must().Response
 		spoil(writer, a)
 		s.Heal()
-		s.untilSaid("the epoch store has lost its quorum for good")
-		s.acceptLoss()
+		s.untilSaid(noQuorum)
+		s.recover()
 		s.save("after")
 
 		listed := s.client.Lookup(0, sim.Service(billing), 0).Must().Response.Snapshot
@@ -236,9 +235,9 @@ func TestAFarewellThatNoLogMakesGoodExcusesNoSecondBadDisk(t *testing.T) {
 				third.Start()
 				s.expectStopped()
 				s.expectReached(coverage.FarewellShowedOldDisk)
-				s.untilSaid("the epoch store has lost its quorum for good")
+				s.untilSaid(noQuorum)
 
-				s.acceptLoss()
+				s.recover()
 				next := s.client.Append(orders, "after").Must().Response
 				s.expect(next.Epoch > last.Epoch && next.Offset > last.Offset, "%v came after %v", next, last)
 				s.Settle()
@@ -273,14 +272,14 @@ func TestAnOldCopyRemembersWhatItsFarewellSaidItLacks(t *testing.T) {
 			s.Heal()
 			stopped.Start()
 			third.Start()
-			s.untilSaid("the epoch store has lost its quorum for good")
+			s.untilSaid(noQuorum)
 			for range 2 {
 				stopped.Restart()
 				s.expectStopped()
-				s.untilSaid("the epoch store has lost its quorum for good")
+				s.untilSaid(noQuorum)
 			}
 
-			s.acceptLoss()
+			s.recover()
 			next := s.client.Append(orders, "after").Must().Response
 			s.expect(next.Epoch > last.Epoch && next.Offset > last.Offset, "%v came after %v", next, last)
 			stopped.Restart()
@@ -322,9 +321,6 @@ func TestAnOldCopyThatRestartsNeedsNoRebuildIfTheKeeperHasItsEntries(t *testing.
 }
 
 func TestTwoDamagedDisksWhoseRaftLogsWereJustCompactedNeedNoRebuild(t *testing.T) {
-	if knownbug.Expect(t, "compacted-log-looks-blank", `lost its quorum for good`) {
-		return
-	}
 	s := begin(t, sim.Config{Tuning: node.Tuning{RaftEntries: 1}})
 	s.save("first")
 	s.Run(5 * time.Second)

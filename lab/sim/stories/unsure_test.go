@@ -43,8 +43,8 @@ func (s *story) rebuildFrom(survivor *sim.Node) {
 	s.WaivePromises()
 	replaceDisks(s.Others(survivor)...)
 	s.Heal()
-	s.untilSaid("lost its quorum for good")
-	s.acceptLoss()
+	s.untilSaid(noQuorum)
+	s.recover()
 	s.Settle()
 }
 
@@ -121,8 +121,8 @@ func TestACheckpointOfAForgottenEpochMakesNoRecordSure(t *testing.T) {
 	replaceDisks(s.Others(survivor)...)
 	survivor.Start()
 	s.Heal()
-	s.untilSaid("lost its quorum for good")
-	s.acceptLoss()
+	s.untilSaid(noQuorum)
+	s.recover()
 
 	s.save("after")
 	slow := s.resume(sim.Stream(orders), 0)
@@ -141,8 +141,8 @@ func TestASurvivorThatRestartsIsSureOfWhatItsCheckpointHas(t *testing.T) {
 	s.WaivePromises()
 	replaceDisks(s.Others(survivor)...)
 	survivor.Start()
-	s.untilSaid("lost its quorum for good")
-	s.acceptLoss()
+	s.untilSaid(noQuorum)
+	s.recover()
 	s.Settle()
 	s.expectList(s.client.Discover(billing), "older")
 }

@@ -1,0 +1,118 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+)
+
+// RecoverOptions say what Recover gives up.
+type RecoverOptions struct {
+	// Lost has the addresses of the members whose disks are gone for good. Every other member must be running.
+	Lost []string
+	// Above, if set, is a number that every new offset and incarnation exceeds. They go on from this machine's
+	// time of day in any case. Give the highest fencing token that is in use if a clock may have been wrong.
+	// Every shard then counts as having lost its end, even one that never stopped.
+	Above uint64
+	// KeepTokens spares the tokens. All are revoked otherwise, since the lost disks alone may have known that one was.
+	//
+	// It saves handing out new tokens, and is off because a revoked one could work again: set it only
+	// after checking the list. The gain wasn't measured (journal/rebuilding-the-epoch-store.md).
+	KeepTokens bool
+}
+
+// A Recovery is a history that Recover has begun.
+type Recovery struct {
+	History uint64
+	// Survivors are the members that it went on from. A single one serves nothing until an empty node joins it.
+	Survivors []string
+}
+
+// Recover goes on without a quorum of the epoch store that is gone for good, from the disks that are left,
+// as a new history. Whatever only the lost disks had is given up, acknowledged writes included. No node can
+// know that those are not just cut off, and if they are, the cluster splits in two: make sure that they are stopped.
+//
+// If it can see that the order is a mistake, it changes nothing and fails with ErrConflict. It takes a
+// node's certificate where there are tokens. It checks this machine's clock as AcceptLoss does.
+func (c *Client) Recover(ctx context.Context, o RecoverOptions) (Recovery, error) {
+	deadline := c.deadline(ctx)
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	// A node that has just stopped may not be missed yet, and one that has just started may not answer.
+	for patientUntil := min(c.now()+conflictPatience, deadline-2*adminTimeout); ; {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return Recovery{}, err
+		}
+		now := c.timeOfDay()
+		if why := clockRefusal(status, now); why != "" {
+			return Recovery{}, invalid("%s", why)
+		}
+		order, newest, err := planRecovery(status, o)
+		if err == nil {
+			err = c.order(ctx, deadline, newest.Address, &api.Admin{Recover: order, KeepTokens: o.KeepTokens, UnixSeconds: now.Unix()})
+		}
+		if errors.Is(err, ErrConflict) && c.now() < patientUntil && pause(ctx) {
+			continue
+		}
+		if err != nil {
+			return Recovery{}, err
+		}
+		recovery := Recovery{History: order.Id}
+		for _, p := range order.Nodes {
+			recovery.Survivors = append(recovery.Survivors, p.Address)
+		}
+		return recovery, nil
+	}
+}
+
+// planRecovery returns the order, and the node with the newest map, which is to carry it out. It refuses
+// what the caller can see to be wrong and that node may not, since the network may keep it from some nodes.
+func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.NodeStatus, err error) {
+	refuse := func(format string, args ...any) (*api.Order, *api.NodeStatus, error) {
+		return nil, nil, fmt.Errorf("nothing was changed: %w", &clientcore.Error{Cause: ErrConflict, Detail: fmt.Sprintf(format, args...)})
+	}
+	newest = slices.MaxFunc(s.Nodes, func(a, b *api.NodeStatus) int { return cmp.Compare(a.MapVersion, b.MapVersion) })
+	if newest.MapVersion == 0 {
+		return refuse("no node that answers has a map, so there is nothing to go on from")
+	}
+	boots := map[string]uint64{}
+	for _, n := range s.Nodes {
+		boots[n.Address] = n.Boot
+		own := findMember(n.Members, n.Address)
+		switch {
+		case own == nil:
+		case n.Cluster != newest.Cluster || n.History != newest.History:
+			return refuse("%s and %s are not of one cluster and history: stop one of them, or take it out of --addr", n.Address, newest.Address)
+		case n.Leader != "":
+			return refuse("%s has a leader of the epoch store, so there is a quorum: use `tideline node remove` for a node that is gone, and `tideline accept-loss` for its records", n.Address)
+		case slices.Contains(o.Lost, n.Address) && own.Id == findMember(newest.Members, n.Address).GetId():
+			return refuse("%s is running with its own disk: mend the network, or stop it first", n.Address)
+		}
+	}
+	for _, addr := range slices.Sorted(maps.Keys(s.Silent)) {
+		switch why := s.Silent[addr]; {
+		case errors.Is(why, clientcore.ErrOtherHistory):
+			return refuse("%s has been recovered apart from %s: stop one of them", addr, newest.Address)
+		case slices.Contains(o.Lost, addr):
+		case findMember(newest.Members, addr) != nil:
+			return refuse("%s doesn't answer, and may have a newer map or last copies: start it, or add it to --lost if its disk is gone for good", addr)
+		default:
+			return refuse("%s doesn't answer, and may have an epoch store that works: start it, or mend the network. Leave it out of --addr only if it is no member", addr)
+		}
+	}
+	order = newOrder()
+	order.Lost, order.Above = slices.Compact(slices.Sorted(slices.Values(o.Lost))), o.Above
+	for _, m := range newest.Members {
+		if !slices.Contains(o.Lost, m.Address) {
+			order.Nodes = append(order.Nodes, &api.Order_Party{Address: m.Address, Boot: boots[m.Address]})
+		}
+	}
+	return order, newest, nil
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+func newRecoverCommand() *cobra.Command {
+	var options client.RecoverOptions
+	cmd := clientCommand(&cobra.Command{
+		Use:   "recover --lost NODE,...",
+		Short: "Go on without a quorum that is gone for good, as a new history",
+		Long: `When most of the epoch store's voters have lost their disks, go on from the disks that
+are left, even a single one. Name the members that are gone in --lost, by their addresses.
+Every other member must be running. Empty nodes can then join, at any address.
+
+It gives up whatever only the lost disks had, acknowledged writes included. So first put
+back any disk that you still have, and see 'tideline vouch' if one machine is missing.
+
+No node can know that the lost ones are not just cut off, or that its own disk is not an
+old copy from before other members joined. If you are wrong, the cluster splits in two.
+Make sure that they are stopped, check the members that 'tideline status' lists, and give
+--addr every node that you know of. The command refuses whatever it can see to be wrong.
+
+The cluster goes on as a new history. A cursor from beyond the fork gets one resync.
+Records that the disks have are kept, but those not known to be committed take
+'tideline read --include-unsure'. New offsets and fencing tokens go on from this machine's
+time of day, and the command refuses if most nodes' clocks differ from that. If a clock may
+have been wrong, now or in an earlier recovery, give the highest token in use as --above.
+
+The map may lack a revocation, so every token is revoked. To keep them, check
+'tideline token list' and add --keep-tokens. In a cluster with tokens, it takes --certs.
+
+If voters have lost only their Raft logs, leave --lost out, and keep them running.`,
+		Example: `  tideline recover --addr 10.0.0.1:7400 --lost 10.0.0.2:7400,10.0.0.3:7400`,
+		Args:    arguments(0, 0),
+	}, func(ctx context.Context, in invocation) error { return runRecover(ctx, in, options) })
+	cmd.Flags().StringSliceVar(&options.Lost, "lost", nil, "give up the disks of the members at `NODE,...`")
+	cmd.Flags().Uint64Var(&options.Above, "above", 0, "have every new offset and fencing token exceed `N`")
+	// For what this gains and when to use it, see client.RecoverOptions.KeepTokens.
+	cmd.Flags().BoolVar(&options.KeepTokens, "keep-tokens", false, "keep the tokens, though one may have been revoked")
+	withoutEnv(cmd, "lost", "above", "keep-tokens")
+	return cmd
+}
+
+func runRecover(ctx context.Context, in invocation, options client.RecoverOptions) error {
+	if options.Above > api.MaxAbove {
+		return usagef("--above must be at most %d", uint64(api.MaxAbove))
+	}
+	recovery, err := in.client.Recover(ctx, options)
+	if err != nil {
+		return err
+	}
+	line := struct {
+		History   string   `json:"history"`
+		Survivors []string `json:"survivors"`
+	}{fmt.Sprintf("%016x", recovery.History), recovery.Survivors}
+	if err := in.out.result(line, "The cluster goes on from %s, as a new history.", strings.Join(line.Survivors, ", ")); err != nil {
+		return err
+	}
+	if len(recovery.Survivors) == 1 {
+		in.out.note("One node alone serves nothing. Unless they are waiting already, start two more with empty data directories and --join %s.", recovery.Survivors[0])
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, servingPatience)
+	defer cancel()
+	if err := awaitServing(ctx, in); err != nil {
+		in.out.note("So far, %v.", err)
+	} else {
+		in.out.note("Every shard serves. Look at `tideline status`, which lists any older records that only the lost disks had.")
+	}
+	return nil
+}

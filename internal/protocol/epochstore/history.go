@@ -1,0 +1,100 @@
+package epochstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// Nodes of different histories (shardmap/history.go) share no Raft group and no shard. To each other they are as
+// good as silent, except that they ask for each other's status. A node that thereby gets the map of a descendant
+//
+//   - follows it as a member, or under a new identity if its disk was given up, provided that its own map is
+//     from no later than the fork;
+//   - otherwise stops if its disk was given up, so that no client takes the old history for the cluster; and
+//   - otherwise stays where it is, and says so.
+
+var errGivenUp = errors.New("`tideline recover` has given up this node's disk, and the cluster has gone on as a new history." +
+	" The disk is from after the fork, so it may have acknowledged writes that the cluster lacks: keep it if you want those." +
+	" To add the node again, start it with an empty data directory or, so that its older records are used, delete only the identity.* files")
+
+// A call is the last that was heard from an address.
+type call struct {
+	addr    string
+	history uint64
+	at      time.Duration
+}
+
+// isApart reports whether a message is from a node of this cluster that is in another history, or has no map.
+func (s *Store) isApart(from peer.Sender) bool { return from.History != s.host.From.History }
+
+// askSoon has the next round of questions include an address.
+func (s *Store) askSoon(addr string) {
+	if !slices.Contains(s.toAsk, addr) {
+		s.toAsk = append(s.toAsk, addr)
+	}
+}
+
+// consider takes up a map that a peer has sent, if it is newer.
+func (s *Store) consider(m *shardmap.Map) {
+	own := s.host.Map
+	if m.Cluster != own.Cluster || s.isSwitching() {
+		return
+	}
+	if m.History() == own.History() {
+		s.publish(m)
+		return
+	}
+	forkedAt, descends := m.ForkedFrom(own.History())
+	_, givenUp := m.Tombstone(s.host.ID())
+	switch _, lastIndex := s.log.last(); {
+	case !descends || s.log.savingSince != 0 || s.Retiring():
+	case givenUp && max(own.Version, lastIndex) > forkedAt:
+		s.err = errGivenUp
+	case own.Version <= forkedAt && s.admits(m):
+		s.host.Log.Warn("following a recovery, into a new history", "history", fmt.Sprintf("%016x", m.History()))
+		s.begin(m, m.History() == s.pledge.order)
+	}
+}
+
+// isSwitching reports whether the first map of another history is on its way to the disk.
+func (s *Store) isSwitching() bool {
+	return s.host.Map != nil && s.log.applied != nil && s.log.applied.History() != s.host.Map.History()
+}
+
+// begin leaves the Raft group of this node's history, and starts a log from the map of a descendant.
+//
+// witnessed says that this boot was running when that history began. The disk has then lost nothing of it,
+// so there is no restart check, and a lost Raft log of the parent no longer counts. Any other boot may be
+// an old copy of a disk that has voted in the new history already.
+func (s *Store) begin(m *shardmap.Map, witnessed bool) {
+	s.raft, s.behind, s.fence, s.fenceRequests, s.farewell = nil, false, 0, nil, nil
+	s.log.own = s.log.own || witnessed
+	s.log.begin(m, func() {
+		clear(s.answers)
+		clear(s.visits)
+		s.fence, s.fenceRequests, s.farewell, s.lastAsk, s.otherHistory = 0, nil, nil, 0, call{}
+		if s.publish(m); !witnessed || m.IsLone() {
+			return
+		}
+		s.startRaft(m.Term)
+		for _, member := range m.Members {
+			s.host.To(member.Addr, peer.Control).Map = s.encodedMap()
+		}
+	})
+}
+
+// OtherHistory says so if a node of another history has lately answered, or returns "".
+func (s *Store) OtherHistory() string {
+	c := s.otherHistory
+	if c.at == 0 || s.host.Now()-c.at > timing.RaftStatusMemory {
+		return ""
+	}
+	return fmt.Sprintf("%s is in history %016x, and this node in %016x, since `tideline recover` was run on one side only."+
+		" Each has writes of its own: choose one, and stop the other's nodes", c.addr, c.history, s.host.From.History)
+}
