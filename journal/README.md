@@ -57,7 +57,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Who tells clients of a new writer](pushing-routes.md)
 - [A reaction that is no worse than the fault](reacting.md)
 - [Every flag, variable and file is read by one package, and its help says how](reading-input.md)
-- [Going on after two voters' disks are lost](rebuilding-the-epoch-store.md)
+- [`tideline recover` begins a new history, which cursors name](recovering-by-command.md)
 - [Renewals that waited behind appends](renewals-behind-appends.md)
 - [Renewals: confirmed in memory, or written to the log](renewals.md)
 - [Renewals in batches that keep their phase](renewing-in-batches.md)
@@ -84,3 +84,4 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 ## Superseded
 
 - [One rule for when expiry waits](doubt.md). Superseded in part by [unheard leases](unheard-leases.md): a hold on a guess now delays only the expiry.
+- [Going on after two voters' disks are lost](rebuilding-the-epoch-store.md). Superseded by [recovering by command](recovering-by-command.md), as to who decides and how. What becomes of the records and the tokens still holds.

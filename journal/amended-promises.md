@@ -120,3 +120,9 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** When `token revoke` returns, no node that answers takes the token; its watches and sessions end and get nothing later; a restarted node takes no token until it has caught up; a rebuild revokes all. (S, F) *Exception* in S: a node that is cut off still takes it.
 - **New:** When `token revoke` returns, no node takes the token, even one that is paused or cut off, and `token list` never shows it; a token that has made others is revoked only with `--descendants`; its watches and sessions end and get nothing later; a restarted node takes no token until it has caught up; a rebuild revokes all. (S, F)
 - **Why:** stronger: see [a node's authority lapses](authority-lapses.md).
+
+## 62: going on without a quorum
+
+- **Old:** nothing is given up before `accept-loss --yes`, watchers then resync, and no position or incarnation is reused.
+- **New:** nothing is given up before `accept-loss --yes` or `recover`, watchers then resync, and no position or incarnation is reused within a line of histories. Status never advises `recover`. Each recovery begins a history, which no node, Go client or cursor takes for another: a cursor from beyond its fork, or from a sibling, gets one resync. Its incarnations exceed the clock's floor, and `--above`.
+- **Why:** no node can know that a quorum is gone, and two recoveries from one disk share nothing by which to order their numbers ([recovering by command](recovering-by-command.md)). In promise 73, "a rebuild" is now `recover`.

@@ -1,5 +1,7 @@
 # Going on after two voters' disks are lost
 
+**Superseded** by [recovering by command](recovering-by-command.md), as to who decides and how. What becomes of the records and the tokens still holds.
+
 In a cluster of three, any two lost disks are two voters. Raft then never has a quorum, and `accept-loss`, being a change
 to the map, could not be used in the very case that it was written for. Status only said to wait for the voters.
 

@@ -27,7 +27,7 @@ func (f *clientFlags) add(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 10*time.Second, "how long each request may take, with its retries")
 	cmd.Flags().BoolVar(&f.json, "json", false, "print one JSON object a line")
 	f.credentialFlags.add(cmd)
-	// Acts without a token, as making the first one and rebuilding the epoch store need. Off, since it
+	// Acts without a token, as init, recover and making the first one need. Off, since it
 	// takes a node's key, which has every right: use a token for all else. Not measured
 	// (journal/tokens.md).
 	cmd.Flags().StringVar(&f.certs, "certs", "", "act with every right, by a node's certificates in `DIR`, instead of a token")

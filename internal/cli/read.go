@@ -39,7 +39,7 @@ line has that offset as "horizon", and "start_may_be_trimmed" is true.
 If events after the cursor are gone, or go during the read, it fails, and names
 the cursor from which to go on without them.
 
-After 'tideline accept-loss', the last events before the loss may be unsure: nobody
+After 'tideline recover', the last events before the loss may be unsure: nobody
 knows whether they were acknowledged. They count as gone, unless you give
 --include-unsure, which prints them with that mark.`,
 		Example: `  tideline read orders

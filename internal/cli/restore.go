@@ -35,7 +35,7 @@ overtaken its cursor. That one says "resync" first, as does any other watch.
 Under --max-bytes, the new cluster may remove the oldest events at once. The
 restore says so, and fails unless every shard has kept its newest.
 
-A backup from after 'tideline accept-loss' may have unsure events, of which nobody
+A backup from after 'tideline recover' may have unsure events, of which nobody
 knows whether they were acknowledged. Then you must give --unsure: keep makes them
 ordinary events, and drop leaves them out.
 

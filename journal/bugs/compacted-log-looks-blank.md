@@ -1,6 +1,6 @@
 # A Raft log that was just compacted looks like one that was lost
 
-**Open.** Rank 306: Two voters with damaged disks that restart together just after their Raft logs were compacted ask for `accept-loss` though those logs are sound.
+**Fixed.** Each item of a Raft log now says whether the log has ever had an entry. A directory from before lacks that mark, and counts as it did until its next entry. The test passes unchanged. What follows is from before.
 
 It takes two damaged disks at once, and `accept-loss` ends it.
 

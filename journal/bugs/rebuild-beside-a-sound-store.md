@@ -1,6 +1,6 @@
 # `accept-loss` was advised, and rebuilt the epoch store, beside one that worked
 
-**Open.** Rank 104: A node on an old disk that can reach none of the members that have joined since can advise `accept-loss` though nothing is lost. Running it then splits the cluster. Give the command every node in `--addr`.
+**Fixed.** Status no longer says that a quorum is lost for good, and advises nothing. An operator who runs `recover` all the same gets [a history of its own](../recovering-by-command.md), which no node or client takes for the sound one (`TestARecoveryBesideASoundStoreNeverPassesForIt`). The test passes unchanged. What follows is from before.
 
 A node on an old disk, whose fellow voters have both been retired and have empty disks at their addresses, still advises a rebuild if it is cut off from every newer member and no list names one.
 

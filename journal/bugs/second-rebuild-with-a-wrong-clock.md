@@ -1,6 +1,6 @@
 # A second rebuild from the same old map, when the command's clock and half the nodes' are wrong together, gives out lower offsets
 
-**Open.** Rank 110: If `accept-loss` rebuilds the epoch store twice, the second time from a disk that predates the first, offsets and fencing tokens go back when its clock and half the nodes' are wrong together. Check the time first.
+**Fixed.** [Cursors name their history](../recovering-by-command.md), so one from a sibling gets a resync whatever the clock (`TestACursorFromASiblingHistoryGetsOneResyncWhateverTheClock`). A fencing token is a bare number, and no rule can put it above one that every disk has forgotten, so the operator can now give that as `--above` (`TestARecoveryGoesOnAboveOneThatItHasForgottenIfItIsToldOfIt`). Those two replace the test, which wanted an order between two runs that share nothing. What follows is from before.
 
 **How it shows.** Two voters' disks are lost, and the epoch store is rebuilt. Later two are lost again, and the survivor is on a disk from before the first rebuild. If the clock of the machine that runs `accept-loss` is then behind the time of the first, offsets and incarnations go on below those given out since, or repeat them. Promise 62 says that none is reused.
 

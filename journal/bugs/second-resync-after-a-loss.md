@@ -6,6 +6,8 @@
 
 **Cause.** A watcher that had seen the lost changes can have the same cursor, and that one must resync.
 
-**What was tried.** No fix. A cursor would have to say that it was given out after the loss, which changes its format.
+**What was mended.** After `recover`, the shard skips to an offset that no earlier watcher can have, so that cursor needs no resync (`TestAWatcherThatResumesFromItsResyncAfterALossGetsNoSecond`). It remains where `accept-loss` has given up a shard's state.
 
-**Test.** `TestAWatcherThatResumesFromItsResyncAfterALossGetsNoSecond` is expected to fail.
+**What was tried there.** No fix. A cursor would have to say that it was given out after the loss, which changes its format.
+
+**Test.** `TestAWatcherThatResumesFromItsResyncAfterALostStateGetsNoSecond` is expected to fail.

@@ -6,6 +6,9 @@
 // what has been searched. raft.go is plain Raft, with changes of one voter at a time that
 // take effect when they are applied, and one more way to commit a demotion (see staying).
 //
+// A search also stands for a history that a recovery has begun (epochstore/history.go), with two voters
+// or three. A disk from before that is an old copy that holds nothing, and a node of another history is silent.
+//
 // There are no messages. A vote or an acknowledgement is noted by its collector when it is
 // sent, and is counted at any later time, or never. A follower may take any prefix of any
 // leader's log at any time, even if that leader is long dead. That covers messages that are
@@ -78,7 +81,7 @@ const (
 	countsStalePreVotes
 	// newcomerCountsAsStaying lets a demotion be committed by two voters, of which one has only just been promoted.
 	newcomerCountsAsStaying
-	// rebuildsAlone begins with a map of one voter, as a rebuild once did.
+	// rebuildsAlone begins with a map of one voter, as a lone survivor would if it ran an epoch store.
 	rebuildsAlone
 	// retiresUnheard lets a node be removed while an absent member may still take it for a voter.
 	retiresUnheard

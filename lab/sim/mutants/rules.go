@@ -342,6 +342,21 @@ var All = []Mutant{
 	{"22g", "a revocation counts members that the others have not heard of", []Edit{
 		{"protocol/shardmap/introduced.go", "for size := shortest;", "for size := max(shortest, len(m.Members));"},
 	}},
+	{"23a", "a lone survivor runs an epoch store", []Edit{
+		{"protocol/epochstore/check.go", " || s.host.Map.IsLone()", ""},
+	}},
+	{"23b", "a disk from before a recovery follows it without a restart check", []Edit{
+		{"protocol/epochstore/history.go", "m.History() == s.pledge.order", "true"},
+	}},
+	{"23c", "a cursor is taken for one of this history, whichever it names", []Edit{
+		{"protocol/node/subscriptions.go", "history == nil || cursor == nil", "true"},
+	}},
+	{"23d", "a node takes up any newer map of its cluster, whatever the history", []Edit{
+		{"protocol/epochstore/history.go", "m.History() == own.History()", "true"},
+	}},
+	{"23e", "a client leaves a history that works for a descendant of an old map", []Edit{
+		{"clientcore/history.go", " && s.healthyLinks() > 0", " && false"},
+	}},
 }
 
 var memberUnderAnyBoot = Edit{

@@ -57,6 +57,11 @@ var Stories = map[string]Test{
 	"22e": story("TestAVoterOnAnOldDiskRenewsNoLease"),
 	"22g": story("TestMembersThatAreCutOffWhileTheClusterGrowsMissNoRevocation"),
 	"22f": story("TestARevocationWaitsOutTheLeaseOfReplicasThatAreCutOff"),
+	"23a": story("TestACopyOfALoneSurvivorsDiskGoesOnWithNothingByItself"),
+	"23b": story("TestASurvivorOnADiskFromBeforeTheRecoveryFollowsItAndIsChecked"),
+	"23c": story("TestACursorFromASiblingHistoryGetsOneResyncWhateverTheClock"),
+	"23d": story("TestNodesThatWereGivenUpWhileTheyRanStopWhenTheyHearOfIt"),
+	"23e": story("TestARecoveryBesideASoundStoreNeverPassesForIt"),
 }
 
 // storySeeds is how many timings of a story a mutant must survive. A race

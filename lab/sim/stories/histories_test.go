@@ -296,11 +296,11 @@ func TestNodesThatWereGivenUpWhileTheyRanStopWhenTheyHearOfIt(t *testing.T) {
 func TestARecoveryBesideASoundStoreNeverPassesForIt(t *testing.T) {
 	s := begin(t, sim.Config{})
 	restored, retired, newer, old := s.outgrowADisk()
-	s.client = s.NewClientOf(newer...)
 	w := s.client.Watch(sim.Stream(orders))
 	restored.Crash()
 	restored.Disk = old
 	s.Isolate(newer...)
+	s.Run(time.Second) // No call of theirs is on its way.
 	replaceDisks(retired...)
 	restored.Start()
 	s.WaivePromises()
@@ -311,6 +311,7 @@ func TestARecoveryBesideASoundStoreNeverPassesForIt(t *testing.T) {
 
 	s.Heal()
 	s.Run(10 * time.Second)
+	s.expect(s.client.Admin(restored, &api.Admin{Status: true}).Wait().Err != nil, "a client of the parent uses a node of the child")
 	s.save("in the parent")
 	for _, n := range append(newer, restored) {
 		s.expect(strings.Contains(strings.Join(n.Status().Problems, "; "), "is in history"), "%v says %q", n, n.Status().Problems)
