@@ -1723,9 +1723,9 @@ type Admin struct {
 	// Proposes to give up those of losses that this node lists in its status. The
 	// answer is RETRY until its map has all of them.
 	AcceptLoss bool `protobuf:"varint,4,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
-	// If accept_loss rebuilds the epoch store, every token is revoked unless this is set.
+	// With recover: every token is revoked unless this is set.
 	KeepTokens bool `protobuf:"varint,5,opt,name=keep_tokens,json=keepTokens,proto3" json:"keep_tokens,omitempty"`
-	// The operator's clock, which orders that rebuild after any that was forgotten.
+	// With accept_loss or recover: the operator's clock, which new offsets go on from.
 	UnixSeconds int64   `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	Losses      []*Loss `protobuf:"bytes,7,rep,name=losses,proto3" json:"losses,omitempty"`
 	// Vouches that the disk of the node that is asked is not an old copy. It is the
@@ -3096,7 +3096,7 @@ type NodeStatus struct {
 	RepairShards uint32 `protobuf:"varint,69,opt,name=repair_shards,json=repairShards,proto3" json:"repair_shards,omitempty"`
 	// The version of a map whose voters are those on this node's disk.
 	SavedMapVersion uint64 `protobuf:"varint,129,opt,name=saved_map_version,json=savedMapVersion,proto3" json:"saved_map_version,omitempty"`
-	// The addresses that must answer before this node would rebuild the epoch store.
+	// No longer set.
 	RebuildAwaits []string `protobuf:"bytes,130,rep,name=rebuild_awaits,json=rebuildAwaits,proto3" json:"rebuild_awaits,omitempty"`
 	// What an operator should change, though nothing is wrong yet.
 	Advice []string `protobuf:"bytes,131,rep,name=advice,proto3" json:"advice,omitempty"`
@@ -3753,8 +3753,7 @@ type Loss struct {
 	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	// 0 if the end is not known: too many replicas of the open epoch are lost.
 	To uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	// Set alone: most voters' disks are lost, and with them the end of every open
-	// epoch that has not stayed in service.
+	// No longer set, since no node can know that a quorum is gone for good.
 	EpochStore bool `protobuf:"varint,4,opt,name=epoch_store,json=epochStore,proto3" json:"epoch_store,omitempty"`
 	// The open epoch, if to is 0.
 	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`

@@ -27,6 +27,10 @@ func TestInitFoundsOnceAndWaitsForItsNodes(t *testing.T) {
 	c := layOut(t, localcluster.Config{Args: []string{"--join-only"}})
 	check(t, c.Node(0).Start())
 	check(t, c.Node(1).Start())
+	eventually(t, "two nodes answer", func() bool {
+		statuses := c.Statuses(t.Context())
+		return statuses[0] != nil && statuses[1] != nil
+	})
 	c.start("init", "--timeout=500ms").fails("nothing was changed: still waiting for " + c.Node(2).Addr)
 	if problems := strings.Join(c.run("status")[0].Problems, "\n"); !strings.Contains(problems, "tideline init") {
 		t.Errorf("status says %s", problems)
