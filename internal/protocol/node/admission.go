@@ -80,7 +80,7 @@ func (s *shard) checkLoss(write) verdict {
 }
 
 func (s *shard) checkDedupRoom(w write) verdict {
-	if !s.DedupHasRoom(w.attempt()) {
+	if !s.Dedup().HasRoom(w.attempt()) {
 		return turnAway(api.Code_RETRY, "the shard has too many writes whose answers have not been heard")
 	}
 	return admitted

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/dedup"
 )
 
 // commitWaits is a histogram of how long writes take to commit. It times only the
@@ -18,11 +18,11 @@ type commitWaits struct {
 }
 
 // sample returns an answer that also counts the time from now until the commit.
-func (w *commitWaits) sample(now func() time.Duration, answer func(shardlog.Outcome)) func(shardlog.Outcome) {
+func (w *commitWaits) sample(now func() time.Duration, answer func(dedup.Outcome)) func(dedup.Outcome) {
 	w.due = false
 	began := now()
-	return func(o shardlog.Outcome) {
-		if o.Status == shardlog.Committed {
+	return func(o dedup.Outcome) {
+		if o.Status == dedup.Committed {
 			wait := now() - began
 			w.buckets[api.CommitWaitBucket(wait)]++
 			w.total += wait

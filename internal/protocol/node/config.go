@@ -8,9 +8,9 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/peer"
-	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -23,8 +23,8 @@ const defaultRememberedWrites = 8 * api.MaxWritesInFlight
 // its idempotency keys and a few numbers. A replica with a new disk can get the state in no
 // other way, so the declaration below fails to compile unless a peer can send that much.
 // It leaves out the epoch index, which only retention bounds. What is left over holds about 10 million epochs.
-const largestCheckpoint = api.MaxShardStateBytes + defaultRememberedWrites*shardlog.MaxDedupBytes +
-	(api.MaxShardKeys+api.MaxShardKeys/shardlog.RegistrationReserve)*shardlog.MaxSavedKeyBytes + 1<<10
+const largestCheckpoint = api.MaxShardStateBytes + defaultRememberedWrites*dedup.MaxDedupBytes +
+	(api.MaxShardKeys+api.MaxShardKeys/dedup.RegistrationReserve)*dedup.MaxSavedKeyBytes + 1<<10
 
 const _ = uint(peer.MaxCheckpointBytes - largestCheckpoint)
 

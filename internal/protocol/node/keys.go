@@ -12,8 +12,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/shardlog"
 )
 
 // This file turns a write's idempotency key into the form that the log keeps. Every
@@ -87,16 +87,16 @@ func (h *contentsHash) text(s string) {
 
 // answerRepeats returns answer for a write with a key: a repeat gets the first outcome.
 // in is the instance that the write registers, or nil.
-func (s *shard) answerRepeats(session *Session, key *record.Key, in *api.Instance, arrived time.Duration, answer func(shardlog.Outcome)) func(shardlog.Outcome) {
+func (s *shard) answerRepeats(session *Session, key *record.Key, in *api.Instance, arrived time.Duration, answer func(dedup.Outcome)) func(dedup.Outcome) {
 	// Only the names are kept. The write may be refused, and then nobody is charged for the rest.
 	service, instance := in.GetService(), in.GetInstance()
-	return func(o shardlog.Outcome) {
-		if o.Refusal != shardlog.Repeated {
+	return func(o dedup.Outcome) {
+		if o.Refusal != dedup.Repeated {
 			answer(o)
 			return
 		}
 		first := s.FirstOutcome(*key)
-		if instance != "" && first.Status == shardlog.Committed && api.Code(first.Refusal) == api.Code_OK {
+		if instance != "" && first.Status == dedup.Committed && api.Code(first.Refusal) == api.Code_OK {
 			s.renewRepeat(session, service, instance, arrived, first, answer)
 		} else {
 			answer(first)
@@ -106,12 +106,12 @@ func (s *shard) answerRepeats(session *Session, key *record.Key, in *api.Instanc
 
 // renewRepeat answers a repeated registration as a renewal of the incarnation that the
 // first one began. Its caller counts the TTL from the repeat, and may not know that it is one.
-func (s *shard) renewRepeat(session *Session, service, instance string, arrived time.Duration, first shardlog.Outcome, answer func(shardlog.Outcome)) {
+func (s *shard) renewRepeat(session *Session, service, instance string, arrived time.Duration, first dedup.Outcome, answer func(dedup.Outcome)) {
 	renewal := &api.Renew{Service: service, Instance: instance, Incarnation: uint64(first.Offset) + 1}
 	s.renewAndConfirm(session, renewal, arrived, func(code api.Code) {
 		if code == api.Code_RETRY {
 			// To a write, RETRY says that it was not numbered, and the repeat was.
-			answer(shardlog.Outcome{Status: shardlog.Interrupted})
+			answer(dedup.Outcome{Status: dedup.Interrupted})
 			return
 		}
 		first.Refusal = byte(code)
@@ -124,14 +124,14 @@ func (s *shard) checkKey(w write) verdict {
 	if w.key == nil {
 		return admitted
 	}
-	switch s.CheckKey(*w.key, shardlog.KeyDates{Mark: w.KeyMark, Known: w.KeyKnown}, w.session.tenant, len(w.Events)) {
-	case shardlog.KeyRepeated:
-		return verdict{refusal: shardlog.Repeated}
-	case shardlog.KeyReused:
+	switch s.Dedup().CheckKey(*w.key, dedup.KeyDates{Mark: w.KeyMark, Known: w.KeyKnown}, w.session.tenant, len(w.Events), s.Info().Lost) {
+	case dedup.KeyRepeated:
+		return verdict{refusal: dedup.Repeated}
+	case dedup.KeyReused:
 		return refuse(api.Code_KEY_REUSED)
-	case shardlog.KeyOutdated:
+	case dedup.KeyOutdated:
 		return verdict{code: api.Code_KEY_OUTDATED, message: keyOutdatedReason, saysNext: true}
-	case shardlog.KeyWithoutRoom:
+	case dedup.KeyWithoutRoom:
 		if w.WaitForKey {
 			return turnAway(api.Code_AWAIT_KEY, "the shard has no room for more idempotency keys")
 		}

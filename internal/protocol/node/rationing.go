@@ -5,10 +5,10 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -153,15 +153,15 @@ func (s *Session) grant(cost int) {
 func (s *shard) offer(session *Session, r *api.Request) {
 	o := r.Offer
 	send := func() { session.fail(r, api.Code_SEND, "") }
-	answer := func(outcome shardlog.Outcome) {
-		if outcome.Status == shardlog.Forgotten {
+	answer := func(outcome dedup.Outcome) {
+		if outcome.Status == dedup.Forgotten {
 			send() // That depends on fields that only the write has.
 		} else {
-			session.Send(s.answer(r.Id, s.AfterLosses(outcome, int(o.Events))))
+			session.Send(s.answer(r.Id, outcome.AfterLosses(s.Info(), int(o.Events))))
 		}
 	}
 	origin := record.Origin{Producer: session.producer(o.Producer), Sequence: o.Sequence}
-	if !s.Admit(shardlog.Attempt{Origin: origin, Known: s.Applied()}, answer) {
+	if !s.Dedup().Admit(dedup.Attempt{Origin: origin, Known: s.Applied()}, answer) {
 		return
 	}
 	if v := s.roomFor(int(o.Cost), true); v != admitted {

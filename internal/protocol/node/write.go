@@ -7,10 +7,10 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/shardlog"
 )
 
 // A write is a client's, on its way from the session to the log.
@@ -27,9 +27,9 @@ type write struct {
 	key *record.Key
 }
 
-func (w write) attempt() shardlog.Attempt {
+func (w write) attempt() dedup.Attempt {
 	origin := record.Origin{Producer: w.Producer, Sequence: w.Sequence, Floor: w.Floor}
-	return shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}
+	return dedup.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}
 }
 
 // write numbers a client's write, and answers when it is committed. A write
@@ -39,7 +39,7 @@ func (w write) attempt() shardlog.Attempt {
 func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	w := s.newWrite(session, r, arrived)
 	answer := s.answerer(w)
-	if !s.Admit(w.attempt(), answer) {
+	if !s.Dedup().Admit(w.attempt(), answer) {
 		s.prefetchHead(session, r.Write)
 		return
 	}
@@ -91,7 +91,7 @@ func (s *shard) propose(w write) (machine.Proposal, verdict) {
 }
 
 // number appends a write's events, its machine's record, or a refusal in their place.
-func (s *shard) number(w write, proposal machine.Proposal, refusal byte, answer func(shardlog.Outcome)) {
+func (s *shard) number(w write, proposal machine.Proposal, refusal byte, answer func(dedup.Outcome)) {
 	first := record.Parts{Kind: proposal.Kind, Name: w.Name, Origin: w.attempt().Origin, Data: proposal.Data}
 	if w.Fence != nil {
 		first.Fields, refusal = s.takeFence(w, refusal)
@@ -118,7 +118,7 @@ func (s *shard) number(w write, proposal machine.Proposal, refusal byte, answer 
 // takeFence moves the fence of a write that takes effect. So does a repeat with a later token: its
 // caller is told that the write is stored, and relies on earlier holders being shut out from then on.
 func (s *shard) takeFence(w write, refusal byte) (record.Fields, byte) {
-	if refusal != 0 && refusal != shardlog.Repeated {
+	if refusal != 0 && refusal != dedup.Repeated {
 		return nil, refusal
 	}
 	switch code := s.fences.Check(w.Write); code {
@@ -131,7 +131,7 @@ func (s *shard) takeFence(w write, refusal byte) (record.Fields, byte) {
 }
 
 // appendEvents gives the first event all of next's parts, and the rest only its name. Each gets the time and the headers.
-func (s *shard) appendEvents(next record.Parts, w write, answer func(shardlog.Outcome)) {
+func (s *shard) appendEvents(next record.Parts, w write, answer func(dedup.Outcome)) {
 	var one [1]record.Record // Most writes have one event, which then needs no slice on the heap.
 	records := one[:0]
 	var room [16]byte // Nor do its fields, if they are only a time.
@@ -152,10 +152,10 @@ func (s *shard) appendEvents(next record.Parts, w write, answer func(shardlog.Ou
 
 // answerer returns the function that answers a write once it has an outcome. That keeps
 // none of the write's contents: they may be refused, and then nobody is charged for them.
-func (s *shard) answerer(w write) func(shardlog.Outcome) {
+func (s *shard) answerer(w write) func(dedup.Outcome) {
 	session, id, events, explain := w.session, w.request.Id, len(w.Events), s.explainer(w)
-	answer := func(o shardlog.Outcome) {
-		response := s.answer(id, s.AfterLosses(o, events))
+	answer := func(o dedup.Outcome) {
+		response := s.answer(id, o.AfterLosses(s.Info(), events))
 		if explain != nil && response.Code != api.Code_OK {
 			explain(response)
 		}
@@ -190,10 +190,10 @@ func (s *shard) explainer(w write) func(*api.Response) {
 var stateFullReason = fmt.Sprintf("a shard holds %d MiB of them, and a token no more than it leaves free:"+
 	" deregister instances, or delete cursors by saving an empty one", api.MaxShardStateBytes>>20)
 
-func (s *shard) answer(id uint64, o shardlog.Outcome) *api.Response {
+func (s *shard) answer(id uint64, o dedup.Outcome) *api.Response {
 	answer := &api.Response{Id: id, Next: uint64(s.Applied())}
 	switch o.Status {
-	case shardlog.Committed:
+	case dedup.Committed:
 		segment := s.History.Segment(o.Epoch)
 		answer.Code, answer.Offset, answer.Epoch = api.Code(o.Refusal), uint64(o.Offset), uint64(o.Epoch)
 		answer.Writer, answer.WriterBoot = segment.WriterAddr, uint64(segment.Writer().Boot)
@@ -203,13 +203,13 @@ func (s *shard) answer(id uint64, o shardlog.Outcome) *api.Response {
 		case api.Code_KEYS_FULL:
 			answer.Message = keysFullReason
 		}
-	case shardlog.OutOfTurn:
+	case dedup.OutOfTurn:
 		answer.Code = api.Code_RETRY
-	case shardlog.Forgotten:
+	case dedup.Forgotten:
 		answer.Code = api.Code_FORGOTTEN
-	case shardlog.Interrupted:
+	case dedup.Interrupted:
 		answer.Code = api.Code_INTERRUPTED
-	case shardlog.GivenUp:
+	case dedup.GivenUp:
 		answer.Code, answer.Message = api.Code_LOST, "an earlier attempt at this write may be among them"
 	}
 	return answer

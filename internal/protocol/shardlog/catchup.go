@@ -71,7 +71,7 @@ func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
 	}
 	s.state.unusableOwn = unusable
 	s.History.SetIndex(history.EpochIndex{})
-	s.state.loaded, s.state.producers = true, newProducers(0, s.log.producerSeed)
+	s.state.loaded = true
 }
 
 // fetchCheckpoint takes even one that is too old to replay from, and catchUp then asks again.

@@ -1,7 +1,6 @@
 package shardlog
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -33,15 +33,13 @@ type checkpoint struct {
 	Next   record.Offset `cbor:"2,keyasint"`
 	// Epoch was open when it was made. Only a map that has come that far can
 	// tell which epoch each offset below Next is in.
-	Epoch      record.Epoch       `cbor:"3,keyasint"`
-	Producers  []byte             `cbor:"4,keyasint"`
-	Forked     record.Offset      `cbor:"7,keyasint,omitempty"`
-	Index      history.EpochIndex `cbor:"8,keyasint"`
-	Keys       []savedKeys        `cbor:"70,keyasint,omitempty"`
-	ForkedIn   record.Epoch       `cbor:"71,keyasint,omitempty"`
-	KeyExpiry  keyExpiry          `cbor:"72,keyasint"`
-	Sections   []Section          `cbor:"73,keyasint,omitempty"`
-	LatestTime int64              `cbor:"18,keyasint,omitempty"`
+	Epoch    record.Epoch       `cbor:"3,keyasint"`
+	Forked   record.Offset      `cbor:"7,keyasint,omitempty"`
+	Index    history.EpochIndex `cbor:"8,keyasint"`
+	ForkedIn record.Epoch       `cbor:"71,keyasint,omitempty"`
+	dedup.Saved
+	Sections   []Section `cbor:"73,keyasint,omitempty"`
+	LatestTime int64     `cbor:"18,keyasint,omitempty"`
 	// Undivided is all of the App's state, in a checkpoint from before there were sections.
 	Undivided codec.Blob `cbor:"6,keyasint,omitempty"`
 }
@@ -58,7 +56,7 @@ type Section struct {
 func (s *Shard) checkpoint(done func(data []byte)) {
 	c := checkpoint{
 		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked, ForkedIn: s.state.forkedIn,
-		Index: s.History.Index(), Producers: s.state.producers.encode(), Keys: s.state.keys.save(), KeyExpiry: s.state.keyExpiry,
+		Index: s.History.Index(), Saved: s.dedup.Save(),
 		LatestTime: s.state.latestTime,
 	}
 	encodeApp := s.app.Checkpoint()
@@ -71,12 +69,9 @@ func (s *Shard) checkpoint(done func(data []byte)) {
 
 func (c *checkpoint) encode() []byte {
 	// A buffer that had to grow would copy tens of megabytes several times.
-	size := len(c.Producers) + c.Index.Epochs.RoughBytes() + checkpointFraming
+	size := c.Saved.RoughBytes() + c.Index.Epochs.RoughBytes() + checkpointFraming
 	for _, section := range c.Sections {
 		size += len(section.Data)
-	}
-	for _, g := range c.Keys {
-		size += g.Entries.bytes() + len(g.Tenants)*binary.MaxVarintLen64
 	}
 	return codec.Append(pages.Grow(nil, size), c)
 }
@@ -173,10 +168,8 @@ func (s *Shard) saveCopy(next record.Offset, data []byte) {
 // A decodedCheckpoint is ready to be taken up.
 type decodedCheckpoint struct {
 	checkpoint
-	bytes      int
-	producers  producers
-	keys       keyTable
-	restoreApp func()
+	bytes                    int
+	restoreDedup, restoreApp func()
 }
 
 // decodeCheckpoint calls done with what data holds, or with why it can't be decoded.
@@ -188,11 +181,11 @@ func (s *Shard) decodeCheckpoint(data []byte, done func(*decodedCheckpoint, erro
 	}
 	var c *decodedCheckpoint
 	var err error
-	app, seed := s.app, s.log.producerSeed
-	s.log.Background(func() { c, err = decodeCheckpoint(data, app, seed) }, func() { done(c, err) })
+	app, table := s.app, s.dedup
+	s.log.Background(func() { c, err = decodeCheckpoint(data, app, table) }, func() { done(c, err) })
 }
 
-func decodeCheckpoint(data []byte, app App, seed uint64) (c *decodedCheckpoint, err error) {
+func decodeCheckpoint(data []byte, app App, table *dedup.Table) (c *decodedCheckpoint, err error) {
 	c = &decodedCheckpoint{bytes: len(data)}
 	if err := codec.Decode(data, &c.checkpoint); err != nil {
 		return nil, fmt.Errorf("decode checkpoint: %w", err)
@@ -203,10 +196,7 @@ func decodeCheckpoint(data []byte, app App, seed uint64) (c *decodedCheckpoint, 
 	if c.Index.End != c.Next || slices.Contains(c.Index.Epochs.Past, nil) {
 		return nil, errors.New("its epoch index is incomplete")
 	}
-	if c.producers, err = decodeProducers(c.Producers, seed); err != nil {
-		return nil, err
-	}
-	if c.keys, err = restoreKeys(c.Keys, seed); err != nil {
+	if c.restoreDedup, err = table.Decode(c.Saved); err != nil {
 		return nil, err
 	}
 	if c.Undivided != nil {
@@ -228,10 +218,9 @@ func (s *Shard) restore(c *decodedCheckpoint) bool {
 	s.History.SetIndex(c.Index)
 	s.commit, s.state.forked = max(s.commit, c.Next), c.Forked
 	s.state.forkedIn, s.state.skippedTo = c.ForkedIn, 0
-	s.state.loaded, s.state.producers = true, c.producers
-	s.state.keys, s.state.keysTickedAt = c.keys, s.log.Now()
-	s.state.keyExpiry = c.KeyExpiry
+	s.state.loaded = true
 	s.state.latestTime = c.LatestTime
+	c.restoreDedup()
 	s.state.savedAt, s.state.savedBytes, s.state.unsavedBytes = s.log.Now(), c.bytes, 0
 	return true
 }

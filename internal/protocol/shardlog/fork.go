@@ -27,7 +27,7 @@ func (s *Shard) skipLoss() {
 	if s.writer != nil {
 		s.app.Abandon()
 		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
-		s.state.producers = newProducers(s.state.applied, s.log.producerSeed)
+		s.dedup.ForgetProducers(s.state.applied)
 		s.History.Reindex(s.state.applied)
 		s.state.savedAt, s.state.forked = 0, s.segment.Start
 		if s.Info().IsUnreached(s.state.forked) {

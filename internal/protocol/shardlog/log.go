@@ -1,9 +1,7 @@
 // Package shardlog is the replicated log: every shard, as one node sees it.
 //
-// An append goes through these files:
+// An append that package dedup has found new goes through these files:
 //
-//	admit.go      tell a new write from a retry, which producers.go remembers
-//	keys.go       the same for one with an idempotency key, which keytable.go remembers
 //	writer.go     number it, in the window of newest records (window.go)
 //	replicate.go  give it to the disk and to the followers
 //	lanes.go      as far as each one's window has room
@@ -34,6 +32,7 @@ package shardlog
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
@@ -123,8 +122,6 @@ type Log struct {
 	unconfirmed int
 
 	checkpointSender checkpointSender
-	// producerSeed keys the hash of every shard's producerTable and keyTable.
-	producerSeed uint64
 
 	lastTick, lastSweep, lastProbe time.Duration
 	sweeps                         int
@@ -134,14 +131,15 @@ type Log struct {
 // The shards take up their epochs at the first MapChanged.
 func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp func(*Shard) App) *Log {
 	l := &Log{Config: c, Host: h, detector: d, store: store}
-	l.producerSeed = h.Rand.Uint64() // Random, and seen only by peers.
+	seed := h.Rand.Uint64() // Random, and seen only by peers.
+	tables := &dedup.Config{Entries: c.DedupEntries, MaxKeys: c.MaxKeys, KeyLifetime: c.KeyLifetime, Seed: seed, Now: h.Now, Count: h.Count}
 	l.History = history.New(history.Config{
-		PageRecords: c.PageRecords, RepairBytesPerSecond: c.RepairBytesPerSecond, FirstFetch: l.producerSeed,
+		PageRecords: c.PageRecords, RepairBytesPerSecond: c.RepairBytesPerSecond, FirstFetch: seed,
 		Propose: store.Propose, Sync: l.sync, RepairPace: l.repairPace,
 	}, h, d)
 	l.dirty.bit, l.untold.bit, l.asking.bit = 1, 2, 4
 	for id := range h.Map.Shards {
-		s := &Shard{ID: record.ShardID(id), log: l}
+		s := &Shard{ID: record.ShardID(id), log: l, dedup: dedup.NewTable(tables)}
 		s.History = l.History.Add(replica{s})
 		s.app = newApp(s)
 		l.shards = append(l.shards, s)
@@ -237,10 +235,7 @@ func (l *Log) sweep(now time.Duration) {
 		s.sweepProbes(now)
 		s.trimWindow()
 		s.catchUp()
-		s.tickKeysIfDue(now)
-		if s.writer != nil {
-			s.writer.unsettled.forgetQuiet(now)
-		}
+		s.sweepDedup(now)
 		if budget > 0 && s.saveIfDue(now) {
 			budget -= s.state.savedBytes + checkpointFileCost
 		}

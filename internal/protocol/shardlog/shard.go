@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/placement"
@@ -37,6 +38,7 @@ type Shard struct {
 	early []earlyRun
 
 	state state
+	dedup *dedup.Table
 	// awaitsBackground is set while the shard is in line to catch up. See background.go.
 	awaitsBackground bool
 	// caughtUp is set once the App has been told that its state has reached the open epoch.
@@ -126,7 +128,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 		s.dropState()
 	}
 	if next.Writer() == s.log.Self() {
-		s.writer = s.log.newWriter(next)
+		s.writer = s.log.newWriter(next, s.dedup)
 	}
 
 	if deposed != nil {

@@ -7,17 +7,12 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// state is a replica's fold of the log: the App's part, the producers and the idempotency keys.
+// state says how far a replica has folded the log into its App and its dedup table.
 type state struct {
-	loaded    bool
-	applied   record.Offset
-	producers producers
-	keys      keyTable
-	keyExpiry keyExpiry
+	loaded  bool
+	applied record.Offset
 	// latestTime is the latest that any record has, in Unix milliseconds.
 	latestTime int64
-	// keysTickedAt is a time, on this node's clock, by which the last tick in keys was committed.
-	keysTickedAt time.Duration
 
 	// suspended is set while the state waits for a checkpoint or a page of records.
 	// generation makes the answer void if the state was dropped meanwhile.
@@ -66,15 +61,10 @@ func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
 	s.state.recordBytes += (len(e.Record) - s.state.recordBytes) / 4
 	s.state.unsavedBytes += len(e.Record) + recordOverhead
 	s.state.latestTime = max(s.state.latestTime, e.Record.Fields().Time())
-	s.state.producers.apply(e, s.log.DedupEntries)
-	if e.Record.HasKey() {
-		s.applyKey(e)
-	} else if e.Record.Kind() == record.KeyTick {
-		s.applyKeyTick(e.Offset)
-	}
+	s.dedup.Apply(e)
 	s.app.Apply(e)
-	if s.writer != nil {
-		s.writer.settle(s.log, e, s.Info().Unsure.Has(e.Offset))
+	if w := s.writer; w != nil {
+		w.addPending(s.log, -w.inFlight.Settle(e, s.Info().Unsure.Has(e.Offset)))
 	}
 }
 
@@ -82,6 +72,7 @@ func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
 func (s *Shard) dropState() {
 	loaded := s.state.loaded
 	s.state = state{generation: s.state.generation + 1, saving: s.state.saving}
+	s.dedup.Reset()
 	s.freshness.at, s.freshness.claim = 0, claim{}
 	if loaded {
 		s.restoreApp(nil)

@@ -181,7 +181,7 @@ const (
 )
 
 // QuietProducer is how long the unsettled writes of a producer that has stopped writing count
-// against the others. See shardlog/unsettled.go.
+// against the others. See dedup/unsettled.go.
 const QuietProducer = 10 * time.Second
 
 // Watches and reads. See package watch.

@@ -24,25 +24,25 @@ var All = []Mutant{
 		{"protocol/shardlog/follower.go", "from.Replica() == s.segment.Writer()", "from.Node == s.segment.Writer().Node"},
 	}},
 	{"3a", "a write that the shard may have forgotten is taken as new", []Edit{
-		{"protocol/shardlog/admit.go", " || a.Known < past.since", ""},
+		{"protocol/dedup/admit.go", " || a.Known < past.since", ""},
 	}},
 	{"3b", "checkpoints leave out the table of past writes", []Edit{
-		{"protocol/shardlog/checkpoint.go", "true, c.producers", "true, newProducers(0, s.log.producerSeed)"},
+		{"protocol/dedup/table.go", "= decoded, t.Now() }", "= decoded, t.Now(); t.ForgetProducers(0) }"},
 	}},
 	{"3c", "the client calls a write refused after a connection broke under it", []Edit{
 		{"clientcore/write.go", "w.uncertain = true", ""},
 	}},
 	{"3d", "a writer overlooks the idempotency keys of pending writes", []Edit{
-		{"protocol/shardlog/writer.go", "w.pendingKeys[key.ID()] = key", "_ = key"},
+		{"protocol/dedup/writer.go", "w.pendingKeys[key.ID()] = key", "_ = key"},
 	}},
 	{"3e", "checkpoints leave out the idempotency keys", []Edit{
-		{"protocol/shardlog/checkpoint.go", ", Keys: s.state.keys.save()", ""},
+		{"protocol/dedup/table.go", ", Keys: t.keys.save()", ""},
 	}},
 	{"3f", "idempotency keys expire one tick early", []Edit{
-		{"protocol/shardlog/keytable.go", "len(t.generations) > keyTicks }", "len(t.generations) >= keyTicks }"},
+		{"protocol/dedup/keytable.go", "len(t.generations) > keyTicks }", "len(t.generations) >= keyTicks }"},
 	}},
 	{"3g", "a tick of the idempotency keys does not wait for the previous one's interval", []Edit{
-		{"protocol/shardlog/keys.go", "s.state.keys.tick()\n\ts.state.keysTickedAt = s.log.Now()", "s.state.keys.tick()"},
+		{"protocol/dedup/keys.go", "t.keys.tick()\n\tt.tickedAt = t.Now()", "t.keys.tick()"},
 	}},
 	{"3h", "the client calls a write with a key refused when only its own attempts did nothing", []Edit{
 		{"clientcore/write.go", "(ownMayTakeEffect || othersMayTakeEffect)", "(ownMayTakeEffect || (false && othersMayTakeEffect))"},
@@ -57,16 +57,16 @@ var All = []Mutant{
 		{"clientcore/producer.go", "n.Mark[sh.id]", "sh.known"},
 	}},
 	{"3l", "a late attempt is stored again though its caller's mark is older than keys that have expired", []Edit{
-		{"protocol/shardlog/keyexpiry.go", " && record.Offset(*d.Mark) >= e.Forgotten", ""},
+		{"protocol/dedup/keyexpiry.go", " && record.Offset(*d.Mark) >= e.Forgotten", ""},
 	}},
 	{"3m", "a late attempt is stored again though its client has dated it", []Edit{
-		{"protocol/shardlog/keyexpiry.go", " && record.Offset(*d.Known) >= e.Recent", ""},
+		{"protocol/dedup/keyexpiry.go", " && record.Offset(*d.Known) >= e.Recent", ""},
 	}},
 	{"3n", "checkpoints leave out which keys have expired", []Edit{
-		{"protocol/shardlog/checkpoint.go", "s.state.keyExpiry = c.KeyExpiry", ""},
+		{"protocol/dedup/table.go", ", KeyExpiry: t.expiry", ""},
 	}},
 	{"3o", "a writer overlooks the keys that a pending tick drops", []Edit{
-		{"protocol/shardlog/keys.go", "expiry = expiry.afterTick(table)", ""},
+		{"protocol/dedup/keys.go", "expiry = expiry.afterTick(table)", ""},
 	}},
 	{"4a", "a tail is read without sealing", []Edit{
 		{"protocol/shardlog/seal.go", "s.seal(at.Epoch)", ""},
@@ -319,7 +319,7 @@ var All = []Mutant{
 		{"protocol/node/machines.go", "s.fences.Apply(e)", "if e.Record.Kind() != record.Event { s.fences.Apply(e) }"},
 	}},
 	{"21d", "a repeat with a later token leaves the fence where it was", []Edit{
-		{"protocol/node/write.go", "refusal != 0 && refusal != shardlog.Repeated", "refusal != 0"},
+		{"protocol/node/write.go", "refusal != 0 && refusal != dedup.Repeated", "refusal != 0"},
 	}},
 	{"22a", "a node's right to accept tokens never lapses", []Edit{
 		{"protocol/node/authority.go", "return a.asOf + timing.TokenTrust", "return timing.Forever"},

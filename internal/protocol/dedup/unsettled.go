@@ -1,4 +1,4 @@
-package shardlog
+package dedup
 
 import (
 	"slices"
@@ -27,13 +27,13 @@ type pipeline struct {
 	wroteAt   time.Duration
 }
 
-// DedupHasRoom reports whether a new write may be numbered now. The first that a session
+// HasRoom reports whether a new write may be numbered now. The first that a session
 // waits for always may, so that a floor which is held back elsewhere only slows the producer.
-func (s *Shard) DedupHasRoom(a Attempt) bool {
-	u := &s.writer.unsettled
+func (w *Writer) HasRoom(a Attempt) bool {
+	u := &w.unsettled
 	u.settle(a.Origin)
 	// The table is cut to three quarters when it overflows, and half of that is kept for newest writes.
-	room := s.log.DedupEntries * 3 / 8
+	room := w.Entries * 3 / 8
 	return a.After == 0 || a.Sequence-a.Floor < shortPipeline || u.byProducer[a.Producer] == nil || u.held.Fits(a.Producer, 1, room)
 }
 
@@ -48,8 +48,8 @@ func (u *unsettled) settle(o record.Origin) {
 }
 
 // add counts a write that has been numbered, unless a crowd of producers has filled the account.
-func (u *unsettled) add(o record.Origin, l *Log) {
-	if o.Sequence-o.Floor < shortPipeline || u.held.Total() >= l.DedupEntries {
+func (u *unsettled) add(o record.Origin, c *Config) {
+	if o.Sequence-o.Floor < shortPipeline || u.held.Total() >= c.Entries {
 		return
 	}
 	p := u.byProducer[o.Producer]
@@ -60,12 +60,13 @@ func (u *unsettled) add(o record.Origin, l *Log) {
 		p = new(pipeline)
 		u.byProducer[o.Producer] = p
 	}
-	p.sequences, p.wroteAt = append(p.sequences, o.Sequence), l.Now()
+	p.sequences, p.wroteAt = append(p.sequences, o.Sequence), c.Now()
 	u.held.Add(o.Producer, 1)
 }
 
-// forgetQuiet lets go of the producers that have stopped writing, whose floors will never rise.
-func (u *unsettled) forgetQuiet(now time.Duration) {
+// ForgetQuiet lets go of the producers that have stopped writing, whose floors will never rise.
+func (w *Writer) ForgetQuiet(now time.Duration) {
+	u := &w.unsettled
 	for id, p := range u.byProducer {
 		if now-p.wroteAt > timing.QuietProducer {
 			u.held.Add(id, -len(p.sequences))

@@ -1,11 +1,10 @@
-package shardlog
+package dedup
 
 import (
 	"time"
 
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
-	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -41,34 +40,34 @@ const (
 )
 
 // CheckKey looks a key up for a write of a token family that Admit has accepted.
-// If all of the first write's events have been given up, the key is new again. A write without events is a registration.
-func (s *Shard) CheckKey(key record.Key, dates KeyDates, tenant access.Tenant, events int) KeyStatus {
-	w, table := s.writer, &s.state.keys
+// If all of the first write's events are among those lost, the key is new again. A write without events is a registration.
+func (w *Writer) CheckKey(key record.Key, dates KeyDates, tenant access.Tenant, events int, lost record.Ranges) KeyStatus {
+	table := &w.keys
 	first, found := w.pendingKeys[key.ID()]
 	if !found {
 		// A pending tick is applied before this write, so what it drops is already gone.
 		var outcome Outcome
-		first, outcome, found = table.find(key, w.tickPending, s.log.producerSeed)
+		first, outcome, found = table.find(key, w.tickPending, w.Seed)
 		if stored := outcome.stored(events); first == key && stored.From < stored.To {
-			found = s.Info().Lost.Reach(stored.From) < stored.To
+			found = lost.Reach(stored.From) < stored.To
 		}
 	}
-	expiry := s.state.keyExpiry
+	expiry := w.expiry
 	if w.tickPending {
 		expiry = expiry.afterTick(table)
 	}
 	switch {
 	case found && first == key:
-		s.log.Count(coverage.KeyRepeated)
+		w.Count(coverage.KeyRepeated)
 		return KeyRepeated
 	case found:
-		s.log.Count(coverage.KeyReused)
+		w.Count(coverage.KeyReused)
 		return KeyReused
 	case !expiry.provesNew(dates):
-		s.log.Count(coverage.KeyOutdated)
+		w.Count(coverage.KeyOutdated)
 		return KeyOutdated
-	case !s.hasRoomForKey(tenant, events == 0):
-		s.log.Count(coverage.KeysFull)
+	case !w.hasRoomForKey(tenant, events == 0):
+		w.Count(coverage.KeysFull)
 		return KeyWithoutRoom
 	}
 	return KeyNew
@@ -77,20 +76,20 @@ func (s *Shard) CheckKey(key record.Key, dates KeyDates, tenant access.Tenant, e
 // RegistrationReserve is the part of MaxKeys that registrations may have beyond it, so that appends never stop them.
 const RegistrationReserve = 16
 
-func (s *Shard) hasRoomForKey(tenant access.Tenant, registration bool) bool {
+func (w *Writer) hasRoomForKey(tenant access.Tenant, registration bool) bool {
 	// Counting every pending key as this family's errs on the safe side, and briefly.
-	table, wanted, limit := &s.state.keys, len(s.writer.pendingKeys)+1, s.log.MaxKeys
+	table, wanted, limit := &w.keys, len(w.pendingKeys)+1, w.MaxKeys
 	if registration {
 		reserve := limit / RegistrationReserve
 		return table.held.Fits(tenant, wanted, limit) ||
-			(table.held.Total()+wanted <= limit+reserve && s.writer.fromReserve.Take(tenant, 1, reserve/(keyTicks+1)))
+			(table.held.Total()+wanted <= limit+reserve && w.fromReserve.Take(tenant, 1, reserve/(keyTicks+1)))
 	}
 	held, most := table.held.Share(tenant, limit)
 	if 2*(held+wanted) <= most {
 		return true // It leaves all that can be set aside.
 	}
-	interval := host.Padded(s.log.KeyLifetime / keyTicks)
-	sinceTick := min(float64(s.log.Now()-s.state.keysTickedAt)/float64(interval), 1)
+	interval := host.Padded(w.KeyLifetime / keyTicks)
+	sinceTick := min(float64(w.Now()-w.tickedAt)/float64(interval), 1)
 	return held+wanted+table.setAside(tenant, most, sinceTick) <= most
 }
 
@@ -111,8 +110,8 @@ func (t *keyTable) setAside(tenant access.Tenant, share int, sinceTick float64) 
 
 // FirstOutcome returns the outcome of the committed write that has this key and these
 // contents. It is Forgotten if the key has expired.
-func (s *Shard) FirstOutcome(key record.Key) Outcome {
-	first, outcome, found := s.state.keys.find(key, false, s.log.producerSeed)
+func (t *Table) FirstOutcome(key record.Key) Outcome {
+	first, outcome, found := t.keys.find(key, false, t.Seed)
 	if !found || first != key {
 		return Outcome{Status: Forgotten}
 	}
@@ -120,36 +119,26 @@ func (s *Shard) FirstOutcome(key record.Key) Outcome {
 }
 
 // applyKey remembers the key that e carries.
-func (s *Shard) applyKey(e record.Entry) {
-	st, key := &s.state, e.Record.Key()
-	if st.keys.held.Total() == 0 {
-		st.keysTickedAt = s.log.Now()
+func (t *Table) applyKey(e record.Entry) {
+	if t.keys.held.Total() == 0 {
+		t.tickedAt = t.Now()
 	}
-	st.keys.add(key, e.Record.Origin().Tenant, pastWriteOf(e, 0).outcome(), s.log.producerSeed)
-	if s.writer != nil {
-		delete(s.writer.pendingKeys, key.ID())
-	}
+	t.keys.add(e.Record.Key(), e.Record.Origin().Tenant, pastWriteOf(e, 0).outcome(), t.Seed)
 }
 
-func (s *Shard) applyKeyTick(offset record.Offset) {
-	s.state.keyExpiry = s.state.keyExpiry.afterTick(&s.state.keys)
-	s.state.keyExpiry.Ticked = offset + 1
-	s.state.keys.tick()
-	s.state.keysTickedAt = s.log.Now()
-	if s.writer != nil {
-		s.writer.tickPending, s.writer.fromReserve = false, fairshare.Account{}
-	}
+func (t *Table) applyKeyTick(offset record.Offset) {
+	t.expiry = t.expiry.afterTick(&t.keys)
+	t.expiry.Ticked = offset + 1
+	t.keys.tick()
+	t.tickedAt = t.Now()
 }
 
-// tickKeysIfDue appends a tick, if this node is the writer and one is due.
-func (s *Shard) tickKeysIfDue(now time.Duration) {
-	if s.state.keys.held.Total() == 0 || !s.Serving() || s.writer.tickPending {
-		return
+// DueTick returns a tick of the keys, which the caller must append, or nil if none is due.
+func (w *Writer) DueTick(now time.Duration) record.Record {
+	if w.keys.held.Total() == 0 || w.tickPending || now-w.tickedAt < host.Padded(w.KeyLifetime/keyTicks) {
+		return nil
 	}
-	if now-s.state.keysTickedAt < host.Padded(s.log.KeyLifetime/keyTicks) {
-		return
-	}
-	s.log.Count(coverage.KeysTicked)
-	s.writer.tickPending = true
-	s.Append([]record.Record{record.New(record.KeyTick, "", record.Origin{}, false, nil)}, nil)
+	w.Count(coverage.KeysTicked)
+	w.tickPending = true
+	return record.New(record.KeyTick, "", record.Origin{}, false, nil)
 }

@@ -1,4 +1,4 @@
-package shardlog
+package dedup
 
 import (
 	"bytes"
@@ -9,8 +9,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// contents is all that a table holds, without the places that it has in its slots.
-func contents(t producers) []any {
+// holdings is all that a table holds, without the places that it has in its slots.
+func holdings(t producers) []any {
 	byID := map[uint64]producer{}
 	for p := range t.byID.all() {
 		byID[p.id] = p
@@ -37,7 +37,7 @@ func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 		roomy.apply(e, 5000)
 
 		restored, err := decodeProducers(table.encode(), 2)
-		if err != nil || !reflect.DeepEqual(contents(restored), contents(table)) || table.writes > 16 {
+		if err != nil || !reflect.DeepEqual(holdings(restored), holdings(table)) || table.writes > 16 {
 			t.Fatalf("at offset %d the table is %+v, and was restored as %+v, %v", offset, table, restored, err)
 		}
 		for id, last := range newest {

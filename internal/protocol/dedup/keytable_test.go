@@ -1,4 +1,4 @@
-package shardlog
+package dedup
 
 import (
 	"bytes"
@@ -147,7 +147,7 @@ func BenchmarkKeys(b *testing.B) {
 	table.find(record.Key{}, false, testKeySeed)
 	writer, keys := heap(), float64(table.held.Total())
 	encode := func() []byte {
-		return codec.Append(make([]byte, 0, int(keys)*keyEntryBytes+checkpointFraming), table.save())
+		return codec.Append(make([]byte, 0, int(keys)*keyEntryBytes+framing), table.save())
 	}
 
 	b.Run("miss", func(b *testing.B) {
@@ -214,3 +214,6 @@ func BenchmarkLargestGeneration(b *testing.B) {
 		})
 	}
 }
+
+// framing is what a checkpoint allows for beside its tables.
+const framing = 512

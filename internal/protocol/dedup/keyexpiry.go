@@ -1,4 +1,4 @@
-package shardlog
+package dedup
 
 import (
 	"github.com/harborline/tideline/internal/protocol/record"

@@ -1,10 +1,11 @@
-package shardlog
+package dedup
 
 import (
 	"slices"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // This file is the first step of a write: telling a new one from a retry.
@@ -43,8 +44,7 @@ type Outcome struct {
 
 // AfterLosses returns what may still be said of a remembered write with so many events. The state
 // outlives the records, so a change to it stays true when its record is lost, and an event doesn't.
-func (s *Shard) AfterLosses(o Outcome, events int) Outcome {
-	info := s.Info()
+func (o Outcome) AfterLosses(info *shardmap.Shard, events int) Outcome {
 	if o.Status == Committed && (info.Unsure.Has(o.Offset) || info.Lost.Overlaps(o.stored(events))) {
 		return Outcome{Status: GivenUp}
 	}
@@ -61,25 +61,24 @@ func (o Outcome) stored(events int) record.Range {
 
 // Admit reports whether an attempt is a new write, with no earlier one missing.
 // Otherwise it sees to it that done is called. The shard must be serving.
-func (s *Shard) Admit(a Attempt, done func(Outcome)) bool {
-	w := s.writer
-	past := s.state.producers.find(a.Producer)
-	if write, ok := s.state.producers.recall(past, a.Origin); ok {
-		s.log.Count(coverage.RetryRemembered)
+func (w *Writer) Admit(a Attempt, done func(Outcome)) bool {
+	past := w.producers.find(a.Producer)
+	if write, ok := w.producers.recall(past, a.Origin); ok {
+		w.Count(coverage.RetryRemembered)
 		done(write.outcome())
 		return false
 	}
 	last := max(past.newest.sequence, w.numbered[a.Producer])
 	if a.Sequence <= last && w.await(a.Origin, done) {
-		s.log.Count(coverage.RetryPending)
+		w.Count(coverage.RetryPending)
 		return false
 	}
 	switch {
 	case a.Sequence <= last || a.Known < past.since:
-		s.log.Count(coverage.RetryForgotten)
+		w.Count(coverage.RetryForgotten)
 		done(Outcome{Status: Forgotten})
 	case a.After > last:
-		s.log.Count(coverage.OutOfTurn)
+		w.Count(coverage.OutOfTurn)
 		done(Outcome{Status: OutOfTurn})
 	default:
 		return true
@@ -92,7 +91,7 @@ const maxRepeats = 4
 
 // await has done called too when a pending write ends, if there is one from origin.
 // The oldest repeat gives way, since its client is the likeliest to have stopped waiting.
-func (w *writer) await(origin record.Origin, done func(Outcome)) bool {
+func (w *Writer) await(origin record.Origin, done func(Outcome)) bool {
 	for i := range slices.Backward(w.pending) {
 		if p := &w.pending[i]; p.origin.Producer == origin.Producer && p.origin.Sequence == origin.Sequence {
 			if p.repeats = append(p.repeats, done); len(p.repeats) > maxRepeats {

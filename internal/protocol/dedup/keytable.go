@@ -1,4 +1,4 @@
-package shardlog
+package dedup
 
 import (
 	"encoding/binary"
