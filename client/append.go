@@ -153,6 +153,14 @@ func (c *Client) AppendAsyncWith(ctx context.Context, stream string, o AppendOpt
 	return nil
 }
 
+// Rationed reports whether appends are waiting in this client because a node has more than it
+// can take. A caller that has events which it can do without may drop them meanwhile.
+func (c *Client) Rationed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session.Rationed()
+}
+
 // An admitted append holds its weight of Client.pending. What it needs is in one
 // struct, to save allocations.
 type admitted struct {

@@ -123,6 +123,11 @@ func (wt *want) onAnswer(r *api.Response) {
 // ration has appends wait for credit, until a Want is answered without any.
 func (n *node) ration() { n.rationed, n.allowance = true, min(n.allowance, firstAllowance) }
 
+// Rationed reports whether appends are waiting for credit.
+func (s *Session) Rationed() bool {
+	return slices.ContainsFunc(s.nodes, func(n *node) bool { return n.rationed && len(n.line) > 0 && n.way().healthy() })
+}
+
 // onRationed takes a node's word that it rations.
 func (s *Session) onRationed(addr string) {
 	for _, n := range s.nodes {

@@ -103,10 +103,15 @@ func (r *run) divideCores() (byNode []localcluster.CPUSet, err error) {
 	if w.NodeCores == 0 {
 		return nil, nil
 	}
-	byNode, rest, err := localcluster.DivideCores(w.NodesBy(w.Duration), w.NodeCores)
+	nodes, sets := w.NodesBy(w.Duration), 1
+	if !w.SharedCores {
+		sets = nodes
+	}
+	byNode, rest, err := localcluster.DivideCores(sets, w.NodeCores)
 	if err != nil {
 		return nil, err
 	}
+	byNode = slices.Repeat(byNode, nodes/sets)
 	r.say("the nodes have CPUs %v, and the clients %v", byNode, rest)
 	r.releaseCores, err = localcluster.Confine(rest)
 	return byNode, err

@@ -20,13 +20,17 @@ import (
 	"time"
 )
 
-// A meter adds up bytes, and lets them fade.
-type meter float64
+// Recent adds up bytes, and lets them fade.
+type Recent float64
 
-func (m *meter) add(bytes int) { *m += meter(bytes) }
+// Bytes returns what has not faded yet.
+func (m Recent) Bytes() int { return int(m) }
 
-// fade lets a step of time pass. What is left is about what was added within memory.
-func (m *meter) fade(step, memory time.Duration) { *m *= meter(growth(-step, memory)) }
+// Add counts more bytes.
+func (m *Recent) Add(bytes int) { *m += Recent(bytes) }
+
+// Fade lets a step of time pass. What is left is about what was added within memory.
+func (m *Recent) Fade(step, memory time.Duration) { *m *= Recent(growth(-step, memory)) }
 
 // growth returns the factor by which something grows in a step of time, if it grows e-fold in each period.
 func growth(step, period time.Duration) float64 { return math.Exp(float64(step) / float64(period)) }

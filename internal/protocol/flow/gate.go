@@ -23,11 +23,11 @@ type Gate struct {
 	accepted, futileFor time.Duration
 
 	// taken has the cost of the appends that have arrived, and unpaid that of those which had no credit.
-	taken, unpaid meter
+	taken, unpaid Recent
 	// followed has that of the records from other writers.
-	followed meter
+	followed Recent
 	// carried is what was taken when the delay was last short.
-	carried meter
+	carried Recent
 	rate    rate
 	// saved is the cost that may be granted now. A large grant overdraws it.
 	saved     float64
@@ -69,14 +69,14 @@ func (g *Gate) Rate() float64 { return g.rate.now }
 
 // Took notes that an append has arrived. ignoresCredit says that its client should have waited.
 func (g *Gate) Took(cost int, ignoresCredit bool) {
-	g.taken.add(cost)
+	g.taken.Add(cost)
 	if ignoresCredit {
-		g.unpaid.add(cost)
+		g.unpaid.Add(cost)
 	}
 }
 
 // Followed notes records of this cost that have come from other writers.
-func (g *Gate) Followed(cost int) { g.followed.add(cost) }
+func (g *Gate) Followed(cost int) { g.followed.Add(cost) }
 
 // Ration begins a spell, if there is none.
 func (g *Gate) Ration(now time.Duration) {
@@ -89,13 +89,13 @@ func (g *Gate) Ration(now time.Duration) {
 	g.rate = rate{steady: start, now: start}
 }
 
-func perSecond(m meter) float64 { return float64(m) / timing.IntakeMemory.Seconds() }
+func perSecond(m Recent) float64 { return float64(m) / timing.IntakeMemory.Seconds() }
 
 // Tick lets a step of time pass, in which work has waited in queues for delay.
 func (g *Gate) Tick(now, step, delay time.Duration) {
-	g.taken.fade(step, timing.IntakeMemory)
-	g.unpaid.fade(step, timing.IntakeMemory)
-	g.followed.fade(step, timing.IntakeMemory)
+	g.taken.Fade(step, timing.IntakeMemory)
+	g.unpaid.Fade(step, timing.IntakeMemory)
+	g.followed.Fade(step, timing.IntakeMemory)
 	g.accepted = min(g.accepted, delay)
 	delay -= g.accepted
 

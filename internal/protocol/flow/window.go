@@ -15,17 +15,17 @@ const leastWindow = 512 << 10
 type Window struct {
 	// InFlight is what has been sent and not acknowledged.
 	InFlight int
-	acked    meter
+	acked    Recent
 }
 
 // Room returns how much more may be sent. It is negative after a write that was larger than the room.
-func (w *Window) Room() int { return leastWindow + int(w.acked) - w.InFlight }
+func (w *Window) Room() int { return leastWindow + w.acked.Bytes() - w.InFlight }
 
 // Acked takes bytes out of flight that the follower has synced.
 func (w *Window) Acked(bytes int) {
 	w.InFlight -= bytes
-	w.acked.add(bytes)
+	w.acked.Add(bytes)
 }
 
 // Tick lets time pass. syncing is how long the follower's syncs take, which is no time in a queue.
-func (w *Window) Tick(step, syncing time.Duration) { w.acked.fade(step, timing.WindowSpan+2*syncing) }
+func (w *Window) Tick(step, syncing time.Duration) { w.acked.Fade(step, timing.WindowSpan+2*syncing) }

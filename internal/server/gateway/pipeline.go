@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -29,6 +30,8 @@ const (
 	// to be sent. gRPC's flow control then makes the caller wait.
 	windowRequests = 4096
 	windowBytes    = 16 << 20
+	// While nodes ration appends, that is only what the pipeline has finished in about the last rationedSpan.
+	rationedSpan = 250 * time.Millisecond
 	// requestOverhead and eventOverhead are about what the node holds besides the payloads.
 	requestOverhead = 1 << 10
 	eventOverhead   = 64
@@ -66,6 +69,7 @@ func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error
 				return err
 			}
 		}
+		p.appends = true
 		return p.startAppends(r)
 	})
 }
@@ -121,6 +125,8 @@ type pipeline struct {
 	client  *client.Client
 	budget  guard.InFlight
 	tenant  *tenant
+	// appends is set by the first message of appends. Only the receiver uses it.
+	appends bool
 	// cluster is set by connect.
 	cluster client.Cluster
 	// finished signals new results, and room that the window has shrunk.
@@ -144,6 +150,8 @@ type pipeline struct {
 	requests, bytes int
 	results         []result
 	needs           needs
+	// lately is what has had its outcome sent of late.
+	lately flow.Recent
 	// callersMark is the last that the caller has sent, if any.
 	callersMark client.Mark
 }
@@ -409,6 +417,7 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 		return errLapsed
 	}
 	p.mu.Lock()
+	p.lately.Fade(now.Sub(p.lastPulse), rationedSpan)
 	p.lastPulse = now
 	if slices.ContainsFunc(results, func(r result) bool { return r.err == nil }) {
 		p.needs.servedAt = now
@@ -434,6 +443,7 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	p.mu.Lock()
 	p.requests -= len(results)
 	p.bytes -= bytes
+	p.lately.Add(bytes)
 	p.mu.Unlock()
 	signal(p.room)
 	return nil
@@ -448,10 +458,14 @@ func (p *pipeline) lapsed() bool {
 	return time.Since(p.lastPulse) >= api.PipelineLapse
 }
 
+// full reports whether the next message must wait. While nodes ration appends, a caller that filled the whole
+// window would take the link from replication, for appends that could only wait here until their time ran out.
 func (p *pipeline) full() bool {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.requests >= windowRequests || p.bytes >= windowBytes
+	full := p.requests >= windowRequests || p.bytes >= windowBytes
+	ahead := p.appends && p.bytes > p.lately.Bytes()
+	p.mu.Unlock()
+	return full || (ahead && p.client.Rationed())
 }
 
 func (p *pipeline) idle() bool {

@@ -32,6 +32,8 @@ type Workload struct {
 	// because it needs Linux and cores to spare: set it to see what small machines carry. The gain
 	// wasn't measured (journal/reviews/findings.md, "The bench could not make nodes small").
 	NodeCores int `json:"node_cores,omitempty"` // 0 lets all processes share all cores.
+	// SharedCores gives all the nodes the same NodeCores, so that a small machine can overload them.
+	SharedCores bool `json:"shared_cores,omitempty"`
 	// Links limits the rate of each node's network. Without it, they have the loopback device's.
 	Links *Links `json:"links,omitempty"`
 
