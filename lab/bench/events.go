@@ -108,6 +108,7 @@ func describe(e workload.Event) string {
 	add(e.Share != 0 && e.Do != workload.Throttle, "of a share of %g", e.Share)
 	add(e.Do == workload.Throttle, "to %g", e.Share)
 	add(e.Period != 0, "of every %v", e.Period)
+	add(e.OverBytes != 0, "over %d bytes", e.OverBytes)
 	add(e.Factor != 0, "times %g", e.Factor)
 	add(e.Delay != 0, "by %v", e.Delay)
 	add(e.For != 0, "for %v", e.For)

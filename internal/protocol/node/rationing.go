@@ -17,8 +17,8 @@ import (
 // Credit is not enforced: an append that has arrived has done its harm, and is taken if there is room.
 
 const (
-	// lagPerDelay scales the wait of clients' requests to that of replication. The former delays
-	// no heartbeat, and a busy node needs some of it to fill its turns.
+	// lagPerDelay scales a wait for the CPU to one for the network. The former loses no packets,
+	// and a node does more with its CPU when its turns are full.
 	lagPerDelay = 3
 	// Nothing is granted while the memory for pending writes is fuller than this.
 	grantingBacklog = 0.75
@@ -55,6 +55,9 @@ func (n *Node) tickRationing(now, step time.Duration) {
 	was := r.gate.Rationing()
 	queueing, lag := n.detector.Queueing().Own, r.writeLag()
 	delay := max(queueing, lag/lagPerDelay)
+	if view := n.detector.View(); view.Member(view.Self).Said.Busy {
+		delay = max(queueing, lag) / lagPerDelay
+	}
 	if r.full = was && n.log.Backlog() > grantingBacklog; r.full {
 		delay = max(delay, 2*timing.TargetDelay)
 	}

@@ -12,20 +12,23 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/lab/bench/faults/baddisk"
+	"github.com/harborline/tideline/lab/bench/faults/firewall"
 )
 
 // conditions are what the processes on one host must do to themselves.
 type conditions struct {
-	Drop []netip.Addr // The sources whose packets it drops.
+	Drop []firewall.Rule
 	Disk baddisk.Fault
 }
 
 // An impairment is one fault, as the conditions that it puts on each host.
 type impairment map[netip.Addr]conditions
 
-func (i impairment) drop(from, to netip.Addr) {
+func (i impairment) drop(from, to netip.Addr) { i.add(to, firewall.Rule{Source: from}) }
+
+func (i impairment) add(to netip.Addr, rule firewall.Rule) {
 	c := i[to]
-	c.Drop = append(c.Drop, from)
+	c.Drop = append(c.Drop, rule)
 	i[to] = c
 }
 
@@ -111,7 +114,7 @@ func (h *hub) tell(a *remoteAgent) {
 		sum.Disk.Full = sum.Disk.Full || c.Disk.Full
 		sum.Disk.Quota = sum.Disk.Quota.Tighter(c.Disk.Quota)
 	}
-	slices.SortFunc(sum.Drop, netip.Addr.Compare)
+	slices.SortStableFunc(sum.Drop, func(a, b firewall.Rule) int { return a.Source.Compare(b.Source) })
 	sum.Drop = slices.Compact(sum.Drop)
 	if a.owed++; a.owed == 1 {
 		a.caughtUp = new(time.Time)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/lab/bench/faults/baddisk"
+	"github.com/harborline/tideline/lab/bench/faults/firewall"
 	"github.com/harborline/tideline/lab/bench/workload"
 )
 
@@ -47,6 +48,20 @@ func (in *Injector) isolation(nodes []*localcluster.Node, from workload.Side) im
 		for _, peer := range hosts {
 			if from != workload.FromClients && peer != hostOf(n) {
 				i.cut(hostOf(n), peer)
+			}
+		}
+	}
+	return i
+}
+
+// losses drops a share of the packets that are larger than overBytes, to and from the nodes.
+func (in *Injector) losses(nodes []*localcluster.Node, share float64, overBytes int) impairment {
+	i := impairment{}
+	for _, n := range nodes {
+		for _, other := range append(in.config.hosts(len(in.cluster.Nodes())), localcluster.ClientHost) {
+			if other != hostOf(n) {
+				i.add(hostOf(n), firewall.Rule{Source: other, Spared: 1 - share, UpToBytes: overBytes})
+				i.add(other, firewall.Rule{Source: hostOf(n), Spared: 1 - share, UpToBytes: overBytes})
 			}
 		}
 	}

@@ -98,7 +98,7 @@ func (in *Injector) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if mode != diskPlain || in.config.Links != nil || in.config.has(workload.Isolate, workload.CutLink) {
+	if mode != diskPlain || in.config.Links != nil || in.config.has(workload.Isolate, workload.CutLink, workload.LosePackets) {
 		// Notes on unsynced writes must not count as the nodes' writes to disk.
 		if in.rendezvous, err = os.MkdirTemp("/dev/shm", "tideline-faults-"); err != nil {
 			return fmt.Errorf("network and disk faults need Linux, with /dev/shm: %w", err)
@@ -129,7 +129,7 @@ func (in *Injector) Cluster() *localcluster.Cluster { return in.cluster }
 
 // Rendezvous returns what NewDialer needs, in this process or another.
 func (in *Injector) Rendezvous() string {
-	if !in.config.has(workload.Isolate) {
+	if !in.config.has(workload.Isolate, workload.LosePackets) {
 		return ""
 	}
 	return in.rendezvous
@@ -226,6 +226,8 @@ func (in *Injector) Begin(ctx context.Context, e workload.Event) (f Fault, err e
 	case workload.CutLink:
 		f.Late = map[int]time.Time{}
 		f.lift, err = in.cut(cutLinks(nodes, peers, e.OneWay), f.Late)
+	case workload.LosePackets:
+		f.lift, err = in.impose(in.losses(nodes, e.Share, e.OverBytes))
 	case workload.SlowDisk:
 		f.lift, err = in.BreakDisks(baddisk.Fault{SyncDelay: e.Delay.D()}, nodes...)
 	case workload.FillDisk:

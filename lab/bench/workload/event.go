@@ -21,8 +21,9 @@ type Event struct {
 	Delay  Duration `json:"delay,omitempty"`
 	Period Duration `json:"period,omitempty"`
 
-	Share  float64 `json:"share,omitempty"`
-	Factor float64 `json:"factor,omitempty"`
+	Share     float64 `json:"share,omitempty"`
+	Factor    float64 `json:"factor,omitempty"`
+	OverBytes int     `json:"over_bytes,omitempty"`
 }
 
 // End is when the event is over, from the end of warm-up.
@@ -33,16 +34,17 @@ type Action string
 
 // Actions on nodes.
 const (
-	Kill       Action = "kill"
-	Stop       Action = "stop"
-	Pause      Action = "pause"
-	Isolate    Action = "isolate"
-	CutLink    Action = "cut_link"
-	SlowDisk   Action = "slow_disk"
-	Throttle   Action = "throttle"
-	FillDisk   Action = "fill_disk"
-	AddNode    Action = "add_node"
-	RemoveNode Action = "remove_node"
+	Kill        Action = "kill"
+	Stop        Action = "stop"
+	Pause       Action = "pause"
+	Isolate     Action = "isolate"
+	CutLink     Action = "cut_link"
+	LosePackets Action = "lose_packets"
+	SlowDisk    Action = "slow_disk"
+	Throttle    Action = "throttle"
+	FillDisk    Action = "fill_disk"
+	AddNode     Action = "add_node"
+	RemoveNode  Action = "remove_node"
 )
 
 // Actions on clients.

@@ -104,6 +104,8 @@ func (w *Workload) validateEvent(p *problems, i int) {
 		p.require(slices.Contains(sides, e.From), "%s: from is one of %v", where, sides)
 	case CutLink:
 		p.require(e.Peer != "", "%s: peer is missing", where)
+	case LosePackets:
+		p.require(0 < e.Share && e.Share <= 1 && e.OverBytes >= 0, "%s: share is above 0 and at most 1, and over_bytes can't be negative", where)
 	case SlowDisk:
 		p.require(e.Delay > 0, "%s: delay is missing", where)
 	case Throttle:

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"net/netip"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -14,9 +13,12 @@ import (
 // the IP header, which the kernel shows at offset -0x100000 (SKF_NET_OFF).
 const sourceOffset = 1<<32 - 0x100000 + 12
 
-// setFilter makes a socket drop the packets from sources, and only those.
-func setFilter(fd int, sources []netip.Addr) error {
-	if len(sources) == 0 {
+// randomOffset is where it finds a random number (SKF_AD_OFF + SKF_AD_RANDOM).
+const randomOffset = 1<<32 - 0x1000 + 56
+
+// setFilter makes a socket drop the packets that the rules name, and only those.
+func setFilter(fd int, rules []Rule) error {
+	if len(rules) == 0 {
 		err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
 		if errors.Is(err, unix.ENOENT) {
 			return nil // It had none.
@@ -24,10 +26,16 @@ func setFilter(fd int, sources []netip.Addr) error {
 		return os.NewSyscallError("detach a socket filter", err)
 	}
 	// A program returns how many of the packet's bytes to keep.
-	program := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sourceOffset}}
-	for _, source := range sources {
+	var program []unix.SockFilter
+	for _, r := range rules {
+		// Each test that fails jumps to the next rule.
 		program = append(program,
-			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: binary.BigEndian.Uint32(source.AsSlice()), Jf: 1},
+			unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sourceOffset},
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: binary.BigEndian.Uint32(r.Source.AsSlice()), Jf: 5},
+			unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: uint32(r.UpToBytes), Jf: 3},
+			unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: randomOffset},
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: uint32(r.Spared * math.MaxUint32), Jf: 1},
 			unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0})
 	}
 	program = append(program, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32})

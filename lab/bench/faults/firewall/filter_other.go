@@ -4,9 +4,8 @@ package firewall
 
 import (
 	"errors"
-	"net/netip"
 )
 
-func setFilter(int, []netip.Addr) error {
+func setFilter(int, []Rule) error {
 	return errors.New("cutting the network needs Linux")
 }

@@ -21,6 +21,15 @@ import (
 	"syscall"
 )
 
+// A Rule drops packets from one source: all of them, unless more is set.
+type Rule struct {
+	Source netip.Addr
+	// Spared is the share of them that passes, drawn at random.
+	Spared float64
+	// UpToBytes lets small packets pass, as a wrong MTU does.
+	UpToBytes int
+}
+
 // A Firewall guards the IPv4 sockets that were passed to Control. Its zero value
 // drops nothing. It is safe for concurrent use.
 type Firewall struct {
@@ -29,7 +38,7 @@ type Firewall struct {
 	WholeProcess bool
 
 	mu      sync.Mutex
-	sources []netip.Addr
+	rules   []Rule
 	sockets []syscall.RawConn // Closed ones are weeded out when it is full.
 }
 
@@ -44,20 +53,20 @@ func (f *Firewall) Control(_, _ string, socket syscall.RawConn) error {
 		f.sockets = slices.Grow(f.sockets, len(f.sockets))
 	}
 	f.sockets = append(f.sockets, socket)
-	if len(f.sources) == 0 {
+	if len(f.rules) == 0 {
 		return nil
 	}
 	return f.guardSocket(socket)
 }
 
-// Drop replaces the sources whose packets are dropped.
-func (f *Firewall) Drop(sources []netip.Addr) error {
+// Drop replaces the rules. A packet is dropped if any of them says so.
+func (f *Firewall) Drop(rules []Rule) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if slices.Equal(f.sources, sources) {
+	if slices.Equal(f.rules, rules) {
 		return nil
 	}
-	f.sources = slices.Clone(sources)
+	f.rules = slices.Clone(rules)
 	for _, socket := range f.sockets {
 		if err := f.guardSocket(socket); err != nil {
 			return err
@@ -98,8 +107,9 @@ func (f *Firewall) guard(fd int) error {
 	}
 	// A connection that isn't cut needs no program, and is ten times quicker to skip.
 	remote, _ := syscall.Getpeername(fd)
-	if peer, ok := remote.(*syscall.SockaddrInet4); ok && !slices.Contains(f.sources, netip.AddrFrom4(peer.Addr)) {
+	peer, connected := remote.(*syscall.SockaddrInet4)
+	if connected && !slices.ContainsFunc(f.rules, func(r Rule) bool { return r.Source == netip.AddrFrom4(peer.Addr) }) {
 		return setFilter(fd, nil)
 	}
-	return setFilter(fd, f.sources)
+	return setFilter(fd, f.rules)
 }

@@ -67,7 +67,11 @@ func wantSilence(t *testing.T, conn net.Conn) {
 
 func drop(t *testing.T, f *Firewall, sources ...netip.Addr) {
 	t.Helper()
-	if err := f.Drop(sources); err != nil {
+	var rules []Rule
+	for _, source := range sources {
+		rules = append(rules, Rule{Source: source})
+	}
+	if err := f.Drop(rules); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -103,4 +107,37 @@ func TestDialerGuardsOnlyItsOwnSockets(t *testing.T) {
 
 	drop(t, &f)
 	wantEcho(t, cut)
+}
+
+func TestARuleMaySpareSmallPacketsOrAShareOfAll(t *testing.T) {
+	const sent, small, large = 400, 100, 1200
+	for rule, want := range map[Rule][2]float64{{UpToBytes: 1000}: {1, 0}, {Spared: 0.5}: {0.5, 0.5}} {
+		var f Firewall
+		server, err := (&net.ListenConfig{Control: f.Control}).ListenPacket(t.Context(), "udp4", "127.0.0.2:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer server.Close()
+		client, err := net.DialUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 3)}, server.LocalAddr().(*net.UDPAddr))
+		rule.Source = netip.MustParseAddr("127.0.0.3")
+		if err = errors.Join(err, f.Drop([]Rule{rule})); err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		for i, size := range []int{small, large} {
+			passed, packet := 0, make([]byte, size)
+			for range sent / 20 { // More at once could overflow the socket.
+				for range 20 {
+					client.Write(packet)
+				}
+				server.SetReadDeadline(time.Now().Add(20 * time.Millisecond))
+				for _, _, err := server.ReadFrom(packet); err == nil; _, _, err = server.ReadFrom(packet) {
+					passed++
+				}
+			}
+			if share := float64(passed) / sent; share < want[i]-0.15 || share > want[i]+0.15 {
+				t.Errorf("%+v passed %.2f of the packets of %d bytes, want %v", rule, share, size, want[i])
+			}
+		}
+	}
 }
