@@ -53,6 +53,8 @@ type Detector struct {
 	timeout, allowed time.Duration
 	load             health.Load
 	queueing         Queueing
+	// queuedAtBeat is set if the last heartbeat may have told of a queue, so that the next must soon say how it has fared.
+	queuedAtBeat bool
 	// inTurns is what InTurns returned at the last tick.
 	inTurns time.Duration
 	// testingDisk is set while a sync that only measures the disk is under way, and syncedAt

@@ -25,10 +25,14 @@ func (d *Detector) Beat(health peer.Health) {
 		d.news = true
 		d.noteChange()
 	}
-	if !d.news && d.clock-d.lastBeat < d.period() {
+	period := d.period()
+	if health.Rationing || d.queuedAtBeat || d.queueing.Longest >= timing.BackgroundDelay/2 {
+		period = min(period, timing.QueueSample) // A long Suspicion must not slow flow control down.
+	}
+	if !d.news && d.clock-d.lastBeat < period {
 		return
 	}
-	d.news, d.lastBeat = false, d.clock
+	d.news, d.lastBeat, d.queuedAtBeat = false, d.clock, d.queueing.Longest >= timing.BackgroundDelay/2
 	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: health, DiskClock: d.host.Disk.Clock()}
 	beat.Syncing, beat.Paused = d.load.Syncing(), time.Duration(d.state(d.host.ID()).jitter)
 	beat.Use = float32(d.load.Use())

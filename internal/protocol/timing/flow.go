@@ -8,6 +8,8 @@ const (
 	// Both outlast what a failover or one lost packet adds.
 	RationAtDelay = 100 * time.Millisecond
 	RationAfter   = 100 * time.Millisecond
+	// QueueSample is the longest time between pings while there is a queue.
+	QueueSample = 20 * time.Millisecond
 	// RationFor is how long it goes on after the last client has had to wait.
 	RationFor = time.Second
 	// TargetDelay is the wait that rationing aims at. It keeps the links full, and heartbeats on time.

@@ -29,7 +29,7 @@ const (
 	// firstWindow is how many requests a call begins with, if the last was short. Each outcome adds one.
 	firstWindow = 64
 	// batchBytes is the size at which a message takes no more requests.
-	batchBytes = 256 << 10
+	batchBytes = 64 << 10
 )
 
 // AppendAsync sends an append, and calls done with its outcome.
@@ -39,7 +39,7 @@ func (c *Client) AppendAsync(_ context.Context, stream string, done func(client.
 		body.Events = append(body.Events, bytes.Clone(event))
 	}
 	c.appends.add(&request[*api.AppendRequest]{
-		body: body, deadline: time.Now().Add(c.config.Timeout),
+		body: body, made: time.Now(), deadline: time.Now().Add(c.config.Timeout),
 		done: func(w *api.WriteResponse, err error, doubtful bool) {
 			if err != nil {
 				done(client.Ack{}, failure(err, doubtful))
@@ -72,6 +72,8 @@ type sized interface{ SizeVT() int }
 type request[Body sized] struct {
 	body     Body
 	deadline time.Time
+	// made is set for an append.
+	made time.Time
 	// doubtful is set once a try has had an unknown outcome.
 	doubtful bool
 	// An append has a sequence and a mark from when it is first sent until it has an outcome.
@@ -186,6 +188,7 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 // sendAll sends whatever has gathered while it sent the last message, and never waits for more.
 func (p *pipeline[Body]) sendAll(ctx context.Context, send func(batch[Body]) error) {
 	for ctx.Err() == nil {
+		p.dropStale()
 		b := p.takeBatch()
 		if len(b.bodies) == 0 {
 			select {
@@ -195,6 +198,26 @@ func (p *pipeline[Body]) sendAll(ctx context.Context, send func(batch[Body]) err
 		} else if send(b) != nil {
 			return // The receiver learns why.
 		}
+	}
+}
+
+// dropStale refuses the new requests that have waited two thirds of their time to be sent. They would
+// wait again in gRPC's buffers, and in a long overload each would reach the node just too late.
+func (p *pipeline[Body]) dropStale() {
+	p.mu.Lock()
+	now, stale := time.Now(), 0
+	for _, r := range p.unsent {
+		if r.sequence != 0 || r.made.IsZero() || now.Sub(r.made) < 2*r.deadline.Sub(now) {
+			break
+		}
+		stale++
+	}
+	dropped := slices.Clone(p.unsent[:stale])
+	clear(p.unsent[:stale])
+	p.unsent = p.unsent[stale:]
+	p.mu.Unlock()
+	for _, r := range dropped {
+		r.done(nil, status.Error(codes.Aborted, "the node has not asked for it in time"), r.doubtful)
 	}
 }
 
