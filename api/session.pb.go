@@ -1725,7 +1725,7 @@ type Admin struct {
 	AcceptLoss bool `protobuf:"varint,4,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	// With recover: every token is revoked unless this is set.
 	KeepTokens bool `protobuf:"varint,5,opt,name=keep_tokens,json=keepTokens,proto3" json:"keep_tokens,omitempty"`
-	// With accept_loss or recover: the operator's clock, which new offsets go on from.
+	// With accept_loss, recover or raise_floor_above: the operator's clock, which new offsets go on from.
 	UnixSeconds int64   `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	Losses      []*Loss `protobuf:"bytes,7,rep,name=losses,proto3" json:"losses,omitempty"`
 	// Vouches that the disk of the node that is asked is not an old copy. It is the
@@ -1740,6 +1740,9 @@ type Admin struct {
 	Found *Order `protobuf:"bytes,200,opt,name=found,proto3" json:"found,omitempty"`
 	// Goes on without the epoch store's quorum, as a new history. It is answered like found.
 	Recover *Order `protobuf:"bytes,201,opt,name=recover,proto3" json:"recover,omitempty"`
+	// Has every shard go on above this number and above the floor of unix_seconds. Readers pass the offsets
+	// between in silence. The answer is RETRY until all have, and then has the floor as its next.
+	RaiseFloorAbove *uint64 `protobuf:"varint,202,opt,name=raise_floor_above,json=raiseFloorAbove,proto3,oneof" json:"raise_floor_above,omitempty"`
 	// Proposes to move the cluster to the newest version that any member knows, and at least to this one. The
 	// answer is RETRY until the node's map has that, and CONFLICT while a member doesn't answer or doesn't know it.
 	// OK has a status with only cluster_version.
@@ -1867,6 +1870,13 @@ func (x *Admin) GetRecover() *Order {
 		return x.Recover
 	}
 	return nil
+}
+
+func (x *Admin) GetRaiseFloorAbove() uint64 {
+	if x != nil && x.RaiseFloorAbove != nil {
+		return *x.RaiseFloorAbove
+	}
+	return 0
 }
 
 func (x *Admin) GetFinishUpgrade() uint32 {
@@ -4020,7 +4030,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0ecounts_headers\x18\b \x01(\bR\rcountsHeadersB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xd2\x03\n" +
+	"\b_history\"\x9a\x04\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -4036,8 +4046,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\x06R\x04hold\x12!\n" +
 	"\frelease_hold\x18\t \x01(\bR\vreleaseHold\x12)\n" +
 	"\x05found\x18\xc8\x01 \x01(\v2\x12.tideline.v1.OrderR\x05found\x12-\n" +
-	"\arecover\x18\xc9\x01 \x01(\v2\x12.tideline.v1.OrderR\arecover\x12&\n" +
-	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgrade\"\xa8\x01\n" +
+	"\arecover\x18\xc9\x01 \x01(\v2\x12.tideline.v1.OrderR\arecover\x120\n" +
+	"\x11raise_floor_above\x18\xca\x01 \x01(\x04H\x00R\x0fraiseFloorAbove\x88\x01\x01\x12&\n" +
+	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgradeB\x14\n" +
+	"\x12_raise_floor_above\"\xa8\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.tideline.v1.Order.PartyR\x05nodes\x12\x12\n" +
@@ -4414,6 +4426,7 @@ func file_api_session_proto_init() {
 	file_api_session_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[12].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[14].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[21].OneofWrappers = []any{}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
@@ -18,7 +19,6 @@ type RecoverOptions struct {
 	Lost []string
 	// Above, if set, is a number that every new offset and incarnation exceeds. They go on from this machine's
 	// time of day in any case. Give the highest fencing token that is in use if a clock may have been wrong.
-	// Every shard then counts as having lost its end, even one that never stopped.
 	Above uint64
 	// KeepTokens spares the tokens. All are revoked otherwise, since the lost disks alone may have known that one was.
 	//
@@ -50,9 +50,9 @@ func (c *Client) Recover(ctx context.Context, o RecoverOptions) (Recovery, error
 		if err != nil {
 			return Recovery{}, err
 		}
-		now := c.timeOfDay()
-		if why := clockRefusal(status, now); why != "" {
-			return Recovery{}, invalid("%s", why)
+		now, err := c.checkClock(status)
+		if err != nil {
+			return Recovery{}, err
 		}
 		order, newest, err := planRecovery(status, o)
 		if err == nil {
@@ -69,6 +69,42 @@ func (c *Client) Recover(ctx context.Context, o RecoverOptions) (Recovery, error
 			recovery.Survivors = append(recovery.Survivors, p.Address)
 		}
 		return recovery, nil
+	}
+}
+
+// checkClock returns this machine's time of day, unless most nodes contradict it.
+func (c *Client) checkClock(status Status) (time.Time, error) {
+	now := c.timeOfDay()
+	if why := clockRefusal(status, now); why != "" {
+		return now, invalid("%s", why)
+	}
+	return now, nil
+}
+
+// RaiseFloor has every shard's offsets, and so its incarnations, go on above a number and above the floor that
+// a recovery would take from this machine's time of day. It returns the lowest offset that a new record can have.
+// Nothing is lost, and reads and watches pass the offsets between in silence. A restore begins with it, so that
+// no fencing token of the old cluster is given out again. It takes an admin's right over all names.
+func (c *Client) RaiseFloor(ctx context.Context, above uint64) (floor uint64, err error) {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	status, err := c.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	now, err := c.checkClock(status)
+	if err != nil {
+		return 0, err
+	}
+	for try := 0; ; try++ {
+		r := c.askOne(ctx, deadline, status.Nodes[try%len(status.Nodes)].Address, &api.Admin{RaiseFloorAbove: &above, UnixSeconds: now.Unix()})
+		if r.Err == nil || errors.Is(r.Err, ErrDenied) || errors.Is(r.Err, ErrInvalid) || errors.Is(r.Err, ErrClosed) || !pause(ctx) {
+			return r.Response.GetNext(), r.Err
+		}
 	}
 }
 

@@ -62,6 +62,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Renewals: confirmed in memory, or written to the log](renewals.md)
 - [Renewals in batches that keep their phase](renewing-in-batches.md)
 - [Repair and room: files in order of age, and a disk that runs out](repair-and-room.md)
+- [A restore skips to the floor first, and readers pass the gap in silence](restoring-above-the-floor.md)
 - [Rounds without wake-ups](rounds.md)
 - [Scaling out](scaling-out.md)
 - [The scrub is paced by a period, and an overdue check fails status](scrub-period.md)

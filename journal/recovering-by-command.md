@@ -48,4 +48,6 @@ These were weighed on paper.
 A fencing token is a bare number, and can't exceed one that every disk has forgotten. It keeps the clock's floor, and `--above` overrides that. The id adds up to half a second's worth to
 the floor, so two siblings of the same second still have different epochs, and no disk's records of one are taken for the other's.
 
+`--above` at first had every shard end on a guess, so one that had never stopped told its readers of a loss. It now [skips in silence](restoring-above-the-floor.md).
+
 Where a sibling forked off is not known, so its cursor goes on at the last of this history's forks that lies below it. With several recoveries on each side that may repeat or leave out records, after the resync that says so.

@@ -79,3 +79,38 @@ func TestARestoredWatchOfTheRegistrySaysResync(t *testing.T) {
 		watcher.Close()
 	}
 }
+
+func TestFencingTokensRiseAcrossRestores(t *testing.T) {
+	t.Parallel()
+	token := func(c cluster) uint64 {
+		lease, err := c.ownClient().RegisterOnce(deadline(t), client.Instance{Service: "locks", Name: "leader", TTL: time.Hour}, false)
+		check(t, err)
+		return lease.Incarnation()
+	}
+	source := startCluster(t, localcluster.Config{})
+	check(t, errOf(source.ownClient().SaveCursor(deadline(t), "reader", client.Cursor(source.run("append", "s", "first")[0].Cursor))))
+	source.run("append", "s", "second")
+	file := source.backUp()
+	token(source)
+	last := token(source) // The backup knows nothing of these.
+
+	// The last backup is of a cluster whose offsets are far above the clock's floor.
+	for _, above := range []uint64{0, 9e15, 0} {
+		target := startCluster(t, localcluster.Config{})
+		target.run("restore", file, fmt.Sprint("--above=", above))
+		next := token(target)
+		if next <= max(last, above) {
+			t.Errorf("with --above %d, the token %d came after %d", above, next, last)
+		}
+		if lines := target.run("read", "s", "--last", "5"); len(lines) != 3 || lines[2].StartMayBeTrimmed {
+			t.Errorf("the last events are %+v", lines)
+		}
+		cursor, err := target.ownClient().LoadCursor(deadline(t), "reader")
+		check(t, err)
+		target.expect("second", "s", "--after", string(cursor))
+		target.expect("first second", "s")
+		target.run("status", "--check")
+		last, file = next, target.backUp()
+		localcluster.Kill(target.Nodes()...)
+	}
+}

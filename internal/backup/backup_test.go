@@ -95,7 +95,7 @@ func restore(t *testing.T, file []byte) (*client.Client, *Contents, Restored) {
 	t.Cleanup(func() { c.Close() })
 	contents, err := Verify(bytes.NewReader(file), quiet)
 	check(t, err)
-	restored, err := Restore(t.Context(), c, bytes.NewReader(file), contents, "", quiet)
+	restored, err := Restore(t.Context(), c, bytes.NewReader(file), contents, Options{}, quiet)
 	check(t, err)
 	return c, contents, restored
 }
@@ -189,7 +189,7 @@ func TestRestoreQueuesLittleAheadOfItsAnswers(t *testing.T) {
 		})
 	})
 	var unanswered uint64
-	restored, err := Restore(t.Context(), c, bytes.NewReader(file), contents, "", func(sent uint64) {
+	restored, err := Restore(t.Context(), c, bytes.NewReader(file), contents, Options{}, func(sent uint64) {
 		if pause(); !resumed.Load() {
 			unanswered = sent * eventBytes
 		}

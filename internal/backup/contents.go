@@ -25,6 +25,8 @@ type Contents struct {
 	// Unsure counts the events that may never have been acknowledged. See client.Event.
 	Unsure uint64
 
+	// lastOffset is the highest that any shard is known to have reached.
+	lastOffset   uint64
 	largestEvent int
 	hasHeaders   bool
 	shards       []shardContents
@@ -71,6 +73,7 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 	}
 	shard.horizon, shard.begun = page.Horizon, shard.begun || page.LostUntil == 0
 	shard.wholeFrom = max(shard.wholeFrom, page.Horizon, page.LostUntil)
+	c.lastOffset = max(c.lastOffset, shard.wholeFrom)
 	if page.LostUntil != 0 {
 		c.Losses++
 	}
@@ -83,6 +86,7 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 			c.Unsure++
 		}
 		c.Bytes += uint64(len(e.Data))
+		c.lastOffset = max(c.lastOffset, e.Offset)
 		c.hasHeaders = c.hasHeaders || len(e.Headers) > 0
 		c.largestEvent = max(c.largestEvent, len(e.Data))
 	}

@@ -37,6 +37,8 @@ type Restored struct {
 	Cluster         uint64
 	Events          uint64
 	Cursors, Fences int
+	// Floor is the lowest offset that the events and any later record can have.
+	Floor uint64
 	// OvertakenCursors names those after which some events were already gone. They say resync first.
 	OvertakenCursors []string
 	// TrimmedShards counts those whose oldest events the new cluster's limits have removed already.
@@ -53,11 +55,21 @@ const (
 	DropUnsure Unsure = "drop"
 )
 
+// Options are the operator's choices in a Restore.
+type Options struct {
+	Unsure Unsure
+	// Above is a number that every incarnation in the new cluster must exceed, or 0.
+	Above uint64
+}
+
+// writtenSince is more records than a shard can have taken after its backup, which may have given out that many fencing tokens.
+const writtenSince = 1 << 36
+
 // Restore appends a backup's events to a new cluster, and saves its cursors and fences there.
 // contents must be what Verify returned for the same file. It calls progress with
 // the number of events sent so far.
-func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Contents, unsure Unsure, progress func(events uint64)) (Restored, error) {
-	if contents.Unsure > 0 && unsure == "" {
+func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Contents, o Options, progress func(events uint64)) (Restored, error) {
+	if contents.Unsure > 0 && o.Unsure == "" {
 		return Restored{}, fmt.Errorf("%d events are unsure, and would become ordinary history: give --unsure keep or --unsure drop", contents.Unsure)
 	}
 	cluster, err := c.Cluster(ctx)
@@ -67,7 +79,17 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 	if err := checkTarget(ctx, c, cluster, contents); err != nil {
 		return Restored{}, err
 	}
-	r := newRestoring(c, cluster, contents, unsure)
+	above := max(o.Above, min(contents.lastOffset+writtenSince, api.MaxAbove))
+	for _, f := range contents.Fences {
+		above = max(above, min(f.Token, api.MaxAbove))
+	}
+	floor, err := c.RaiseFloor(ctx, above)
+	if errors.Is(err, client.ErrDenied) {
+		return Restored{}, errors.New("nothing was restored, since only an admin can put fencing tokens above the old cluster's: use an admin's token over all names, or --certs")
+	} else if err != nil {
+		return Restored{}, fmt.Errorf("nothing was restored, since fencing tokens could not be put above the old cluster's: %v", err)
+	}
+	r := newRestoring(c, cluster, contents, o.Unsure, floor)
 	if err = r.appendEvents(ctx, file, progress); err == nil {
 		err = r.saveCursors(ctx)
 	}
@@ -139,11 +161,11 @@ func (s *restoringShard) reach(offset uint64) {
 	}
 }
 
-func newRestoring(c *client.Client, cluster client.Cluster, contents *Contents, unsure Unsure) *restoring {
-	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: unsure, result: Restored{Cluster: cluster.ID}}
+func newRestoring(c *client.Client, cluster client.Cluster, contents *Contents, unsure Unsure, floor uint64) *restoring {
+	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: unsure, result: Restored{Cluster: cluster.ID, Floor: floor}}
 	r.room = semaphore.NewWeighted(bytesInFlight)
 	for range contents.Shards {
-		r.shards = append(r.shards, restoringShard{moved: make(map[*api.BackupPart_SavedCursor]*uint64), next: new(uint64)})
+		r.shards = append(r.shards, restoringShard{moved: make(map[*api.BackupPart_SavedCursor]*uint64), next: new(floor)})
 	}
 	byOffset := func(a, b *api.BackupPart_SavedCursor) int { return cmp.Compare(a.GetNext(), b.GetNext()) }
 	for _, cursor := range slices.SortedStableFunc(slices.Values(contents.Cursors), byOffset) {
@@ -271,7 +293,7 @@ func (r *restoring) checkKept(ctx context.Context) error {
 	horizons, err := r.settledHorizons(ctx)
 	for id, horizon := range horizons {
 		switch next := *r.shards[id].next; {
-		case next == 0 || horizon == 0:
+		case next == r.result.Floor || horizon <= r.result.Floor:
 		case horizon < next:
 			r.result.TrimmedShards++
 		default:

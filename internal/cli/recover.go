@@ -42,17 +42,25 @@ If voters have lost only their Raft logs, leave --lost out, and keep them runnin
 		Args:    arguments(0, 0),
 	}, func(ctx context.Context, in invocation) error { return runRecover(ctx, in, options) })
 	cmd.Flags().StringSliceVar(&options.Lost, "lost", nil, "give up the disks of the members at `NODE,...`")
-	cmd.Flags().Uint64Var(&options.Above, "above", 0, "have every new offset and fencing token exceed `N`")
+	addAboveFlag(cmd, &options.Above)
 	// For what this gains and when to use it, see client.RecoverOptions.KeepTokens.
 	cmd.Flags().BoolVar(&options.KeepTokens, "keep-tokens", false, "keep the tokens, though one may have been revoked")
-	withoutEnv(cmd, "lost", "above", "keep-tokens")
+	withoutEnv(cmd, "lost", "keep-tokens")
 	return cmd
 }
 
-func runRecover(ctx context.Context, in invocation, options client.RecoverOptions) error {
-	if options.Above > api.MaxAbove {
-		return usagef("--above must be at most %d", uint64(api.MaxAbove))
+func addAboveFlag(cmd *cobra.Command, above *uint64) {
+	cmd.Flags().Uint64Var(above, "above", 0, "have every new offset and fencing token exceed `N`")
+	withoutEnv(cmd, "above")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if *above > api.MaxAbove {
+			return usagef("--above must be at most %d", uint64(api.MaxAbove))
+		}
+		return nil
 	}
+}
+
+func runRecover(ctx context.Context, in invocation, options client.RecoverOptions) error {
 	recovery, err := in.client.Recover(ctx, options)
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 type restoreCommand struct {
 	check  bool
 	unsure string
+	above  uint64
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -39,8 +40,11 @@ A backup from after 'tideline recover' may have unsure events, of which nobody
 knows whether they were acknowledged. Then you must give --unsure: keep makes them
 ordinary events, and drop leaves them out.
 
-Registrations don't come back: their holders must register again. Incarnations
-can be lower than before, so reset whatever uses them as fencing tokens.`,
+Registrations don't come back: their holders must register again. Offsets, and so
+fencing tokens, go on from this machine's time of day, and above every offset and fence
+in the backup. The command refuses if most nodes' clocks differ from its own. If the old
+cluster was recovered or restored after the backup, with a wrong clock or with --above,
+give the highest token in use as --above. With tokens on, use an admin's over all names.`,
 		Example: `  tideline restore --check monday.tlb          # only verify the file
   tideline restore --addr new-1:7400 monday.tlb`,
 		Args: arguments(1, 1),
@@ -50,6 +54,7 @@ can be lower than before, so reset whatever uses them as fencing tokens.`,
 	// that were never acknowledged, and drop may lose some that were: give it when restore asks, by
 	// which harms less. Not measured (journal/bugs/unsure-records-read-as-history.md).
 	cmd.Flags().StringVar(&r.unsure, "unsure", "", "what to do with unsure events, if there are any: `keep|drop`")
+	addAboveFlag(cmd, &r.above)
 	withoutEnv(cmd, "check", "unsure")
 	return cmd
 }
@@ -81,7 +86,7 @@ func (r *restoreCommand) run(ctx context.Context, in invocation) error {
 	if _, err := f.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	done, err := backup.Restore(ctx, in.client, f, contents, unsure, func(events uint64) {
+	done, err := backup.Restore(ctx, in.client, f, contents, backup.Options{Unsure: unsure, Above: r.above}, func(events uint64) {
 		note("Restoring: %d of %d events", events, contents.Events)
 	})
 	if err != nil {
@@ -95,7 +100,7 @@ func (r *restoreCommand) run(ctx context.Context, in invocation) error {
 	}
 	cluster := fmt.Sprintf("%016x", done.Cluster)
 	return in.out.result(map[string]any{
-		"type": "restored", "cluster": cluster, "events": done.Events, "cursors": done.Cursors, "fences": done.Fences,
+		"type": "restored", "cluster": cluster, "floor": done.Floor, "events": done.Events, "cursors": done.Cursors, "fences": done.Fences,
 		"overtaken_cursors": append([]string{}, done.OvertakenCursors...), "trimmed_shards": done.TrimmedShards,
 	}, "Restored %d events and %d saved cursors into cluster %s", done.Events, done.Cursors, cluster)
 }

@@ -35,6 +35,11 @@ func (s *Shard) readOn(q record.Query, page record.Page, barren bool, wanted fun
 		}
 		done(page, err)
 	}
+	within := q.Range
+	if within.To == Unbounded {
+		within.To = s.replica.Progress().Applied
+	}
+	page.Next = s.Info().PastSkipped(page.Next, within, q.Backward)
 	step, err := s.nextStep(q, page)
 	switch {
 	case err != nil:

@@ -71,10 +71,14 @@ func (s *shard) admit(w write) verdict {
 	return v
 }
 
-// checkLoss holds back a write that would be unsure, and whose outcome would then be unknown for good.
+// checkLoss holds back a write that would be unsure, and whose outcome would then be unknown for good,
+// or that would be numbered below the floor.
 func (s *shard) checkLoss(write) verdict {
 	if s.WillEndOnAGuess() {
 		return turnAway(api.Code_RETRY, "the shard is about to go on after a loss")
+	}
+	if s.Info().SkipTo != 0 {
+		return turnAway(api.Code_RETRY, "the shard is about to go on at higher offsets")
 	}
 	return admitted
 }

@@ -35,10 +35,29 @@ func (s *Session) obey(r *api.Request, given *api.Order, carryOut func(epochstor
 
 func (s *Session) recover(r *api.Request) {
 	given := r.Admin.Recover
-	if given.Above > api.MaxAbove {
-		s.fail(r, api.Code_INVALID, fmt.Sprintf("offsets can't go on above %d: the limit is %d", given.Above, uint64(api.MaxAbove)))
+	if s.refusesAbove(r, given.Above) {
 		return
 	}
 	recovery := shardmap.Recovery{UnixSeconds: r.Admin.UnixSeconds, Above: given.Above, KeepTokens: r.Admin.KeepTokens}
 	s.obey(r, given, func(o epochstore.Order) error { return s.node.store.Recover(o, given.Lost, recovery) })
+}
+
+// raiseFloor succeeds once every shard has gone on above the floor, and answers with that.
+func (s *Session) raiseFloor(r *api.Request) {
+	above := r.Admin.GetRaiseFloorAbove()
+	switch floor := shardmap.FloorAbove(r.Admin.UnixSeconds, above); {
+	case s.refusesAbove(r, above):
+	case s.node.host.Map.IsAbove(floor):
+		s.Send(&api.Response{Id: r.Id, Next: uint64(floor)})
+	default:
+		s.propose(shardmap.Command{Floor: floor})
+		s.fail(r, api.Code_RETRY, "some shards have yet to go on above the floor")
+	}
+}
+
+func (s *Session) refusesAbove(r *api.Request, above uint64) bool {
+	if above > api.MaxAbove {
+		s.fail(r, api.Code_INVALID, fmt.Sprintf("offsets can't go on above %d: the limit is %d", above, uint64(api.MaxAbove)))
+	}
+	return above > api.MaxAbove
 }

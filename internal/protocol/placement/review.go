@@ -129,6 +129,9 @@ func (c *Cluster) reviewAsWriter(s Shard) Change {
 		// Now, while the writer can show that the epoch is open, the end needn't be a guess.
 		return Change{Reason: shardmap.StoreRebuilt, Writer: c.Self}
 	}
+	if s.SkipTo != 0 {
+		return Change{Reason: shardmap.FloorRaised, Writer: c.Self}
+	}
 	if reason := c.reviewFollowers(s, want); reason != shardmap.NoReason {
 		// Events are held back while a follower is full. While one has restarted or is lost,
 		// no other node could end the epoch without the writer.

@@ -16,6 +16,7 @@ func (s *Shard) catchUp() {
 	if !s.isReplica || st.suspended {
 		return
 	}
+	s.passSkipped()
 	s.applyWindow()
 	switch behind := max(s.window.start, st.applied) - st.applied; {
 	case !st.loaded:
@@ -39,6 +40,16 @@ func (s *Shard) catchUp() {
 func (s *Shard) isFarBehind(records record.Offset) bool {
 	const leastSaving = 8 << 10
 	return records > record.Offset(s.log.PageRecords) || int(records)*s.state.recordBytes > 2*s.state.savedBytes+leastSaving
+}
+
+// passSkipped takes the state past offsets that never had records. That changes nothing in it, so every replica does it for itself.
+func (s *Shard) passSkipped() {
+	st := &s.state
+	end := s.Info().Skipped.Reach(st.applied)
+	if st.loaded && st.applied < end && end <= s.window.start && !s.Info().Fork.Overrules(end, st.forkedIn) {
+		st.applied = end
+		s.History.Reindex(end)
+	}
 }
 
 // suspend stops catching up until resume is called. That runs a step, unless the

@@ -33,7 +33,7 @@ type recovery struct {
 
 // WillEndOnAGuess reports whether the epoch is abandoned, and no replica has lately confirmed that it is open.
 func (s *Shard) WillEndOnAGuess() bool {
-	return s.Info().IsAbandoned() && (s.Info().MustSkip || s.Staleness() >= timing.RebuildDelay)
+	return s.Info().IsAbandoned() && s.Staleness() >= timing.RebuildDelay
 }
 
 func (s *Shard) startRecovery(reason shardmap.Reason, writer shardmap.NodeID) {

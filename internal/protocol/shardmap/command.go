@@ -21,9 +21,11 @@ type Command struct {
 	Forks     []Fork         `cbor:"8,keyasint,omitempty"`
 	Upgrade   *Upgrade       `cbor:"9,keyasint,omitempty"`
 	Introduce []NodeID       `cbor:"18,keyasint,omitempty"`
+	// Floor, if set, is an offset that every shard must go on above.
+	Floor record.Offset `cbor:"200,keyasint,omitempty"`
 	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
 	By access.TokenID `cbor:"20,keyasint,omitempty"`
-	// UnixSeconds is the clock of the operator who accepted Losses. See recover.go.
+	// UnixSeconds is the clock of the operator who accepted Losses. See floor.go.
 	UnixSeconds int64 `cbor:"29,keyasint,omitempty"`
 	// Limited says that a node has a limit on retained bytes.
 	Limited bool `cbor:"130,keyasint,omitempty"`
@@ -101,6 +103,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	for _, loss := range c.Losses {
 		next.accept(loss, c.UnixSeconds)
 	}
+	if c.Floor != 0 {
+		next.raiseFloor(c.Floor)
+	}
 	for _, f := range c.Forks {
 		next.fork(f)
 	}
@@ -140,8 +145,9 @@ func (m *Map) close(c Close) {
 		shared = min(end, max(c.Sure, open.Start))
 		c.End, c.Epoch = lost.To, max(last+guessedEpochs, record.Epoch(m.Floor))
 	}
-	s.Found, s.MustSkip = nil, false
+	s.Found = nil
 	m.noteBranch(s, record.Range{From: shared, To: c.End})
+	c.Epoch, c.End = s.skip(c.Epoch, c.End)
 	s.Add(Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
 	}, s.Horizon)

@@ -25,12 +25,14 @@ const (
 	FollowerStopping
 	ReplicaMovingHome
 	FollowerLost
+	FloorRaised
 )
 
 var reasons = map[Reason]string{
 	FirstEpoch:         "first epoch",
 	ReplicasLost:       "every replica lost",
 	StoreRebuilt:       "epoch store rebuilt",
+	FloorRaised:        "floor raised",
 	LeftSealed:         "left sealed",
 	WriterLost:         "writer lost",
 	WriterUnreachable:  "writer unreachable",
@@ -57,5 +59,5 @@ func (r Reason) IsHandover() bool { return r == WriterMovingHome || r == WriterS
 
 // IsPlanned reports whether nothing had failed when the epoch began.
 func (r Reason) IsPlanned() bool {
-	return r.IsHandover() || r == ReplicaMovingHome || r == FollowerStopping
+	return r.IsHandover() || r == ReplicaMovingHome || r == FollowerStopping || r == FloorRaised
 }

@@ -1,7 +1,6 @@
 package shardmap
 
 import (
-	"math"
 	"slices"
 
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -23,20 +22,6 @@ type Recovery struct {
 	UnixSeconds int64
 	Above       uint64
 	KeepTokens  bool
-}
-
-// A fencing token is an offset, and so a bare number that names no history. A stale map may lack
-// an earlier recovery or accepted loss, and skipping a fixed distance would then land below the tokens
-// given out since. Only the operator's clock, or the operator, can know of those. So each raises the
-// map's Floor, which rises faster with the time of day than a shard is written, and numbers go on
-// from there. With a clock that is behind them, the fixed distances apply.
-const (
-	floorOrigin    = 1_767_225_600 // The start of 2026.
-	floorPerSecond = 1 << 22       // This keeps numbers exact in JSON for 68 years.
-)
-
-func floorAt(unixSeconds int64) uint64 {
-	return uint64(min(max(unixSeconds, floorOrigin)-floorOrigin, math.MaxUint32)) * floorPerSecond
 }
 
 // scatter is what a history adds to the Floor: up to half a second's worth. Two that began at the same
@@ -78,7 +63,9 @@ func (m *Map) Recover(r Recovery) *Map {
 	for id, s := range m.Shards {
 		shard := next.edit(record.ShardID(id))
 		shard.Abandoned, shard.RebuiltIn = s.Open().Epoch, s.Open().Epoch
-		shard.MustSkip = shard.MustSkip || r.Above != 0
+	}
+	if r.Above != 0 {
+		next.raiseFloor(record.Offset(r.Above + 1)) // For the shards that end on no guess.
 	}
 	next.cancelDrains()
 	next.cover()

@@ -17,7 +17,7 @@ type Replica struct {
 type Segment struct {
 	Epoch record.Epoch  `cbor:"1,keyasint"`
 	Start record.Offset `cbor:"2,keyasint"`
-	// Replicas has the writer first. Only epoch 0 has none, and those that a rebuild has found.
+	// Replicas has the writer first. Only epoch 0 has none, those that a recovery has found, and those of skipped offsets.
 	Replicas []Replica `cbor:"3,keyasint"`
 	// WriterAddr outlives the writer's membership, for the answers to retries.
 	WriterAddr string `cbor:"4,keyasint"`
@@ -64,12 +64,14 @@ type Shard struct {
 
 	// Lost is what an operator has given up, every copy being gone.
 	Lost record.Ranges `cbor:"7,keyasint,omitempty"`
+	// Skipped is the part of Lost that never had records, since the floor was raised over it. Readers pass it in silence.
+	// SkipTo is where the next epoch must begin at the earliest, or 0. See floor.go.
+	Skipped record.Ranges `cbor:"202,keyasint,omitempty"`
+	SkipTo  record.Offset `cbor:"203,keyasint,omitempty"`
 	// Abandoned is an epoch that an operator lets close though its end can't be known.
 	Abandoned record.Epoch `cbor:"8,keyasint,omitempty"`
 	// RebuiltIn is the epoch that was open when the map was last rebuilt. The lost store may have closed it.
 	RebuiltIn record.Epoch `cbor:"31,keyasint,omitempty"`
-	// MustSkip has that epoch end on a guess even if it is still open, since the operator wants higher offsets.
-	MustSkip bool `cbor:"201,keyasint,omitempty"`
 	// Found is what the members' disks then held of that epoch and later ones, until it is closed. See found.go.
 	Found []record.Stretch `cbor:"34,keyasint,omitempty"`
 	// Unsure is the records of such epochs that were not known to be committed. They may have been

@@ -216,11 +216,9 @@ func TestARecoveryPutsEveryShardAboveTheOperatorsNumber(t *testing.T) {
 	n, recovery := s.Recovery()
 	recovery.Recover.Above = above
 	s.expect(s.repeat(n, recovery).Code == api.Code_OK, "the recovery failed")
-	s.Run(time.Second)
 	held := s.client.Register(billing, "lock", ttl).Must()
 	s.expect(held.Renewal().Incarnation > above, "the fencing token is %d", held.Renewal().Incarnation)
-	entries, _ := s.surviving(orders)
-	s.expectList(payloads(entries), "before")
+	s.expectNoGap("before")
 }
 
 // Both recoveries are from one disk, and the second is by a clock that is a day behind.

@@ -1,0 +1,68 @@
+package shardmap
+
+import (
+	"math"
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A fencing token is an offset, and so a bare number that names no cluster and no history. A stale
+// map or a backup may lack tokens that were given out since, and skipping a fixed distance could land
+// below those. Only the operator's clock, or the operator, can know of them. So a recovery, an accepted
+// loss and a restore each raise the map's Floor, which rises faster with the time of day than a shard is
+// written, and numbers go on from there. With a clock that is behind them, the fixed distances apply.
+const (
+	floorOrigin    = 1_767_225_600 // The start of 2026.
+	floorPerSecond = 1 << 22       // This keeps numbers exact in JSON for 68 years.
+)
+
+func floorAt(unixSeconds int64) uint64 {
+	return uint64(min(max(unixSeconds, floorOrigin)-floorOrigin, math.MaxUint32)) * floorPerSecond
+}
+
+// FloorAbove returns the floor for an operator's time of day and number.
+func FloorAbove(unixSeconds int64, above uint64) record.Offset {
+	return record.Offset(max(floorAt(unixSeconds), above+1))
+}
+
+// raiseFloor has every shard go on at a floor, or above it, from its next epoch.
+func (m *Map) raiseFloor(floor record.Offset) {
+	m.Floor = max(m.Floor, uint64(floor))
+	for id, s := range m.Shards {
+		if max(s.Open().Start, s.SkipTo) < floor {
+			m.edit(record.ShardID(id)).SkipTo = floor
+		}
+	}
+}
+
+// IsAbove reports whether every shard's open epoch begins at a floor, or above it.
+func (m *Map) IsAbove(floor record.Offset) bool {
+	return !slices.ContainsFunc(m.Shards, func(s *Shard) bool { return s.Open().Start < floor })
+}
+
+// skip takes a shard whose epoch ends below SkipTo up to there, and returns the epoch that it then ends
+// with, and where. The offsets between get an epoch of their own, without replicas, so that the real
+// end stands and the records that a disk has from beyond it stay void.
+func (s *Shard) skip(epoch record.Epoch, end record.Offset) (record.Epoch, record.Offset) {
+	void := record.Range{From: end, To: s.SkipTo}
+	if s.SkipTo = 0; void.From >= void.To {
+		return epoch, end
+	}
+	s.Add(Segment{Epoch: epoch + 1, Start: end, Reason: FloorRaised}, s.Horizon)
+	s.Lost, s.Skipped = slices.Clone(s.Lost).Add(void), slices.Clone(s.Skipped).Add(void)
+	return epoch + 1, void.To
+}
+
+// PastSkipped returns where a read goes on from an offset: beyond any that were skipped, but within its range.
+func (s *Shard) PastSkipped(next record.Offset, within record.Range, backward bool) record.Offset {
+	for _, void := range s.Skipped {
+		switch {
+		case backward && void.From < next && next <= void.To:
+			return min(next, max(void.From, within.From))
+		case !backward && void.From <= next && next < void.To:
+			return max(next, min(void.To, within.To))
+		}
+	}
+	return next
+}
