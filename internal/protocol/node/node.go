@@ -296,7 +296,7 @@ func (n *Node) tick(now time.Duration) {
 		n.renewFullDiskAllowance()
 		n.sweepLimits()
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.
-		n.doubts.roll.Report(n.channels.StuckRenewals(), n.thawLeft > 0 || n.isThawing(now), now)
+		n.doubts.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now), now)
 		n.sweepLeases(now)
 		n.balance(now)
 		for _, s := range n.shards {

@@ -20,10 +20,16 @@ func (n *Node) thawLeftAt(now time.Duration) time.Duration {
 	return max(n.thawLeft-min(now-n.lastTick, timing.LongestTick), 0)
 }
 
-// isThawing reports whether the node turns some renewals away since a pause: tokens', or those that repeat a
+// isThawing reports whether the node turns some renewals away since a pause or a cut: tokens', or those that repeat a
 // registration. A lease's grace allows for ThawFor of the latter, but further pauses make that take longer.
 func (n *Node) isThawing(now time.Duration) bool {
 	return now >= n.TokensGoodUntil() || n.thawLeft > 0 && now-n.thawBegan > timing.ThawFor
+}
+
+// mayStrandHolders reports whether other writers should hold the leases that fell silent with this node.
+// One that has just started takes no token yet either, but no holder has been renewing through it.
+func (n *Node) mayStrandHolders(now time.Duration) bool {
+	return n.thawLeft > 0 || n.isThawing(now) && n.authority.asOf != 0
 }
 
 // mayHaveOutlastedItsKey takes a write, or nil.

@@ -209,3 +209,26 @@ func TestARevocationDoesWithoutTheOldestMembersOfAClusterThatHasGrown(t *testing
 	s.ChangeTokens(access.Change{Revoke: liveAdmin})
 	s.RunUntil(timing.RevocationWait+timing.TokenTrust, func() bool { return enforces(2, s.Nodes...) })
 }
+
+// It has no lease on tokens yet, but nor can any holder have been renewing through it.
+func TestANodeThatStartsOrJoinsHoldsNoLease(t *testing.T) {
+	for name, start := range map[string]func(*story, *sim.Node){
+		"restarts": func(_ *story, stopped *sim.Node) { stopped.Start() },
+		"joins":    func(s *story, _ *sim.Node) { s.AddNode() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := beginWithAdmins(t, sim.Config{Nodes: 5})
+			stopped := s.Others(s.Replicas(0)...)[0]
+			stopped.Stop()
+			s.Run(10 * time.Second)
+			s.client.Register(billing, "dead", time.Second).Must()
+			s.Run(800 * time.Millisecond)
+			late := s.Hold(tokenAnswers)
+			start(s, stopped)
+			s.Run(300 * time.Millisecond)
+			late.Release()
+			s.Run(time.Second) // It expires after 1.75 s if no node starts, and after 4.4 s if it is held.
+			s.expect(s.countExpiries() == 1, "the lease was held")
+		})
+	}
+}
