@@ -28,4 +28,6 @@ Ticks are 18.75 s apart, and a key lives through eight. So a key that `key_known
 
 ## What is left
 
+On real processes, a repeat over HTTP after 200 s left one copy with a mark, and two without.
+
 A gRPC or HTTP call with a bare key is dated only from when a node reads it. If the network holds it for longer than the key is kept, it is a new write. That is a bare key's contract, and the guards after a freeze stay for its sake.

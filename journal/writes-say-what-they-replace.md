@@ -30,6 +30,18 @@ Instances and saved cursors have a revision: the offset after their last change.
 | Let a bare call delete a cursor | A late one would erase a consumer's progress, which is no move forwards. It takes a revision. |
 | Refuse a bare registration of a live name | Safe, but every restarted gRPC instance would be refused until its old lease ended. It keeps its meaning, and the guards that protect it: `max_revision` at the gateway, and the rule after a freeze. |
 
+## Figures
+
+25 clients wrote one name without a pause for 8 s, on three real nodes that shared four cores with them and with other work. Each row is three runs, and no call failed.
+
+| write | writes | fewest by one client | p99 | longest |
+| --- | --- | --- | --- | --- |
+| A cursor, from the Go client | 3,732 to 4,053 | 97 | 376 to 427 ms | 1.1 s |
+| A registration, from the Go client | 3,873 to 4,023 | 105 | 380 to 424 ms | 0.9 s |
+| A cursor without a revision, over gRPC | 36,577 to 52,221 | 1,322 | 11 to 15 ms | 82 ms |
+
+With claims, [an earlier run](bugs/abandoned-update.md) of 25 clients on one cursor had 1,354 saves, and a wait of over 5 s. It was not repeated beside these. Each overtaken attempt now costs a refusal in the log, so n rivals write up to n records for each change.
+
 ## Traps
 
 - **A deleted cursor has no revision.** A late save from the Go client would bring it back. The shard remembers its last 1,024 deletions, and takes any other absent name for deleted at the newest that it has forgotten. One number for the whole shard was the first idea, but a tenant that deleted cursors without a pause would then keep others from creating any.

@@ -165,7 +165,7 @@ func (g *generator) encode(m proto.Message, oneIn int) []byte {
 func (g *generator) request(producer uint64) *api.Request {
 	r, name := &api.Request{Id: 2 + g.Uint64N(300)}, g.name()
 	r.Shard = api.ShardOf(name, shards)
-	filter := &api.Filter{Kind: api.Filter_Kind(g.IntN(7)), Name: name}
+	filter := &api.Filter{Kind: pick(g, api.Filter_Kind(g.IntN(7)), api.Filter_Kind(g.IntN(7)), api.Filter_Kind(g.IntN(7)), api.Filter_FENCES), Name: name}
 	switch g.IntN(12) {
 	case 0, 1, 2, 3, 4:
 		g.seq += pick[uint64](g, 1, 1, 1, 1, 0, 7, math.MaxUint64)
@@ -194,6 +194,12 @@ func (g *generator) request(producer uint64) *api.Request {
 		}
 		if g.IntN(4) == 0 {
 			w.IdempotencyKey = []byte(g.text("idempotency_key"))
+		}
+		if g.IntN(8) == 0 {
+			w.Fence = &api.Fence{Lock: pick(g, "job", g.text("lock")), Token: g.number()}
+		}
+		if g.IntN(16) == 0 && len(w.Events) > 0 {
+			w.Events, w.FenceChange = nil, &api.FenceChange{OfCursor: g.IntN(2) == 0, Remove: g.IntN(2) == 0}
 		}
 		g.fill(w.ProtoReflect(), 0.01)
 		r.Write = w

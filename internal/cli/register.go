@@ -54,8 +54,9 @@ With --if-absent the name is a lock, and COMMAND is stopped before the lease can
 have expired: without a renewal it gets SIGTERM after three quarters of the TTL,
 and SIGKILL after nine tenths. Then register fails. Nothing can stop a command in
 time on a machine that is frozen whole, so give what the lock protects the fencing
-token that COMMAND finds in $TIDELINE_INCARNATION. On Linux, without the right to
-raise priorities, COMMAND runs at nice 19, so that it can't delay its own end.`,
+token that COMMAND finds in $TIDELINE_INCARNATION, as append --fence and watch --fence
+take it. On Linux, without the right to raise priorities, COMMAND runs at nice 19, so
+that it can't delay its own end.`,
 		Example: `  tideline register billing billing-1 --endpoint 10.0.0.7:8080 --meta zone=a -- ./billing
 
   # Only one at a time:

@@ -48,4 +48,7 @@ func (q *writeQueue) awaitsOffer() bool { return q.head.offered && q.head.link !
 func (w *write) mayTakeEffect() bool { return w.link != nil && !w.offered }
 
 // invites reports whether an answer to an offer leaves the write to be judged whole. Any refusal for good does.
-func invites(code api.Code) bool { return !numbered(code) && !retryable(code) && code != api.Code_LOST }
+// So does FENCED, since an offer doesn't name the lock whose token the caller is to be told.
+func invites(code api.Code) bool {
+	return code == api.Code_FENCED || (!numbered(code) && !retryable(code) && code != api.Code_LOST)
+}
