@@ -59,7 +59,7 @@ func (r HoldReason) Explain() string {
 	case HoldNewWriter:
 		return "the writer is new, and doesn't know when some leases were last renewed"
 	case HoldBacklog:
-		return "expiries or registrations were slow to be committed"
+		return "marks, expiries or registrations were slow to be committed"
 	case HoldClockMargin:
 		return "a long lease is kept for a thousandth more, since clocks differ in rate"
 	}

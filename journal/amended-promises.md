@@ -77,7 +77,7 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 ## 40: a silent lease goes
 
 - **Old:** A silent lease goes within 2 s after its TTL, through rolling restarts too, unless the writer is in doubt or changed unplanned; then it still goes, within the limits on doubt.
-- **New:** A silent lease is marked unheard or expires within 2 s after its TTL, through rolling restarts too, and whoever asks for its lock then gets it. Only these delay that: time stops at its writer, the writer changes unplanned, a commit is slow, or the TTL is over half an hour. It expires after its linger, or within the limits on a hold.
+- **New:** A silent lease is marked unheard or expires within 2 s after its TTL, through rolling restarts too, and whoever asks for its lock then gets it. Only these delay that: time stops at its writer, the writer changes unplanned, a commit is slow, a node has over 5,000 marks and revivals a second to write, or the TTL is over half an hour. It expires after its linger, or within the limits on a hold.
 - **Why:** stronger for traffic and locks, which no hold keeps any more ([unheard leases](unheard-leases.md)). Narrower in that it names [the delays that no rule can avoid](bugs/dead-leases-outlive-their-bound.md).
 
 ## 41: warnings

@@ -41,7 +41,7 @@ The panic threshold feeds itself, since the dead count towards it. The refill (`
 - **One flip at a time.** With a mark and its revival both uncommitted, the table and the proposals both say "heard". A renewal would be acknowledged, and a failover could keep only the mark.
 - **The node filters a look-up, and a view filters itself**, by the same function. So programs that don't know the flag get the right list from a look-up.
 - **A lock is taken even if its holder's renewal is waiting.** Preferring the holder is kinder, but a watcher would see an unheard name that can't be taken.
-- **The flips of a node are paced at 5,000 a second**, its shards in turn, and in each the revivals and locks first. Expiries are not paced, as before.
+- **The flips of a node are paced at 5,000 a second**, its shards and then their tenants in turn, and the oldest first, after revivals. A lock has a head start. At first they went in the order of the table, and an independent review kept a dead instance listed for over 40 s with 800 large leases that kept lapsing. Expiries are not paced, as before.
 - **Backups have no registrations**, so they have no marks. A checkpoint has the mark inside the encoded instance, and needed no new format.
 - **A lock that was registered before there were marks** doesn't say that it is one, so it can refill its list until it is taken again. It passes on like any other.
 - **Waiting TLS handshakes stop only expiries.** They show no token, so [strangers could keep the dead listed](bugs/strangers-keep-the-dead.md).

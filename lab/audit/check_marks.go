@@ -9,17 +9,22 @@ import (
 )
 
 // findFlips finds the updates that the cluster made itself, to mark a lease unheard or revive it.
-// They change nothing else. After a loss, the flip before one may be among what was lost.
+// They change nothing else. After a loss, a flip may follow any earlier state, since the later ones may be lost.
 func (c *checker) findFlips() {
 	for _, facts := range c.shards {
-		before := map[leaseID]*fact{}
+		before := map[leaseID][]*fact{}
 		for _, f := range facts {
 			if f.Type != client.Registered && f.Type != client.Updated {
 				continue
 			}
-			last := before[leaseOf(f.entry)]
-			f.flip = f.Type == client.Updated && last != nil && last.ID == f.ID && last.Sum == f.Sum && (last.Unheard != f.Unheard || len(c.losses) > 0)
-			before[leaseOf(f.entry)] = f
+			states := append(before[leaseOf(f.entry)], f)
+			before[leaseOf(f.entry)] = states
+			if len(c.losses) == 0 {
+				states = states[max(len(states)-2, 0):]
+			}
+			f.flip = f.Type == client.Updated && slices.ContainsFunc(states, func(earlier *fact) bool {
+				return earlier.ID == f.ID && earlier.Sum == f.Sum && earlier.Unheard != f.Unheard
+			})
 		}
 	}
 }

@@ -188,7 +188,7 @@ var holdAdvice = map[api.HoldReason]string{
 	api.HoldNoQuorum:   "check those nodes, and the network to them",
 	api.HoldMinority:   "bring them back, or remove those that are gone for good",
 	api.HoldOverloaded: "lower the load, or add a node",
-	api.HoldBacklog:    "check the disks and the load of this node and its followers",
+	api.HoldBacklog:    "check the disks and the load of this node and its followers, and for holders that renew too seldom for their TTL",
 }
 
 // holdProblem words a hold for the node's status.

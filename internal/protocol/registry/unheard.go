@@ -17,30 +17,6 @@ import (
 // flipUnitBytes is how much of a record counts as one more flip against the node's pace.
 const flipUnitBytes = 1 << 10
 
-// dueFlips has the incarnations that the last sweep found to need a flip, in the order of their
-// turns: holders wait for revivals, and successors for the marks of locks.
-type dueFlips [3][]uint64
-
-func (d *dueFlips) add(t *lease) {
-	turn := 2
-	if t.Unheard {
-		turn = 0
-	} else if t.Lock {
-		turn = 1
-	}
-	d[turn] = append(d[turn], t.Incarnation)
-}
-
-func (d *dueFlips) pop() (incarnation uint64, ok bool) {
-	for turn, due := range d {
-		if len(due) > 0 {
-			d[turn] = due[1:]
-			return due[0], true
-		}
-	}
-	return 0, false
-}
-
 // A Flip is the record that marks a lease of a service as unheard, or revives it.
 type Flip struct {
 	Service string
