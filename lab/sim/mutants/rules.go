@@ -203,7 +203,7 @@ var All = []Mutant{
 		{"protocol/registry/changes.go", "base.stamp(&stored)", "base.Unheard = false\n\tbase.stamp(&stored)"},
 	}},
 	{"13g", "a linger is cut short", []Edit{
-		{"protocol/registry/doubt.go", "return host.Padded(linger)", "return linger / 2"},
+		{"protocol/registry/doubt.go", "return host.Padded(linger)", "return host.Padded(linger) / 2"},
 	}},
 	{"13h", "a mark is removed without a renewal", []Edit{
 		{"protocol/registry/unheard.go", "uint64(offset), false", "uint64(offset), true"},
