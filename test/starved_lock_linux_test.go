@@ -185,7 +185,7 @@ func TestACommandIsNotStartedIfTheKernelCouldNotEndIt(t *testing.T) {
 	check(t, binary.Write(deadlinesOut, binary.NativeEndian, []time.Duration{inAnHour, inAnHour}))
 	supervisor := exec.CommandContext(deadline(t), "sh", "-c", `exec "$0" supervise echo ran 4>&1`, c.Binary())
 	supervisor.ExtraFiles, supervisor.SysProcAttr = []*os.File{deadlinesIn}, &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET}
-	if said, err := supervisor.CombinedOutput(); !strings.HasPrefix(string(said), "not started: can't set the kernel's timer") {
+	if said, err := supervisor.CombinedOutput(); !strings.HasPrefix(string(said), "\x00not started: can't set the kernel's timer") {
 		t.Errorf("without loopback the supervisor said %q, and ended with %v", said, err)
 	}
 }
