@@ -109,7 +109,7 @@ func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
 	}
 }
 
-func TestTokensOfOneFamilyHaveOneShareButTheirOwnProducers(t *testing.T) {
+func TestTokensOfOneTenantHaveOneShareButTheirOwnProducers(t *testing.T) {
 	c, ctx := startSecure(t, localcluster.Config{}), deadline(t)
 	const name = "red/s"
 	lead := c.connect(c.token("lead", client.Rights{Admin: []string{"red/"}}))

@@ -5,8 +5,8 @@ import (
 	"testing"
 )
 
-// family has tokens from before makers were recorded, and then newer ones.
-func family() (tokens Tokens) {
+// lineage has tokens from before makers were recorded, and then newer ones.
+func lineage() (tokens Tokens) {
 	team, other := Rights{Admin: []string{"team/"}}, Rights{Admin: []string{"other/"}}
 	for _, t := range []Token{
 		{Name: "old reader", Rights: Rights{Read: []string{""}}},
@@ -43,7 +43,7 @@ func TestDescendantsAreExactWhereMakersAreKnownAndOtherwiseAllThatCouldBe(t *tes
 		"other":    {"deputy", "intern"},
 		"deputy":   {"intern"},
 	}
-	tokens := family()
+	tokens := lineage()
 	for _, token := range tokens.Live {
 		if got := names(tokens.Descendants(token.Serial)); !slices.Equal(got, want[token.Name]) {
 			t.Errorf("%s has the descendants %q, not %q", token.Name, got, want[token.Name])
@@ -54,7 +54,7 @@ func TestDescendantsAreExactWhereMakersAreKnownAndOtherwiseAllThatCouldBe(t *tes
 func TestARevocationDoesWithDescendantsWhatItSays(t *testing.T) {
 	const other = 8
 	for descent, gone := range map[Descent]int{KeepDescendants: 1, RevokeDescendants: 3, OnlyWithoutDescendants: 0} {
-		before := family()
+		before := lineage()
 		after := before.Apply(Change{Revoke: other, Descendants: descent})
 		if after.Spent() != uint64(gone) || (after.Find(other) == nil) != (gone > 0) {
 			t.Errorf("choice %d left %q", descent, names(after.Live))
@@ -70,7 +70,7 @@ func TestRevokingTheTokenBetweenHidesNoDescendant(t *testing.T) {
 		ancestor, between TokenID
 		want              string
 	}{{8, 9, "intern"}, {3, 5, "hire"}} {
-		tokens := family().Apply(Change{Revoke: c.between})
+		tokens := lineage().Apply(Change{Revoke: c.between})
 		if got := names(tokens.Descendants(c.ancestor)); !slices.Contains(got, c.want) {
 			t.Errorf("token %d has the descendants %q, without %s", c.ancestor, got, c.want)
 		}

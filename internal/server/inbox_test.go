@@ -86,7 +86,7 @@ func TestRenewalsThatWaitCountAsLag(t *testing.T) {
 	}
 }
 
-func TestARenewalThatIsTurnedAwayCountsForItsOwnFamilyOnly(t *testing.T) {
+func TestARenewalThatIsTurnedAwayCountsForItsOwnTenantOnly(t *testing.T) {
 	const direct, forwarded, pinger = 1, 2, 3
 	renewal, ping := &api.Request{Renew: &api.Renew{}}, &api.Request{Ping: true}
 	batch := peer.Batch{Messages: []peer.Forwarded{{Request: renewal, Tenant: forwarded}, {Request: ping, Tenant: pinger}}}
@@ -98,10 +98,10 @@ func TestARenewalThatIsTurnedAwayCountsForItsOwnFamilyOnly(t *testing.T) {
 		}
 	}
 	if got := slices.Sorted(slices.Values(b.turnedAway(began))); !slices.Equal(got, []access.Tenant{direct, forwarded}) {
-		t.Errorf("families %v are said to have been turned away", got)
+		t.Errorf("tenants %v are said to have been turned away", got)
 	}
 	if got := b.turnedAway(now() + time.Minute); len(got) > 0 {
-		t.Errorf("a minute later, families %v still are", got)
+		t.Errorf("a minute later, tenants %v still are", got)
 	}
 }
 

@@ -18,7 +18,7 @@ An independent review found a hold that had no end. A connection whose last read
 
 It also found that a rack still lost its leases if no one writer had ten of its clients, as when each holds one lease: on five nodes, a rack of up to 45. Writers now name their silent clients to each other, and each judges them all together (`registry/reports.go`, `TestARackWhoseLeasesAreSpreadOverTheWritersKeepsThem`, `TestAClientThatIsSilentAtEveryWriterCountsOnce`). A silence counts as fresh for its whole term, which leaves a lease of 1 s time for that.
 
-**Tests.** `stories/cut_off_holders_test.go`, `registry/evidence_test.go`, `TestOneTenantCannotHoldAnothersExpiry`, `TestARenewalThatIsTurnedAwayCountsForItsOwnFamilyOnly`, `TestAConnectionThatNeverRunsDryIsLagOnlyForItsPayer`.
+**Tests.** `stories/cut_off_holders_test.go`, `registry/evidence_test.go`, `TestOneTenantCannotHoldAnothersExpiry`, `TestARenewalThatIsTurnedAwayCountsForItsOwnTenantOnly`, `TestAConnectionThatNeverRunsDryIsLagOnlyForItsPayer`.
 
 These demanded the old behaviour, and were changed:
 

@@ -7,6 +7,6 @@
 **Fix.** An admin of the cluster may skip up to 4,096 serials, and its client skips further each time that it loses. Others must still take the next. Since a creation can now follow one that it didn't see, the limits and the name are checked again when it is applied.
 And a tenant's family may make 256 tokens at once, and then one a second. Each node counts the tokens that it sees in the map, so the pace is the cluster's.
 
-**Tests.** `TestATenantCannotKeepTheClustersAdminFromMakingAToken`, in the slow target, `TestAFamilyCannotMakeTokensFasterThanTheyCanBeRevoked` in `guard`, and `TestACreationThatSkipsSerialsIsCheckedAgainWhenItIsApplied` in `access`.
+**Tests.** `TestATenantCannotKeepTheClustersAdminFromMakingAToken`, in the slow target, `TestATenantCannotMakeTokensFasterThanTheyCanBeRevoked` in `guard`, and `TestACreationThatSkipsSerialsIsCheckedAgainWhenItIsApplied` in `access`.
 
 **Cost.** An older node ignores a creation that skips, so don't make tokens while old and new nodes are mixed. A tenant that makes over 256 in a hurry waits. One tenant can still make another's creations try again.

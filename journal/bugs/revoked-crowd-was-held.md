@@ -8,4 +8,4 @@
 
 **Cost.** A holder must have its new token within its TTL, however many others there are. The hold remains, with the warning and within `--away-after`, if the family has another token, or the writer has not itself taken a renewal of the lease. It can't know then that the holder has not gone on with another family's token.
 
-**Test.** `TestASilentCrowdIsNotHeldIfItsFamilyIsRevoked`.
+**Test.** `TestASilentCrowdIsNotHeldIfItsTenantIsRevoked`.

@@ -277,7 +277,7 @@ Each asserted only what [a deleted heuristic](../reacting.md#which-heuristics-sa
 See [gateway.md](../gateway.md). The verdicts are in the next section.
 
 - `TestOneTokenHoldsOnlySoMuch` failed, because a token's HTTP watches now count among its subscriptions. Raising its limit by two was wrong, since that depends on which node writes the stream. It now tries the old limit with a token that has no streams.
-- `TestKeysArePrivateToATokenAndSharedFairlyByFamily` named its tokens in fields that are gone, and now opens a session for each. It wants the same answers and the same log, but runs without the checkers, which know no tokens.
+- `TestKeysArePrivateToATokenAndSharedFairlyByTenant` named its tokens in fields that are gone, and now opens a session for each. It wants the same answers and the same log, but runs without the checkers, which know no tokens.
 - The three tests of the breaker went with it. `session/stall_test.go` and `gateway/tenants_test.go` have their counterparts.
 
 ## A review of leases, the hot path and probation
@@ -313,7 +313,7 @@ Nobody else has checked the tests that [this review](of-producers-and-the-gatewa
 | --- | --- |
 | `TestAWriteIsRecalledOrKnownToBeForgotten` has the new invariant | The invariant is right, but the test was **weaker**. It no longer asked that any earlier write be recalled, and it passed with `since` always 0, because its producers come back only with higher sequences. It now has a second table that must recall everything, and `TestAProducerThatComesBackWithALowerSequenceKeepsItsSince` is new. Each fails with its fault. |
 | The breaker's three tests went | The session's rules are tested as strictly, but **nothing showed that the gateway used them.** `TestCallsToADeadShardLeaveRoomForTheOthers` passed with the bound off, and with the client not asking `AdmitWrite`. `TestATokensClientTurnsWritesAwayFromADeadShard` has the old test's calls and codes, and fails with either. |
-| `TestKeysArePrivateToATokenAndSharedFairlyByFamily` runs without the checkers | As strict about its subject. It fails if keys are not scoped, if they are scoped by family, and if shares are by token. It still compares the log on every replica. |
+| `TestKeysArePrivateToATokenAndSharedFairlyByTenant` runs without the checkers | As strict about its subject. It fails if keys are not scoped, if they are scoped by family, and if shares are by token. It still compares the log on every replica. |
 | The hold test's gRPC holders share a connection | Stricter, since a connection no longer counts as a holder. With one name for all holders it was still waiting after 70 s. |
 | `TestOneTokenHoldsOnlySoMuch`, and `TestACallerIsChargedForWhatItMakesANodeHold` | As strict, by reading: each still finds the last that fits and the first that doesn't. |
 | `TestAPipelineIsHeldToItsToken` lost `--max-streams 1` | **Weaker:** it stopped showing that pipelines don't count as watches. Its token now has no room for watches. |

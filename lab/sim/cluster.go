@@ -105,7 +105,7 @@ type Cluster struct {
 	Weather Weather
 	// Rand is the source of every choice.
 	Rand *rand.Rand
-	// Reached counts the rare branches that any node took, by package tally's names.
+	// Reached counts the rare branches that any node took, by package coverage's names.
 	Reached map[string]int
 	// ClientBytes and LaneBytes count what clients and nodes have sent on links of limited rate.
 	ClientBytes int

@@ -33,13 +33,13 @@ const (
 	KeyRepeated
 	// KeyReused: a pending or committed write has the key, and other contents.
 	KeyReused
-	// KeyWithoutRoom: no write has the key, and the family can't have any more.
+	// KeyWithoutRoom: no write has the key, and the tenant can't have any more.
 	KeyWithoutRoom
 	// KeyOutdated: no write has the key, but one may have had it before it expired.
 	KeyOutdated
 )
 
-// CheckKey looks a key up for a write of a token family that Admit has accepted.
+// CheckKey looks a key up for a write of a tenant that Admit has accepted.
 // If all of the first write's events are among those lost, the key is new again. A write without events is a registration.
 func (w *Writer) CheckKey(key record.Key, dates KeyDates, tenant access.Tenant, events int, lost record.Ranges) KeyStatus {
 	table := &w.keys
@@ -77,7 +77,7 @@ func (w *Writer) CheckKey(key record.Key, dates KeyDates, tenant access.Tenant, 
 const RegistrationReserve = 16
 
 func (w *Writer) hasRoomForKey(tenant access.Tenant, registration bool) bool {
-	// Counting every pending key as this family's errs on the safe side, and briefly.
+	// Counting every pending key as this tenant's errs on the safe side, and briefly.
 	table, wanted, limit := &w.keys, len(w.pendingKeys)+1, w.MaxKeys
 	if registration {
 		reserve := limit / RegistrationReserve
@@ -93,7 +93,7 @@ func (w *Writer) hasRoomForKey(tenant access.Tenant, registration bool) bool {
 	return held+wanted+table.setAside(tenant, most, sinceTick) <= most
 }
 
-// setAside returns the room that a family needs to go on at half the rate that its share can
+// setAside returns the room that a tenant needs to go on at half the rate that its share can
 // sustain, until its present keys have expired. Keys expire a whole lifetime after they came, so
 // one that used up its share early would otherwise get no key for the rest of that time.
 // sinceTick is in intervals.

@@ -24,7 +24,7 @@ const (
 	//	offset    7 bytes
 	//	refusal   1 byte, or 0 if the write took effect
 	keyEntryBytes = record.KeyBytes + 16
-	// MaxSavedKeyBytes is the most that a key adds to a checkpoint, if no other has its family.
+	// MaxSavedKeyBytes is the most that a key adds to a checkpoint, if no other has its tenant.
 	MaxSavedKeyBytes = keyEntryBytes + 2*binary.MaxVarintLen64
 
 	// keyChunkBytes bounds what one key can make a turn copy or index again, as its chunk
@@ -41,7 +41,7 @@ type keyTable struct {
 	// generations has the keys that arrived between one tick and the next, oldest
 	// first. New keys go into the last. It is nil while there are no keys.
 	generations []keyGeneration
-	// held counts the keys of each token family.
+	// held counts the keys of each tenant.
 	held fairshare.Account
 }
 
@@ -189,7 +189,7 @@ func (c *keyChunk) extendIndex(seed uint64) {
 // savedKeys is one generation in a checkpoint.
 type savedKeys struct {
 	Entries savedChunks `cbor:"1,keyasint"`
-	// Families has a family and its count of keys by turns, in order of family, so
+	// Tenants has a tenant and its count of keys by turns, in order of tenant, so
 	// that replicas with the same state write the same bytes.
 	Tenants []uint64 `cbor:"2,keyasint"`
 }

@@ -114,8 +114,8 @@ func TestMalformedKeysAreNotRestored(t *testing.T) {
 	one := savedChunks{make([]byte, keyEntryBytes)}
 	for name, saved := range map[string][]savedKeys{
 		"part of an entry":     {{Entries: savedChunks{one[0][1:]}}},
-		"a family, no count":   {{Entries: one, Tenants: []uint64{1}}},
-		"a key with no family": {{Entries: one}},
+		"a tenant, no count":   {{Entries: one, Tenants: []uint64{1}}},
+		"a key with no tenant": {{Entries: one}},
 		"too high a count":     {{Entries: one, Tenants: []uint64{1, 2}}},
 		"too many generations": make([]savedKeys, keyTicks+2),
 	} {

@@ -1,4 +1,4 @@
-// Package flow decides how much may be sent to a node, so that no queue grows long.
+// Package flow is the backpressure: it decides how much may be sent to a node, so that no queue grows long.
 //
 // A full link is shared out by connection. A hundred clients then starve the two connections
 // that replicate, nothing is committed, and the clients' retries keep it so. The cure is to keep

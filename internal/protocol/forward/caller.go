@@ -64,7 +64,7 @@ type forwarderEnd struct {
 	reassuredAt time.Duration
 }
 
-// NewCaller returns a caller, given the serial and the family of its token.
+// NewCaller returns a caller, given the serial and the tenant of its token.
 func (cs *Channels) NewCaller(client Client, token access.TokenID, tenant access.Tenant) *Caller {
 	return &Caller{channels: cs, client: client, token: token, tenant: tenant}
 }

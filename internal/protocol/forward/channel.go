@@ -46,7 +46,7 @@ type channel struct {
 	// queue waits for room in the window, and weighs queued.
 	queue  queue
 	queued int
-	// queuedRequests is each family's part of that. It lasts even if the caller cancels or hangs up.
+	// queuedRequests is each tenant's part of that. It lasts even if the caller cancels or hangs up.
 	queuedRequests fairshare.Account
 	// These count batches.
 	nextOut, nextIn uint64

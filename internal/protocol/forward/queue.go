@@ -9,10 +9,10 @@ import (
 // one message each would leave a tenant of small requests a few in each window of another's large ones.
 const turnBytes = 4 << 10
 
-// A queue has the messages that wait for room in a channel's window. Each family of tokens
+// A queue has the messages that wait for room in a channel's window. Each tenant
 // has a line of its own, and the lines take turns. In one line, a tenant with a hundred
 // windows queued would keep everyone else's renewals waiting for as many round trips.
-// A stream is of one family, so its messages stay in order. The zero queue is empty.
+// A stream is of one tenant, so its messages stay in order. The zero queue is empty.
 type queue struct {
 	// turns has the lines that aren't empty, the next to be served first.
 	turns    []*line

@@ -26,7 +26,7 @@ type Session interface {
 	Close()
 }
 
-// Accept opens a session for a forwarder's client, given the serial and the family of its token.
+// Accept opens a session for a forwarder's client, given the serial and the tenant of its token.
 // hangUp closes that session, and has the forwarder answer UNREACHABLE to whatever was under way.
 type Accept func(conn watch.Conn, token access.TokenID, tenant access.Tenant, hangUp func()) Session
 

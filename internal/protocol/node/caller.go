@@ -7,10 +7,10 @@ import (
 	"github.com/harborline/tideline/internal/access"
 )
 
-// SetToken gives the serial and the family of the session's token. Call it before
+// SetToken gives the serial and the tenant of the session's token. Call it before
 // Handle. A session with a node's certificate, and all those of a cluster without tokens, have none.
 //
-// Producers are private to the token. Shares of limits are charged to the family, or
+// Producers are private to the token. Shares of limits are charged to the tenant, or
 // an admin of a prefix could multiply its share by making tokens.
 func (s *Session) SetToken(serial access.TokenID, tenant access.Tenant) {
 	s.token, s.tenant = serial, tenant

@@ -108,8 +108,8 @@ type World struct {
 	ClientLag func() time.Duration
 	// WriteLag returns that for appends, which other requests may pass.
 	WriteLag func() time.Duration
-	// RenewalLag returns that for renewals: what all clients share, and what only some families of
-	// tokens suffer, because they send more than their share. One that was turned away waits for ever.
+	// RenewalLag returns that for renewals: what all clients share, and what only some tenants
+	// suffer, because they send more than their share. One that was turned away waits for ever.
 	// handshakes is how long a new connection has been waiting for TLS, which shows no token yet.
 	RenewalLag func() (shared, handshakes time.Duration, byTenant map[access.Tenant]time.Duration)
 	// InTurns returns the total time that the node's turns have taken.
@@ -121,14 +121,14 @@ type World struct {
 	Problems func() []string
 	// TimeOfDay reads the wall clock, for events' times and the status. The node decides nothing by it.
 	TimeOfDay func() time.Time
-	// Count, if set, is told the name of each tally.Branch reached.
+	// Count, if set, is told the name of each coverage.Branch reached.
 	Count func(name string)
 	// Applied, if set, is told of each Raft entry that the epoch store applies.
 	Applied func(index, term uint64, data []byte)
 	// Tokens, if set, is told the cluster's tokens when they are first known, and when they change.
 	Tokens func(cluster uint64, tokens access.Tokens)
 	// Budget, if set, returns a budget for a session that another node forwards, drawn from that of
-	// its token's family. It calls evict, in a turn, if another token needs the room.
+	// its token's tenant. It calls evict, in a turn, if another token needs the room.
 	Budget func(tenant access.Tenant, evict func()) Budget
 	// Forwarded, if set, is called for each such session. What it returns is told
 	// of each request that the session takes, and of each answer as it is made.

@@ -81,7 +81,7 @@ type Node struct {
 	// congested has the sessions with waiting reads, which are next looked at at congestionCheckAt.
 	congested         []*Session
 	congestionCheckAt time.Duration
-	// snapshotBytes has what each family of tokens has been sent in this turn.
+	// snapshotBytes has what each tenant has been sent in this turn.
 	snapshotBytes map[access.Tenant]int
 	// These record how much each token has used of the limits in confirm.go, congestion.go, head.go and fulldisk.go.
 	confirming, waitingReads, headLookups, writtenWhileFull fairshare.Account

@@ -1,6 +1,6 @@
 package record
 
-// Class is a family of records that a Filter can ask for.
+// Class is a set of records that a Filter can ask for.
 type Class uint8
 
 const (

@@ -15,8 +15,8 @@ import (
 // cursors, because checkpoints from before there were sections have both in one map.
 type savedTable struct {
 	Registrations []savedRegistration `cbor:"45,keyasint,omitempty"`
-	// Families has the registrations that are charged to another family than the one that made them.
-	Families []savedFamily `cbor:"47,keyasint,omitempty"`
+	// Tenants has the registrations that are charged to another tenant than the one that made them.
+	Tenants []savedTenant `cbor:"47,keyasint,omitempty"`
 }
 
 type savedRegistration struct {
@@ -26,7 +26,7 @@ type savedRegistration struct {
 	Data   []byte
 }
 
-type savedFamily struct {
+type savedTenant struct {
 	_           struct{} `cbor:",toarray"`
 	Incarnation uint64
 	Tenant      access.Tenant
@@ -45,8 +45,8 @@ func (t *Table) Capture() (encode func() []byte) {
 		saved := savedTable{Registrations: make([]savedRegistration, 0, len(registrations))}
 		for _, reg := range registrations {
 			saved.Registrations = append(saved.Registrations, savedRegistration{Holder: reg.Holder, Tenant: reg.token, Data: reg.Data})
-			if reg.family != reg.token {
-				saved.Families = append(saved.Families, savedFamily{Incarnation: reg.Incarnation, Tenant: reg.family})
+			if reg.tenant != reg.token {
+				saved.Tenants = append(saved.Tenants, savedTenant{Incarnation: reg.Incarnation, Tenant: reg.tenant})
 			}
 		}
 		size := used - len(registrations)*(api.StateEntryBytes-32) // A close guess spares the copying as the buffer grows.
@@ -64,9 +64,9 @@ func Decode(b []byte) (*Table, error) {
 	if err := codec.Decode(b, &saved); err != nil {
 		return nil, fmt.Errorf("decode registry: %w", err)
 	}
-	families := make(map[uint64]access.Tenant, len(saved.Families))
-	for _, f := range saved.Families {
-		families[f.Incarnation] = f.Tenant
+	tenants := make(map[uint64]access.Tenant, len(saved.Tenants))
+	for _, f := range saved.Tenants {
+		tenants[f.Incarnation] = f.Tenant
 	}
 	registrations := make([]*Registration, 0, len(saved.Registrations))
 	for _, s := range saved.Registrations {
@@ -74,8 +74,8 @@ func Decode(b []byte) (*Table, error) {
 		if err != nil {
 			return nil, err
 		}
-		if family, ok := families[reg.Incarnation]; ok {
-			reg.family = family
+		if tenant, ok := tenants[reg.Incarnation]; ok {
+			reg.tenant = tenant
 		}
 		t.put(reg)
 		registrations = append(registrations, reg)

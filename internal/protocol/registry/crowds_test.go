@@ -567,8 +567,8 @@ func TestACrowdIsStillHeldAfterAllOfItsWritersHaveCrashedInTurn(t *testing.T) {
 	}
 }
 
-// Holders that have gone on with another family's token can still come back. A new writer can't know that they haven't.
-func TestASilentCrowdIsNotHeldIfItsFamilyIsRevoked(t *testing.T) {
+// Holders that have gone on with another tenant's token can still come back. A new writer can't know that they haven't.
+func TestASilentCrowdIsNotHeldIfItsTenantIsRevoked(t *testing.T) {
 	const revoked, live = 0, 1
 	for _, tc := range []struct {
 		renewer   access.Tenant
@@ -588,7 +588,7 @@ func TestASilentCrowdIsNotHeldIfItsFamilyIsRevoked(t *testing.T) {
 		if tc.newWriter {
 			l.Leases = NewLeases(l.Leases.table, c.now, l.doubt.limit)
 		}
-		c.evidence[0].Revoked = func(family access.Tenant) bool { return family == revoked }
+		c.evidence[0].Revoked = func(tenant access.Tenant) bool { return tenant == revoked }
 		if c.run(12 * sec); l.Len() != tc.listed {
 			t.Errorf("%+v: %d leases are listed", tc, l.Len())
 		}

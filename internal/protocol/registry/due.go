@@ -39,9 +39,9 @@ func (d *dueFlips) add(t *lease) {
 	if d.index == nil {
 		d.index = map[access.Tenant]int{}
 	}
-	i, ok := d.index[t.family]
+	i, ok := d.index[t.tenant]
 	if !ok {
-		i, d.index[t.family], d.queues = len(d.queues), len(d.queues), append(d.queues, nil)
+		i, d.index[t.tenant], d.queues = len(d.queues), len(d.queues), append(d.queues, nil)
 	}
 	d.queues[i] = append(d.queues[i], due)
 }

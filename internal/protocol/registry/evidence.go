@@ -21,13 +21,13 @@ type Evidence struct {
 	ProvenAt time.Duration
 	// HandshakeLag is how long some caller has been waiting for a TLS handshake. It delays only expiries.
 	HandshakeLag time.Duration
-	// Lags has the families of tokens whose own requests the node is behind on, and by how much.
+	// Lags has the tenants whose own requests the node is behind on, and by how much.
 	Lags map[access.Tenant]time.Duration
 	// Absences and Crowds are the grounds for a hold on a guess.
 	Absences []silence.Absence
 	Crowds   silence.Crowds
-	// Revoked, if set, reports whether every token of a family is revoked.
-	Revoked func(family access.Tenant) bool
+	// Revoked, if set, reports whether every token of a tenant is revoked.
+	Revoked func(tenant access.Tenant) bool
 }
 
 // reasonToHold returns the reason to doubt that one lease's holder can reach the node, if any.

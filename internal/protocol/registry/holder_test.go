@@ -38,7 +38,7 @@ func TestALeaseBelongsToWhoeverRegisteredIt(t *testing.T) {
 	}
 }
 
-// The holder has changed to a token of another family, whose renewals the writer is turning away.
+// The holder has changed to a token of another tenant, whose renewals the writer is turning away.
 func TestALeaseIsHeldForTheBacklogOfTheTokenThatRenewsIt(t *testing.T) {
 	const ttl, start, renewer = 10 * sec, time.Hour, 7
 	l := NewLeases(tableOf(1, ttl), start, time.Minute)

@@ -42,7 +42,7 @@ type Leases struct {
 type lease struct {
 	*Registration
 	timer
-	// renewer is the family of the token that last renewed it, which needn't be its client's.
+	// renewer is the tenant of the token that last renewed it, which needn't be its client's.
 	// That is only assumed until renewedHere, since no writer passes it on.
 	renewer     access.Tenant
 	renewedHere bool
@@ -54,11 +54,11 @@ type lease struct {
 
 func newLease(reg *Registration, t timer, b silence.Basis) lease {
 	t.silence.Basis, t.silence.Client = b, reg.client()
-	return lease{Registration: reg, timer: t, renewer: reg.family}
+	return lease{Registration: reg, timer: t, renewer: reg.tenant}
 }
 
 func (r *Registration) client() silence.Client {
-	return silence.Client{Tenant: r.family, ID: cmp.Or(r.OnBehalfOf, r.Holder)}
+	return silence.Client{Tenant: r.tenant, ID: cmp.Or(r.OnBehalfOf, r.Holder)}
 }
 
 // advance moves the lease's deadlines as verdict.apply does. Until a lease that states
@@ -175,10 +175,10 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 	return api.Code_OK
 }
 
-// RenewedBy notes the family of the token whose renewal Renew has just taken.
-func (l *Leases) RenewedBy(incarnation uint64, family access.Tenant) {
+// RenewedBy notes the tenant of the token whose renewal Renew has just taken.
+func (l *Leases) RenewedBy(incarnation uint64, tenant access.Tenant) {
 	t := &l.leases[l.index[incarnation]]
-	t.renewer, t.renewedHere = family, true
+	t.renewer, t.renewedHere = tenant, true
 }
 
 // Sweep accounts for the time since the last sweep, given the writer's reason to doubt that any

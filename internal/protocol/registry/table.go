@@ -38,8 +38,8 @@ type Registration struct {
 	api.Standing
 	// Holder is the producer that registered it, and OnBehalfOf is api.Instance.Holder.
 	Holder, OnBehalfOf uint64
-	// family is that of the token that registered it. An update changes neither this nor the holder.
-	family access.Tenant
+	// tenant is that of the token that registered it. An update changes neither this nor the holder.
+	tenant access.Tenant
 	// Data is the encoded api.Instance.
 	Data []byte
 
@@ -76,7 +76,7 @@ func parse(data []byte, holder uint64, token access.Tenant) (*Registration, erro
 	return &Registration{
 		Key: Key{in.Service, in.Instance}, Incarnation: in.Incarnation, Revision: api.RevisionOf(&in), TTL: time.Duration(in.TtlMs) * time.Millisecond,
 		linger: time.Duration(in.GetLingerMs()) * time.Millisecond, statesLinger: in.LingerMs != nil, Standing: in.Standing(),
-		Holder: holder, OnBehalfOf: in.Holder, family: token, Data: data, token: token, size: size,
+		Holder: holder, OnBehalfOf: in.Holder, tenant: token, Data: data, token: token, size: size,
 	}, nil
 }
 
@@ -133,7 +133,7 @@ func (t *Table) Apply(r record.Record) *Registration {
 	if live := t.Get(reg.Key); live != nil {
 		reg.follows = live.Incarnation
 		if r.Kind() == record.Updated {
-			reg.Holder, reg.family = live.Holder, live.family
+			reg.Holder, reg.tenant = live.Holder, live.tenant
 		}
 		t.byAge.remove(live.Incarnation)
 	}

@@ -98,7 +98,7 @@ func (s *Shard) follower(from peer.Sender, at peer.At) *follower {
 	return nil
 }
 
-// storeAndSend gives the disk every shard's new records, under one sync. A
+// storeAndSend gives the disk every shard's new records, for one group commit. A
 // writer sends them to its followers meanwhile.
 func (l *Log) storeAndSend() {
 	type stored struct {

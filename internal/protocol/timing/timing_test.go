@@ -8,7 +8,7 @@ import (
 )
 
 // Two more tests relate these durations to others: TestTheDurationsFitTheNodes in
-// package session, and TestAnIdlePollerDoesNotLookOverloaded in package poller.
+// package clientcore, and TestAnIdlePollerDoesNotLookOverloaded in package poller.
 func TestTheDurationsFitTogether(t *testing.T) {
 	// promisedExpiry is how long docs/guarantees.md lets a silent lease outlive its TTL without a warning.
 	const promisedExpiry = 2 * time.Second

@@ -13,7 +13,7 @@ const (
 	batchWork = 32
 )
 
-// A payer stands for the subscriptions of the tokens of one family.
+// A payer stands for the subscriptions of one tenant.
 type payer struct {
 	tenant        access.Tenant
 	subscriptions int

@@ -57,7 +57,7 @@ type Subscription struct {
 }
 
 // Subscribe starts a subscription at from, or now if from is nil. The shard's
-// staleness must be known, and from must not be ahead of it. family is that of the
+// staleness must be known, and from must not be ahead of it. tenant is that of the
 // subscriber's token.
 func (h *Hub) Subscribe(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
 	sub := h.add(conn, tenant, id, filter, credit)

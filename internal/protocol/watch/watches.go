@@ -17,7 +17,7 @@ import (
 type Watches struct {
 	tally func(coverage.Branch)
 	count int
-	// payers has those with a subscription, by family. turn counts the calls of Flush.
+	// payers has those with a subscription, by tenant. turn counts the calls of Flush.
 	payers map[access.Tenant]*payer
 	turn   uint64
 	// offered has the subscriptions with a batch to send, and held those of them

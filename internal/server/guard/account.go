@@ -32,7 +32,7 @@ const (
 	strangerConnections, strangerBytes = 8192, 32 << 20
 	// reservedDescriptors are kept from callers, for the disk and the links to other nodes.
 	reservedDescriptors = 4096
-	// A family may make tokensAtOnce, which is more than it may have, and then one each tokenGap.
+	// A tenant may make tokensAtOnce, which is more than it may have, and then one each tokenGap.
 	tokensAtOnce, tokenGap = 256, time.Second
 )
 
@@ -73,7 +73,7 @@ type Account struct {
 	connections, bytes quota
 	// answerLine has a token while one of its gatherings waits for room. The others queue for that.
 	answerLine chan struct{}
-	// tokensPaidAt is when the family will have waited a tokenGap for each token that it has made. Guard.mu guards it.
+	// tokensPaidAt is when the tenant will have waited a tokenGap for each token that it has made. Guard.mu guards it.
 	tokensPaidAt time.Time
 }
 

@@ -96,7 +96,7 @@ func (g *Guard) Update(cluster uint64, tokens access.Tokens) {
 	g.cluster, g.tokens, g.passes, g.accounts = cluster, tokens, passes, accounts
 }
 
-// MayMakeToken reports whether the family of a pass has kept to its pace. Without one, a
+// MayMakeToken reports whether the tenant of a pass has kept to its pace. Without one, a
 // leaked admin of a prefix could move to new tokens faster than they can be revoked.
 func (g *Guard) MayMakeToken(p *Pass) bool {
 	g.mu.RLock()
@@ -147,8 +147,8 @@ func (g *Guard) Admit(text string) (*Pass, error) {
 	return nil, err
 }
 
-// AccountOf returns the account of a family of tokens, for requests that another node has
-// forwarded. A family that this node has yet to hear of counts as a stranger.
+// AccountOf returns the account of a tenant, for requests that another node has
+// forwarded. A tenant that this node has yet to hear of counts as a stranger.
 func (g *Guard) AccountOf(tenant access.Tenant) *Account {
 	if g.anyone != nil || tenant == 0 {
 		return g.AdmitNode().Account

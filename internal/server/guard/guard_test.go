@@ -29,7 +29,7 @@ func BenchmarkRequest(b *testing.B) {
 	}
 }
 
-func TestAFamilyCannotMakeTokensFasterThanTheyCanBeRevoked(t *testing.T) {
+func TestATenantCannotMakeTokensFasterThanTheyCanBeRevoked(t *testing.T) {
 	g := New(false, Limits{})
 	var pass *Pass
 	for serial := access.TokenID(1); pass == nil || g.MayMakeToken(pass); serial++ {

@@ -22,7 +22,7 @@ const (
 	extraSpans = 8192
 )
 
-// An appender commits queued runs in groups: one batch, one write, one sync. It
+// An appender is the group commit of all shards: one batch, one write, one sync. It
 // never writes a batch before the last is synced, so a crash can tear only one.
 type appender struct {
 	log     *recordLog

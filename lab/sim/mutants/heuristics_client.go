@@ -2,7 +2,7 @@ package mutants
 
 func sessionTest(run string) Test { return Test{"clientcore", run} }
 
-// clientHeuristics are those of package session.
+// clientHeuristics are those of package clientcore.
 var clientHeuristics = []Heuristic{
 	{"widen-when-refused", "work that a cut-off node keeps turning away never finds the new writer",
 		sessionTest("TestStuckWorkLooksBeyondTheNodesThatItHearsFrom"), []Edit{

@@ -294,13 +294,13 @@ func TestAFullTableRefusesNewKeysUntilOldOnesExpire(t *testing.T) {
 	s.end("first", "no key", "second")
 }
 
-func TestKeysArePrivateToATokenAndSharedFairlyByFamily(t *testing.T) {
+func TestKeysArePrivateToATokenAndSharedFairlyByTenant(t *testing.T) {
 	s := begin(t, sim.Config{Tuning: node.Tuning{MaxKeys: 4}})
 	s.WaivePromises() // The checkers know nothing of tokens.
-	as := func(token access.TokenID, family access.Tenant, event string, want api.Code) {
+	as := func(token access.TokenID, tenant access.Tenant, event string, want api.Code) {
 		w := keyedAppend("k", event)
 		w.Producer, w.Sequence = uint64(token), 1
-		got := s.DialWithToken(s.Writer(0), token, family).Send(&api.Request{Write: w}).Wait()
+		got := s.DialWithToken(s.Writer(0), token, tenant).Send(&api.Request{Write: w}).Wait()
 		s.expect(got.Code == want, "the %s got %v, not %v", event, got.Code, want)
 	}
 	as(1, 1, "parent", api.Code_OK)

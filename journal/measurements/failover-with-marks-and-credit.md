@@ -1,0 +1,15 @@
+# Failover at full load, before and after marks, revisions and credit
+
+`tideline bench workloads/failover.json`, on one quiet 32-thread virtual machine. The two commits ran in turn, three times each. Every run acknowledged all of its 21 million appends, with no violation and no live lease lost or marked.
+
+| | b18acb5 | 83076e6 |
+| --- | --- | --- |
+| longest append wait, ms: the busiest node silent | 242, 213, 166 | 199, 184, 200 |
+| the epoch store's leader frozen | 248, 167, 171 | 226, 195, 169 |
+| SIGKILL | 159, 147, 141 | 167, 187, 173 |
+| SIGTERM | 107, 82, 97 | 89, 99, 118 |
+| append p99 between faults, ms | 33.4, 28.0, 30.2 | 33.8, 34.6, 32.2 |
+| server cores | 10.41, 10.32, 10.38 | 10.26, 10.25, 10.23 |
+| server memory, MB | 4,486, 4,400, 4,438 | 4,406, 4,581, 4,948 |
+
+The wait for a silent node is within the old range. The wait after SIGKILL is about 25 ms above it, and the p99 about 3 ms. Three runs don't show whether either is real.
