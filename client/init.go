@@ -17,6 +17,9 @@ import (
 // leastFounders is how many nodes a cluster begins with, at least.
 const leastFounders = 3
 
+// neighbourPatience is how long Init waits for a node that it can do without.
+const neighbourPatience = 500 * time.Millisecond
+
 // A Founding is a cluster that Init has founded.
 type Founding struct {
 	ID uint64
@@ -25,8 +28,8 @@ type Founding struct {
 }
 
 // Init founds a cluster on the empty nodes at Config.Addrs, and returns when all are its members.
-// If those are fewer than three, the nodes in their --join lists are founders too. It waits for
-// nodes that have yet to start. Call it once for a cluster, and never as part of starting a node:
+// Empty nodes in their --join lists are founders too. It waits for Config.Addrs to start, and if
+// those are fewer than three, for all in the lists. Call it once for a cluster, and never as part of starting a node:
 // nodes that have lost their disks and are cut off from the rest would found a second one.
 //
 // If a node belongs to a cluster, or hears one that it is to join, Init changes nothing and fails
@@ -46,6 +49,7 @@ func (c *Client) Init(ctx context.Context) (Founding, error) {
 	if err != nil {
 		return Founding{}, err
 	}
+	c.addNeighbours(ctx, deadline, founders)
 
 	order, founding := newOrder(), Founding{Nodes: slices.Sorted(maps.Keys(founders))}
 	founding.ID = order.Id
@@ -86,6 +90,26 @@ func (c *Client) meetEmpty(ctx context.Context, deadline time.Duration, addrs []
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
 	return founders, nil
+}
+
+// addNeighbours adds the empty nodes that answer now, and that a founder's --join names and whose own names it back.
+// They would join at once anyway. As founders, they can't be given to an Init that runs at the same time.
+func (c *Client) addNeighbours(ctx context.Context, deadline time.Duration, founders map[string]founder) {
+	var addrs []string
+	for _, f := range founders {
+		addrs = append(addrs, f.Join...)
+	}
+	addrs = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addrs))), func(addr string) bool { return founders[addr].NodeStatus != nil })
+	if len(addrs) == 0 {
+		return
+	}
+	results, _ := c.ask(ctx, min(deadline, c.now()+neighbourPatience), addrs, &api.Admin{Status: true})
+	for i, r := range results {
+		n := r.Response.GetStatus()
+		if n != nil && n.Cluster == 0 && n.Address == addrs[i] && slices.ContainsFunc(n.Join, func(addr string) bool { return founders[addr].NodeStatus != nil }) {
+			founders[n.Address] = founder{n, addrs[i]}
+		}
+	}
 }
 
 func newOrder() *api.Order { return &api.Order{Id: rand.Uint64() | 1} }

@@ -2,6 +2,7 @@ package test
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,6 +53,20 @@ func TestInitFoundsOnceAndWaitsForItsNodes(t *testing.T) {
 	c.start("init").fails("belongs to cluster")
 	if events := c.read("s"); len(events) != 1 {
 		t.Errorf("the stream has %v", events)
+	}
+}
+
+func TestTwoInitsAtOnceOnHalvesOfOneJoinListFoundOneCluster(t *testing.T) {
+	t.Parallel()
+	c := layOut(t, localcluster.Config{Nodes: 6})
+	for i := range 6 {
+		check(t, c.Node(i).Start())
+	}
+	eventually(t, "all nodes answer", func() bool { return !slices.Contains(c.Statuses(t.Context()), nil) })
+	first := c.start("init", "--addr", strings.Join(c.Addrs()[:3], ","))
+	second := c.start("init", "--addr", strings.Join(c.Addrs()[3:], ","))
+	if first, second := first.wait(), second.wait(); first+second != 1 {
+		t.Fatalf("two inits exited %d and %d", first, second)
 	}
 }
 

@@ -231,6 +231,8 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 		if s.next, s.horizon = gap.Next, gap.Next; s.next >= s.end {
 			s.end = unknownEnd
 		}
+	case gap != nil && t.wasRecovered(ctx):
+		return errors.New("the cluster was recovered while it was being read: take the backup again")
 	case gap != nil:
 		s.next, part.LostUntil, part.LossUnaccepted = gap.Next, gap.Next, gap.Unaccepted
 	case err != nil:
@@ -243,6 +245,12 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 	part.Horizon = s.horizon
 	t.events += uint64(len(part.Events))
 	return t.send(&api.BackupPart{Part: &api.BackupPart_Page_{Page: part}})
+}
+
+// wasRecovered reports whether the cluster has begun another history since the backup began.
+func (t *taking) wasRecovered(ctx context.Context) bool {
+	now, err := t.client.Cluster(ctx)
+	return err == nil && now.History != t.cluster.History
 }
 
 // eventsBelow stops at end and not with the page, because a page can end in the

@@ -75,10 +75,14 @@ func (l *load) read(c *client.Client) {
 	if err != nil {
 		return
 	}
+	cluster, err := c.Cluster(context.Background()) // A recovery changes its History.
+	if err != nil {
+		return
+	}
 	from := rand.N(tail.End + 1)
 	o := op{Kind: kindRead, Filter: filter{Stream: stream}, MaxStaleness: anyStaleness(), Sent: l.now()}
 	page, err := c.Read(context.Background(), stream,
-		client.ReadOptions{After: l.cluster.CursorAt(tail.Shard, from), Limit: 5, MaxStaleness: o.MaxStaleness})
+		client.ReadOptions{After: cluster.CursorAt(tail.Shard, from), Limit: 5, MaxStaleness: o.MaxStaleness})
 	l.finishRead(o, page, from, page.Next, err)
 }
 
@@ -110,14 +114,15 @@ func (l *load) finishRead(o op, page client.Page, from, next uint64, err error) 
 func (l *load) readBack() (map[uint32]uint64, error) {
 	ends := map[uint32]uint64{}
 	for shard := range uint32(l.cluster.Shards) {
+		after := l.cluster.CursorAt(shard, 0)
 		for from, more, deadline := uint64(0), true, time.Now().Add(settleLimit); more; {
 			o := op{Kind: kindReadBack, Sent: l.now()}
-			page, err := l.anyClient().ReadShard(context.Background(), shard, client.ReadOptions{After: l.cluster.CursorAt(shard, from)})
+			page, err := l.anyClient().ReadShard(context.Background(), shard, client.ReadOptions{After: after})
 			l.finishRead(o, page, from, page.Next, err)
 			if gap, ok := errors.AsType[*client.GapError](err); ok {
-				from = gap.Next
+				from, after = gap.Next, gap.Resume
 			} else if err == nil {
-				from, more, ends[shard] = page.Next, page.More, page.End
+				from, after, more, ends[shard] = page.Next, page.Cursor(), page.More, page.End
 			}
 			if time.Now().After(deadline) {
 				return ends, fmt.Errorf("shard %d can't be read past offset %d: %v", shard, from, err)

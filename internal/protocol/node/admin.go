@@ -86,7 +86,7 @@ func (s *Session) changeMember(r *api.Request, addr string, op shardmap.Op, whyN
 	case !m.Allows(change) && !(op == shardmap.Drain && member.State == shardmap.Draining):
 		s.fail(r, api.Code_INVALID, whyNot)
 	case op == shardmap.Remove && member.Voter && !s.node.store.CanSpare(member.ID):
-		s.fail(r, api.Code_INVALID, "another voter is down, so the epoch store would be left without a quorum: start or remove that one first")
+		s.fail(r, api.Code_CONFLICT, "another voter is down, so the epoch store would be left without a quorum: start or remove that one first")
 	case op == shardmap.Remove && s.refusesRemoval(r, member):
 	default:
 		s.propose(shardmap.Command{Member: &change})
