@@ -1970,7 +1970,10 @@ type Tokens struct {
 	// A serial.
 	Revoke uint64 `protobuf:"varint,2,opt,name=revoke,proto3" json:"revoke,omitempty"`
 	// With revoke: what becomes of the tokens that it has made, directly or through others.
-	Descendants   Tokens_Descendants `protobuf:"varint,3,opt,name=descendants,proto3,enum=tideline.v1.Tokens_Descendants" json:"descendants,omitempty"`
+	Descendants Tokens_Descendants `protobuf:"varint,3,opt,name=descendants,proto3,enum=tideline.v1.Tokens_Descendants" json:"descendants,omitempty"`
+	// With neither, and a node's certificate: a node that has no quorum lists the tokens that a recovery
+	// could keep, though some may have been revoked.
+	Unconfirmed   bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2024,6 +2027,13 @@ func (x *Tokens) GetDescendants() Tokens_Descendants {
 		return x.Descendants
 	}
 	return Tokens_UNSAID
+}
+
+func (x *Tokens) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type TokenList struct {
@@ -4057,11 +4067,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05above\x18\x04 \x01(\x04R\x05above\x1a5\n" +
 	"\x05Party\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04boot\x18\x02 \x01(\x06R\x04boot\"\xc0\x01\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\"\xe2\x01\n" +
 	"\x06Tokens\x12*\n" +
 	"\x06create\x18\x01 \x01(\v2\x12.tideline.v1.TokenR\x06create\x12\x16\n" +
 	"\x06revoke\x18\x02 \x01(\x04R\x06revoke\x12A\n" +
-	"\vdescendants\x18\x03 \x01(\x0e2\x1f.tideline.v1.Tokens.DescendantsR\vdescendants\"/\n" +
+	"\vdescendants\x18\x03 \x01(\x0e2\x1f.tideline.v1.Tokens.DescendantsR\vdescendants\x12 \n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\"/\n" +
 	"\vDescendants\x12\n" +
 	"\n" +
 	"\x06UNSAID\x10\x00\x12\n" +

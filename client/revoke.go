@@ -49,7 +49,7 @@ func (c *Client) RevokeTokenWith(ctx context.Context, name string, descendants D
 	ctx, cancel := c.until(ctx, c.deadline(ctx))
 	defer cancel()
 	r := &revocation{client: c, name: name, request: &api.Tokens{Descendants: api.Tokens_Descendants(descendants)}}
-	err := c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) { return nil, r.find(newestList(lists)) })
+	err := c.changeTokens(ctx, new(api.Tokens), func(lists []*api.TokenList) (*api.Tokens, error) { return nil, r.find(newestList(lists)) })
 	if err == nil {
 		err = r.await(ctx)
 	}

@@ -61,7 +61,7 @@ func describeTokens(tokens []access.Token) (described []Token) {
 func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (text string, err error) {
 	token := access.Token{Name: name, Rights: access.Rights(rights)}
 	skip := uint64(1)
-	err = c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) {
+	err = c.changeTokens(ctx, new(api.Tokens), func(lists []*api.TokenList) (*api.Tokens, error) {
 		made := func(l *api.TokenList) bool {
 			return slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return bytes.Equal(t.Hash, token.Hash) })
 		}
@@ -93,8 +93,16 @@ func (c *Client) runsCluster(l *api.TokenList) bool {
 
 // Tokens lists the tokens that this client could revoke, oldest first. It never lists one whose
 // revocation has returned, so it fails if the nodes that answer are cut off from most of the cluster.
-func (c *Client) Tokens(ctx context.Context) (tokens []Token, err error) {
-	err = c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) {
+func (c *Client) Tokens(ctx context.Context) ([]Token, error) { return c.listTokens(ctx, false) }
+
+// UnconfirmedTokens is Tokens, except that nodes without a quorum list those that a recovery could
+// keep. Some of those may have been revoked. It takes a node's certificate.
+func (c *Client) UnconfirmedTokens(ctx context.Context) ([]Token, error) {
+	return c.listTokens(ctx, true)
+}
+
+func (c *Client) listTokens(ctx context.Context, unconfirmed bool) (tokens []Token, err error) {
+	err = c.changeTokens(ctx, &api.Tokens{Unconfirmed: unconfirmed}, func(lists []*api.TokenList) (*api.Tokens, error) {
 		tokens = describeTokens(tokensOf(newestList(lists)).Live)
 		return nil, nil
 	})
@@ -111,9 +119,9 @@ func newestList(lists []*api.TokenList) *api.TokenList {
 	})
 }
 
-// changeTokens asks all nodes for their tokens, and gives next the lists of those that
-// answer. It sends what next returns along with the following round, until that is nil.
-func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList) (*api.Tokens, error)) error {
+// changeTokens sends request to all nodes, and gives next the lists of those that
+// answer. It sends what next returns in the following round, until that is nil.
+func (c *Client) changeTokens(ctx context.Context, request *api.Tokens, next func([]*api.TokenList) (*api.Tokens, error)) error {
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return err
@@ -121,7 +129,7 @@ func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList) (
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
 	mayBeMade, why := false, ""
-	for request := new(api.Tokens); ; {
+	for {
 		answers := c.askForTokens(ctx, c.nodes(), request)
 		lists, err := answers.lists, answers.refusal
 		if err != nil && (why == "" || ctx.Err() == nil) { // A round that is cut short can't say why.

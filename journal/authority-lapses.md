@@ -21,6 +21,7 @@ The nodes, and not the client, decide when a revocation is enforced, since a cli
 - A node first noted only which tokens *in its own map* were revoked. One that was replaying the Raft log could then meet a token's creation after it had heard of its revocation. It now keeps the whole list that it was told.
 - Half of the members was not enough. Three of five were cut off from two voters, a sixth node joined those, and a revocation returned while the three were still most of their own map. Counting by every earlier list would block revocations for ever once the two oldest nodes were down. So the map records which members the others are known to count (`shardmap/introduced.go`).
 - A node that has just started has no lease yet, and first told the others so, as one does after a pause. Every restart or join then held dead leases for 3 to 7 s. The audit with `-tls` found it, and `TestANodeThatStartsOrJoinsHoldsNoLease` keeps it.
+- An operator must see the tokens before a recovery, and any node without a quorum may be about to have one. So `token list --certs` was stale again in a minority. That list now has to be asked for, with `--unconfirmed`.
 
 **Cost.** Each node sends the three voters 15 small messages a second in all, and gets as many back. A minority serves no token, which narrows promises 44 and 59. Exactly half of the members, without the voters, count as a minority.
 

@@ -274,7 +274,7 @@ func TestARebuildRevokesEveryTokenUnlessToldToKeepThem(t *testing.T) {
 			}
 			problems := func() string { return fmt.Sprint(c.run(asNode("status")...)[0].Problems) }
 			eventually(t, "status reports the loss", func() bool { return strings.Contains(problems(), "has no quorum") })
-			if listed := c.run(asNode("token", "list")...); len(listed) != 1 {
+			if listed := c.run(asNode("token", "list", "--unconfirmed")...); len(listed) != 1 {
 				t.Errorf("the operator sees %d tokens to check, want one", len(listed))
 			}
 			c.run(asNode("recover", lostFlag(lost), fmt.Sprint("--keep-tokens=", keep))...)

@@ -35,7 +35,8 @@ time of day, and the command refuses if most nodes' clocks differ from that. If 
 have been wrong, now or in an earlier recovery, give the highest token in use as --above.
 
 The map may lack a revocation, so every token is revoked. To keep them, check
-'tideline token list' and add --keep-tokens. In a cluster with tokens, it takes --certs.
+'tideline token list --unconfirmed' and add --keep-tokens.
+In a cluster with tokens, it takes --certs.
 
 If voters have lost only their Raft logs, leave --lost out, and keep them running.`,
 		Example: `  tideline recover --addr 10.0.0.1:7400 --lost 10.0.0.2:7400,10.0.0.3:7400`,

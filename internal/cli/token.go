@@ -25,7 +25,7 @@ use --certs with any node's directory instead.`,
 	new(clientFlags).add(cmd)
 	cmd.AddCommand(
 		newTokenCreateCommand(),
-		clientCommand(&cobra.Command{Use: "list", Short: "List the tokens that yours may revoke", Args: arguments(0, 0)}, listTokens),
+		newTokenListCommand(),
 		newTokenRevokeCommand(),
 	)
 	return cmd
@@ -74,12 +74,25 @@ type tokenLine struct {
 	MakerUnknown bool   `json:"maker_unknown,omitempty"`
 }
 
-func listTokens(ctx context.Context, in invocation) error {
-	tokens, err := in.client.Tokens(ctx)
-	if err != nil {
-		return err
-	}
-	return printTokens(in.out, "token", tokens)
+func newTokenListCommand() *cobra.Command {
+	var unconfirmed bool
+	cmd := clientCommand(&cobra.Command{Use: "list", Short: "List the tokens that yours may revoke", Args: arguments(0, 0)},
+		func(ctx context.Context, in invocation) error {
+			list := in.client.Tokens
+			if unconfirmed {
+				list = in.client.UnconfirmedTokens
+			}
+			tokens, err := list(ctx)
+			if err != nil {
+				return err
+			}
+			return printTokens(in.out, "token", tokens)
+		})
+	// Shows the tokens where there is no quorum. Off, since a revoked one may be among them: use it
+	// before `recover --keep-tokens` (journal/authority-lapses.md).
+	cmd.Flags().BoolVar(&unconfirmed, "unconfirmed", false, "with --certs and no quorum, list those that a recovery could keep, though some may be revoked")
+	withoutEnv(cmd, "unconfirmed")
+	return cmd
 }
 
 // printTokens prints a table, or JSON lines of one type.

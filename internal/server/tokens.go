@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
@@ -18,8 +19,11 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 	if err == nil && !s.loop.node.KnowsRevocations() {
 		err = guard.ErrBehind
 	}
-	// A node that has restarted takes no token until a rebuild, before which an operator must see them.
+	// Before a recovery an operator must see the tokens, though no node can vouch for them.
 	if kept, due := s.loop.node.TokensToKeep(); err != nil && due && s.pass.Serial == access.NoToken && r.Tokens.Create == nil && r.Tokens.Revoke == 0 {
+		if !r.Tokens.Unconfirmed {
+			return refuse(api.Code_RETRY, fmt.Errorf("%w: `tideline token list --unconfirmed` shows those that it has, of which some may be revoked", err))
+		}
 		tokens, err = kept, nil
 	}
 	if err != nil {
