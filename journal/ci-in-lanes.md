@@ -32,8 +32,8 @@ Run A had a load average of up to 150, and its lint stopped at a finding. Run B 
 | lint-scripts | 10, then 6 | 1 | 1 | 1 | 1 | | |
 | mutants | 10 | 141 | 977 | 463 | 2,091 | | |
 | slow-sim | 10 | 232 | 927 | 260 | 1,158 | | |
-| seeds (3,200) | 10 | 86 | 648 | not finished | | | |
-| in all | | 592 | 6,163 | over 960 | | | |
+| seeds (3,200) | 10 | 86 | 648 | 208 | 870 | | |
+| in all | | 592 | 6,163 | 1,040 | 8,208 | | |
 
 On two cores only the stages with real processes, and lint, were run, with a warm cache. Adding half of run B's CPU time for the rest gives an estimate of 65 minutes.
 
