@@ -19,6 +19,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Amended promises](amended-promises.md)
 - [A node's right to accept tokens is a lease](authority-lapses.md)
 - [Backup: copy the events, not the disks](backup.md)
+- [A node with a bad link loses its shards within a second](bad-links.md)
 - [Bounding a shard's state](bounding-a-shards-state.md)
 - [Budgets: what a caller can make a node hold](budgets.md)
 - [Checking every record of a run, as it happens](checking-every-record.md)
@@ -30,6 +31,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Real faults without root](faults-without-root.md)
 - [Fences: the log refuses a lock's former holder](fences.md)
 - [Fencing the restart check](fencing-the-restart-check.md)
+- [Appends wait in the clients, for credit that a node grants by the delay of replication](flow-control.md)
 - [Records, envelopes and clusters that can grow](formats-that-can-grow.md)
 - [Forwarding, in place of tunnels](forwarding.md)
 - [Only `tideline init` founds a cluster](founding-by-command.md)
@@ -46,7 +48,6 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Modelling the restart check](modelling-the-restart-check.md)
 - [One DNS name for each service](names-in-dns.md)
 - [Making old epochs cheap](old-epochs.md)
-- [Pacing writes in the client](pacing-writes.md)
 - [Packs and the directory share one sorted file format of our own](pack-format.md)
 - [Long history goes into packs, below `disk.History`](packs.md)
 - [Pipelines and the pulse: a first-class way in for other languages](pipelines.md)
@@ -85,4 +86,5 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 ## Superseded
 
 - [One rule for when expiry waits](doubt.md). Superseded in part by [unheard leases](unheard-leases.md): a hold on a guess now delays only the expiry.
+- [Pacing writes in the client](pacing-writes.md). Superseded by [flow control](flow-control.md).
 - [Going on after two voters' disks are lost](rebuilding-the-epoch-store.md). Superseded by [recovering by command](recovering-by-command.md), as to who decides and how. What becomes of the records and the tokens still holds.

@@ -1,5 +1,7 @@
 # Pacing writes in the client
 
+**Superseded** by [flow control](flow-control.md).
+
 A client's renewals and appends share one connection to each node. A lease must not
 be lost because its holder also appends, so a renewal must never wait long behind
 them. It turned out that there are two queues where it can. This is the client's side,

@@ -84,6 +84,6 @@ func overloadProblems(s client.Status) []string {
 	if len(witnesses) < 2 {
 		return nil
 	}
-	return []string{fmt.Sprintf("the cluster is overloaded: %s find most of their peers short of CPU or disk time, so requests wait longer."+
+	return []string{fmt.Sprintf("the cluster is overloaded: %s find most of their peers short of CPU, network or disk time, so requests wait longer."+
 		" Moving shards wouldn't help: lower the load, or add cores, faster disks or nodes", someOf(witnesses))}
 }

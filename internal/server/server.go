@@ -189,7 +189,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Now:    now,
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Send:   peers.Send,
-		Inflow: peers.Inflow,
+		Inflow: peers.Inflow, Outflow: peers.Outflow,
 		Disk:   store,
 		Tokens: l.guard.Update,
 		Budget: l.forwardedBudget,

@@ -1,6 +1,6 @@
 # A node that loses packets keeps its shards, though the others have room
 
-**Open.** Rank 354: A node that loses a few percent of its packets keeps its shards, where some appends wait for most of a second. Drain it, or stop it.
+**Fixed.** Nodes compare how many of their packets to each partner TCP has to resend: see [bad links](../bad-links.md).
 
 **How it shows.** With 5% loss on one of five machines, [the longest append took 863 ms](../limping.md), and the p99 rose from 18 to 32 ms. The node was not named or relieved. No append failed, and no lease was lost. Promise 51 has shards leave a slow node if the others have room.
 
@@ -8,4 +8,4 @@
 
 **What was tried.** Nothing for one node. A verdict that was readier to blame such stalls made 543 changes of epoch in 45 s when every node lost packets, so a fix must keep `TestPacketLossEverywhereMovesNothingOnceItIsKnown`.
 
-**Test.** `TestANodeThatLosesPacketsIsRelieved` is expected to fail. Each of the node's connections for replication is stalled for about an eighth of the time.
+**Test.** `TestANodeThatLosesPacketsIsRelieved`, and `workloads/lossy.json` on real processes. Each of the node's connections for replication is stalled for about an eighth of the time.

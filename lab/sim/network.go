@@ -168,8 +168,17 @@ func (c *Cluster) send(from *Node, addr string, lane peer.Lane, e *peer.Envelope
 	if m.To == nil {
 		return
 	}
+	outflow := &from.outflows[m.To.index]
+	outflow.Sent++
+	// A rule that holds up a whole connection stands for TCP's resending. One that picks messages lets others pass.
+	stalled := &from.held[m.To.index][lane]
+	wasStalled := *stalled
+	*stalled = false
 	for _, r := range c.rules {
 		if r.match(m) {
+			if *stalled = r.hold; r.hold && wasStalled {
+				outflow.Resent++
+			}
 			c.traceMessage("caught", m)
 			r.Caught = append(r.Caught, m)
 			return

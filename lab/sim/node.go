@@ -55,6 +55,8 @@ type Node struct {
 	stoppedCleanly bool
 
 	lastArrival [maxNodes][peer.Lanes]time.Duration // Of what it has sent to each node.
+	outflows    [maxNodes]peer.Outflow
+	held        [maxNodes][peer.Lanes]bool // Whether the last envelope on each connection was.
 	// in and out are its link, and lanes its connections to each node, if the rate is limited.
 	in, out wire
 	lanes   [maxNodes][peer.Lanes]path

@@ -84,6 +84,7 @@ func newProcess(n *Node) *process {
 		ClientLag:  p.clientLag,
 		WriteLag:   p.clientLag,
 		Inflow:     func(addr string, lane peer.Lane) peer.Inflow { return *p.inflow(c.nodeAt(addr), lane) },
+		Outflow:    p.outflow,
 		RenewalLag: func() (_, _ time.Duration, _ map[access.Tenant]time.Duration) { return p.clientLag(), 0, nil },
 		Background: p.background,
 		InTurns:    func() time.Duration { return n.Busy },
@@ -141,6 +142,13 @@ func (p *process) inflow(from *Node, lane peer.Lane) *peer.Inflow {
 		p.inflows[from] = new([peer.Lanes]peer.Inflow)
 	}
 	return &p.inflows[from][lane]
+}
+
+func (p *process) outflow(addr string) peer.Outflow {
+	if to := p.cluster.nodeAt(addr); to != nil {
+		return p.machine.outflows[to.index]
+	}
+	return peer.Outflow{}
 }
 
 // receive is input for another node's envelope.

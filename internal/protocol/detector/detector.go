@@ -2,7 +2,7 @@
 // Package health has the arithmetic. Nothing that it says is needed for safety.
 //
 // It observes two things for itself: whether a node is heard at all, and how long the
-// node takes over work (pings.go). Each heartbeat lists whom its sender finds silent
+// node takes over work (pings.go), which lost packets add to (losses.go). Each heartbeat lists whom its sender finds silent
 // or slow (heartbeats.go), so every node knows every link. That tells a bad node from a
 // bad link between two good ones. view.go puts it all together. lanes.go finds a
 // way round a link of which only one lane is dead.
@@ -34,6 +34,8 @@ type Config struct {
 	InTurns func() time.Duration
 	// Inflow returns what has arrived on a lane from an address.
 	Inflow func(addr string, lane peer.Lane) peer.Inflow
+	// Outflow returns what has been sent to an address.
+	Outflow func(addr string) peer.Outflow
 }
 
 // A Detector's times are on its own clock, which stops while the node doesn't run.
@@ -46,7 +48,7 @@ type Detector struct {
 	partners   map[shardmap.NodeID]map[shardmap.NodeID]bool
 	partnersIn *shardmap.Map
 
-	clock, lastBeat time.Duration
+	clock, lastBeat, lossesAt time.Duration
 	// lastTick and awakeSince are on the host's clock.
 	lastTick, awakeSince time.Duration
 	// timeout is how late a near node may be, and allowed how long it may be silent, as of the last tick.
@@ -97,6 +99,8 @@ type state struct {
 
 	work  work
 	lanes lanes
+	// outflow is as of the last look for losses.
+	outflow peer.Outflow
 	// These are as in the view of the last tick.
 	fault                       health.Fault
 	relieved                    bool
@@ -167,6 +171,7 @@ func (d *Detector) Tick() {
 		}
 	}
 	d.outdated = true
+	d.compareLosses()
 	d.compareWork(now, step)
 	d.queueing = d.measureQueueing()
 	d.load.MeasureLinks(step, d.queueing.Own)

@@ -52,6 +52,7 @@ func (d *Detector) Beat(health peer.Health) {
 		personal.DeadLanes = s.lanes.dead
 		if d.isPartner(member.ID) {
 			personal.Queueing, personal.Ping = s.queueing().Truncate(timing.BackgroundDelay/2), d.ping(s)
+			personal.Packets = s.packets()
 		}
 		s.owed = false
 		d.host.To(member.Addr, peer.Control).Heartbeat = &personal

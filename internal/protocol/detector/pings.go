@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A node that is short of CPU or far away still sends heartbeats. So each heartbeat to a
@@ -26,6 +27,7 @@ type work struct {
 	// quickest is the least that one has taken, which is the way there and back with no queue.
 	quickest time.Duration
 	lag      health.Lag
+	loss     health.Loss
 }
 
 func (d *Detector) ping(s *state) *peer.Ping {
@@ -101,6 +103,8 @@ func (d *Detector) compareWork(now, step time.Duration) {
 		if s.work.awaited != 0 {
 			delay = max(delay, now-s.work.awaited)
 		}
+		// A pong shows only the lane from the partner. The partner's own pings show the lane to it.
+		delay = max(delay, s.beat.Queueing)
 		s.work.lag.Measure(step, delay, d.margin(s, delay))
 		lags = append(lags, &s.work.lag)
 	}
@@ -113,8 +117,11 @@ func (d *Detector) compareWork(now, step time.Duration) {
 // latePartners returns those that this node finds slow.
 func (d *Detector) latePartners() (late []peer.Lateness) {
 	for _, member := range d.host.Map.Members {
-		if lag := &d.state(member.ID).work.lag; lag.Slow() {
-			late = append(late, peer.Lateness{Node: member.ID, Delay: lag.Mean()})
+		switch w := &d.state(member.ID).work; {
+		case w.loss.Lossy():
+			late = append(late, peer.Lateness{Node: member.ID, Delay: w.lag.Mean() + timing.RetransmissionTimeout})
+		case w.lag.Slow():
+			late = append(late, peer.Lateness{Node: member.ID, Delay: w.lag.Mean()})
 		}
 	}
 	return late

@@ -121,10 +121,12 @@ func (g *Gate) Tick(now, step, delay time.Duration) {
 // target returns the delay to aim at. Nodes share their queues, so with one target any split of
 // the capacity would last. A node that takes less than the writers whom it follows puts up with more delay.
 func (g *Gate) target() time.Duration {
-	const followers, least, most = 2, 0.7, 3
-	shortfall := float64(g.followed/followers+1) / float64(g.taken+1)
-	return time.Duration(float64(timing.TargetDelay) * min(max(shortfall, least), most))
+	const least, most = 0.7, 3
+	return time.Duration(float64(timing.TargetDelay) * min(max(g.shortfall(), least), most))
 }
+
+// shortfall returns how many times as much the other writers take. Each record has two followers.
+func (g *Gate) shortfall() float64 { return float64(g.followed/2+1) / float64(g.taken+1) }
 
 // acceptLastingDelay gives up on a delay that stays though few appends are taken. They are not its cause.
 func (g *Gate) acceptLastingDelay(step time.Duration, late bool, delay time.Duration) {

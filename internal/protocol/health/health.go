@@ -10,6 +10,7 @@
 //	health.go    how a View is made: each member's fault, and who is relieved
 //	timeout.go   how long a node may be silent
 //	lag.go       whether it does its peers' work more slowly than the others do
+//	loss.go      whether it loses packets
 //	load.go      whether this node has room for more work
 //
 // Nothing here is needed for safety.
@@ -34,7 +35,7 @@ const (
 	// Stuck and Full are what a node says of its own disk. One that is far too slow is as good as stuck.
 	Stuck
 	Full
-	// Slow nodes are late with the work of most of their partners.
+	// Slow nodes are late with the work of most of their partners, or lose packets on the way to most of them.
 	Slow
 	// SlowDisk nodes take much longer to sync than the others. They keep their shards,
 	// because two other replicas can commit without them, even where they are the writer.

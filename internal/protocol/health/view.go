@@ -166,7 +166,7 @@ func (m *Member) isBusy() bool { return m.Said.Busy || m.Said.Congested || m.Sai
 
 // Overloaded reports whether most of the members that work well are well behind with their work.
 func (v *View) Overloaded() bool {
-	return v.Majority(worksWell, func(m *Member) bool { return m.Said.Overloaded })
+	return v.Majority(worksWell, func(m *Member) bool { return m.Said.Overloaded || m.Said.Rationing })
 }
 
 func worksWell(m *Member) bool { return m.able() && m.Fault != Slow }

@@ -101,8 +101,10 @@ type World struct {
 	Send func(addr string, lane peer.Lane, e *peer.Envelope)
 	// Inflow returns what has arrived from an address, whether or not the node has been given it yet.
 	Inflow func(addr string, lane peer.Lane) peer.Inflow
-	Disk   disk.Disk
-	Log    *slog.Logger
+	// Outflow returns how many packets have been sent to an address, and how many of them again.
+	Outflow func(addr string) peer.Outflow
+	Disk    disk.Disk
+	Log     *slog.Logger
 	// ClientLag returns how long a request that has reached this machine may have been
 	// waiting for the node to be given it.
 	ClientLag func() time.Duration

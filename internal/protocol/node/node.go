@@ -118,7 +118,7 @@ func New(given Config, w World) *Node {
 	n.rationing.writeLag = w.WriteLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
-	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow}, n.host)
+	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
 	n.doubts.roll = silence.NewRoll(n.host, n.detector, c.Tuning.AwayAfter, c.Tuning.Suspicion)
 	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
 	n.watches = watch.New(n.host.Count)
@@ -307,7 +307,7 @@ func (n *Node) tick(now time.Duration) {
 
 func (n *Node) health(now time.Duration) peer.Health {
 	usage := n.host.Disk.Usage()
-	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0, Rationing: n.rationing.gate.Rationing(), NewestVersion: n.config.Tuning.NewestVersion}
+	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0, NewestVersion: n.config.Tuning.NewestVersion}
 	if usage.NearLimit {
 		h.LimitReached = usage.Limit
 	}
@@ -319,6 +319,7 @@ func (n *Node) health(now time.Duration) peer.Health {
 	}
 	// A disk can fail to read while it still syncs, as when it retries a bad sector.
 	h.Stuck = h.Stuck || min(usage.ReadingFor, now-n.detector.AwakeSince()) > timing.ReadStuckAfter
+	h.Rationing = n.rationing.gate.Rationing()
 	n.store.Describe(&h)
 	return h
 }

@@ -54,10 +54,6 @@ func (n *Node) tickRationing(now, step time.Duration) {
 	r := &n.rationing
 	was := r.gate.Rationing()
 	queueing, lag := n.detector.Queueing().Own, r.writeLag()
-	if was {
-		// Its appends cross its partners' links too, as records or on their way through a forwarder.
-		queueing = max(queueing, n.detector.Queueing().Longest)
-	}
 	delay := max(queueing, lag/lagPerDelay)
 	if view := n.detector.View(); view.Member(view.Self).Said.Busy {
 		delay = max(queueing, lag) / lagPerDelay

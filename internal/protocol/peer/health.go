@@ -41,6 +41,8 @@ type Heartbeat struct {
 	DiskClock time.Duration `cbor:"11,keyasint,omitempty"`
 	// Queueing is how long the receiver's replication lane has lately waited on its way to the sender.
 	Queueing time.Duration `cbor:"13,keyasint,omitempty"`
+	// Packets is set if some of those that the sender has lately sent the receiver were lost.
+	Packets *Packets `cbor:"14,keyasint,omitempty"`
 	// DeadLanes is the lanes on which nothing comes from the receiver.
 	DeadLanes []Lane `cbor:"19,keyasint,omitempty"`
 	// UnixMs is the sender's time of day.
@@ -93,6 +95,15 @@ type Ping struct {
 	Boot  shardmap.Boot
 	Stamp time.Duration
 }
+
+// Packets counts those that were sent, and those of them that were sent again.
+type Packets struct {
+	_            struct{} `cbor:",toarray"`
+	Sent, Resent float32
+}
+
+// An Outflow has the running totals of Packets, on the control and replication lanes to one node.
+type Outflow struct{ Sent, Resent uint64 }
 
 // A Lateness is how long a slow node has lately taken over the sender's work.
 type Lateness struct {

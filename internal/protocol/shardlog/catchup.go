@@ -37,9 +37,11 @@ func (s *Shard) catchUp() {
 
 // isFarBehind reports whether a peer's checkpoint is probably cheaper than so many records.
 // Repair fetches those in any case, so to replay them would take them across the link twice.
+// A writer has appends waiting, and has as a rule just copied the few records that it lacks.
 func (s *Shard) isFarBehind(records record.Offset) bool {
 	const leastSaving = 8 << 10
-	return records > record.Offset(s.log.PageRecords) || int(records)*s.state.recordBytes > 2*s.state.savedBytes+leastSaving
+	dearer := s.writer == nil && int(records)*s.state.recordBytes > 2*s.state.savedBytes+leastSaving
+	return dearer || records > record.Offset(s.log.PageRecords)
 }
 
 // passSkipped takes the state past offsets that never had records. That changes nothing in it, so every replica does it for itself.

@@ -131,7 +131,22 @@ func replyOf(replies []Reply, node shardmap.NodeID) *Reply {
 
 // chooseEnd weighs the replies that this shard's recovery has so far.
 func (s *Shard) chooseEnd() (record.Range, Evidence) {
+	if tail, enough := s.endWithoutWriter(); enough {
+		return tail, AllButOne
+	}
 	return ChooseEnd(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has)
+}
+
+// endWithoutWriter weighs only the followers' replies, if the writer has a fault. The records that
+// it alone holds can't have been committed, and they may never get through to another disk.
+func (s *Shard) endWithoutWriter() (tail record.Range, enough bool) {
+	writer := s.segment.Writer().Node
+	if writer == s.log.ID() || !s.log.detector.View().Member(writer).Relieved {
+		return tail, false
+	}
+	followers := slices.DeleteFunc(slices.Clone(s.recovery.answers), func(r Reply) bool { return r.From.Node == writer })
+	tail, evidence := ChooseEnd(s.segment, s.Info().Committed(), followers, s.log.Map.Has)
+	return tail, evidence == AllButOne
 }
 
 // mayEnd reports whether the evidence, or failing that an operator, lets the epoch end.

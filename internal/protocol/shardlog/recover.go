@@ -104,6 +104,11 @@ func (s *Shard) press(now time.Duration) {
 		s.log.Count(coverage.RecoveryRepeated)
 		*r = recovery{reason: r.reason, writer: r.writer, confirmed: r.confirmed, began: r.began}
 	}
+	if r.decidedAt != 0 && !r.safe() {
+		if tail, enough := s.endWithoutWriter(); enough && tail.To < r.tail.To {
+			r.decidedAt, r.holders = 0, nil // The writer answered before the other follower did.
+		}
+	}
 	r.pressed = now
 	if r.decidedAt == 0 && s.decide(now) && !r.safe() {
 		s.log.Count(coverage.TailCopied)

@@ -43,3 +43,11 @@ const (
 	BackgroundCaution = 500 * time.Millisecond
 	BackgroundSpan    = 10 * time.Millisecond
 )
+
+// Lost packets. See health/loss.go.
+const (
+	// PacketLossMemory is about the time over which they are counted.
+	PacketLossMemory = 4 * time.Second
+	// RetransmissionTimeout is TCP's least, and so what one costs a quiet connection.
+	RetransmissionTimeout = 200 * time.Millisecond
+)

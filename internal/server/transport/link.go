@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -50,6 +51,8 @@ type link struct {
 	wanted, heard chan struct{}
 	// down is set from a logged failure until the next success.
 	down bool
+	// sent and resent count the packets of all its connections.
+	sent, resent atomic.Uint64
 	// refused is set if the failure that was last logged was a refusal.
 	refused bool
 
@@ -191,6 +194,7 @@ func (l *link) watch(ctx context.Context, out *end) error {
 	defer timer.Stop()
 	// wanted is nil while the timer is set for a check, and not for idleLimit.
 	var wanted chan struct{}
+	var counted packets
 	for strikes := 0; ; {
 		select {
 		case err := <-out.closed:
@@ -211,7 +215,10 @@ func (l *link) watch(ctx context.Context, out *end) error {
 		}
 
 		var inFlight, resending bool
-		out.conn.Control(func(fd int) { inFlight, resending = socketio.SendState(uintptr(fd)) })
+		out.conn.Control(func(fd int) {
+			inFlight, resending = socketio.SendState(uintptr(fd))
+			l.countPackets(fd, &counted)
+		})
 		if !resending {
 			strikes = 0
 		} else if strikes++; strikes == stallChecks {
@@ -224,6 +231,20 @@ func (l *link) watch(ctx context.Context, out *end) error {
 			timer.Reset(idleLimit)
 		}
 	}
+}
+
+type packets struct{ sent, resent uint32 }
+
+// countPackets adds what a connection has sent since it was last counted.
+func (l *link) countPackets(fd int, counted *packets) {
+	sent, resent := socketio.Packets(uintptr(fd))
+	if sent == 0 {
+		return
+	}
+	resent = max(resent, counted.resent) // It falls when one turns out to have been needless.
+	l.sent.Add(uint64(sent - counted.sent))
+	l.resent.Add(uint64(resent - counted.resent))
+	*counted = packets{sent, resent}
 }
 
 // signal leaves a token in c, unless one is there.

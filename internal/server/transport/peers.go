@@ -156,6 +156,18 @@ func (p *Peers) Inflow(addr string, lane peer.Lane) peer.Inflow {
 	return peer.Inflow{Envelopes: in.envelopes.Load(), Pieces: in.pieces.Load()}
 }
 
+// Outflow returns what has been sent to addr.
+func (p *Peers) Outflow(addr string) (out peer.Outflow) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, lane := range [...]peer.Lane{peer.Control, peer.Replication} {
+		if l := p.links[linkID{addr, lane}]; l != nil {
+			out.Sent, out.Resent = out.Sent+l.sent.Load(), out.Resent+l.resent.Load()
+		}
+	}
+	return out
+}
+
 // inbound is the receiving end of a link.
 type inbound struct {
 	*end

@@ -74,6 +74,8 @@ type request[Body sized] struct {
 	deadline time.Time
 	// made is set for an append.
 	made time.Time
+	// ended is set if its caller has been answered, though it is still in sent.
+	ended bool
 	// doubtful is set once a try has had an unknown outcome.
 	doubtful bool
 	// An append has a sequence and a mark from when it is first sent until it has an outcome.
@@ -102,6 +104,8 @@ type pipeline[Body sized] struct {
 	window, opening int
 	// oldest is at most the lowest index in sent.
 	oldest uint64
+	// checked is the lowest index that endOverdue may have to end.
+	checked uint64
 	// sequence is the last that was given out. mark is the newest from any node, or nil.
 	sequence uint64
 	mark     *[]byte
@@ -181,6 +185,7 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 		for _, outcome := range message.Outcomes {
 			p.settle(outcome)
 		}
+		p.endOverdue()
 		p.wakeSender() // The floor may have risen.
 	}
 }
@@ -272,6 +277,9 @@ func (p *pipeline[Body]) settle(outcome *api.Outcome) {
 	if r == nil {
 		panic(fmt.Sprintf("the node sent an outcome for request %d, which is not waiting for one", outcome.Index))
 	}
+	if r.ended {
+		return
+	}
 	code := codes.Code(outcome.Code)
 	if code == codes.OK {
 		r.done(outcome.Write, nil, false)
@@ -291,17 +299,39 @@ func (p *pipeline[Body]) settle(outcome *api.Outcome) {
 	r.done(nil, status.Error(code, outcome.Message), r.doubtful)
 }
 
+// endOverdue gives up on the oldest requests that were sent, once their time is over. A node counts their
+// timeout from when it reads them, and under overload it reads late.
+func (p *pipeline[Body]) endOverdue() {
+	const nodesHeadStart = 200 * time.Millisecond // Its own outcome may say that the request was refused.
+	p.mu.Lock()
+	var overdue []*request[Body]
+	for ; p.checked < p.next; p.checked++ {
+		r := p.sent[p.checked]
+		if r != nil && time.Since(r.deadline) < nodesHeadStart {
+			break
+		}
+		if r != nil {
+			r.ended, overdue = true, append(overdue, r)
+		}
+	}
+	p.mu.Unlock()
+	for _, r := range overdue {
+		r.done(nil, status.Error(codes.DeadlineExceeded, "the node has sent no outcome in time"), true)
+	}
+}
+
 // takeBack follows the end of a call. What was sent on it goes first on the next, in the
 // same order, and whatever has run out of time fails with cause.
 func (p *pipeline[Body]) takeBack(cause error) {
 	p.mu.Lock()
 	var again, failed []*request[Body]
 	for _, index := range slices.Sorted(maps.Keys(p.sent)) {
-		p.sent[index].doubtful = true
-		again = append(again, p.sent[index])
+		if r := p.sent[index]; !r.ended {
+			r.doubtful, again = true, append(again, r)
+		}
 	}
 	clear(p.sent)
-	p.next, p.oldest = 0, 0
+	p.next, p.oldest, p.checked = 0, 0, 0
 	now := time.Now()
 	p.unsent = slices.DeleteFunc(append(again, p.unsent...), func(r *request[Body]) bool {
 		over := p.closed || now.After(r.deadline)

@@ -160,6 +160,22 @@ var healthHeuristics = []Heuristic{
 		story("TestABusyClusterKeepsItsCopiesOnTwoSlowDisks"), []Edit{
 			{"protocol/placement/replicas.go", "!s.has(m) || c.HasRoom()", "true"},
 		}},
+	{"ration-appends", "clients fill a node's link, and next to nothing is committed",
+		story("TestThreeTimesWhatTheLinksCarryKeepsThemFull"), []Edit{
+			{"protocol/flow/gate.go", "g.lateFor >= timing.RationAfter", "false"},
+		}},
+	{"background-yields", "a node that returns fills its link with repair, and appends wait",
+		story("TestAFreezeOnBusyLinksIsSoonForgotten"), []Edit{
+			{"protocol/flow/background.go", "case b.delay > timing.BackgroundDelay:", "case false:"},
+		}},
+	{"end-without-writer", "a recovery waits for records that a writer with a wrong MTU can't send",
+		story("TestAWrongMTUCostsUnderASecondOnce"), []Edit{
+			{"protocol/shardlog/end.go", "if writer == s.log.ID() ||", "if true ||"},
+		}},
+	{"count-lost-packets", "a node that loses packets keeps its shards",
+		story("TestANodeThatLosesPacketsIsRelieved"), []Edit{
+			{"protocol/detector/pings.go", "case w.loss.Lossy():", "case false:"},
+		}},
 	{"busy-repair", "repair takes the CPU that appends need",
 		story("TestRepairLeavesABusyClusterItsCPU"), []Edit{
 			{"protocol/history/repair.go", "busySlowdown = 8", "busySlowdown = 1"},

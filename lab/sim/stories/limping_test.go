@@ -127,9 +127,6 @@ func TestTwoSlowNodesAreRelievedIfTheOthersHaveRoom(t *testing.T) {
 
 // TCP turns packet loss into stalls of one connection at a time, each for a retransmission timeout.
 func TestANodeThatLosesPacketsIsRelieved(t *testing.T) {
-	if knownbug.Expect(t, "lossy-node-keeps-its-shards", `a lossy node still writes`) {
-		return
-	}
 	s := begin(t, five)
 	s.trickle()
 	lossy := s.Nodes[0]
