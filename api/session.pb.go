@@ -1529,6 +1529,9 @@ type Scan struct {
 	MaxStalenessUs uint64 `protobuf:"varint,6,opt,name=max_staleness_us,json=maxStalenessUs,proto3" json:"max_staleness_us,omitempty"`
 	// Without this, unsure records count as part of the loss that follows them.
 	IncludeUnsure bool `protobuf:"varint,7,opt,name=include_unsure,json=includeUnsure,proto3" json:"include_unsure,omitempty"`
+	// The client knows of entries' times and headers. Once events have those, any other is refused
+	// a whole shard with its unsure records, which is how a backup reads.
+	KnowsHeaders bool `protobuf:"varint,8,opt,name=knows_headers,json=knowsHeaders,proto3" json:"knows_headers,omitempty"`
 	// The history that from is an offset of. If this one has not gone the same way that far,
 	// the answer is LOST. Unset is this one.
 	History       *uint64 `protobuf:"fixed64,200,opt,name=history,proto3,oneof" json:"history,omitempty"`
@@ -1611,6 +1614,13 @@ func (x *Scan) GetMaxStalenessUs() uint64 {
 func (x *Scan) GetIncludeUnsure() bool {
 	if x != nil {
 		return x.IncludeUnsure
+	}
+	return false
+}
+
+func (x *Scan) GetKnowsHeaders() bool {
+	if x != nil {
+		return x.KnowsHeaders
 	}
 	return false
 }
@@ -4018,7 +4028,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12(\n" +
 	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\x12'\n" +
 	"\x0finclude_unheard\x18< \x01(\bR\x0eincludeUnheard\x12.\n" +
-	"\acommand\x18\x14 \x01(\v2\x14.tideline.v1.CommandR\acommand\"\xa0\x02\n" +
+	"\acommand\x18\x14 \x01(\v2\x14.tideline.v1.CommandR\acommand\"\xc5\x02\n" +
 	"\x04Scan\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -4026,7 +4036,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\bbackward\x18\x04 \x01(\bR\bbackward\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12(\n" +
 	"\x10max_staleness_us\x18\x06 \x01(\x04R\x0emaxStalenessUs\x12%\n" +
-	"\x0einclude_unsure\x18\a \x01(\bR\rincludeUnsure\x12\x1e\n" +
+	"\x0einclude_unsure\x18\a \x01(\bR\rincludeUnsure\x12#\n" +
+	"\rknows_headers\x18\b \x01(\bR\fknowsHeaders\x12\x1e\n" +
 	"\ahistory\x18\xc8\x01 \x01(\x06H\x02R\ahistory\x88\x01\x01B\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +

@@ -14,6 +14,7 @@ func (s *Session) Lookup(shard uint32, l *api.Lookup, deadline time.Duration, do
 
 // Scan reads one page of a shard, from any replica if sc allows staleness.
 func (s *Session) Scan(shard uint32, sc *api.Scan, deadline time.Duration, done func(Result)) Op {
+	sc.KnowsHeaders = true
 	return s.start(&call{shard: &s.shards[shard], choice: readChoice(sc.MaxStalenessUs), scan: sc, done: done}, deadline)
 }
 

@@ -39,6 +39,10 @@ func TestProgramsBuiltWithAReleasedClientKeepWorking(t *testing.T) {
 		t.Parallel()
 		oldExamplesRunAnExecution(t, bin)
 	})
+	t.Run("backup", func(t *testing.T) {
+		t.Parallel()
+		oldBackupIsRefusedWhereItWouldDropHeaders(t, filepath.Join(bin, "tideline"))
+	})
 }
 
 // buildOldPrograms takes the old tree from git, so it needs a clone with the whole history.
@@ -60,7 +64,7 @@ func buildOldPrograms(t *testing.T) (bin string) {
 	check(t, os.CopyFS(tree, archive))
 	check(t, os.CopyFS(filepath.Join(tree, "oldclient"), os.DirFS("testdata/oldclient")))
 	run(tree, "go", "vet", "-trimpath", "./oldclient") // make lint skips testdata.
-	run(tree, "go", "build", "-trimpath", "-o", bin, "./oldclient", "./examples/go/...")
+	run(tree, "go", "build", "-trimpath", "-o", bin, "./oldclient", "./examples/go/...", "./cmd/tideline")
 	return bin
 }
 
@@ -107,6 +111,24 @@ func oldClientOutlivesEachNode(t *testing.T, program string, forwarded bool) {
 	}
 	stdin.Close()
 	check(t, cmd.Wait())
+}
+
+// With a node's certificate the command reads the shards itself, and would leave out what it doesn't know.
+func oldBackupIsRefusedWhereItWouldDropHeaders(t *testing.T, program string) {
+	c := clustertest.Start(t, localcluster.Config{Shards: Shards, Secure: true})
+	run := func(program string, args ...string) (string, error) {
+		args = append(args, "--addr", strings.Join(c.Addrs(), ","), "--certs", c.Node(0).Certs(), "--timeout", patience.String())
+		output, err := exec.CommandContext(deadline(t), program, args...).CombinedOutput()
+		return string(output), err
+	}
+	_, err := run(c.Binary(), "append", "orders", "paid", "--header", "type=payment")
+	check(t, err)
+	if output, err := run(program, "backup", filepath.Join(t.TempDir(), BackupFile)); err == nil || !strings.Contains(output, "upgrade") {
+		t.Errorf("the old backup ended with %v:\n%s", err, output)
+	}
+	if output, err := run(program, "read", "orders", "--include-unsure"); err != nil || !strings.Contains(output, "paid") {
+		t.Errorf("an old read ended with %v:\n%s", err, output)
+	}
 }
 
 func oldExamplesRunAnExecution(t *testing.T, bin string) {
