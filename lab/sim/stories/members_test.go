@@ -118,7 +118,7 @@ func TestAChangeThatWouldLeaveTooFewIsRefused(t *testing.T) {
 	// With c down, the epoch store would be left with a alone.
 	c.Crash()
 	s.Run(time.Second)
-	s.expectError(s.client.Admin(a, &api.Admin{Remove: b.Addr}), clientcore.ErrInvalid)
+	s.expectError(s.client.Admin(a, &api.Admin{Remove: b.Addr}), clientcore.ErrConflict)
 
 	s.remove(c)
 	s.Run(time.Second)
