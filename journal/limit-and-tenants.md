@@ -17,7 +17,12 @@ Any write counts, since saved cursors and registrations fill the log too, and th
 
 The writer must not acknowledge an event that the map doesn't protect: it could die with the only knowledge of it. So where a node has a limit, a tenant's first event is told to retry until the map has the note, and so is its first after a long silence. Without a limit nothing waits, and the note is repeated each sweep until it is taken. A limit that is set later then misses only a tenant whose writers all died within moments of all its writes.
 
-A map from b18acb5 has no list. At the first note, every tenant with a token that may write is taken for an author, but for the cluster's admins.
+A map from b18acb5 has no list. Every tenant with a token that may write is taken for an author, but for the cluster's admins.
+
+[An independent review](reviews/founding-and-authority.md) found two ways round the first version, and each erased all eight of a quiet tenant's streams:
+
+- Writes were not noted while no token was live. A restore with `--certs` is such a write, so the first token's flood had a ring over everybody's history. They are now noted, without a wait. The price is that a cluster at its limit refuses events for up to 1.2 retentions after a restore, or after it is given tokens.
+- The presumed authors were listed only at the first note. Nodes that were upgraded with a new limit trimmed before any write. A node now goes by the tokens until then. The map's command can't, since an old Raft log must replay as it was applied.
 
 ## Who is refused
 

@@ -34,9 +34,6 @@ type limits struct {
 func (s *shard) checkLimit(w write) verdict {
 	n, tenant := s.node, w.session.tenant
 	m := n.host.Map
-	if tenant == access.NoTenant && len(m.Tokens.Live) == 0 {
-		return admitted // The cluster has no tokens, and so has one tenant.
-	}
 	safe, due := m.Protects(tenant)
 	if due && !slices.Contains(n.limits.unnoted, tenant) {
 		n.limits.unnoted = append(n.limits.unnoted, tenant)
@@ -44,6 +41,9 @@ func (s *shard) checkLimit(w write) verdict {
 	}
 	switch {
 	case len(w.Events) == 0 || !m.Limited:
+	case len(m.Tokens.Live) == 0 && m.MayShorten():
+		// No other tenant can write yet, so this one need not wait for its note. It does need
+		// the note, or the first token's flood would erase what a restore has brought back.
 	case !safe:
 		return turnAway(api.Code_RETRY, "the map must first note that this tenant has history")
 	case !m.MayShorten() && !s.takeLimitRoom(w.Write.Write, tenant):

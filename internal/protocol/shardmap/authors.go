@@ -23,7 +23,24 @@ type Author struct {
 }
 
 // MayShorten reports whether a limit on retained bytes may drop records before their time.
-func (m *Map) MayShorten() bool { return len(m.Authors) < 2 }
+func (m *Map) MayShorten() bool { return !m.listsSeveralAuthors() && len(m.presumedAuthors()) < 2 }
+
+// listsSeveralAuthors is what a command goes by, since an earlier release's Raft log must replay as it was applied.
+func (m *Map) listsSeveralAuthors() bool { return len(m.Authors) >= 2 }
+
+// presumedAuthors returns the tenants that may write, if the map is from a release that kept no list.
+func (m *Map) presumedAuthors() (tenants []access.Tenant) {
+	if m.AuthorsKnown {
+		return nil
+	}
+	for _, token := range m.Tokens.Live {
+		mayWrite := len(token.Rights.Write)+len(token.Rights.Admin) > 0
+		if mayWrite && !token.Rights.RunsCluster() && !slices.Contains(tenants, token.Tenant()) {
+			tenants = append(tenants, token.Tenant())
+		}
+	}
+	return tenants
+}
 
 // authorGap is how often a tenant that keeps writing is noted again.
 func (m *Map) authorGap() time.Duration {
@@ -46,14 +63,7 @@ func (m *Map) author(tenant access.Tenant) int {
 }
 
 func (m *Map) noteAuthors(tenants []access.Tenant) {
-	if !m.AuthorsKnown {
-		// An earlier release kept no list, so any tenant that may write is taken to have done so.
-		for _, token := range m.Tokens.Live {
-			if len(token.Rights.Write)+len(token.Rights.Admin) > 0 && !token.Rights.RunsCluster() {
-				tenants = append(slices.Clip(tenants), token.Tenant())
-			}
-		}
-	}
+	tenants = slices.Concat(tenants, m.presumedAuthors())
 	m.Authors, m.AuthorsKnown = slices.Clone(m.Authors), true
 	for _, tenant := range tenants {
 		if i := m.author(tenant); i >= 0 {

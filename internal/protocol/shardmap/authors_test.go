@@ -51,6 +51,9 @@ func TestAMapWithoutAListTakesEveryTenantThatMayWriteForAnAuthor(t *testing.T) {
 	} {
 		m := withRetention(time.Hour)
 		m.AuthorsKnown, m.Tokens = false, access.Tokens{Issued: 3, Live: []access.Token{root, app, c.other}}
+		if m.MayShorten() != c.ring { // A node may start with a new limit, before anybody writes.
+			t.Errorf("beside %s token, and before the first note, MayShorten is %t", name, !c.ring)
+		}
 		if m = apply(m, Command{Authors: []access.Tenant{2}}); m.MayShorten() != c.ring {
 			t.Errorf("beside %s token, the authors are %v", name, m.Authors)
 		}

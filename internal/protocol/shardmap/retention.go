@@ -72,7 +72,7 @@ func (m *Map) progress(p Progress) {
 	if m.needsMark(s, p.Commit) {
 		s.Marks = append(slices.Clip(s.Marks), Mark{m.Age, p.Commit})
 	}
-	if !m.MayShorten() {
+	if m.listsSeveralAuthors() {
 		p.Excess = 0 // Its node had yet to hear of the second tenant.
 	}
 	s.Shortened = s.Shortened || p.Excess > s.Aged

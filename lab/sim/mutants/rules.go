@@ -164,7 +164,7 @@ var All = []Mutant{
 		{"protocol/history/release.go", " && s.all.Now()-s.releasedAt < timing.ReleaseLifetime", ""},
 	}},
 	{"11g", "a limit on retained bytes drops records while several tenants have history", []Edit{
-		{"protocol/shardmap/authors.go", "len(m.Authors) < 2", "true"},
+		{"protocol/shardmap/authors.go", "len(m.Authors) >= 2", "false"},
 	}},
 	{"11h", "a tenant's events are taken before the map protects them", []Edit{
 		{"protocol/node/limit.go", "case !safe:", "case !safe && false:"},

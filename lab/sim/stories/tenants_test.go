@@ -43,10 +43,12 @@ func (s *story) appendAs(tenant access.Tenant, stream, event string) (answer *ap
 	return answer
 }
 
-// flood appends twice the limit, and returns the first refusal.
-func (s *story) flood(stream string) (refusal *api.Response) {
+func (s *story) flood(stream string) *api.Response { return s.floodAs(busyTenant, stream) }
+
+// floodAs appends twice the limit, and returns the first refusal.
+func (s *story) floodAs(tenant access.Tenant, stream string) (refusal *api.Response) {
 	for i := 0; i < 2*tenantsLimit/1000 && refusal == nil; i++ {
-		if answer := s.appendAs(busyTenant, stream, strings.Repeat(".", 1000)); answer.Code != api.Code_OK {
+		if answer := s.appendAs(tenant, stream, strings.Repeat(".", 1000)); answer.Code != api.Code_OK {
 			refusal = answer
 		}
 		s.Run(20 * time.Millisecond)
@@ -82,6 +84,19 @@ func TestOneTenantsFloodDoesNotEraseAnothersHistory(t *testing.T) {
 			s.expectList(s.client.Read(quiet), "kept for an hour", "more")
 		})
 	}
+}
+
+// A restore with a node's certificate, and a recovery, leave history and no token.
+func TestHistoryFromWhileThereWasNoTokenIsSafeFromTheNextOne(t *testing.T) {
+	s := beginWithTenants(t, sim.Config{})
+	s.ChangeTokens(access.Change{Revoke: busyTenant})
+	s.ChangeTokens(access.Change{Revoke: quietTenant})
+	s.appendAs(access.NoTenant, "restored", "kept for an hour")
+
+	const next = quietTenant + 1
+	s.ChangeTokens(access.Change{Create: &access.Token{Serial: next, Name: "next", Rights: access.Rights{Write: []string{""}}}})
+	s.expect(s.floodAs(next, orders).GetCode() == api.Code_FULL, "the flood was not refused")
+	s.expectList(s.client.Read("restored"), "kept for an hour")
 }
 
 func TestALoneTenantUsesTheLimitAsARingUntilAnotherWrites(t *testing.T) {
