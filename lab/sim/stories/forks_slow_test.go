@@ -46,6 +46,8 @@ func (s *story) loseAtRandom(l ledger) {
 		}
 	default:
 		replaceDisks(s.Voters()[:2]...)
+		s.Run(2 * time.Second)
+		s.recover()
 	}
 }
 
