@@ -40,7 +40,7 @@ type Machine interface {
 	// Propose judges a write on the shard's writer. Unless it refuses the write, the
 	// record is appended at w.Offset, and later proposals must take it into account.
 	Propose(w Write) Proposal
-	// Lookup answers a read from the committed state.
+	// Lookup answers a read from the committed state. The Go client's Query returns answer.Result.
 	Lookup(l *api.Lookup, answer *api.Response)
 	// Apply takes the committed records in order, but for events and other
 	// machines' commands. It ignores the kinds that are not its own.
@@ -83,7 +83,8 @@ type Proposal struct {
 	// Kind is record.Command, unless the machine has kinds of its own.
 	Kind record.Kind
 	Data []byte
-	// Refusal must be a code that session.proto calls final, such as CONFLICT or STATE_FULL.
+	// Refusal must be a code that session.proto calls final: STATE_FULL for want of room, and
+	// CONFLICT for any other condition, "not found" included. It is logged, and every retry gets it.
 	Refusal api.Code
 }
 

@@ -20,7 +20,8 @@ import (
 func init() {
 	operation.AddRows(
 		&operation.Operation{Name: "add to a counter", Is: operation.Command("counter.add"), Machine: definition,
-			About: "counter", Right: access.Write, Priority: operation.Changes, Takes: operation.Fence, Check: checkAdd},
+			About: "counter", Right: access.Write, Priority: operation.Changes, Takes: operation.Fence, Check: checkAdd,
+			Since: api.NewestClusterVersion}, // A real row names its version's own constant.
 		&operation.Operation{Name: "read a counter", Is: operation.Query("counter.get"), Machine: definition,
 			About: "counter", Right: access.Read, Priority: operation.Reads},
 	)

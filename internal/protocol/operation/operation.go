@@ -4,13 +4,19 @@
 //
 // To add an operation:
 //
-//  1. Write a package with a machine.Machine and its machine.Definition.
+//  1. Write a package with a machine.Machine and its machine.Definition, and list it
+//     below this one in ARCHITECTURE.md.
 //  2. Give each of its writes and look-ups a row in table.go. With Is: Command(name) or
 //     Query(name), it needs no field in session.proto and no kind of record, and the Go
 //     client's Command and Query call it.
+//  3. Set its writes' Since to a cluster version that no release has yet, adding one in
+//     api/api.go if need be.
 //
 // It then has rights, retries without duplicates, backpressure, failover and checkpoints.
 // counter_test.go is a whole example.
+//
+// It does not get a place in backups (package backup), events in watches, or a call over
+// gRPC, HTTP or the command line. A write's answer has only its position, or a refusal.
 package operation
 
 import (
@@ -42,7 +48,8 @@ type Operation struct {
 	// Restores says that a restore makes this write for all tenants. It is then more than
 	// one share, so an admin of the cluster is not charged for it.
 	Restores bool
-	// Since is the cluster version that it needs, if older releases can't apply its records.
+	// Since is the cluster version that it needs. A write for a new Machine must have one: during a
+	// rolling upgrade an older replica would skip its records, and save a checkpoint without them.
 	Since api.ClusterVersion
 	// Check, if set, says what else is wrong with a request. Whatever passes must be safe for Machine.
 	Check func(*api.Request) error

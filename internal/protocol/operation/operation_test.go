@@ -2,13 +2,18 @@ package operation_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/cursors"
+	"github.com/harborline/tideline/internal/protocol/fences"
+	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/operation"
+	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -69,6 +74,16 @@ func TestANewOperationTakesEffectOnceThroughFailoversAndCheckpoints(t *testing.T
 	restart()
 	refused(former, clientcore.ErrFenced)
 	expect("42")
+}
+
+// Every release that can run beside this one has the registry, cursors and fences.
+func TestTheWritesOfALaterMachineWaitForAClusterVersion(t *testing.T) {
+	everywhere := []*machine.Definition{nil, registry.Definition, cursors.Definition, fences.Definition}
+	for _, op := range operation.Rows() {
+		if op.Right != access.Read && !slices.Contains(everywhere, op.Machine) && op.Since <= api.FirstClusterVersion {
+			t.Errorf("%q needs a Since, or replicas of an older release would skip its records", op.Name)
+		}
+	}
 }
 
 func TestANewOperationNeedsTheRightInItsRow(t *testing.T) {
