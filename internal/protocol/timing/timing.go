@@ -1,5 +1,5 @@
 // Package timing holds the protocol's durations, so that they can be read side by
-// side. timing_test.go checks the relations between them, and session/timing_test.go
+// side. timing_test.go checks the relations between them, and clientcore/timing_test.go
 // those with the client's. A wrong one costs time or a lease, and never a record. Only
 // RebuildDelay and RevocationWait are part of an argument for safety, and all nodes must agree on them.
 package timing

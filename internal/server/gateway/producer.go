@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/tideline/client"
 )
 
-// This file is PRODUCERS in tideline.proto. The decisions are in session/producer.go.
+// This file is PRODUCERS in tideline.proto. The decisions are in clientcore/producer.go.
 
 var (
 	errNoProducer      = status.Error(codes.InvalidArgument, "a sequence is for a pipeline whose first message names a producer")
