@@ -424,7 +424,7 @@ type Request struct {
 	Credit uint32 `protobuf:"varint,10,opt,name=credit,proto3" json:"credit,omitempty"`
 	// Ends the subscription with this id. No answer.
 	Cancel bool `protobuf:"varint,11,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	// Answered with OK at once. With an epoch, the answer has a next of the shard.
+	// Answered with OK at once. With an epoch, the answer has a next of the shard, and its staleness_us.
 	Ping   bool    `protobuf:"varint,12,opt,name=ping,proto3" json:"ping,omitempty"`
 	Admin  *Admin  `protobuf:"bytes,13,opt,name=admin,proto3" json:"admin,omitempty"`
 	Tokens *Tokens `protobuf:"bytes,20,opt,name=tokens,proto3" json:"tokens,omitempty"`

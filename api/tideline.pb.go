@@ -221,7 +221,7 @@ type AppendRequest struct {
 	IdempotencyKey string `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// In place of a key, on a pipeline that names a producer. It must rise through the call.
 	Sequence uint64 `protobuf:"varint,80,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// With a key: a mark from before its first call. On a pipeline the default is the message's.
+	// With a key: what Mark returned before its first call. On a pipeline the default is the message's.
 	Mark []byte `protobuf:"bytes,20,opt,name=mark,proto3" json:"mark,omitempty"`
 	// See FENCES above.
 	Fence *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -633,7 +633,9 @@ func (x *ListFencesResponse) GetFences() []*FenceRequest {
 }
 
 type MarkRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stream or service that the mark is for. Empty is for all, and fails unless every shard answers.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
 	return file_api_tideline_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MarkRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type MarkResponse struct {
@@ -3601,8 +3610,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x11ListFencesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"G\n" +
 	"\x12ListFencesResponse\x121\n" +
-	"\x06fences\x18\x01 \x03(\v2\x19.tideline.v1.FenceRequestR\x06fences\"\r\n" +
-	"\vMarkRequest\"\"\n" +
+	"\x06fences\x18\x01 \x03(\v2\x19.tideline.v1.FenceRequestR\x06fences\"!\n" +
+	"\vMarkRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\"\n" +
 	"\fMarkResponse\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\fR\x04mark\"\xc0\x01\n" +
 	"\rWriteResponse\x12\x14\n" +

@@ -79,8 +79,8 @@ type AppendOptions struct {
 	// only the caller knows which calls are the same, and each key takes memory on every replica: set
 	// it if you repeat calls yourself (journal/idempotency-keys.md).
 	IdempotencyKey string
-	// Mark, with a key, is one from before the first call with that key. A call that begins too late
-	// for the key then fails with ErrKeyOutdated, instead of being a new write.
+	// Mark, with a key, is a KeyMark from before the first call with that key. A call that begins
+	// too late for the key then fails with ErrKeyOutdated, instead of being a new write.
 	//
 	// It is off because the caller must keep it with the key: set it if you may be paused between
 	// deciding to repeat a call and making it (journal/late-keyed-attempts.md).

@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"github.com/harborline/tideline/api"
@@ -19,9 +21,14 @@ type Fence struct {
 	Token uint64
 }
 
-// Fence returns the fence of a lease that is held as a lock. Its Lock is "SERVICE/INSTANCE".
+// Fence returns the fence of a lease that is held as a lock. Its Lock is "SERVICE/INSTANCE"
+// or, if that is too long for a name, its SHA-256 in hexadecimal.
 func (l *Lease) Fence() Fence {
-	return Fence{l.instance.Service + "/" + l.instance.Name, l.instance.Incarnation}
+	lock := l.instance.Service + "/" + l.instance.Name
+	if len(lock) > api.MaxNameBytes {
+		lock = fmt.Sprintf("%x", sha256.Sum256([]byte(lock)))
+	}
+	return Fence{lock, l.instance.Incarnation}
 }
 
 // encode validates a fence. It returns nil for the zero Fence.

@@ -12,10 +12,42 @@ import (
 type Mark struct {
 	cluster uint64
 	offsets clientcore.Mark
+	// only is 1 more than the one shard that it is good for, or 0 if it is for all.
+	only uint64
 }
 
-// Mark returns a mark that is at most api.MarkInterval old, or older for a shard that
-// doesn't answer promptly.
+// KeyMark returns a mark for calls with idempotency keys that are first sent in the next 20 s. It is
+// good for one stream or service, and waits for that one's shard. For the empty name it is good for
+// all of them, and fails unless every shard answers.
+func (c *Client) KeyMark(ctx context.Context, name string) (Mark, error) {
+	if name != "" {
+		if err := checkName("stream or service", name); err != nil {
+			return Mark{}, err
+		}
+	}
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return Mark{}, err
+	}
+	m, first, count := Mark{cluster: c.cluster.ID, offsets: make(clientcore.Mark, c.cluster.Shards)}, uint32(0), c.cluster.Shards
+	if name != "" {
+		first, count = c.cluster.ShardOf(name), 1
+		m.only = uint64(first) + 1
+	}
+	results, err := c.awaitAll(ctx, count, func(i int, done func(clientcore.Result)) clientcore.Op {
+		return c.session.Reached(first+uint32(i), deadline, done)
+	})
+	for _, r := range results {
+		if r.Err != nil {
+			return Mark{}, r.Err
+		}
+		m.offsets[r.Shard] = r.Response.Next
+	}
+	return m, err
+}
+
+// Mark returns a mark for a producer, which is at most api.MarkInterval old, or older for a shard
+// that doesn't answer promptly. That may be too old for an idempotency key: use KeyMark.
 func (c *Client) Mark(ctx context.Context) (Mark, error) {
 	if _, err := c.begin(ctx); err != nil {
 		return Mark{}, err
@@ -28,7 +60,7 @@ func (c *Client) Mark(ctx context.Context) (Mark, error) {
 	c.unlock()
 	select {
 	case offsets := <-result:
-		return Mark{c.cluster.ID, offsets}, nil
+		return Mark{cluster: c.cluster.ID, offsets: offsets}, nil
 	case <-c.closing:
 		return Mark{}, ErrClosed
 	case <-ctx.Done():
@@ -45,7 +77,7 @@ func (m Mark) Max(other Mark) Mark {
 	for i := range offsets {
 		offsets[i] = max(m.offsets[i], other.offsets[i])
 	}
-	return Mark{m.cluster, offsets}
+	return Mark{cluster: m.cluster, offsets: offsets}
 }
 
 // Bytes returns the form of m that Cluster.ParseMark reads.
@@ -53,6 +85,9 @@ func (m Mark) Bytes() []byte {
 	b := binary.LittleEndian.AppendUint64(nil, m.cluster)
 	for _, offset := range m.offsets {
 		b = binary.AppendUvarint(b, offset)
+	}
+	if m.only != 0 {
+		b = binary.AppendUvarint(b, m.only)
 	}
 	return b
 }
@@ -63,7 +98,7 @@ func (c Cluster) ParseMark(b []byte) (Mark, error) {
 		return Mark{}, invalid("the mark is not from this cluster")
 	}
 	b = b[8:]
-	m := Mark{c.ID, make(clientcore.Mark, c.Shards)}
+	m := Mark{cluster: c.ID, offsets: make(clientcore.Mark, c.Shards)}
 	for i := range m.offsets {
 		offset, size := binary.Uvarint(b)
 		if size <= 0 {
@@ -71,6 +106,7 @@ func (c Cluster) ParseMark(b []byte) (Mark, error) {
 		}
 		m.offsets[i], b = offset, b[size:]
 	}
+	m.only, _ = binary.Uvarint(b) // It is 0 if nothing is left.
 	return m, nil
 }
 
@@ -83,6 +119,8 @@ func (c *Client) keyMark(name, key string, m *Mark) (*uint64, error) {
 		return nil, invalid("a mark makes a call safe to repeat only together with an idempotency key")
 	case m.cluster != c.cluster.ID:
 		return nil, invalid("the mark is not from this cluster")
+	case m.only != 0 && m.only != uint64(c.cluster.ShardOf(name))+1:
+		return nil, invalid("the mark was taken for another name than %s: take one for this name, or for all", name)
 	}
 	return new(m.offsets[c.cluster.ShardOf(name)]), nil
 }

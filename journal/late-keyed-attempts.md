@@ -26,6 +26,10 @@ Ticks are 18.75 s apart, and a key lives through eight. So a key that `key_known
 | Only `key_mark` | The client can't know when another process first sent the key. |
 | **Both** | `KEY_OUTDATED` says that the key was absent at some offset. Within 30 s of the call's start that is a true mark, so the client sends the write again with it. Its caller never sees the code. |
 
+## A mark must be fresh
+
+The first `Mark` call gave out a producer's mark, which waits only 250 ms and then uses what the client has. An independent review found that a client 100 ms away got offset 0 for most shards, so that 66 of 80 first calls failed as outdated. A node in a minority did the same to 4 of 80. Both were safe, and useless. `KeyMark` now waits for an answer that is at most 5 s stale. It takes a name, or one shard that is down would stop keyed calls to all the others.
+
 ## What is left
 
 On real processes, a repeat over HTTP after 200 s left one copy with a mark, and two without.

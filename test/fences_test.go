@@ -48,6 +48,7 @@ func TestAFormerHolderIsFencedByEveryWayInAndAfterARestore(t *testing.T) {
 	// Another lock, another stream and a write without a fence are all free, and so is a fence that has been removed.
 	c.run("append", "reports", "other", "--fence", "other=1")
 	c.run("append", "elsewhere", "x", "--fence", "job=1")
+	c.run("append", "elsewhere", "y", "--fence", "zone=a/job=1")
 	c.run("append", "reports", "bare")
 	c.run("fence", "remove", "reports", "job=7")
 	c.run("append", "reports", "again", "--fence", "job=2")

@@ -156,7 +156,7 @@ func TestAConflictShowsTheValueOnlyToATokenThatMayReadIt(t *testing.T) {
 func TestAKeyWithAMarkIsOneWriteByEveryWayIn(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
-	mark := c.call("/v1/mark", "").Mark
+	mark := c.call("/v1/mark?name=orders", "").Mark
 	first := c.call("/v1/append", `{"stream": "orders", "text": "once", "idempotency_key": "k", "mark": %q}`, mark)
 	if again := c.run("append", "orders", "once", "--idempotency-key", "k", "--mark", mark)[0]; again.Cursor != first.Cursor {
 		t.Errorf("got %+v, and then %+v", first, again)

@@ -28,7 +28,10 @@ func givenFence(cmd *cobra.Command) (client.Fence, error) {
 
 // parseFence reads LOCK=TOKEN. An empty token, as from an unset variable, is bad usage.
 func parseFence(text string) (client.Fence, error) {
-	lock, number, _ := strings.Cut(text, "=")
+	lock, number := text, ""
+	if i := strings.LastIndexByte(text, '='); i >= 0 { // A name may have one too.
+		lock, number = text[:i], text[i+1:]
+	}
 	token, err := input.Count(number)
 	if err != nil {
 		return client.Fence{}, usagef("the fence %q needs a number after its =, such as $TIDELINE_INCARNATION: %w", text, err)

@@ -11,16 +11,22 @@ import (
 
 func newMarkCommand() *cobra.Command {
 	return clientCommand(&cobra.Command{
-		Use:   "mark",
+		Use:   "mark [STREAM]",
 		Short: "Print a mark, which keeps a late repeat of an append from being stored twice",
 		Long: `Print a mark, which says how far the log has got. Take one just before the first
 run of an append with an --idempotency-key, and give the same one to every run. A
-run that comes too late for its key then fails, instead of being a new append.`,
-		Example: `  mark=$(tideline mark)
+run that comes too late for its key then fails, instead of being a new append.
+
+Without STREAM the mark is good for every stream, and every shard must answer.`,
+		Example: `  mark=$(tideline mark orders)
   tideline append orders paid --idempotency-key order-17 --mark "$mark"`,
-		Args: arguments(0, 0),
+		Args: arguments(0, 1),
 	}, func(ctx context.Context, in invocation) error {
-		mark, err := in.client.Mark(ctx)
+		stream := ""
+		if len(in.args) > 0 {
+			stream = in.args[0]
+		}
+		mark, err := in.client.KeyMark(ctx, stream)
 		if err != nil {
 			return err
 		}

@@ -23,6 +23,11 @@ func (s *Session) Ping(shard uint32, deadline time.Duration, done func(Result)) 
 	return s.start(&call{shard: &s.shards[shard], ping: true, done: done}, deadline)
 }
 
+// Reached is Ping, but waits for an answer whose next is at most api.MarkInterval old. It needs no right.
+func (s *Session) Reached(shard uint32, deadline time.Duration, done func(Result)) Op {
+	return s.start(&call{shard: &s.shards[shard], ping: true, recent: true, done: done}, deadline)
+}
+
 // Admin sends a to one node, which need not have joined a cluster yet. It fails
 // before the deadline if that node refuses connections.
 func (s *Session) Admin(addr string, a *api.Admin, deadline time.Duration, done func(Result)) Op {
@@ -60,6 +65,8 @@ type call struct {
 	admin  *api.Admin
 	tokens *api.Tokens
 	ping   bool
+	// recent is set for a ping that a node which is behind, or cut off, can't satisfy.
+	recent bool
 
 	began     time.Duration
 	tries     int
@@ -129,6 +136,9 @@ func (c *call) waitsFor(n *node) bool {
 }
 
 func (c *call) onAnswer(r *api.Response) {
+	if c.recent && r.Code == api.Code_OK && (r.StalenessUs == 0 || r.StalenessUs > api.Micros(api.MarkInterval)) {
+		r = &api.Response{Code: api.Code_RETRY, Message: "the node can't tell how far the shard has got"}
+	}
 	if c.shard != nil && c.choice == writerOnly && !c.ping && !retryable(r.Code) {
 		c.shard.answered(c.link.silentSince)
 	}

@@ -129,7 +129,8 @@ func (s *Session) serve(r *api.Request) {
 		s.hello(r)
 	case r.Ping:
 		revoked := s.node.knowsRevoked(access.TokenID(r.GetTokenSerial()))
-		if s.Send(&api.Response{Id: r.Id, Next: s.node.reached(r), CutOff: !s.node.reach.Whole(), TokenRevoked: revoked}); s.quiet {
+		next, staleness := s.node.reached(r)
+		if s.Send(&api.Response{Id: r.Id, Next: next, StalenessUs: staleness, CutOff: !s.node.reach.Whole(), TokenRevoked: revoked}); s.quiet {
 			s.routed = max(s.routed, r.RoutesVersion)
 			s.UpdateRoutes()
 		}
@@ -165,12 +166,13 @@ func (s *Session) serve(r *api.Request) {
 	}
 }
 
-// reached returns how far this node has applied the shard that a ping is about, or 0.
-func (n *Node) reached(ping *api.Request) uint64 {
+// reached returns how far this node has applied the shard that a ping is about, and how stale that is, or zeros.
+func (n *Node) reached(ping *api.Request) (next, stalenessUs uint64) {
 	if ping.Epoch == 0 || uint64(ping.Shard) >= uint64(len(n.shards)) {
-		return 0
+		return 0, 0
 	}
-	return uint64(n.shards[ping.Shard].Applied())
+	s := n.shards[ping.Shard]
+	return uint64(s.Applied()), api.Micros(s.Staleness())
 }
 
 func (s *Session) hello(r *api.Request) {

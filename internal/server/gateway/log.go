@@ -41,9 +41,9 @@ func appendOptions(ctx context.Context, c *client.Client, r *api.AppendRequest) 
 }
 
 // Mark implements api.TidelineServer.
-func (g *Gateway) Mark(ctx context.Context, _ *api.MarkRequest) (*api.MarkResponse, error) {
+func (g *Gateway) Mark(ctx context.Context, r *api.MarkRequest) (*api.MarkResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.MarkResponse, error) {
-		mark, err := c.Mark(ctx)
+		mark, err := c.KeyMark(ctx, r.Name)
 		return &api.MarkResponse{Mark: mark.Bytes()}, err
 	})
 }

@@ -564,11 +564,19 @@ func local_request_Tideline_ListFences_0(ctx context.Context, marshaler runtime.
 	return msg, metadata, err
 }
 
+var filter_Tideline_Mark_0 = &utilities.DoubleArray{Encoding: map[string]int{}, Base: []int(nil), Check: []int(nil)}
+
 func request_Tideline_Mark_0(ctx context.Context, marshaler runtime.Marshaler, client extApi.TidelineClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq extApi.MarkRequest
 		metadata runtime.ServerMetadata
 	)
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Tideline_Mark_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
 	if req.Body != nil {
 		_, _ = io.Copy(io.Discard, req.Body)
 	}
@@ -581,6 +589,12 @@ func local_request_Tideline_Mark_0(ctx context.Context, marshaler runtime.Marsha
 		protoReq extApi.MarkRequest
 		metadata runtime.ServerMetadata
 	)
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Tideline_Mark_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
 	msg, err := server.Mark(ctx, &protoReq)
 	return msg, metadata, err
 }
