@@ -82,6 +82,8 @@ func TestAnAppendWithTwoMeaningsIsRefused(t *testing.T) {
 		{"?stream=s", "", nil, "empty"},
 		{"?stream=s&if_lats=", "x", nil, "if_lats"},
 		{"?stream=s&fence.lok=l", "x", nil, "fence.lok"},
+		{"?stream=caf%e9", "x", nil, "UTF-8"},
+		{"?stream=s&headers[caf%e9]=a", "x", nil, "UTF-8"},
 		{"?stream=s&stream=t", "x", nil, "too many"},
 		{"?stream=s&events=aGk=", "x", nil, "in the body"},
 		{"?stream=s", `{"events": ["aGk="]}`, nil, "octet-stream"},

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -71,7 +72,10 @@ func checkQuery(r *http.Request) error {
 			return errors.New("this route takes its fields in the query, not in a body")
 		}
 	}
-	for key := range query {
+	for key, values := range query {
+		if !utf8.ValidString(key + "=" + strings.Join(values, "&")) {
+			return fmt.Errorf("the query's field %.64q is not UTF-8", key)
+		}
 		if request == nil || !hasField(request.ProtoReflect().Descriptor(), key) {
 			return fmt.Errorf("this route takes no field %.64q in its query", key)
 		}
