@@ -5,7 +5,7 @@
 // work come out. It has no goroutines, sockets, files or clocks of its own, so
 // the server and the simulator run the same code.
 //
-// A request enters at session.go, is validated by check.go, and goes to its shard
+// A request enters at session.go, is validated by package operation, and goes to its shard
 // (shard.go), which may park it (parking.go). Then it is a write (write.go), a renewal
 // (leases.go), a read (read.go) or a subscription (subscriptions.go). A large answer
 // waits until its connection has room (congestion.go). A request that names another
