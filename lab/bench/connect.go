@@ -75,6 +75,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 			Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(), CPUs: cpus,
 		},
 		Events:       w.Events,
+		Zones:        w.Zones,
 		Links:        w.Links,
 		Seed:         r.plan.Seed,
 		BusiestShard: func() uint32 { return r.plan.BusiestShard(r.own.Clock.Now()) },

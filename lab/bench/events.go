@@ -103,6 +103,9 @@ func describe(e workload.Event) string {
 		}
 	}
 	add(e.Node != "", "node %s", e.Node)
+	if e.Zone != nil {
+		words = append(words, fmt.Sprint("zone ", *e.Zone))
+	}
 	add(e.Peer != "", "to node %s", e.Peer)
 	add(e.From != "", "from %s", e.From)
 	add(e.Share != 0 && e.Do != workload.Throttle, "of a share of %g", e.Share)

@@ -41,7 +41,7 @@ func blowsOf(e workload.Event, o faults.Outcome, clock history.Clock) (blows []b
 		late[node] = clock.At(at)
 	}
 	switch {
-	case e.Do == workload.CutLink && !e.OneWay && len(o.Nodes) == 2:
+	case e.Do == workload.CutLink && !e.OneWay && len(o.Nodes) == 2 && e.Zone == nil:
 		return []blow{{o.Nodes[0], o.Nodes[1], from, to, late}}
 	case e.Do == workload.AddNode:
 		from, to = 0, clock.At(o.Began)

@@ -18,10 +18,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -38,6 +40,8 @@ type Config struct {
 	Events []workload.Event
 	// Links, if set, limits the nodes' links. The process must be in a new network namespace.
 	Links *workload.Links
+	// Zones is as in a workload.
+	Zones int
 	// Seed decides what damage is done to disks.
 	Seed uint64
 	// BusiestShard is asked when an event on the busiest node begins.
@@ -61,6 +65,8 @@ func (c Config) hosts(count int) (hosts []netip.Addr) {
 	return hosts
 }
 
+func (c Config) zoneOf(index int) int { return (&workload.Workload{Zones: c.Zones}).ZoneOf(index) }
+
 func (c Config) diskMode() diskMode {
 	switch {
 	case slices.ContainsFunc(c.Events, func(e workload.Event) bool { return e.Disk == workload.DiskPowerCut }):
@@ -77,6 +83,7 @@ type Injector struct {
 	cluster    *localcluster.Cluster
 	rendezvous string // A directory in memory; "" if the nodes are plain.
 	hub        *hub
+	network    io.Closer // Nil unless the links are shaped.
 
 	mu      sync.Mutex
 	targets map[*localcluster.Node]*target
@@ -94,8 +101,17 @@ func Start(ctx context.Context, config Config) (*Injector, error) {
 func (in *Injector) start(ctx context.Context) (err error) {
 	config, mode := in.config.Cluster, in.config.diskMode()
 	if in.config.Links != nil {
-		if err := links.Shape(*in.config.Links, in.config.hosts(config.Nodes)); err != nil {
+		var hosts []links.Host
+		for index, addr := range in.config.hosts(config.Nodes) {
+			hosts = append(hosts, links.Host{Addr: addr, Zone: in.config.zoneOf(index)})
+		}
+		if in.network, err = links.Shape(*in.config.Links, hosts); err != nil {
 			return err
+		}
+	}
+	if in.config.Zones > 0 {
+		for index := range in.config.hosts(config.Nodes) {
+			config.NodeArgs = append(config.NodeArgs, []string{"--zone", "zone" + strconv.Itoa(in.config.zoneOf(index))})
 		}
 	}
 	if mode != diskPlain || in.config.Links != nil || in.config.has(workload.Isolate, workload.CutLink, workload.LosePackets) {
@@ -142,6 +158,9 @@ func (in *Injector) Close() (err error) {
 			in.target(n).endThrottler()
 		}
 		err = in.cluster.Close()
+	}
+	if in.network != nil {
+		err = errors.Join(err, in.network.Close())
 	}
 	if in.hub != nil {
 		err = errors.Join(err, in.hub.listener.Close())
@@ -204,6 +223,9 @@ func (in *Injector) Begin(ctx context.Context, e workload.Event) (f Fault, err e
 	nodes, err := in.resolve(ctx, e.Node)
 	if err != nil {
 		return f, err
+	}
+	if e.Zone != nil {
+		nodes = slices.DeleteFunc(in.cluster.Nodes(), func(n *localcluster.Node) bool { return in.config.zoneOf(n.Index) != *e.Zone })
 	}
 	peers, err := in.resolve(ctx, e.Peer)
 	if err != nil {

@@ -80,7 +80,13 @@ func (p *Plan) cuts(action workload.Action, n int) [][]period {
 	cuts := make([][]period, n)
 	for i, e := range p.Workload.Events {
 		if when := p.periodOf(e); e.Do == action && when.from < when.to {
-			for _, chosen := range p.random(drawsOfEvent, i).Perm(n)[:portion(e.Share, n)] {
+			drawn := p.random(drawsOfEvent, i).Perm(n)
+			if e.Zone != nil {
+				drawn = slices.DeleteFunc(drawn, func(machine int) bool { return p.Workload.ZoneOf(machine) != *e.Zone })
+			} else {
+				drawn = drawn[:portion(e.Share, n)]
+			}
+			for _, chosen := range drawn {
 				cuts[chosen] = union(cuts[chosen], []period{when})
 			}
 		}

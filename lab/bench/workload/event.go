@@ -14,6 +14,7 @@ type Event struct {
 	For Duration `json:"for,omitempty"` // 0 if the event has no end.
 
 	Node   Node     `json:"node,omitempty"`
+	Zone   *int     `json:"zone,omitempty"` // In place of Node, or of the Share of machines.
 	Peer   Node     `json:"peer,omitempty"`
 	Disk   Disk     `json:"disk,omitempty"` // Parse makes it DiskSame for a kill that has none.
 	From   Side     `json:"from,omitempty"` // Parse makes it FromAll for an isolate that has none.

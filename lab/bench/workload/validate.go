@@ -34,7 +34,11 @@ func (w *Workload) validate() error {
 	p.require(w.Nodes > 0 && w.Shards > 0 && w.Machines > 0, "nodes, shards and machines must be positive")
 	p.require(w.Duration > 0, "duration must be positive")
 	p.require(w.NodeCores >= 0, "node_cores can't be negative")
-	p.require(w.Links == nil || w.Links.Mbit > 0 && w.Links.Queue > 0, "links.mbit and links.queue must be positive")
+	p.require(0 <= w.Zones && w.Zones <= w.Nodes, "zones is from 0 to the number of nodes")
+	if l := w.Links; l != nil {
+		p.require(l.Mbit >= 0 && (l.Mbit > 0) == (l.Queue > 0), "links: give a positive mbit and a queue, or neither")
+		p.require(len(l.ZoneDelays) == 0 || len(l.ZoneDelays) == w.Zones, "links.zone_delays needs a duration for each of the %d zones", w.Zones)
+	}
 
 	p.require(w.Appends.Rate >= 0 && w.Discovery.Rate >= 0 && w.Replays.Rate >= 0, "a rate can't be negative")
 	p.require(w.Appends.Zipf >= 0 && w.Discovery.Zipf >= 0 && w.Replays.Zipf >= 0, "a zipf can't be negative")
@@ -124,7 +128,11 @@ func (w *Workload) validateEvent(p *problems, i int) {
 		p.require(false, "events[%d]: unknown action %q", i, e.Do)
 		return
 	}
-	p.require(!needsNode || e.Node != "", "%s: node is missing", where)
+	if e.Zone != nil {
+		p.require(0 <= *e.Zone && *e.Zone < w.Zones, "%s: there is no zone %d", where, *e.Zone)
+		p.require((needsNode && e.Node == "") || (e.Do == CutMachines && e.Share == 0), "%s: zone takes the place of node, or of the share of cut_machines", where)
+	}
+	p.require(!needsNode || e.Node != "" || e.Zone != nil, "%s: node is missing", where)
 	p.require(!needsFor || e.For > 0, "%s: for is missing", where)
 	for _, node := range []Node{e.Node, e.Peer} {
 		index, ok := node.Index()

@@ -25,8 +25,10 @@ type Workload struct {
 	About string  `json:"about,omitempty"`
 	Seed  *uint64 `json:"seed,omitempty"`
 
-	Nodes     int      `json:"nodes"`
-	Shards    int      `json:"shards"`
+	Nodes  int `json:"nodes"`
+	Shards int `json:"shards"`
+	// Zones is how many the nodes, and the machines, are dealt round. 0 is none.
+	Zones     int      `json:"zones,omitempty"`
 	Retention Duration `json:"retention,omitempty"` // 0 leaves it to the nodes.
 	// NodeCores makes nodes as small as real ones, and keeps the bench off their cores. It is off
 	// because it needs Linux and cores to spare: set it to see what small machines carry. The gain
@@ -51,11 +53,13 @@ type Workload struct {
 
 // Links describes every node's link, which is the same in both directions.
 type Links struct {
-	Mbit float64 `json:"mbit"`
+	Mbit float64 `json:"mbit,omitempty"` // 0 is no limit.
 	// Queue is how long a packet may wait for the link before it is dropped.
-	Queue Duration `json:"queue"`
+	Queue Duration `json:"queue,omitempty"`
 	// CongestionControl is TCP's, such as "reno". By default it is the system's.
 	CongestionControl string `json:"congestion_control,omitempty"`
+	// ZoneDelays has the time that a packet takes to enter or leave each zone.
+	ZoneDelays []Duration `json:"zone_delays,omitempty"`
 }
 
 // Appends is the event traffic.
@@ -194,3 +198,6 @@ func (w *Workload) Scaled(factor float64) *Workload {
 func (w *Workload) GroupIndex(name string) int {
 	return slices.IndexFunc(w.Registrations, func(g Group) bool { return g.Name == name })
 }
+
+// ZoneOf returns the zone of the node or the machine with this index. Without zones it is 0.
+func (w *Workload) ZoneOf(index int) int { return index % max(w.Zones, 1) }

@@ -10,7 +10,7 @@ import (
 
 func checkEvent(e workload.Event) error {
 	switch {
-	case e.Node == workload.All:
+	case e.Node == workload.All, e.Zone != nil:
 	case e.Do == workload.Pause, e.Do == workload.Stop:
 		return nil
 	case e.Do == workload.Kill && e.Disk == workload.DiskSame, e.Do == workload.Isolate && e.From == workload.FromAll:
