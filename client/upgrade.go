@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -24,22 +25,28 @@ func (c *Client) FinishUpgrade(ctx context.Context) (api.ClusterVersion, error) 
 	patientUntil := min(c.now()+conflictPatience, deadline-adminTimeout)
 	finish := &api.Admin{FinishUpgrade: uint32(api.NewestClusterVersion)}
 	for ctx.Err() == nil {
-		results, err := c.ask(ctx, deadline, c.nodes(), finish)
+		results, err := c.ask(ctx, deadline, c.nodesAndSeeds(), finish)
 		if errors.Is(err, ErrClosed) {
 			return 0, err
 		}
-		var refusal error
+		var refusal, unknown error
+		understood := false
 		for _, r := range results {
 			switch {
 			case r.Err == nil:
 				return api.ClusterVersion(r.Response.GetStatus().GetClusterVersion()), nil
 			case errors.Is(r.Err, ErrDenied):
 				return 0, r.Err
-			case errors.Is(r.Err, ErrInvalid): // Only a node that doesn't know the request says so.
-				return 0, invalid("the nodes run a release from before there were cluster versions: stop them all, and start them with the new binary")
+			case errors.Is(r.Err, ErrInvalid): // The node doesn't know the request, or is another cluster's.
+				unknown = r.Err
 			case errors.Is(r.Err, ErrConflict):
-				refusal = cmp.Or(refusal, r.Err)
+				refusal, understood = cmp.Or(refusal, r.Err), true
+			case r.Response != nil:
+				understood = true
 			}
+		}
+		if unknown != nil && !understood {
+			return 0, fmt.Errorf("%w. If the nodes run a release from before there were cluster versions, stop them all, and start them with the new binary", unknown)
 		}
 		if refusal != nil && c.now() >= patientUntil {
 			return 0, refusal

@@ -1,0 +1,29 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// The caller has a tunnel to one node, and a cluster of its own at the addresses that the nodes advertise.
+func TestAnUpgradeFinishesThroughATunnelBesideAnotherCluster(t *testing.T) {
+	far := ownCluster(t, time.Hour)
+	const tunnel = "tunnel:1"
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		to := far.addrs[0]
+		if addr != tunnel {
+			to = nodes[slices.Index(far.addrs, addr)]
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", to)
+	}
+	ctx, c := connect(t, client.Config{Addrs: []string{tunnel}, Dial: dial})
+	if version, err := c.FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {
+		t.Errorf("got version %d and %v", version, err)
+	}
+}
