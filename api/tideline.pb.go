@@ -3459,8 +3459,10 @@ type BackupPart_Page struct {
 	LostUntil uint64 `protobuf:"varint,4,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
 	// No operator has accepted that loss. The records may come back, and the backup is not complete.
 	LossUnaccepted bool `protobuf:"varint,5,opt,name=loss_unaccepted,json=lossUnaccepted,proto3" json:"loss_unaccepted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Where the shard's log ended when the page was read, or 0. Records that are not events count too.
+	End           uint64 `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupPart_Page) Reset() {
@@ -3526,6 +3528,13 @@ func (x *BackupPart_Page) GetLossUnaccepted() bool {
 		return x.LossUnaccepted
 	}
 	return false
+}
+
+func (x *BackupPart_Page) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
 }
 
 type BackupPart_End struct {
@@ -3839,7 +3848,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +
-	"\rBackupRequest\"\xbf\x05\n" +
+	"\rBackupRequest\"\xd1\x05\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -3856,14 +3865,15 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\x04H\x00R\x04next\x88\x01\x01\x12\x1c\n" +
 	"\tovertaken\x18\x04 \x01(\bR\tovertakenB\a\n" +
-	"\x05_next\x1a\xaa\x01\n" +
+	"\x05_next\x1a\xbc\x01\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12\x1d\n" +
 	"\n" +
 	"lost_until\x18\x04 \x01(\x04R\tlostUntil\x12'\n" +
-	"\x0floss_unaccepted\x18\x05 \x01(\bR\x0elossUnaccepted\x1a\x1d\n" +
+	"\x0floss_unaccepted\x18\x05 \x01(\bR\x0elossUnaccepted\x12\x10\n" +
+	"\x03end\x18\x06 \x01(\x04R\x03end\x1a\x1d\n" +
 	"\x03End\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\x04R\x06eventsB\x06\n" +
 	"\x04part2\xf0\n" +

@@ -24,7 +24,8 @@ to the old epoch would have been shorter, but a deposed writer applies what it h
 
 The gap counts as lost for repair and retention, which therefore need no change. It is also listed as skipped, and that alone makes a read jump over it, and a state pass it without a fork.
 
-The floor is the highest of the clock's, `--above`, the backup's fences, and its last offset plus 2^36. The last covers an old cluster that was itself ahead of the clock.
+The floor is the highest of the clock's, `--above`, and the highest end of a shard in the backup plus 2^36. The last covers an old cluster that was itself ahead of the clock.
+The backup's fences counted at first, which let one tenant's `--fence` with a time in nanoseconds put every offset beyond what JSON keeps exact.
 
 ## The price
 

@@ -101,6 +101,16 @@ func TestACursorFromASiblingHistoryGetsOneResync(t *testing.T) {
 			t.Errorf("the watcher got %+v", e)
 		}
 	}
+	check(t, errOf(c.ownClient().SaveCursor(deadline(t), "reader", client.Cursor(cursors[0]))))
+	restored := startCluster(t, localcluster.Config{})
+	restored.run("restore", c.backUp(), "--unsure=keep")
+	moved, err := restored.ownClient().LoadCursor(deadline(t), "reader")
+	check(t, err)
+	w = restored.start("watch", "--stream", "s", "--after", string(moved))
+	if w.next("resync"); w.next("event").Data != "above 0" {
+		t.Error("a restore has moved the sibling's cursor past this history's own events")
+	}
+
 	read := c.start("read", "s", "--after", cursors[0])
 	if read.fails("--after"); !slices.Contains(strings.Fields(read.stderr.String()), resync.Cursor) {
 		t.Errorf("a read doesn't name the cursor %s: %s", resync.Cursor, &read.stderr)

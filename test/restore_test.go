@@ -90,16 +90,17 @@ func TestFencingTokensRiseAcrossRestores(t *testing.T) {
 	source := startCluster(t, localcluster.Config{})
 	check(t, errOf(source.ownClient().SaveCursor(deadline(t), "reader", client.Cursor(source.run("append", "s", "first")[0].Cursor))))
 	source.run("append", "s", "second")
+	source.run("append", "other", "x", "--fence", "l=1700000000000000000")
 	file := source.backUp()
 	token(source)
 	last := token(source) // The backup knows nothing of these.
 
 	// The last backup is of a cluster whose offsets are far above the clock's floor.
-	for _, above := range []uint64{0, 9e15, 0} {
+	for _, above := range []uint64{0, 9e15, 0, 1 << 60, 0} {
 		target := startCluster(t, localcluster.Config{})
 		target.run("restore", file, fmt.Sprint("--above=", above))
 		next := token(target)
-		if next <= max(last, above) {
+		if next <= max(last, above) || next > max(last, above)+1<<53 {
 			t.Errorf("with --above %d, the token %d came after %d", above, next, last)
 		}
 		if lines := target.run("read", "s", "--last", "5"); len(lines) != 3 || lines[2].StartMayBeTrimmed {

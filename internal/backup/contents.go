@@ -73,7 +73,7 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 	}
 	shard.horizon, shard.begun = page.Horizon, shard.begun || page.LostUntil == 0
 	shard.wholeFrom = max(shard.wholeFrom, page.Horizon, page.LostUntil)
-	c.lastOffset = max(c.lastOffset, shard.wholeFrom)
+	c.lastOffset = max(c.lastOffset, shard.wholeFrom, page.End)
 	if page.LostUntil != 0 {
 		c.Losses++
 	}

@@ -79,11 +79,8 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 	if err := checkTarget(ctx, c, cluster, contents); err != nil {
 		return Restored{}, err
 	}
-	above := max(o.Above, min(contents.lastOffset+writtenSince, api.MaxAbove))
-	for _, f := range contents.Fences {
-		above = max(above, min(f.Token, api.MaxAbove))
-	}
-	floor, err := c.RaiseFloor(ctx, above)
+	// The fences' tokens have no say, since any writer may name any number.
+	floor, err := c.RaiseFloor(ctx, max(o.Above, contents.lastOffset+writtenSince))
 	if errors.Is(err, client.ErrDenied) {
 		return Restored{}, errors.New("nothing was restored, since only an admin can put fencing tokens above the old cluster's: use an admin's token over all names, or --certs")
 	} else if err != nil {

@@ -28,6 +28,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/place"
 )
 
 // rounds is how many turns each shard has. The last holds every shard's newest records.
@@ -128,12 +129,31 @@ func (t *taking) cursors(ctx context.Context) error {
 		saved := &api.BackupPart_SavedCursor{Name: name, Overtaken: t.cluster.Overtaken(cursors[name])}
 		if shard, next, err := t.cluster.Locate(cursors[name]); err == nil && shard < uint32(t.cluster.Shards) {
 			saved.Shard, saved.Next = shard, &next
+			if err := t.followFork(ctx, cursors[name], saved); err != nil {
+				return err
+			}
 		}
 		if err := t.send(&api.BackupPart{Part: &api.BackupPart_Cursor{Cursor: saved}}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// followFork moves a cursor of another history to where a watch from it would go on, after its resync.
+func (t *taking) followFork(ctx context.Context, cursor client.Cursor, saved *api.BackupPart_SavedCursor) error {
+	p, err := place.Parse(string(cursor))
+	if err != nil || p.History(0) == t.cluster.History {
+		return err
+	}
+	other := t.cluster
+	other.History = p.History(0)
+	_, err = t.read(ctx, saved.Shard, client.ReadOptions{After: other.CursorAt(saved.Shard, *saved.Next), Limit: 1, IncludeUnsure: true})
+	if gap, ok := errors.AsType[*client.GapError](err); ok {
+		saved.Next, saved.Overtaken = &gap.Next, true
+		return nil
+	}
+	return err
 }
 
 func (t *taking) fences(ctx context.Context) error {
@@ -225,7 +245,7 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 		options.After = t.cluster.CursorAt(s.id, s.next)
 	}
 	page, err := t.read(ctx, s.id, options)
-	part := &api.BackupPart_Page{Shard: s.id}
+	part := &api.BackupPart_Page{Shard: s.id, End: page.End}
 	switch gap, _ := errors.AsType[*client.GapError](err); {
 	case gap != nil && errors.Is(err, client.ErrTrimmed):
 		if s.next, s.horizon = gap.Next, gap.Next; s.next >= s.end {

@@ -35,7 +35,7 @@ func (s *Session) obey(r *api.Request, given *api.Order, carryOut func(epochstor
 
 func (s *Session) recover(r *api.Request) {
 	given := r.Admin.Recover
-	if s.refusesAbove(r, given.Above) {
+	if s.refusesAbove(r, given.Above, api.MaxAbove) {
 		return
 	}
 	recovery := shardmap.Recovery{UnixSeconds: r.Admin.UnixSeconds, Above: given.Above, KeepTokens: r.Admin.KeepTokens}
@@ -46,7 +46,7 @@ func (s *Session) recover(r *api.Request) {
 func (s *Session) raiseFloor(r *api.Request) {
 	above := r.Admin.GetRaiseFloorAbove()
 	switch floor := shardmap.FloorAbove(r.Admin.UnixSeconds, above); {
-	case s.refusesAbove(r, above):
+	case s.refusesAbove(r, above, 2*api.MaxAbove): // A cluster that began at MaxAbove must be restored above its own offsets.
 	case s.node.host.Map.IsAbove(floor):
 		s.Send(&api.Response{Id: r.Id, Next: uint64(floor)})
 	default:
@@ -55,9 +55,9 @@ func (s *Session) raiseFloor(r *api.Request) {
 	}
 }
 
-func (s *Session) refusesAbove(r *api.Request, above uint64) bool {
-	if above > api.MaxAbove {
-		s.fail(r, api.Code_INVALID, fmt.Sprintf("offsets can't go on above %d: the limit is %d", above, uint64(api.MaxAbove)))
+func (s *Session) refusesAbove(r *api.Request, above, limit uint64) bool {
+	if above > limit {
+		s.fail(r, api.Code_INVALID, fmt.Sprintf("offsets can't go on above %d: the limit is %d", above, limit))
 	}
-	return above > api.MaxAbove
+	return above > limit
 }
