@@ -1,6 +1,6 @@
 # Of two nodes that are slow at once, one keeps its shards though the others have room
 
-**Open.** Rank 352: Of two nodes that are slow at once, one keeps its shards. Drain it, or stop it.
+**Fixed.** Beyond the budget, a slow node is relieved if most nodes work well, and would be under 40% busy with the work of all that are idle. It stays so until one of them is 60% busy (`View.canDoWithout`).
 
 **How it shows.** Two of seven lightly loaded nodes answer 55 ms late. One is relieved. The other goes on writing its shards, whose appends are slow. So it is with one slow node beside one that is down and not yet away. Promise 51 has shards leave any slow node if the others have room.
 
@@ -8,6 +8,6 @@
 
 The one that is not relieved may even be given a shard, since homes are ordered by load alone.
 
-**What was tried.** Without the budget, the test below passes. But `HasRoom` reckons only with one more node's work, and several can be relieved in one step, so that would bring the risk of a collapse back. A rule that reckons with all of them was not tried.
+**What was tried.** Without the budget, the test below passes. But `HasRoom` reckons only with one more node's work, and several can be relieved in one step, so that would bring the risk of a collapse back.
 
-**Test.** `TestTwoSlowNodesAreRelievedIfTheOthersHaveRoom` is expected to fail. `TestOnlyTheSlowestOfTwoSlowNodesIsRelieved` guards the budget, so a fix must restage it on a busy cluster.
+**Test.** `TestTwoSlowNodesAreRelievedIfTheOthersHaveRoom`. `TestOnlyTheSlowestOfTwoSlowNodesIsRelieved` guards the budget, on a cluster that is 30% busy.

@@ -139,7 +139,8 @@ func (v *View) lateness(id shardmap.NodeID) (accusers int, delay time.Duration) 
 // relieveSlowest gives the places that are left in the budget to the slowest members.
 //
 // On a busy cluster some node is always late for a moment. Relieving it would make the
-// others later still, so a member gets a place only while the others have room.
+// others later still, so a member gets a place only while the others have room, and
+// one beyond the budget only while they have plenty.
 func (v *View) relieveSlowest(last *View) {
 	type candidate struct {
 		*Member
@@ -166,7 +167,12 @@ func (v *View) relieveSlowest(last *View) {
 	out := v.Count(func(m *Member) bool {
 		return m.State == shardmap.Draining || (m.State == shardmap.Active && m.isDown())
 	})
-	for _, c := range candidates[:min(max(v.Budget()-out, 0), len(candidates))] {
+	already := true
+	for i, c := range candidates {
+		already = already && last.Member(c.ID).IsRelievedAs(Slow)
+		if idle := out + i + 1; idle > v.Budget() && !v.canDoWithout(idle, already) {
+			break
+		}
 		c.Relieved = true
 	}
 }

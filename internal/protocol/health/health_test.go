@@ -127,9 +127,9 @@ func TestOneStallIsNeitherLoadNorASlowDisk(t *testing.T) {
 	}
 }
 
-// judge returns the first node's view of a cluster with one member for each letter:
+// judge returns the first node's view of a cluster with one member for each letter. All but the idle are half busy.
 //
-//	. well   b well and busy   d dead    a dead, and away   q stopping   f full
+//	. well   b well and busy   d dead    a dead, and away   q stopping   f full   i well and idle
 //	s slow   S three times as slow       r slow, and relieved already    k slow to sync
 func judge(cluster string) *View {
 	var dead []shardmap.NodeID
@@ -139,7 +139,9 @@ func judge(cluster string) *View {
 		m := &members[i]
 		m.ID, m.Boot, m.Partner, m.WellFor = shardmap.NodeID(i+1), 1, true, time.Hour
 		m.Said = peer.Health{Busy: kind == 'b', Leaving: kind == 'q', Full: kind == 'f'}
-		everyone[m.ID] = true
+		if everyone[m.ID] = true; kind != 'i' {
+			m.Use = 0.5
+		}
 		switch kind {
 		case 'a':
 			m.State, dead = shardmap.Away, append(dead, m.ID)
@@ -176,6 +178,10 @@ func TestJudge(t *testing.T) {
 		{"and so does one that is stopping", "...qs", "...X."},
 		{"but not one that is away", "...as", "...XR"},
 		{"a large cluster has a tenth", ".................dsS", ".................X.R"},
+		{"beyond the budget, the others need plenty of room", "iiisS", "...RR"},
+		{"all of them", "ii.sS", "....R"},
+		{"beside a dead node too", "iiids", "...XR"},
+		{"and they must be most of the cluster", "iiisss", "...R.."},
 		{"nobody is relieved where there is no room", "bbb.s", "....."},
 		{"or where even one node is busy", "b...s", "....."},
 		{"but one that is relieved stays so", "bbbbr", "....R"},

@@ -156,6 +156,20 @@ func (v *View) HasRoom() bool {
 	return !someBusy && v.Majority(worksWell, func(m *Member) bool { return m.Use*growth < fullUse })
 }
 
+// canDoWithout reports whether the members that work well are most of the cluster, and could do all the
+// work of so many others with half of their time left. already says that they are doing it.
+func (v *View) canDoWithout(idle int, already bool) bool {
+	sharing := v.Count(func(m *Member) bool { return m.Partner || m.ID == v.Self })
+	if 2*idle >= sharing || !v.Majority(func(m *Member) bool { return m.State == shardmap.Active }, worksWell) {
+		return false
+	}
+	limit := fullUse / 2 * float64(sharing-idle) / float64(sharing)
+	if already {
+		limit = fullUse * 3 / 4
+	}
+	return !v.Any(func(m *Member) bool { return worksWell(m) && (m.isBusy() || m.Use > limit) })
+}
+
 // Busy reports whether this node has no CPU or link to spare, or most of those that work well have
 // none. Shards are inherited unevenly, so one node can be swamped while the rest have room.
 func (v *View) Busy() bool {

@@ -130,7 +130,7 @@ var healthHeuristics = []Heuristic{
 	// Sparing a cluster that has little room.
 	{"budget", "so many nodes are relieved that the rest can't carry the work",
 		story("TestOnlyTheSlowestOfTwoSlowNodesIsRelieved"), []Edit{
-			{"protocol/health/health.go", "max(v.Budget()-out, 0)", "len(v.Members)+0*out"},
+			{"protocol/health/health.go", "idle > v.Budget() &&", "false &&"},
 		}},
 	{"slow-keeps-its-place", "two nodes that are about as slow take turns at losing their shards",
 		story("TestTwoNodesThatAreAboutAsSlowDoNotTakeTurns"), []Edit{

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -101,9 +100,10 @@ func TestNoShardKeepsTwoSlowDisks(t *testing.T) {
 	s.expect(longestWait() < 10*time.Millisecond, "appends still wait for a slow disk")
 }
 
+// The others have room for one node's work, but not plenty for two.
 func TestOnlyTheSlowestOfTwoSlowNodesIsRelieved(t *testing.T) {
-	s := begin(t, five)
-	s.trickle()
+	const busy = 0.3
+	s := beginCrowd(t, sim.Config{Nodes: 5, Shards: five.Shards, FiniteCPU: true}, busy*5/sim.AppendCost.Seconds(), 0, direct)
 	slow, slowest := s.Nodes[0], s.Nodes[1]
 	s.delay(20*time.Millisecond, from(slow))
 	s.untilRelieved(slow)
@@ -114,9 +114,6 @@ func TestOnlyTheSlowestOfTwoSlowNodesIsRelieved(t *testing.T) {
 }
 
 func TestTwoSlowNodesAreRelievedIfTheOthersHaveRoom(t *testing.T) {
-	if knownbug.Expect(t, "second-slow-node-keeps-its-shards", `a slow node still writes`) {
-		return
-	}
 	s := begin(t, sim.Config{Nodes: 7, Shards: 20})
 	s.trickle()
 	slow := s.Nodes[:2]

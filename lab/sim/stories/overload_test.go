@@ -55,7 +55,7 @@ func beginCrowd(t *testing.T, config sim.Config, rate float64, eventBytes int, n
 	for i := range crowdClients {
 		client := newClient(c.story, i)
 		clients = append(clients, client)
-		client.Keep(client.Register(streams[i], client.Unique(), 10*time.Second).Must())
+		client.Keep(client.Register(streams[i%len(streams)], client.Unique(), 10*time.Second).Must())
 	}
 	c.began = c.Now()
 	random := rand.New(rand.NewPCG(*seed, 1)) // The arrivals are the same whatever the cluster does.

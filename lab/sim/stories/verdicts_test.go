@@ -39,7 +39,7 @@ func TestADistantZoneKeepsItsCopiesAndItsVote(t *testing.T) {
 	s.delay(10*time.Millisecond, func(m sim.Message) bool { return from(distant...)(m) != to(distant...)(m) })
 	s.Run(8 * time.Second)
 	idle := slices.DeleteFunc(slices.Clone(distant), func(n *sim.Node) bool { return len(s.writtenBy(n)) > 0 })
-	s.expect(len(idle) == 1, "%v are without writers, and the budget is one", idle)
+	s.expect(len(idle) == 2, "only %v are without writers, though the others have plenty of room", idle)
 	s.expect(slices.ContainsFunc(s.Voters(), func(n *sim.Node) bool { return slices.Contains(distant, n) }), "the zone has no vote")
 
 	for _, n := range near {
