@@ -129,8 +129,12 @@ func (c *Client) changeTokens(ctx context.Context, request *api.Tokens, next fun
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
 	mayBeMade, why := false, ""
-	for {
-		answers := c.askForTokens(ctx, c.nodes(), request)
+	for nodes := c.nodes(); ; {
+		answers := c.askForTokens(ctx, nodes, request)
+		// Members that were out of reach would make every round take two seconds.
+		if nodes = answers.listers; len(nodes) == 0 || slices.Contains(c.nodes(), nodes[0]) {
+			nodes = c.nodes()
+		}
 		lists, err := answers.lists, answers.refusal
 		if err != nil && (why == "" || ctx.Err() == nil) { // A round that is cut short can't say why.
 			why = err.Error() + otherFailures(answers.failures, err)
@@ -172,7 +176,25 @@ type tokenAnswers struct {
 	anyLost, mostRefused bool
 }
 
+// askForTokens asks the nodes. If none gives a list or denies the caller, it turns to the client's own
+// addresses that are no member's, such as a tunnel's, since no node forwards a request about tokens.
 func (c *Client) askForTokens(ctx context.Context, nodes []string, request *api.Tokens) tokenAnswers {
+	direct, members := c.askEachForTokens(ctx, nodes, request), c.nodes()
+	others := slices.DeleteFunc(c.nodesAndSeeds(), func(addr string) bool { return slices.Contains(members, addr) || slices.Contains(nodes, addr) })
+	if len(direct.absent) < len(nodes) || len(others) == 0 {
+		return direct
+	}
+	a := c.askEachForTokens(ctx, others, request)
+	if len(a.absent) == len(others) && !a.mostRefused {
+		direct.anyLost = direct.anyLost || a.anyLost
+		return direct
+	}
+	a.absent, a.anyLost = direct.absent, a.anyLost || direct.anyLost // It is not known which member has answered.
+	a.mostRefused = a.mostRefused && !direct.anyLost
+	return a
+}
+
+func (c *Client) askEachForTokens(ctx context.Context, nodes []string, request *api.Tokens) tokenAnswers {
 	results, err := c.awaitAll(ctx, len(nodes), func(i int, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Tokens(nodes[i], request, c.now()+adminTimeout, done)
 	})

@@ -146,3 +146,15 @@ func TestATokenThatASilentNodeMayHaveMadeIsNotSaidToBeRefused(t *testing.T) {
 	t.Parallel()
 	wantError(t, createBesideALaggard(t, 6*time.Second, func(*api.Token) *api.Response { return nil }), client.ErrOutcomeUnknown)
 }
+
+// A tunnel or a load balancer has an address that no member advertises.
+func TestATokenIsRevokedThroughAnAddressThatIsNoMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &forwarder{answers: make(chan *api.Response, 16), enforcedAt: time.Now().Add(6 * time.Second)}
+		c := must(client.NewLocal(client.Config{Addrs: []string{"tunnel:1"}}, func() clientcore.LocalConn { return node }))
+		defer c.Close()
+		if wantError(t, c.RevokeToken(t.Context(), "leaked"), nil); time.Now().Before(node.enforcedAt) {
+			t.Error("it returned before the revocation was enforced")
+		}
+	})
+}
