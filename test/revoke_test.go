@@ -152,6 +152,10 @@ func TestAWriterAndItsFollowerThatMissARevocationTakeNoToken(t *testing.T) {
 	own := c.connect(c.token("own", runsAll))
 	writer, follower := c.pairWithoutMostVoters()
 	others := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *localcluster.Node) bool { return n == writer || n == follower })
+	takesToken := func() bool {
+		return c.https(slices.Index(c.addrs, writer.Addr), leaked, "/metrics", "").StatusCode == http.StatusOK
+	}
+	eventually(t, "the writer takes the token", takesToken)
 	follower.Pause() // First, or it would take over between the two signals.
 	writer.Pause()
 	c.revoke("leaked")
@@ -166,7 +170,7 @@ func TestAWriterAndItsFollowerThatMissARevocationTakeNoToken(t *testing.T) {
 	writer.Resume()
 	follower.Resume()
 	for began := time.Now(); time.Since(began) < 2*timing.RevocationWait; time.Sleep(50 * time.Millisecond) {
-		if r := c.https(slices.Index(c.addrs, writer.Addr), leaked, "/metrics", ""); r.StatusCode == http.StatusOK {
+		if takesToken() {
 			t.Fatalf("the writer took the revoked token %v after it woke", time.Since(began))
 		}
 	}

@@ -90,14 +90,10 @@ func TestADeadHoldersLockPassesOnThoughStrangersKeepHandshakesWaiting(t *testing
 	_, err := c.RegisterOnce(t.Context(), lock, true)
 	check(t, err)
 	starve(time.Hour)
-	for giveUp := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		list, err := c.Discover(t.Context(), "s", client.DiscoverOptions{IncludeUnheard: true})
-		if check(t, err); len(list.Instances) == 0 || time.Now().After(giveUp) {
-			t.Fatalf("the lease has expired, or was never marked: %+v", list)
-		}
-		if list.Instances[0].Unheard {
-			break
-		}
+	time.Sleep(lock.TTL + 2*time.Second)
+	list, err := c.Discover(t.Context(), "s", client.DiscoverOptions{IncludeUnheard: true})
+	if check(t, err); len(list.Instances) != 1 || !list.Instances[0].Unheard {
+		t.Fatalf("2 s after its TTL, the lease has expired or is not marked: %+v", list)
 	}
 	_, err = c.RegisterOnce(t.Context(), lock, true)
 	check(t, err)

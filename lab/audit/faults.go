@@ -174,9 +174,6 @@ func (s *saboteur) restart(signal syscall.Signal, meanwhile func() error, nodes 
 
 func (s *saboteur) freeze(meanwhile func() error, nodes ...*node) error {
 	defer s.rec.finish(op{Kind: kindFault, Absent: true, Sent: s.rec.now()}, nil)
-	if len(nodes) > 1 {
-		defer s.rec.finish(op{Kind: kindCut, Sent: s.rec.now()}, nil)
-	}
 	signalAll(syscall.SIGSTOP, nodes...)
 	defer signalAll(syscall.SIGCONT, nodes...)
 	return meanwhile()

@@ -23,7 +23,6 @@ const (
 	kindCluster  = "cluster"   // The first op. It has the retention, and the time of day.
 	kindFault    = "fault"     // Nodes may have been dead, frozen or cut off from Sent to Got.
 	kindOutage   = "outage"    // No two nodes could talk from Sent to Got.
-	kindCut      = "cut"       // Two or more nodes were cut off from Sent to Got.
 	kindLoss     = "loss"      // An operator accepted a loss, from Sent to Got.
 	kindWrite    = "write"     // An append, registration, update or deregistration.
 	kindRepeat   = "repeat"    // Another call with the idempotency key and events of a write.

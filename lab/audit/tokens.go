@@ -7,19 +7,14 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/harborline/tideline/client"
 )
 
-const (
-	// guestPrefix is all that a guest's token may write.
-	guestPrefix = "guest/"
-	// hearingLimit is how long nodes that were cut off may take to hear of a revocation.
-	hearingLimit = 5 * time.Second
-)
+// guestPrefix is all that a guest's token may write.
+const guestPrefix = "guest/"
 
 // secure makes certificates for the cluster, which must not have started. It returns
 // a client's TLS with a node's key: that has every right, and outlives all tokens.
@@ -115,19 +110,17 @@ func (c *checker) checkTokens() {
 			}
 		}
 	}
-	cuts := slices.Collect(c.each(kindCut))
 	for o := range c.each(kindWrite) {
 		if o.Token == "" {
 			continue
 		}
 		r, allowed := revocations[o.Token], strings.HasPrefix(o.Entries[0].Name, guestPrefix)
-		unheardOf := func(cut *op) bool { return cut.Sent < r.Got && o.Sent < cut.Got+hearingLimit }
 		switch {
 		case !allowed && o.ok():
 			c.breach("D7", "token %s wrote %+v, beyond its rights", o.Token, o.Entries[0])
 		case allowed && o.failedWith(client.ErrDenied) && o.Got < sentOrNever(r):
 			c.breach("D7", "token %s was denied at %v, and not revoked: %s", o.Token, o.Got, o.Error)
-		case r != nil && r.ok() && r.Got < o.Sent && o.ok() && !slices.ContainsFunc(cuts, unheardOf):
+		case r != nil && r.ok() && r.Got < o.Sent && o.ok():
 			c.breach("D7", "token %s was revoked by %v, and wrote %+v at %v", o.Token, r.Got, o.Entries[0], o.Sent)
 		}
 	}

@@ -243,8 +243,9 @@ func (call *Call) Acknowledged(r *api.Response) {
 		call.failf("P1", "a write to shard %d got offset %d, though %d records were committed before it began",
 			call.shard, r.Offset, call.floor)
 	}
-	if e := call.written[origin{call.shard, call.write.Producer, call.write.Sequence}]; e != nil && e.Record.Kind() == record.Refused {
-		return // It was overtaken, and its client made it again after its later writes.
+	first := call.written[origin{call.shard, call.write.Producer, call.write.Sequence}]
+	if first != nil && first.Record.Kind() == record.Refused && len(call.write.Events) == 0 {
+		return // It was overtaken, and its client made it again after its later writes. An append never is.
 	}
 	// The others are in order among themselves, so the two neighbours stand for them all.
 	acked := call.acked[call.line]

@@ -75,6 +75,7 @@ func TestATokenThatWasRevokedOnLostDisksRebuildsNothing(t *testing.T) {
 	_, recovery := s.Recovery()
 	s.orderAs(liveAdmin, recovery) // For all that the survivor knows, it is revoked too.
 	s.expect(s.Map().Floor == 0 && len(s.Map().Tokens.Live) == 1, "the store was rebuilt")
+	s.expect(s.repeat(s.Recovery()).Code == api.Code_OK, "the order fails with a certificate too")
 }
 
 func TestARevokedTokenVouchesForNoDisk(t *testing.T) {
