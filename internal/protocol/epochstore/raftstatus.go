@@ -88,6 +88,9 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 		Term: s.log.savedTerm, Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
 		SavedMap: s.log.savedMap(), Blank: s.isBlank(),
 	}
+	if s.foreign(from) {
+		standing.Join = s.Join
+	}
 	if o := ask.Order; o != nil {
 		standing.Order, standing.KnownCluster, standing.Held = o.ID, s.knownCluster(), s.heldFrom(o.HeldFrom)
 		standing.Pledged = o.Boot == s.host.From.Boot && s.pledgeTo(o.ID)
@@ -139,6 +142,7 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 		return
 	}
 	if s.answers[standing.Asked] = a; s.foreign(from) {
+		s.noteRival(a)
 		return
 	}
 	if standing.Farewell != nil && s.farewell == nil {

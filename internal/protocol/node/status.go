@@ -21,6 +21,9 @@ func (n *Node) problems() (problems []string) {
 	} else if problem := n.store.OtherHistory(); problem != "" {
 		problems = append(problems, problem)
 	}
+	if problem := n.store.Rival(); problem != "" {
+		problems = append(problems, problem)
+	}
 	if n.log != nil {
 		problems = slices.Concat(problems, n.log.Problems(), n.detector.Problems())
 	}

@@ -58,6 +58,8 @@ type RaftStatus struct {
 	Stamp time.Duration `cbor:"2,keyasint"`
 	// Zone is how the sender was started.
 	Zone string `cbor:"3,keyasint,omitempty"`
+	// Join is the sender's --join list, if the asker is in another cluster.
+	Join []string `cbor:"201,keyasint,omitempty"`
 	// MapVersion and History are those of the sender's map, or 0 if it has none.
 	MapVersion uint64 `cbor:"4,keyasint,omitempty"`
 	History    uint64 `cbor:"17,keyasint,omitempty"`

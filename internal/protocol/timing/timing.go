@@ -253,6 +253,8 @@ const (
 	DetourAfter = 2 * time.Second
 	// UnaskedMapGap is how often a node sends its map to a writer that has long been silent.
 	UnaskedMapGap = 2 * time.Second
+	// RivalMemory is how long a call from another cluster with the same founders is reported.
+	RivalMemory = 10 * time.Second
 	// RaftStatusMemory is how long an answer stands for who is at an address, and how long
 	// the store may be unavailable before a node asks every member why.
 	RaftStatusMemory = time.Second
