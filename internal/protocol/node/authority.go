@@ -25,6 +25,8 @@ import (
 // Members that are cut off don't count those that join meanwhile. So until a new member is introduced
 // to half of the older ones (shardmap/introduced.go), a revocation needs half of those as well.
 //
+// lab/model/authority has a model of these rules. Change that first.
+//
 // How many revocations a node knows of is counted as access.Tokens.Spent, which only grows.
 
 const tokenInDoubt = "this node is out of touch with most of the cluster, or was paused, so it can't tell that the token is still good"
@@ -152,7 +154,8 @@ func (n *Node) weighAnswers(now time.Duration) {
 		}
 		return 0
 	}
-	spent := func(id shardmap.NodeID) uint64 { return answerOf(id).Spent }
+	// A map from before a revocation may lack members and voters that have yet to hear of it.
+	spent := func(id shardmap.NodeID) uint64 { return min(answerOf(id).Spent, m.Tokens.Spent()) }
 	members, voters := m.Members, m.VoterList()
 	most := func(of []shardmap.Member) int { return len(of)/2 + 1 }
 

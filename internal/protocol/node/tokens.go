@@ -11,7 +11,13 @@ const needsCertificate = "this order takes effect without a quorum, so no node c
 // ChangeTokens proposes a change that the token with the serial by has asked for, and which
 // may be lost. The node only keeps the tokens: checking them is for whoever opens its sessions.
 func (n *Node) ChangeTokens(c access.Change, by access.TokenID) {
-	n.store.Propose(shardmap.Command{Tokens: &c, By: by})
+	command := shardmap.Command{Tokens: &c, By: by}
+	// Any map with a token will have today's members, so the first token introduces them. Otherwise a node that
+	// joined just after it would count towards a revocation, though most members might not know of that node.
+	if m := n.host.Map; m != nil && m.Tokens.Issued == 0 {
+		command.Introduce = m.Unintroduced()
+	}
+	n.store.Propose(command)
 }
 
 // propose proposes a command in the name of the session's token, so that it does nothing if that is revoked.

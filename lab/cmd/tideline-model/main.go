@@ -13,11 +13,12 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/lab/model"
+	"github.com/harborline/tideline/lab/model/authority"
 	"github.com/harborline/tideline/lab/model/recovery"
 	"github.com/harborline/tideline/lab/model/restart"
 )
 
-var searches = slices.Concat(restart.Searches, recovery.Searches())
+var searches = slices.Concat(restart.Searches, recovery.Searches(), authority.Searches)
 
 func main() {
 	list := flag.Bool("list", false, "print the names of the searches, and run none")

@@ -145,6 +145,9 @@ var All = []Mutant{
 		{"protocol/epochstore/order.go", "a.from.Boot != p.Boot", "false"},
 		{"protocol/epochstore/raftstatus.go", "o.Boot == s.host.From.Boot && ", ""},
 	}},
+	{"9c", "init founds a cluster although a founder is in one", []Edit{
+		{"protocol/epochstore/found.go", `if a.KnownCluster != "" {`, "if false {"},
+	}},
 	{"11a", "the horizon moves before the retention is over", []Edit{
 		{"protocol/shardmap/retention.go", "Marks[0].Age >= m.Settings.Retention", "Marks[0].Age >= m.Settings.Retention/2-timing.CursorSlack"},
 	}},
@@ -341,6 +344,12 @@ var All = []Mutant{
 	}},
 	{"22g", "a revocation counts members that the others have not heard of", []Edit{
 		{"protocol/shardmap/introduced.go", "for size := shortest;", "for size := max(shortest, len(m.Members));"},
+	}},
+	{"22h", "a node counts who knows of a revocation by a map from before it", []Edit{
+		{"protocol/node/authority.go", "min(answerOf(id).Spent, m.Tokens.Spent())", "answerOf(id).Spent"},
+	}},
+	{"22i", "the first token introduces no member", []Edit{
+		{"protocol/node/tokens.go", "command.Introduce = m.Unintroduced()", ""},
 	}},
 	{"23a", "a lone survivor runs an epoch store", []Edit{
 		{"protocol/epochstore/check.go", " || s.host.Map.IsLone()", ""},

@@ -232,3 +232,37 @@ func TestANodeThatStartsOrJoinsHoldsNoLease(t *testing.T) {
 		})
 	}
 }
+
+// The cut comes before the epoch store's leader has seen who knows of which members.
+func TestMembersThatAreCutOffJustAfterTheFirstTokenMissNoRevocation(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	larger := s.Others(s.Leader(), slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == s.Leader() })[0])
+	s.ProposeTokens(access.Change{Create: &access.Token{Serial: revokedAdmin, Name: "revoked"}})
+	s.ProposeTokens(access.Change{Create: &access.Token{Serial: liveAdmin, Name: "live"}})
+	s.ProposeTokens(access.Change{Revoke: revokedAdmin})
+	s.until(func() bool {
+		return !slices.ContainsFunc(larger, func(n *sim.Node) bool { return n.Map().Tokens.Spent() == 0 })
+	})
+	s.revokeDuringCut(larger...)
+	s.AddNode()
+	s.Isolate(larger...)
+	s.until(func() bool { return len(s.Map().Members) == 6 })
+	s.Run(3 * timing.RevocationWait)
+	s.expect(s.accepts(larger[0], liveAdmin) && !enforces(2, s.Nodes...), "the revocation counts as enforced")
+}
+
+// A node hears of the revocation from the others' questions, while its map still lacks a member that misses it.
+func TestANodeWithAnOldMapEnforcesNoRevocation(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{})
+	s.Run(time.Second)
+	behind := s.Others(s.Leader())[0]
+	s.Drop(all(to(behind), func(m sim.Message) bool { return raft(m) || standings(m) }))
+	newcomer := s.AddNode()
+	s.Run(3 * time.Second)
+	s.expect(s.accepts(newcomer, liveAdmin) && len(behind.Map().Members) == 3, "the story is not staged")
+	s.Isolate(newcomer)
+	s.ChangeTokens(access.Change{Revoke: liveAdmin}, newcomer, behind)
+	s.until(func() bool { return enforces(2, s.Nodes...) })
+	s.expect(s.pingAbout(behind, liveAdmin).TokenRevoked, "the node with the old map has not heard of the revocation")
+	s.expect(!s.accepts(newcomer, liveAdmin), "the newcomer accepts the token")
+}

@@ -1,0 +1,107 @@
+package authority
+
+// committing returns the state in which the log has one more entry. No node need know of it yet.
+func (c *cluster) committing(op operation, n id) state {
+	next := c.state
+	next.log[next.entries] = entry{op, n}
+	next.entries++
+	return next
+}
+
+// changeMap commits the revocation, or a change of members or voters.
+func (c *cluster) changeMap() {
+	m := c.newest()
+	if !m.revoked {
+		c.steps.Add(c.committing(revoke, 0), "the revocation is committed")
+	}
+	c.changeVoters(m)
+	if n := id(m.joined); c.left.joins > 0 {
+		next := c.committing(join, n)
+		next.left.joins--
+		next.nodes[n] = node{status: running, version: next.entries}
+		c.steps.Add(next, "%v joins", n)
+	}
+	for n := range id(maxNodes) {
+		if c.left.removals > 0 && m.members.has(n) && (!m.voters.has(n) || m.voters.size() > 2 && c.mayChangeVoters(m)) {
+			next := c.committing(remove, n)
+			next.left.removals--
+			if c.config.flaw != removedWhileRunning {
+				next.nodes[n] = node{}
+			}
+			c.steps.Add(next, "%v is removed", n)
+		}
+	}
+}
+
+func (c *cluster) mayChangeVoters(m clusterMap) bool {
+	return c.answering(func(n id) bool { return c.nodes[n].version >= m.votersSince }).isMostOf(m.voters)
+}
+
+func (c *cluster) changeVoters(m clusterMap) {
+	if c.left.voterChanges == 0 || !c.mayChangeVoters(m) {
+		return
+	}
+	tooMany := m.voters.size() > foundingVoters
+	for n := range id(maxNodes) {
+		if !m.members.has(n) || m.voters.has(n) != tooMany {
+			continue
+		}
+		op, verb := promote, "promoted"
+		if tooMany {
+			op, verb = demote, "demoted"
+		}
+		next := c.committing(op, n)
+		next.left.voterChanges--
+		c.steps.Add(next, "%v is %s", n, verb)
+	}
+}
+
+// introduce commits that the members of some map are introduced, once half of each list have that map.
+func (c *cluster) introduce() {
+	if c.left.introductions == 0 {
+		return
+	}
+	newest := c.newest()
+	for version := range c.entries + 1 {
+		last := id(c.maps[version].joined - 1)
+		have := c.answering(func(n id) bool { return c.nodes[n].version >= version })
+		if !newest.introduced.has(last) && (c.reachedByHalf(newest, have) || c.config.flaw == introducedUnheard) {
+			next := c.committing(introduce, last)
+			next.left.introductions--
+			c.steps.Add(next, "the members up to %v are introduced", last)
+		}
+	}
+}
+
+// learn gives a node the next map, or the news of the revocation ahead of its map. A node that knows needs no lease.
+func (c *cluster) learn(n id) {
+	self := c.nodes[n]
+	if self.version < c.entries {
+		next := c.state
+		if next.nodes[n].version++; c.maps[self.version+1].revoked {
+			next.nodes[n] = node{status: self.status, version: self.version + 1}
+		}
+		c.steps.Add(next, "%v gets map %d", n, self.version+1)
+	}
+	if c.newest().revoked && !c.knows(n) {
+		next := c.state
+		next.nodes[n] = node{status: self.status, version: self.version, told: true}
+		c.steps.Add(next, "%v is told of the revocation, ahead of its map", n)
+	}
+}
+
+// restart puts a node on the oldest disk that it had, from which learn gives any later one, or has it catch up.
+func (c *cluster) restart(n id) {
+	next := c.state
+	if c.nodes[n].status == behind {
+		next.nodes[n] = node{status: running, version: c.entries}
+		c.steps.Add(next, "%v catches up", n)
+	} else if c.left.oldDisks > 0 {
+		next.left.oldDisks--
+		next.nodes[n] = node{status: behind}
+		for !c.maps[next.nodes[n].version].members.has(n) {
+			next.nodes[n].version++
+		}
+		c.steps.Add(next, "%v restarts on an OLD COPY of its disk", n)
+	}
+}

@@ -1,0 +1,79 @@
+package authority
+
+import "github.com/harborline/tideline/lab/model"
+
+// A flaw breaks one rule on purpose.
+type flaw uint8
+
+const (
+	none flaw = iota
+	noWait
+	countsFromTheAnswer
+	relayedLeaseIsNew
+	halfRenews
+	establishedByVoters
+	establishedByMembers
+	oldDiskAnswers
+	countsNewerMaps
+	onlyTheNewestList
+	introducedUnheard
+	firstTokenIntroducesNobody
+	judgesByAnOldMap
+	// removedWhileRunning is an operator's mistake: the documents say to stop a node before it is removed.
+	removedWhileRunning
+)
+
+// Each flaw is searched within bounds in which the real rules are searched too, so it is the flaw that causes its violation.
+var (
+	fourNodes    = config{founders: 4, budget: budget{oldDisks: 1, questions: 2, relays: 2}}
+	fiveNodes    = config{founders: 5, budget: budget{oldDisks: 1, questions: 1, relays: 1}}
+	smallJoin    = config{founders: 3, budget: budget{joins: 1, introductions: 1, oldDisks: 1, questions: 1, relays: 1}}
+	largeJoin    = config{founders: 5, budget: budget{joins: 1, introductions: 1, questions: 1}}
+	removal      = config{founders: 5, budget: budget{removals: 1, questions: 1}}
+	movedVote    = config{founders: 4, budget: budget{voterChanges: 2, questions: 1}}
+	twoJoins     = config{founders: 4, budget: budget{joins: 2, introductions: 2, questions: 1}}
+	replacement  = config{founders: 5, budget: budget{joins: 1, removals: 1, introductions: 1, questions: 1}}
+	twoRemovals  = config{founders: 6, budget: budget{removals: 2, questions: 1}}
+	voteOfFive   = config{founders: 5, budget: budget{voterChanges: 2, questions: 1}}
+	joinAndDisks = config{founders: 5, budget: budget{joins: 1, introductions: 1, oldDisks: 1, questions: 1, relays: 1}}
+	newVoter     = config{founders: 3, budget: budget{joins: 2, voterChanges: 2, introductions: 1, questions: 1}}
+)
+
+// Searches has those of the real rules, and then one for each flaw.
+var Searches = []model.Search{
+	fourNodes.search("four-nodes", none),
+	fiveNodes.search("five-nodes", none),
+	smallJoin.search("fourth-joins", none),
+	largeJoin.search("sixth-joins", none),
+	removal.search("removal", none),
+	movedVote.search("moved-vote", none),
+	twoJoins.wideSearch("two-joins"),
+	replacement.wideSearch("replacement"),
+	twoRemovals.wideSearch("two-removals"),
+	voteOfFive.wideSearch("moved-vote-of-five"),
+	joinAndDisks.wideSearch("sixth-joins-and-an-old-disk"),
+	newVoter.wideSearch("newcomer-gets-a-vote"),
+
+	fourNodes.search("flaw/no-wait", noWait),
+	fourNodes.search("flaw/counts-from-the-answer", countsFromTheAnswer),
+	fourNodes.search("flaw/relayed-lease-is-new", relayedLeaseIsNew),
+	fourNodes.search("flaw/half-renews", halfRenews),
+	fourNodes.search("flaw/established-by-members", establishedByMembers),
+	fourNodes.search("flaw/old-disk-answers", oldDiskAnswers),
+	fiveNodes.search("flaw/established-by-voters", establishedByVoters),
+	movedVote.search("flaw/counts-newer-maps", countsNewerMaps),
+	largeJoin.search("flaw/only-the-newest-list", onlyTheNewestList),
+	largeJoin.search("flaw/introduced-unheard", introducedUnheard),
+	largeJoin.search("flaw/first-token-introduces-nobody", firstTokenIntroducesNobody),
+	smallJoin.search("flaw/judges-by-an-old-map", judgesByAnOldMap),
+	removal.search("beyond/removed-while-running", removedWhileRunning),
+}
+
+func (c config) search(name string, f flaw) model.Search {
+	c.flaw = f
+	return model.Search{Name: "authority/" + name, Unsafe: f != none, Quick: true, Explore: c.explore}
+}
+
+func (c config) wideSearch(name string) model.Search {
+	return model.Search{Name: "authority/" + name, Explore: c.explore}
+}
