@@ -53,7 +53,7 @@ var healthHeuristics = []Heuristic{
 			{"protocol/detector/detector.go", " || d.clock-s.beatAt > allowed+timing.SilentLane", ""},
 		}},
 	{"margin-for-general-delay", "packet loss everywhere is blamed on one node after another",
-		story("TestPacketLossEverywhereMovesNothingOnceItIsKnown"), []Edit{
+		story("TestLightPacketLossEverywhereMovesNothingOnceItIsKnown"), []Edit{
 			{"protocol/detector/pings.go", "min(general, inNetwork)", "min(0*general, inNetwork)"},
 		}},
 	{"keep-for-follower", "packet loss leaves followers behind, which costs an epoch each time",
@@ -79,7 +79,7 @@ var healthHeuristics = []Heuristic{
 
 	// Finding a slow node.
 	{"lag-median", "a node is blamed though most are as slow",
-		story("TestWhenMostNodesAreSlowNoneIsBlamed"), []Edit{
+		story("TestWhenMostNodesAreFarNoneIsBlamed"), []Edit{
 			{"protocol/health/lag.go", "others[len(others)/2]", "others[0]"},
 		}},
 	{"lag-mean", "general packet loss gets one node after another blamed",

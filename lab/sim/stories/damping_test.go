@@ -33,6 +33,15 @@ func TestWhenMostNodesAreSlowNoneIsBlamed(t *testing.T) {
 	atMost(s, "epochs", s.epochsIn(3*time.Second), 0)
 }
 
+// A delay that is there from the start doesn't count as a queue, so only the comparison with the median excuses it.
+func TestWhenMostNodesAreFarNoneIsBlamed(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: five.Nodes, Shards: five.Shards, Unfounded: true})
+	s.delay(20*time.Millisecond, all(from(s.Nodes[:3]...), on(peer.Replication)))
+	s.startAndInit()
+	s.until(func() bool { return s.Map() != nil && int(s.epochs()) >= five.Shards })
+	atMost(s, "epochs", s.epochsIn(10*time.Second), 0)
+}
+
 func TestTwoNodesThatAreAboutAsSlowDoNotTakeTurns(t *testing.T) {
 	s := begin(t, five)
 	s.Run(16 * time.Second) // Until the homes are first ordered by load, which moves a shard whose first home is relieved.

@@ -144,13 +144,22 @@ func TestWritersArePlacedByLoad(t *testing.T) {
 	s.expect(s.epochs() == epochs, "writers went on moving")
 }
 
+func TestPacketLossEverywhereMovesNothingOnceItIsKnown(t *testing.T) {
+	losePacketsEverywhere(t, 20*time.Millisecond)
+}
+
+// Most connections are prompt at any moment, so a few stalls of one node's make it stand out.
+func TestLightPacketLossEverywhereMovesNothingOnceItIsKnown(t *testing.T) {
+	losePacketsEverywhere(t, 80*time.Millisecond)
+}
+
 // TCP turns packet loss into stalls of one connection at a time, for one retransmission
 // timeout or two. After two the connection is replaced, and what it held is lost.
-func TestPacketLossEverywhereMovesNothingOnceItIsKnown(t *testing.T) {
+func losePacketsEverywhere(t *testing.T, every time.Duration) {
 	s := begin(t, five)
 	s.trickle()
 	s.Run(15 * time.Second)
-	s.Every(20*time.Millisecond, func() {
+	s.Every(every, func() {
 		sender := s.Nodes[s.Rand.IntN(len(s.Nodes))]
 		receiver := s.Others(sender)[s.Rand.IntN(len(s.Nodes)-1)]
 		lane := []peer.Lane{peer.Control, peer.Replication}[s.Rand.IntN(2)]
