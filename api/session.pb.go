@@ -3138,6 +3138,8 @@ type NodeStatus struct {
 	History uint64 `protobuf:"fixed64,200,opt,name=history,proto3" json:"history,omitempty"`
 	// The node's --join.
 	Join []string `protobuf:"bytes,201,rep,name=join,proto3" json:"join,omitempty"`
+	// The address that the node's map has for it, while it waits to be known at this one. It lists no members meanwhile.
+	MovedFrom string `protobuf:"bytes,202,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
 	// Why this node's disk may lack history that its peers can give it, or empty if it doesn't.
 	// Until it is empty, /readyz fails.
 	Incomplete string `protobuf:"bytes,160,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
@@ -3419,6 +3421,13 @@ func (x *NodeStatus) GetJoin() []string {
 		return x.Join
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetMovedFrom() string {
+	if x != nil {
+		return x.MovedFrom
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetIncomplete() string {
@@ -4204,7 +4213,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xdf\v\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xff\v\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -4246,7 +4255,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\btrimming\x18\x8c\x01 \x01(\bR\btrimming\x12\"\n" +
 	"\funix_seconds\x18\x8d\x01 \x01(\x03R\vunixSeconds\x12\x19\n" +
 	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x12\x13\n" +
-	"\x04join\x18\xc9\x01 \x03(\tR\x04join\x12\x1f\n" +
+	"\x04join\x18\xc9\x01 \x03(\tR\x04join\x12\x1e\n" +
+	"\n" +
+	"moved_from\x18\xca\x01 \x01(\tR\tmovedFrom\x12\x1f\n" +
 	"\n" +
 	"incomplete\x18\xa0\x01 \x01(\tR\n" +
 	"incomplete\x12'\n" +

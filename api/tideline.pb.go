@@ -2894,7 +2894,7 @@ type NodeSummary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	// "active", "away", "draining", or "joining" if it is not yet a member.
+	// "active", "away", "draining", "joining" if it is not yet a member, or "apart" if it is in another history or cluster.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Whether it answered. If not, the figures from repair_backlog on are unknown.
 	Up bool `protobuf:"varint,4,opt,name=up,proto3" json:"up,omitempty"`

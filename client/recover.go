@@ -114,13 +114,19 @@ func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.Nod
 	refuse := func(format string, args ...any) (*api.Order, *api.NodeStatus, error) {
 		return nil, nil, fmt.Errorf("nothing was changed: %w", &clientcore.Error{Cause: ErrConflict, Detail: fmt.Sprintf(format, args...)})
 	}
-	newest = slices.MaxFunc(s.Nodes, func(a, b *api.NodeStatus) int { return cmp.Compare(a.MapVersion, b.MapVersion) })
-	if newest.MapVersion == 0 {
+	newest = slices.MaxFunc(s.Nodes, func(a, b *api.NodeStatus) int {
+		return cmp.Or(cmp.Compare(a.MapVersion, b.MapVersion), cmp.Compare(a.SavedMapVersion, b.SavedMapVersion))
+	})
+	if newest.MapVersion == 0 && newest.MovedFrom == "" {
 		return refuse("no node that answers has a map, so there is nothing to go on from")
 	}
-	boots := map[string]uint64{}
+	order = newOrder()
+	order.Lost, order.Above = slices.Compact(slices.Sorted(slices.Values(o.Lost))), o.Above
+	accounted := slices.Clone(o.Lost)
 	for _, n := range s.Nodes {
-		boots[n.Address] = n.Boot
+		if n.MovedFrom != "" && n.Cluster == newest.Cluster || findMember(newest.Members, n.Address) != nil && !slices.Contains(o.Lost, n.Address) {
+			order.Nodes, accounted = append(order.Nodes, &api.Order_Party{Address: n.Address, Boot: n.Boot}), append(accounted, n.MovedFrom)
+		}
 		own := findMember(n.Members, n.Address)
 		switch {
 		case own == nil:
@@ -136,18 +142,11 @@ func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.Nod
 		switch why := s.Silent[addr]; {
 		case errors.Is(why, clientcore.ErrOtherHistory):
 			return refuse("%s has been recovered apart from %s: stop one of them", addr, newest.Address)
-		case slices.Contains(o.Lost, addr):
+		case slices.Contains(accounted, addr):
 		case findMember(newest.Members, addr) != nil:
 			return refuse("%s doesn't answer, and may have a newer map or last copies: start it, or add it to --lost if its disk is gone for good", addr)
 		default:
 			return refuse("%s doesn't answer, and may have an epoch store that works: start it, or mend the network. Leave it out of --addr only if it is no member", addr)
-		}
-	}
-	order = newOrder()
-	order.Lost, order.Above = slices.Compact(slices.Sorted(slices.Values(o.Lost))), o.Above
-	for _, m := range newest.Members {
-		if !slices.Contains(o.Lost, m.Address) {
-			order.Nodes = append(order.Nodes, &api.Order_Party{Address: m.Address, Boot: boots[m.Address]})
 		}
 	}
 	return order, newest, nil

@@ -46,6 +46,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Disks that fill, and runs that last](long-runs.md)
 - [Modelling a shard's recovery](modelling-recovery.md)
 - [Modelling the restart check](modelling-the-restart-check.md)
+- [A disk may start at a new address, and a whole cluster that does so is a new history](moving-disks.md)
 - [One DNS name for each service](names-in-dns.md)
 - [Making old epochs cheap](old-epochs.md)
 - [Packs and the directory share one sorted file format of our own](pack-format.md)

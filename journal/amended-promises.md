@@ -126,3 +126,9 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** nothing is given up before `accept-loss --yes`, watchers then resync, and no position or incarnation is reused.
 - **New:** nothing is given up before `accept-loss --yes` or `recover`, watchers then resync, and no position or incarnation is reused within a line of histories. Status never advises `recover`. Each recovery begins a history, which no node, Go client or cursor takes for another: a cursor from beyond its fork, or from a sibling, gets one resync. Its incarnations exceed the clock's floor, and `--above`.
 - **Why:** no node can know that a quorum is gone, and two recoveries from one disk share nothing by which to order their numbers ([recovering by command](recovering-by-command.md)). In promise 73, "a rebuild" is now `recover`.
+
+## 63: another node's directory
+
+- **Old:** another node's directory is refused.
+- **New:** a copy of a directory is refused if it reaches that directory's node. A directory may move to a new address, one while the cluster runs or all while it is stopped, and loses nothing.
+- **Why:** a cluster whose machines were renumbered could not start ([moving disks](moving-disks.md)). A stopped node's directory at another address can't be told from a move.

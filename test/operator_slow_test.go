@@ -30,7 +30,7 @@ func TestARebuildWaitsForEveryAddressAndShowsTheTokensFirst(t *testing.T) {
 	eventually(t, "the epoch store is lost", func() bool {
 		return strings.Contains(strings.Join(c.run("status", certs)[0].Problems, " "), "has no quorum")
 	})
-	if tokens := c.run("token", "list", certs); !slices.ContainsFunc(tokens, func(l line) bool { return l.Name == "leaked" }) {
+	if tokens := c.run("token", "list", "--unconfirmed", certs); !slices.ContainsFunc(tokens, func(l line) bool { return l.Name == "leaked" }) {
 		t.Errorf("the tokens that a rebuild would keep are listed as %v", tokens)
 	}
 

@@ -40,7 +40,8 @@ func newServeCommand(prepare ...func(*server.Config) error) *cobra.Command {
 		Short: "Run one node",
 		Long: `Run one node. With an empty data directory it waits to join the cluster of the nodes in
 --join. It never founds one: start three nodes or more, and run 'tideline init' once.
-The same command restarts a node, replaces a wiped one, or adds a new one.
+The same command restarts a node, replaces a wiped one, or adds a new one. A node may
+start at a new address. If most do so at once, --join must list all the new addresses.
 
 Clients and other nodes both use the --listen port. On SIGTERM or Ctrl-C the node
 hands its shards over before it exits.

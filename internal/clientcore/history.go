@@ -48,7 +48,7 @@ func (s *Session) followHistory(r *api.Routes) {
 	if s.version > r.Histories[own+1].GetForkedAt() && s.healthyLinks() > 0 {
 		return
 	}
-	s.world.Log.Warn("the cluster has been recovered, and goes on as a new history", "history", fmt.Sprintf("%016x", historyOf(r.Histories)))
+	s.world.Log.Warn("the cluster has been recovered or moved, and goes on as a new history", "history", fmt.Sprintf("%016x", historyOf(r.Histories)))
 	s.histories, s.version = r.Histories, 0
 	for _, n := range append(slices.Clone(s.nodes), &s.side.node) {
 		if n.link.joined() {

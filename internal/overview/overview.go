@@ -77,6 +77,9 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 	}
 	for _, answer := range s.Nodes {
 		n := node(answer.Address)
+		if hasMap(answer) && !sharesHistory(answer, newest) && !IsMember(newest, answer.Address) {
+			n.State = "apart"
+		}
 		n.Up, n.DiskBytes = true, answer.DiskBytes
 		n.RepairBacklog, n.RepairShards = answer.RepairBacklog, answer.RepairShards
 		n.OldestCheckMs, n.ScrubPeriodMs = answer.OldestCheckMs, answer.ScrubPeriodMs

@@ -24,11 +24,11 @@ func Writer(shard *api.ShardStatus) string {
 
 // Shards describes each shard by the newest map, with as many of its newest epochs as a status lists.
 func Shards(s client.Status) []*api.ShardSummary {
-	shards := shardStates(s)
-	for i, shard := range Newest(s).Shards {
+	shards, newest := shardStates(s), Newest(s)
+	for i, shard := range newest.Shards {
 		// Only the nodes that hold a shard list its older epochs.
 		for _, n := range s.Nodes {
-			if i < len(n.Shards) && OpenSegment(n.Shards[i]).GetEpoch() == OpenSegment(shard).GetEpoch() && len(n.Shards[i].Segments) > len(shard.Segments) {
+			if i < len(n.Shards) && sharesHistory(n, newest) && OpenSegment(n.Shards[i]).GetEpoch() == OpenSegment(shard).GetEpoch() && len(n.Shards[i].Segments) > len(shard.Segments) {
 				shard = n.Shards[i]
 			}
 		}
@@ -46,8 +46,8 @@ func shardStates(s client.Status) []*api.ShardSummary {
 	for i, shard := range newest.Shards {
 		state := &api.ShardSummary{Shard: shard.Shard, Homes: shard.Homes, Horizon: shard.Horizon}
 		for _, n := range s.Nodes {
-			if i >= len(n.Shards) {
-				continue // The node has no map yet.
+			if i >= len(n.Shards) || !sharesHistory(n, newest) {
+				continue // The node has no map yet, or speaks of other shards.
 			}
 			said := n.Shards[i]
 			state.Next = max(state.Next, said.Applied)

@@ -25,7 +25,7 @@ func splitProblems(s client.Status) []string {
 func Apart(s client.Status) (others []string) {
 	newest := Newest(s)
 	for _, n := range s.Nodes {
-		if hasMap(n) && (n.Cluster != newest.Cluster || n.History != newest.History || !IsMember(newest, n.Address)) {
+		if hasMap(n) && (!sharesHistory(n, newest) || !IsMember(newest, n.Address)) {
 			others = append(others, n.Address)
 		}
 	}
@@ -40,3 +40,7 @@ func Apart(s client.Status) (others []string) {
 }
 
 func hasMap(n *api.NodeStatus) bool { return len(n.Members) > 0 }
+
+func sharesHistory(a, b *api.NodeStatus) bool {
+	return a.Cluster == b.Cluster && a.History == b.History
+}

@@ -165,6 +165,9 @@ func (c *Cluster) AddNode() *Node {
 	return n
 }
 
+// AddMachine adds a machine, and doesn't start it.
+func (c *Cluster) AddMachine() *Node { return c.newNode() }
+
 // WaivePromises stops the checkers, before a script destroys more than the
 // promises allow for. From then on the script must say what it expects.
 func (c *Cluster) WaivePromises() { c.checker.Waive() }

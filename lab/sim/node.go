@@ -91,6 +91,13 @@ func (n *Node) Zone() string { return n.zone }
 // SetZone changes the flag for the next Start.
 func (n *Node) SetZone(zone string) { n.zone = zone }
 
+// MoveDiskTo crashes both machines, and gives this one's disk to the other. This one gets an empty disk, and stays down.
+func (n *Node) MoveDiskTo(to *Node) {
+	to.Crash()
+	to.Disk, to.zone, to.identities, n.identities = n.Disk, n.zone, append(to.identities, n.identities...), nil
+	n.Wipe()
+}
+
 // ID returns the identity on the node's disk, or 0.
 func (n *Node) ID() shardmap.NodeID { return shardmap.NodeID(n.Disk.Identity().Node) }
 

@@ -20,7 +20,7 @@ type fenceRequest struct {
 // noteFence keeps a StatusRequest until its fence is synced, in the place of any earlier
 // one from the same address.
 func (s *Store) noteFence(from peer.Sender, ask peer.StatusRequest) {
-	if ask.Fence <= s.log.savedTerm || s.host.Map == nil || from.Cluster != s.host.Map.Cluster || s.isApart(from) {
+	if ask.Fence <= s.log.savedTerm || s.host.Map == nil || !s.Heeds(from) {
 		return
 	}
 	s.fenceRequests = slices.DeleteFunc(s.fenceRequests, func(r fenceRequest) bool { return r.from.Addr == from.Addr })

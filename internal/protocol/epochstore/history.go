@@ -18,10 +18,13 @@ import (
 //     from no later than the fork;
 //   - otherwise stops if its disk was given up, so that no client takes the old history for the cluster; and
 //   - otherwise stays where it is, and says so.
+//
+// But a node whose own epoch store works always stays: the operator was wrong, and this side has writes of its own.
 
 var errGivenUp = errors.New("`tideline recover` has given up this node's disk, and the cluster has gone on as a new history." +
 	" The disk is from after the fork, so it may have acknowledged writes that the cluster lacks: keep it if you want those." +
-	" To add the node again, start it with an empty data directory or, so that its older records are used, delete only the identity.* files")
+	" If the recovery was a mistake, stop every node of the new history, and start this one again as it is." +
+	" Otherwise, to add the node again, start it with an empty data directory or, so that its older records are used, delete only the identity.* files")
 
 // A call is the last that was heard from an address.
 type call struct {
@@ -30,19 +33,16 @@ type call struct {
 	at      time.Duration
 }
 
-// isApart reports whether a message is from a node of this cluster that is in another history, or has no map.
-func (s *Store) isApart(from peer.Sender) bool { return from.History != s.host.From.History }
-
 // askSoon has the next round of questions include an address.
 func (s *Store) askSoon(addr string) {
-	if !slices.Contains(s.toAsk, addr) {
+	if addr != "" && !slices.Contains(s.toAsk, addr) {
 		s.toAsk = append(s.toAsk, addr)
 	}
 }
 
 // consider takes up a map that a peer has sent, if it is newer.
 func (s *Store) consider(m *shardmap.Map) {
-	own := s.host.Map
+	own := s.known()
 	if m.Cluster != own.Cluster || s.isSwitching() {
 		return
 	}
@@ -50,16 +50,33 @@ func (s *Store) consider(m *shardmap.Map) {
 		s.publish(m)
 		return
 	}
-	forkedAt, descends := m.ForkedFrom(own.History())
+	fork, descends := m.ChildOf(own.History())
 	_, givenUp := m.Tombstone(s.host.ID())
-	switch _, lastIndex := s.log.last(); {
+	switch lastTerm, lastIndex := s.log.last(); {
 	case !descends || s.log.savingSince != 0 || s.Retiring():
-	case givenUp && max(own.Version, lastIndex) > forkedAt:
+	case s.host.Map != nil && m.History() != s.pledge.order && s.mayStillWork():
+	case givenUp && max(own.Version, lastIndex) > fork.ForkedAt:
 		s.err = errGivenUp
-	case own.Version <= forkedAt && s.admits(m):
-		s.host.Log.Warn("following a recovery, into a new history", "history", fmt.Sprintf("%016x", m.History()))
+	case own.Version > fork.ForkedAt, fork.LastTerm != 0 && older(fork.LastTerm, fork.ForkedAt, lastTerm, lastIndex):
+	case s.admits(m) || s.host.Map == nil && s.hasMember(m):
+		s.host.Log.Warn("following the cluster into a new history", "history", fmt.Sprintf("%016x", m.History()))
 		s.begin(m, m.History() == s.pledge.order)
 	}
+}
+
+// mayStillWork reports, once a descendant is known, whether this node's history may have outlived its recovery.
+// If it has, that stands for the rest of the boot, so that no later outage ends it.
+func (s *Store) mayStillWork() bool {
+	s.outlived = s.outlived || s.Available()
+	for _, a := range s.whereabouts {
+		if a.Available && s.isRecent(a) {
+			return true
+		}
+	}
+	if s.raft == nil { // It has just started, and any member that runs has soon answered.
+		return s.host.Now()-s.availableAt < timing.RaftStatusMemory/2
+	}
+	return s.outlived || !s.LongUnavailable()
 }
 
 // isSwitching reports whether the first map of another history is on its way to the disk.
@@ -77,9 +94,11 @@ func (s *Store) begin(m *shardmap.Map, witnessed bool) {
 	s.log.own = s.log.own || witnessed
 	s.log.begin(m, func() {
 		clear(s.answers)
+		clear(s.whereabouts)
 		clear(s.visits)
+		s.outlived = false
 		s.fence, s.fenceRequests, s.farewell, s.lastAsk, s.otherHistory = 0, nil, nil, 0, call{}
-		if s.publish(m); !witnessed || m.IsLone() {
+		if s.publish(m); s.host.Map != m || !witnessed || m.IsLone() {
 			return
 		}
 		s.startRaft(m.Term)
@@ -95,6 +114,6 @@ func (s *Store) OtherHistory() string {
 	if c.at == 0 || s.host.Now()-c.at > timing.RaftStatusMemory {
 		return ""
 	}
-	return fmt.Sprintf("%s is in history %016x, and this node in %016x, since `tideline recover` was run on one side only."+
-		" Each has writes of its own: choose one, and stop the other's nodes", c.addr, c.history, s.host.From.History)
+	return fmt.Sprintf("%s is in history %016x, and this node in %016x, since one side has been recovered, or copied to other addresses."+
+		" Each has writes of its own: choose one, and stop the other's nodes", c.addr, c.history, s.known().History())
 }

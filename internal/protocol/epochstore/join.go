@@ -9,17 +9,20 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// join adopts a member's map if it names this node, and otherwise asks to be added.
+// join takes up a member's map if it names this node at its address, and otherwise asks to be added or moved.
 func (s *Store) join(member peer.Sender, standing peer.RaftStatus, m *shardmap.Map) {
 	switch {
-	case s.log.applied != nil:
+	case s.log.applied != nil && (s.MovedFrom() == "" || m.Version < s.log.applied.Version || s.log.savingSince != 0):
+	case s.log.applied != nil && s.admits(m):
+		s.enter(m)
 	case !m.Has(s.host.ID()) && !s.meant(standing.Asked, m):
 		a := s.answers[standing.Asked]
 		a.stranger = true
 		s.answers[standing.Asked] = a
 	case s.admits(m):
 		s.adopt(m)
-	case s.err == nil:
+	case s.err == nil && !standing.Moved:
+		s.askSoon(m.Addr(s.host.ID())) // If this disk is a copy, its original is there.
 		s.host.To(member.Addr, peer.Control).Join = &peer.Join{Zone: s.Zone, Boot: member.Boot, Stamp: standing.Stamp}
 	}
 }
@@ -46,7 +49,7 @@ func (s *Store) enter(m *shardmap.Map) {
 		return
 	}
 	s.host.From.Cluster = m.Cluster
-	if s.publish(m); s.err == nil {
+	if s.publish(m); s.host.Map != nil {
 		s.host.Log.Info("member of a cluster", "cluster", fmt.Sprintf("%016x", m.Cluster), "members", len(m.Members), "shards", len(m.Shards))
 		s.lastAsk = 0
 		s.check()
@@ -59,6 +62,10 @@ func (s *Store) onJoin(from peer.Sender, join peer.Join) {
 	if join.Boot != s.host.From.Boot {
 		return
 	}
+	if member, ok := s.host.Map.Member(from.Node); ok {
+		s.readdress(member, from.Addr)
+		return
+	}
 	if s.host.Map.IsLone() {
 		s.takeSecond(from, join)
 		return
@@ -66,7 +73,7 @@ func (s *Store) onJoin(from peer.Sender, join peer.Join) {
 	change := shardmap.MemberChange{Op: shardmap.Join, ID: from.Node, Addr: from.Addr, Zone: join.Zone}
 	if old, taken := s.host.Map.MemberAt(from.Addr); taken {
 		_, gone := s.host.Map.Tombstone(from.Node)
-		if gone || old.ID == from.Node || s.view().Linked(s.host.ID(), old.ID) || s.view().Member(old.ID).HeardAt >= join.Stamp {
+		if gone || s.view().Linked(s.host.ID(), old.ID) || s.view().Member(old.ID).HeardAt >= join.Stamp {
 			return
 		}
 		change = shardmap.MemberChange{Op: shardmap.Replace, ID: old.ID}

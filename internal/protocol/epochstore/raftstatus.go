@@ -31,10 +31,12 @@ func (s *Store) ask() {
 	}
 	if m == nil {
 		addrs = slices.Concat(addrs, s.callers)
-	} else if adrift || s.behind {
-		for _, member := range m.Members {
+	}
+	if known := s.known(); known != nil && (adrift || s.behind) {
+		for _, member := range known.Members {
 			addrs = append(slices.Clip(addrs), member.Addr)
 		}
+		addrs = append(addrs, s.host.From.Addr) // A node that has moved is not among them.
 	}
 	// The successor of a replaced disk may have restarted, and forgotten who called.
 	if m != nil && s.Leader() == s.host.ID() {
@@ -86,7 +88,7 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	standing := &peer.RaftStatus{
 		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone,
 		Term: s.log.savedTerm, Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
-		SavedMap: s.log.savedMap(), Blank: s.isBlank(),
+		SavedMap: s.log.savedMap(), Blank: s.isBlank(), Moved: s.MovedFrom() != "",
 	}
 	if s.foreign(from) {
 		standing.Join = s.Join
@@ -95,16 +97,21 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 		standing.Order, standing.KnownCluster, standing.Held = o.ID, s.knownCluster(), s.heldFrom(o.HeldFrom)
 		standing.Pledged = o.Boot == s.host.From.Boot && s.pledgeTo(o.ID)
 	}
-	if m := s.host.Map; m != nil {
-		standing.MapVersion, standing.History, standing.Available = m.Version, m.History(), ask.Order != nil && s.Available()
+	shown := s.host.Map
+	if standing.Moved {
+		shown = s.log.applied
 	}
+	if shown != nil {
+		standing.MapVersion, standing.History = shown.Version, shown.History()
+	}
+	standing.Available = ask.Order != nil && s.host.Map != nil && s.Available()
 	standing.LastTerm, standing.LastIndex = s.log.last()
 	standing.Promoting = s.log.pendingPromotions()
 	s.keepFarewell(from, ask, standing)
 	if m := s.host.Map; ask.Survey && m != nil && m.Version >= ask.MapVersion {
 		standing.Surveyed, standing.WholeShards = true, s.WholeShards()
 	}
-	if m := s.host.Map; m != nil && m.Version > ask.MapVersion && !s.foreign(from) {
+	if shown != nil && shown.Version > ask.MapVersion && !s.foreign(from) {
 		standing.Map = s.encodedMap()
 	}
 	s.host.To(from.Addr, peer.Control).RaftStatus = standing
@@ -112,8 +119,8 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 
 // encodedMap encodes each version once, however many nodes keep asking for it.
 func (s *Store) encodedMap() []byte {
-	if s.encoded.of != s.host.Map {
-		s.encoded.of, s.encoded.bytes = s.host.Map, s.host.Map.Encode()
+	if m := s.known(); s.encoded.of != m {
+		s.encoded.of, s.encoded.bytes = m, m.Encode()
 	}
 	return s.encoded.bytes
 }
@@ -129,8 +136,17 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 	if standing.Order != 0 {
 		s.pledges[standing.Asked] = a
 	}
-	if own := s.host.Map; own != nil && !s.foreign(from) && standing.MapVersion != 0 && standing.History != own.History() {
+	if own := s.known(); own != nil && !s.foreign(from) && standing.MapVersion != 0 && standing.History != own.History() {
 		s.otherHistory = call{from.Addr, standing.History, a.at}
+		if err == nil {
+			s.consider(m)
+		}
+		return
+	}
+	if !s.foreign(from) {
+		s.noteWhereabouts(a)
+	}
+	if s.host.Map != nil && (standing.Moved || s.heedsOldAddress(a)) && !s.foreign(from) {
 		if err == nil {
 			s.consider(m)
 		}
@@ -145,7 +161,8 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 		s.noteRival(a)
 		return
 	}
-	if standing.Farewell != nil && s.farewell == nil {
+	// The disk's original may have run, at the old address, since this boot was given the farewell.
+	if standing.Farewell != nil && s.farewell == nil && !s.hasMoved {
 		s.inherit(standing.Farewell)
 	}
 	if standing.Asked == s.retirement.keeper && s.retirement.keeper != "" {

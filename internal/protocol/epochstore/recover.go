@@ -19,17 +19,21 @@ import (
 
 // Recover goes on without the members at the lost addresses. It returns nil once the new history's first map is on the disk.
 func (s *Store) Recover(o Order, lost []string, r shardmap.Recovery) error {
-	m := s.host.Map
+	m, moved := s.known(), s.MovedFrom() != ""
 	switch {
-	case m == nil:
+	case s.host.Map == nil && s.log.savingSince != 0:
+		return pendingf("%s is saving its map", s.host.From.Addr)
+	case s.host.Map == nil && !moved:
 		return fmt.Errorf("%s has no map", s.host.From.Addr)
-	case m.Includes(o.ID):
+	case m.Includes(o.ID) && !moved:
 		return nil
 	case s.Retiring():
 		return fmt.Errorf("%s is stopping", s.host.From.Addr)
-	case s.Available():
+	case s.log.savingSince != 0:
+		return pendingf("%s is saving its map", s.host.From.Addr)
+	case !moved && s.Available():
 		return hasLeader(s.host.From.Addr)
-	case !s.LongUnavailable():
+	case !moved && !s.LongUnavailable():
 		return pendingf("the epoch store has only just become unavailable to %s", s.host.From.Addr)
 	case s.newerCaller.at != 0 && s.host.Now()-s.newerCaller.at <= timing.PledgeLasts:
 		return fmt.Errorf("%s has called %s with a newer map, so the cluster has gone on with other members: mend the network", s.newerCaller.addr, s.host.From.Addr)
@@ -39,7 +43,7 @@ func (s *Store) Recover(o Order, lost []string, r shardmap.Recovery) error {
 		if !ok {
 			return fmt.Errorf("no member has the address %q: they are %s", addr, addresses(m.Members))
 		}
-		if a := s.answers[addr]; s.isHeard(member.ID) || a.from.Node == member.ID && s.isRecent(a) {
+		if s.isHeard(member.ID) || s.isRecent(s.whereabouts[member.ID]) {
 			return fmt.Errorf("%s is running with its own disk: leave it out of --lost, or stop it first", addr)
 		}
 		r.Lost = append(r.Lost, member)
@@ -55,11 +59,15 @@ func (s *Store) Recover(o Order, lost []string, r shardmap.Recovery) error {
 	if s.leavesQuorum(survivors) {
 		return errors.New("most voters are left with their disks, so the epoch store can go on and nothing need be given up: `tideline status` says what it waits for")
 	}
-	if s.log.savingSince == 0 {
-		s.host.Log.Warn("recovering, as a new history", "history", fmt.Sprintf("%016x", o.ID), "map", m.Version, "lost", addresses(r.Lost))
-		r.History = o.ID
-		s.begin(m.Recover(r).WithFound(heldBy(survivors, len(m.Shards))), true)
+	// The lost give up their addresses, which a survivor may have moved to.
+	addrs := map[shardmap.NodeID]string{}
+	for _, a := range survivors {
+		addrs[a.from.Node] = a.from.Addr
 	}
+	r.History = o.ID
+	next, _ := m.Recover(r).WithAddresses(addrs) // Each survivor has answered at an address of its own.
+	s.host.Log.Warn("recovering, as a new history", "history", fmt.Sprintf("%016x", o.ID), "map", m.Version, "lost", addresses(r.Lost))
+	s.begin(next.WithFound(heldBy(survivors, len(m.Shards))), true)
 	return pendingf("%s is saving the new map", s.host.From.Addr)
 }
 
@@ -75,19 +83,22 @@ func (s *Store) LongUnavailable() bool {
 
 // survivors returns the answer of each member that is not lost. Any of them might have had a newer map, or a last copy.
 func (s *Store) survivors(answers []answer, lost []shardmap.Member) (survivors []answer, err error) {
-	m := s.host.Map
+	m := s.known()
 	for _, member := range m.Members {
-		i := slices.IndexFunc(answers, func(a answer) bool { return a.from.Addr == member.Addr })
+		i := slices.IndexFunc(answers, func(a answer) bool { return a.from.Node == member.ID })
 		switch {
 		case slices.Contains(lost, member):
+		case i < 0 && slices.ContainsFunc(answers, func(a answer) bool { return a.from.Addr == member.Addr }):
+			return nil, fmt.Errorf("%s runs on another disk than its own: put that back, or add it to --lost", member.Addr)
 		case i < 0:
 			return nil, fmt.Errorf("%s is a member too, by the newest map: start it, or add it to --lost", member.Addr)
-		case answers[i].from.Node != member.ID:
-			return nil, fmt.Errorf("%s runs on another disk than its own: put that back, or add it to --lost", member.Addr)
 		case answers[i].MapVersion != 0 && answers[i].History != m.History():
 			return nil, fmt.Errorf("%s is in history %016x, and %s in %016x", member.Addr, answers[i].History, s.host.From.Addr, m.History())
 		case answers[i].Available:
 			return nil, hasLeader(member.Addr)
+		case s.host.Map == nil && !answers[i].Moved:
+			// Only a node that has published its map knows how long the store has been unavailable.
+			return nil, fmt.Errorf("%s has moved, and %s has not: give the order to that one", s.host.From.Addr, member.Addr)
 		case answers[i].MapVersion == 0 || answers[i].MapVersion > m.Version || len(answers[i].Held) != len(m.Shards):
 			return nil, pendingf("%s and %s have yet to agree on the map", member.Addr, s.host.From.Addr)
 		default:
@@ -99,16 +110,16 @@ func (s *Store) survivors(answers []answer, lost []shardmap.Member) (survivors [
 
 // leavesQuorum reports whether the survivors could go on as they are, if need be by an operator's word for their disks.
 func (s *Store) leavesQuorum(survivors []answer) bool {
-	voters := s.host.Map.VoterList()
-	usable, anyLost := 0, len(survivors) < len(s.host.Map.Members)
+	m := s.known()
+	usable, anyLost := 0, len(survivors) < len(m.Members)
 	for _, a := range survivors {
-		// A damaged disk can't be vouched for, so it waits for every other voter.
-		waits := anyLost && a.Damaged && !a.Checked
-		if member, _ := s.host.Map.Member(a.from.Node); member.Voter && !a.Blank && !waits {
+		// A disk that is damaged or has moved can't be vouched for, so it waits for every other voter.
+		waits := anyLost && (a.Damaged && !a.Checked || a.Moved)
+		if member, _ := m.Member(a.from.Node); member.Voter && !a.Blank && !waits {
 			usable++
 		}
 	}
-	return 2*usable > len(voters)
+	return 2*usable > len(m.VoterList())
 }
 
 // heldFrom returns what this node's disk holds of each shard, from that shard's epoch on.

@@ -121,7 +121,7 @@ func (s *Store) noteSaved(self shardmap.Member) {
 // SavedMap returns the version of a map whose voters are those on this node's disk. A draining node
 // claims only what the map has recorded, so that no drain ends before that.
 func (s *Store) SavedMap() uint64 {
-	if self, _ := s.host.Map.Member(s.host.ID()); self.State == shardmap.Draining {
+	if self, _ := s.known().Member(s.host.ID()); self.State == shardmap.Draining && s.host.Map != nil {
 		return self.Saved
 	}
 	return s.log.savedMap()

@@ -162,7 +162,7 @@ func (n *Node) Applied(shard record.ShardID) record.Offset { return n.shards[sha
 // Receive handles an envelope from another node.
 func (n *Node) Receive(e *peer.Envelope) {
 	n.store.Receive(e)
-	if n.log == nil || e.From.Cluster != n.host.From.Cluster || e.From.History != n.host.From.History {
+	if n.log == nil || !n.store.Heeds(e.From) {
 		return
 	}
 	n.noteRevocations(e)

@@ -48,6 +48,9 @@ func (n *Node) Status() *api.NodeStatus {
 	status.UnixSeconds = n.timeOfDay.read().Unix()
 	m := n.host.Map
 	if m == nil {
+		if status.MovedFrom = n.store.MovedFrom(); status.MovedFrom != "" {
+			status.SavedMapVersion = n.store.SavedMap()
+		}
 		return status
 	}
 	status.VouchableWait = slices.Concat(n.store.VouchableWait(), n.log.VouchableWait())

@@ -94,6 +94,8 @@ type RaftStatus struct {
 	Order        uint64 `cbor:"19,keyasint,omitempty"`
 	Pledged      bool   `cbor:"20,keyasint,omitempty"`
 	KnownCluster string `cbor:"12,keyasint,omitempty"`
+	// Moved means that the sender's map has it at another address, so that it takes part in nothing yet.
+	Moved bool `cbor:"202,keyasint,omitempty"`
 	// Available, in the answer to an order, says that the sender reaches a leader.
 	Available bool `cbor:"200,keyasint,omitempty"`
 	// Surveyed answers a Survey, once the sender has the asker's map. WholeShards are
@@ -114,7 +116,7 @@ type Farewell struct {
 	LastIndex uint64 `cbor:"4,keyasint"`
 }
 
-// Join asks a member to add the sender. It quotes that member's boot and Stamp,
+// Join asks a member to add the sender or, if that is a member, to give it its new address. It quotes that member's boot and Stamp,
 // so that a late one from a dead node can't evict a live one at its address.
 type Join struct {
 	Zone  string        `cbor:"1,keyasint,omitempty"`

@@ -10,11 +10,14 @@ import (
 // the same point, and may even be running still. Each recovery therefore begins a history with a random id.
 // Nodes, clients and cursors name theirs, so that two never pass for one. A cluster's first history is 0.
 
-// A History is one that a recovery has begun. Its parent is the one before it in Map.Histories.
+// A History is one that a recovery has begun, or a move of the whole cluster. Its parent is the one before it in Map.Histories.
 type History struct {
 	ID uint64 `cbor:"1,keyasint"`
 	// ForkedAt is the version of the parent's map that it went on from.
 	ForkedAt uint64 `cbor:"2,keyasint"`
+	// LastTerm is the term of that version, if the history began with a move to new addresses. That gives
+	// nothing up, so no node with a newer Raft log may follow it.
+	LastTerm uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // History returns the id of the map's history.
@@ -37,12 +40,12 @@ func (m *Map) Includes(history uint64) bool {
 	return ok
 }
 
-// ForkedFrom returns the last version of an ancestor's map that this history shares, if it has that ancestor.
-func (m *Map) ForkedFrom(history uint64) (version uint64, ok bool) {
+// ChildOf returns the history by which the map's own descends from an ancestor, if it has that ancestor.
+func (m *Map) ChildOf(history uint64) (History, bool) {
 	if g, ok := m.generation(history); ok && g < len(m.Histories) {
-		return m.Histories[g].ForkedAt, true
+		return m.Histories[g], true
 	}
-	return 0, false
+	return History{}, false
 }
 
 // Diverges reports whether a reader that has got to a cursor in some history may have seen what this

@@ -56,6 +56,8 @@ type Member struct {
 	VotedUntil uint64 `cbor:"6,keyasint,omitempty"`
 	// Introduced is set, in a cluster with tokens, once the others count it. See introduced.go.
 	Introduced bool `cbor:"18,keyasint,omitempty"`
+	// MovedAt is the version of the map in which it last changed its address while the cluster ran, or 0.
+	MovedAt uint64 `cbor:"200,keyasint,omitempty"`
 	// Saved is a version of the map that its disk has had. Only a draining member keeps it current.
 	Saved uint64 `cbor:"7,keyasint,omitempty"`
 }

@@ -1,6 +1,9 @@
 package shardmap
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Op is what a MemberChange does.
 type Op uint8
@@ -20,9 +23,11 @@ const (
 	Rezone
 	// NoteSaved records that a member's disk has a version of the map.
 	NoteSaved
+	// Readdress moves a member to an address that is free.
+	Readdress
 )
 
-// A MemberChange changes one member. Only Join uses Addr, and only it and Rezone use Zone.
+// A MemberChange changes one member. Addr is for Join and Readdress, and Zone for Join and Rezone.
 type MemberChange struct {
 	Op   Op     `cbor:"1,keyasint"`
 	ID   NodeID `cbor:"2,keyasint"`
@@ -33,6 +38,8 @@ type MemberChange struct {
 	Departure int `cbor:"5,keyasint,omitempty"`
 	// Saved is the version for NoteSaved.
 	Saved uint64 `cbor:"6,keyasint,omitempty"`
+	// MovedAt is the member's own, for Readdress. A late copy then undoes no later move.
+	MovedAt uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Allows reports whether c would take effect.
@@ -61,6 +68,9 @@ func (m *Map) Allows(c MemberChange) bool {
 		return known && member.Zone != c.Zone
 	case NoteSaved:
 		return known && member.Saved < c.Saved
+	case Readdress:
+		_, taken := m.MemberAt(c.Addr)
+		return known && !taken && member.MovedAt == c.MovedAt
 	}
 	return false
 }
@@ -126,9 +136,36 @@ func (m *Map) changeMember(c MemberChange) {
 		return
 	case Rezone:
 		m.Members[i].Zone = c.Zone
+	case Readdress:
+		m.Members[i].Addr, m.Members[i].MovedAt = c.Addr, m.Version
+		return
 	case NoteSaved:
 		m.Members[i].Saved = c.Saved
 		return
 	}
 	m.rehome()
+}
+
+// WithAddresses returns m with some members at other addresses, or an address that two members would then share.
+func (m *Map) WithAddresses(addrs map[NodeID]string) (next *Map, shared string) {
+	next = new(*m)
+	next.Members = slices.Clone(m.Members)
+	taken := map[string]bool{}
+	for i, member := range next.Members {
+		addr := cmp.Or(addrs[member.ID], member.Addr)
+		if taken[addr] {
+			return nil, addr
+		}
+		next.Members[i].Addr, taken[addr] = addr, true
+	}
+	return next, ""
+}
+
+// Moved returns the first map of a history that goes on from m as it is. m must have every entry of the
+// newest Raft log among the voters applied, and its members' new addresses.
+func (m *Map) Moved(history uint64) *Map {
+	next := m.branch(history)
+	next.Version, next.Term = m.Version+1, m.Term+1
+	next.Histories[len(next.Histories)-1].LastTerm = m.Term
+	return next
 }

@@ -366,6 +366,19 @@ var All = []Mutant{
 	{"23e", "a client leaves a history that works for a descendant of an old map", []Edit{
 		{"clientcore/history.go", " && s.healthyLinks() > 0", " && false"},
 	}},
+	{"23f", "a node leaves an epoch store that works for a recovery's history", []Edit{
+		{"protocol/epochstore/history.go", " && s.mayStillWork()", " && false"},
+	}},
+	{"24a", "a member is heeded at any address", []Edit{
+		{"protocol/epochstore/move.go", `(addr == "" || addr == from.Addr)`, `(addr == "" || true)`},
+		{"protocol/epochstore/move.go", "a.MapVersion < self.MovedAt", "self.MovedAt < 0"},
+	}},
+	{"24b", "nodes move together once most voters have answered", []Edit{
+		{"protocol/epochstore/move.go", "len(answers) < len(voters)", "2*len(answers) <= len(voters)"},
+	}},
+	{"24c", "a member's address changes while its old one is heard", []Edit{
+		{"protocol/epochstore/move.go", "!s.isHeard(member.ID) && s.view().Member(member.ID).Silence > timing.RaftStatusMemory", "timing.RaftStatusMemory > 0"},
+	}},
 }
 
 var memberUnderAnyBoot = Edit{

@@ -63,8 +63,12 @@ var Stories = map[string]Test{
 	"23a": story("TestACopyOfALoneSurvivorsDiskGoesOnWithNothingByItself"),
 	"23b": story("TestASurvivorOnADiskFromBeforeTheRecoveryFollowsItAndIsChecked"),
 	"23c": story("TestACursorFromASiblingHistoryGetsOneResyncWhateverTheClock"),
-	"23d": story("TestNodesThatWereGivenUpWhileTheyRanStopWhenTheyHearOfIt"),
+	"23d": story("TestNodesThatWereGivenUpWhileTheyRanStopOnlyOnceTheyHaveNoQuorum"),
 	"23e": story("TestARecoveryBesideASoundStoreNeverPassesForIt"),
+	"23f": story("TestNodesWithAQuorumNeverFollowARecovery"),
+	"24a": story("TestACopyThatTakesANodesPlaceNeverVotesBesideIt"),
+	"24b": story("TestNodesMoveTogetherOnlyOnceEveryVoterHasAnswered"),
+	"24c": story("TestACopyOfARunningNodeStopsAndDisturbsNobody"),
 }
 
 // storySeeds is how many timings of a story a mutant must survive. A race

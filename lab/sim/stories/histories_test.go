@@ -248,7 +248,7 @@ func TestACursorFromASiblingHistoryGetsOneResyncWhateverTheClock(t *testing.T) {
 			s.client = s.NewClient()
 			s.save("after the second")
 			for _, seen := range []*api.Response{sibling, beyondTheFork} {
-				w := s.client.Subscribe(clientcore.WatchConfig{Filter: sim.Stream(orders), From: new(seen.Offset + 1), History: &seen.History})
+				w := s.client.Subscribe(watchFrom(seen))
 				s.Run(time.Second)
 				s.client.Disconnect()
 				s.Run(3 * time.Second)
@@ -265,7 +265,7 @@ func TestACursorFromASiblingHistoryGetsOneResyncWhateverTheClock(t *testing.T) {
 }
 
 // The operator is wrong: the two nodes are only cut off, and go on.
-func TestNodesThatWereGivenUpWhileTheyRanStopWhenTheyHearOfIt(t *testing.T) {
+func TestNodesThatWereGivenUpWhileTheyRanStopOnlyOnceTheyHaveNoQuorum(t *testing.T) {
 	s := begin(t, sim.Config{})
 	a, b, survivor := s.cast()
 	s.save("everywhere")
@@ -284,10 +284,58 @@ func TestNodesThatWereGivenUpWhileTheyRanStopWhenTheyHearOfIt(t *testing.T) {
 	s.expect(strings.Contains(problems[0], "not all of one cluster"), "status says %q", problems)
 
 	s.Heal()
-	s.until(func() bool { return !a.Running() && !b.Running() })
+	s.Run(10 * time.Second)
+	s.save("after the healing")
+	s.until(func() bool { return len(w.Events()) == 3 })
+	b.Crash()
+	s.Run(10 * time.Second)
+	s.expect(a.Running() && a.Map().History() == 0, "an outage has ended the history that went on")
+	a.Restart()
+	s.until(func() bool { return !a.Running() })
 	s.until(func() bool { return slices.Contains(w.Events(), "in the child") })
-	s.expectList(w.Events(), "in the parent", "still in the parent", "in the child")
+	s.expectList(w.Events(), "in the parent", "still in the parent", "after the healing", "in the child")
 	s.expect(w.Resyncs == 1, "the watcher had %d resyncs", w.Resyncs)
+}
+
+func TestNodesWithAQuorumGoOnBesideALoneSurvivor(t *testing.T) {
+	s := begin(t, sim.Config{})
+	a, b, survivor := s.cast()
+	s.Run(time.Second)
+	s.WaivePromises()
+	s.closeWithout(survivor)
+	s.save("while cut off")
+	s.Heal()
+	s.Isolate(survivor)
+	s.recover(a, b)
+	s.Heal()
+	s.Run(10 * time.Second)
+	s.save("afterwards")
+	s.expectList(s.client.Read(orders), "while cut off", "afterwards")
+	s.expect(strings.Contains(strings.Join(a.Status().Problems, "; "), "is in history"), "%v says %q", a, a.Status().Problems)
+
+	summary := overview.Summarize(askAll(s.Nodes...))
+	s.expect((summary.History == "") == (summary.ShardsServing > 0), "status mixes the two histories: %v", summary)
+}
+
+// The survivor has no shard and no vote, so under most seeds the others' map stays that of the fork.
+func TestNodesWithAQuorumNeverFollowARecovery(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	s.Run(5 * time.Second)
+	s.WaivePromises()
+	working := s.Others(slices.DeleteFunc(s.Others(s.Voters()...), func(n *sim.Node) bool { return slices.Contains(s.Replicas(0), n) })[0])
+	survivor := s.Others(working...)[0]
+	s.Isolate(survivor)
+	s.recover(working...)
+	s.save("in the parent")
+	s.Heal()
+	s.Run(10 * time.Second)
+	for _, n := range working {
+		s.expect(n.Running() && n.Map().History() == 0, "%v has left a history that works", n)
+		n.Stop()
+		n.Start()
+		s.Run(5 * time.Second)
+	}
+	s.expectList(s.NewClientOf(working...).Read(orders), "in the parent")
 }
 
 // The operator is wrong: the disk is an old copy, and the members that have joined since go on.
