@@ -349,6 +349,7 @@ func (c *Collector) Report(found check.Result) *Report {
 	for i := range c.minutes {
 		m := &c.minutes[i]
 		r.LongestAppendWait = max(r.LongestAppendWait, m.waits[appendWait].longestMs())
+		r.LongestDeliveryWait = max(r.LongestDeliveryWait, m.waits.longestDeliveryMs())
 		r.Minutes = append(r.Minutes, Minute{
 			ServerCores: cores(m.servers.cpu, min(time.Minute, duration-time.Duration(i)*time.Minute)),
 			ServerRSS:   megabytes(m.servers.peakRSS), Disk: megabytes(m.servers.disk), P99s: m.waits.p99s(),

@@ -51,6 +51,22 @@ func TestWaitsGoWhereTheyWereDue(t *testing.T) {
 	}
 }
 
+func TestEachEventHasItsLongestDeliveryWait(t *testing.T) {
+	c := newTestCollector(t)
+	deliver := func(kind history.Kind, due, wait time.Duration) { c.Delivery(kind, warmup+due, warmup+due+wait) }
+	deliver(history.Event, -1*sec, 9*sec) // Warm-up.
+	deliver(history.Event, 9*sec, 700*ms) // Calm.
+	deliver(history.Event, 19*sec, 300*ms)
+	deliver(history.Registered, 19*sec, 200*ms)
+	deliver(history.Event, 34*sec, 10*ms)
+	deliver(history.Registered, 34*sec, 20*ms)
+
+	r := c.Report(check.Result{})
+	if all, pause, cut := r.LongestDeliveryWait, r.Events[0].LongestDeliveryWait, r.Events[1].LongestDeliveryWait; all != 700 || pause != 300 || cut != 20 {
+		t.Errorf("got %v ms in all, %v for the pause and %v for the cut", all, pause, cut)
+	}
+}
+
 func TestAWaitIsSharedOutAmongGeneratorClientAndNodes(t *testing.T) {
 	c := newTestCollector(t)
 	for _, due := range []time.Duration{warmup + 1*sec, warmup + 11*sec} {

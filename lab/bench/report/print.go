@@ -75,8 +75,8 @@ func (r *Report) Print(out io.Writer) {
 	line("whose p99\t%s", r.Parts.describe())
 	line("other calm p99s\tdelivery %s, registry delivery %s, renew %s, discover %s, replay %s",
 		Wait(r.DeliveryP99), Wait(r.RegistryDeliveryP99), Wait(r.RenewP99), Wait(r.DiscoverP99), Wait(r.ReplayP99))
-	line("watchers\t%d deliveries, %d still owed at the end; %d resyncs, %d inside the retention",
-		r.Deliveries, r.Undelivered, r.Resyncs, r.NeedlessResyncs)
+	line("watchers\t%d deliveries, %d still owed at the end; longest wait %s; %d resyncs, %d inside the retention",
+		r.Deliveries, r.Undelivered, Wait(r.LongestDeliveryWait), r.Resyncs, r.NeedlessResyncs)
 	line("leases\t%d live ones lost; silent ones outlived their TTL by at most %s when calm, %s at any time",
 		r.LiveLeasesLost, Wait(r.ExpiryLateMax), Wait(r.ExpiryLateMaxAll))
 	line("\t%d marked unheard, %d of them live, and %d revived; the silent were offered for at most %s after their TTL, %s without the mark",
@@ -112,6 +112,9 @@ func (r *Report) Print(out io.Writer) {
 	for _, problem := range r.Problems {
 		line("problem: %s", problem)
 	}
+	for _, unchecked := range r.Unchecked {
+		line("not checked: %s", unchecked)
+	}
 	verdict := "PASS"
 	if r.Failed() {
 		verdict = "FAIL"
@@ -126,7 +129,7 @@ func (r *Report) printEvents(line func(format string, args ...any)) {
 	if len(r.Events) == 0 {
 		return
 	}
-	line("\nat\tevent\tlongest append wait\tappend p99\tsettled p99\tdelivery p99\tepoch changes\tcaught up\t")
+	line("\nat\tevent\tlongest append wait\tlongest delivery wait\tappend p99\tsettled p99\tdelivery p99\tepoch changes\tcaught up\t")
 	for _, e := range r.Events {
 		settled, caughtUp := Wait(e.SettledAppendP99), "-"
 		if e.SettledAgainstCalm > 0 && e.SettledAppendP99 < NeverMs {
@@ -135,7 +138,7 @@ func (r *Report) printEvents(line func(format string, args ...any)) {
 		if e.CaughtUp != nil {
 			caughtUp = Wait(*e.CaughtUp)
 		}
-		line("%gs\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s", e.At, e.Do, Wait(e.LongestAppendWait), Wait(e.AppendP99),
+		line("%gs\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s", e.At, e.Do, Wait(e.LongestAppendWait), Wait(e.LongestDeliveryWait), Wait(e.AppendP99),
 			settled, Wait(e.DeliveryP99), e.EpochChanges, caughtUp, e.Detail)
 	}
 

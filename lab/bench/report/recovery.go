@@ -26,7 +26,7 @@ func (c *Collector) reportEvent(e *event, r *Report, moves []move) Event {
 	event := Event{
 		Do: string(e.Do), At: e.At.D().Seconds(), Detail: e.detail, EpochChanges: e.epochChanges,
 		LongestAppendWait: e.waits[appendWait].longestMs(), P99s: e.waits.p99s(), Parts: e.parts.p99s(),
-		SettledAppendP99: e.settled.percentileMs(99),
+		LongestDeliveryWait: e.waits.longestDeliveryMs(), SettledAppendP99: e.settled.percentileMs(99),
 	}
 	event.SettledAgainstCalm = ratio(event.SettledAppendP99, r.AppendP99)
 	if e.isCut() {

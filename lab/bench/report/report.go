@@ -20,6 +20,8 @@ type Report struct {
 	WarmupEnded float64 `json:"warmup_ended_s"`
 	// Problems are the reasons, other than violations, why the run failed.
 	Problems []string `json:"problems,omitempty"`
+	// Unchecked lists the parts of the promises that this kind of run can't check.
+	Unchecked []string `json:"unchecked,omitempty"`
 
 	Violations int             `json:"violations"`
 	ByClause   map[string]int  `json:"findings_by_clause"`
@@ -37,7 +39,8 @@ type Report struct {
 	AppendP999 float64 `json:"append_p999_ms"`
 	P99s
 	Parts
-	LongestAppendWait float64 `json:"longest_append_wait_ms"`
+	LongestAppendWait   float64 `json:"longest_append_wait_ms"`
+	LongestDeliveryWait float64 `json:"longest_delivery_wait_ms"`
 
 	LiveLeasesLost   int     `json:"live_leases_lost"`
 	LateHolders      int     `json:"live_leases_lost_by_late_holders"`
@@ -68,6 +71,8 @@ type Report struct {
 	DiskPerByte  float64 `json:"disk_bytes_per_payload_byte"`
 	FsyncP99     float64 `json:"fsync_p99_ms"`
 	LagP99       float64 `json:"generator_lag_p99_ms"`
+	// AllocationsPerAppend is the nodes', for all their work. It is 0 unless they were counted.
+	AllocationsPerAppend float64 `json:"server_allocations_per_append,omitempty"`
 
 	RecordsVerified uint64 `json:"records_verified,omitempty"`
 	RecordsShort    uint64 `json:"records_short_of_copies,omitempty"`
@@ -99,11 +104,13 @@ type Parts struct {
 
 // An Event is what one of the workload's events did.
 type Event struct {
-	Do                string   `json:"do"`
-	At                float64  `json:"at_s"`
-	Detail            string   `json:"detail,omitempty"`
-	LongestAppendWait float64  `json:"longest_append_wait_ms"`
-	CaughtUp          *float64 `json:"caught_up_ms,omitempty"`
+	Do                string  `json:"do"`
+	At                float64 `json:"at_s"`
+	Detail            string  `json:"detail,omitempty"`
+	LongestAppendWait float64 `json:"longest_append_wait_ms"`
+	// LongestDeliveryWait is of events and registry changes alike.
+	LongestDeliveryWait float64  `json:"longest_delivery_wait_ms"`
+	CaughtUp            *float64 `json:"caught_up_ms,omitempty"`
 	P99s
 	Parts
 	SettledAppendP99   float64 `json:"settled_append_p99_ms"`

@@ -56,6 +56,10 @@ func (w *waits) p99s() P99s {
 	}
 }
 
+func (w *waits) longestDeliveryMs() float64 {
+	return max(w[deliveryWait].longestMs(), w[registryDeliveryWait].longestMs())
+}
+
 // The parts of an append's wait. See Parts.
 const (
 	generatorPart = iota
