@@ -58,7 +58,9 @@ workloads/README.md describes the files and the report.`,
 	// grpc checks the way in that other languages take. It is not the default, since Harborline's load
 	// costs more that way: 3.3 server cores against 2.2, at scale 0.02. Use it after a change to the
 	// gateway or to pipelines (journal/pipelines.md).
-	f.StringVar(&b.api, "api", "go", "how the clients reach the cluster, `go|grpc`: by the Go client, or the public gRPC service")
+	// thin leaves the Go client's cost and waits out of the figures, and so can't vouch for it. Use it to
+	// measure the nodes (journal/thin-clients-and-the-floor.md).
+	f.StringVar(&b.api, "api", "go", "how the clients reach the cluster, `go|grpc|thin`: by the Go client, the public gRPC service, or thin clients that measure only the nodes")
 	f.StringVar(&b.addr, "addr", "", "use the running cluster at `HOST:PORT,...`")
 	b.credentials.add(cmd)
 	// Puts TLS and tokens under the load and the faults. Off, as it is for a node: turn it on to judge
@@ -94,7 +96,7 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if c.Scale == 0 {
 		return usagef("--scale must be positive")
 	}
-	c.GRPC = b.api == "grpc"
+	c.GRPC, c.Thin = b.api == "grpc", b.api == "thin"
 	if c.GRPC && c.Followers {
 		return usagef("--followers needs --api go: a gRPC watch can't choose its replica")
 	}

@@ -45,12 +45,16 @@ type Config struct {
 
 	// Binary is the tideline program, for the nodes and the workers. By default it is this one.
 	Binary string
+	// NodeBinary is another program for the nodes, such as an earlier release.
+	NodeBinary string
+	// Floor says that NodeBinary is the floor, which can't be read back.
+	Floor bool
 	// Workers is how many processes play the clients. 0 is as many as they need.
 	Workers int
 	// ProfileDir gets a CPU profile of each worker, from the end of warm-up.
 	ProfileDir string
-	// GRPC, Followers and MaxStaleness are as in load.Plan.
-	GRPC         bool
+	// GRPC, Thin, Followers and MaxStaleness are as in load.Plan.
+	GRPC, Thin   bool
 	Followers    bool
 	MaxStaleness time.Duration
 
@@ -68,6 +72,9 @@ type Config struct {
 	NodeArgs []string
 	// VerifyCopies reads the nodes' disks at the end, to count each record's copies.
 	VerifyCopies bool
+	// CountAllocations reads its nodes' metrics when warm-up ends, and when the load does.
+	// They must serve them without TLS, and must not restart.
+	CountAllocations bool
 
 	// Part, if set, makes this run one of several that share the workload.
 	Part *Part
@@ -83,6 +90,7 @@ type run struct {
 	members  []string // The nodes' addresses, in the order that the report numbers them.
 	// releaseCores is nil unless this process is kept off the nodes' cores.
 	releaseCores func() error
+	allocations  float64 // The nodes', if they are counted.
 
 	origin history.Origin
 	own    load.Config // For what this process records.
@@ -115,6 +123,9 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 		return nil, errors.Join(append(problems, err)...)
 	}
 	result := j.finish()
+	if result.AppendsAcked > 0 {
+		result.AllocationsPerAppend = r.allocations / float64(result.AppendsAcked)
+	}
 	if r.injector != nil && r.VerifyCopies {
 		problems = append(problems, r.verifyCopies(ctx, result)...)
 	}
@@ -142,7 +153,15 @@ func newRun(config Config) (*run, error) {
 		nonce = uint64(r.Part.Start.UnixMilli())
 		r.header.Share, r.header.Skew = r.Part.Share, r.Part.Skew
 	}
-	r.plan = &load.Plan{Workload: r.Workload.Scaled(r.Scale), Seed: nonce, GRPC: r.GRPC, Followers: r.Followers, MaxStaleness: r.MaxStaleness}
+	r.plan = &load.Plan{Workload: r.Workload.Scaled(r.Scale), Seed: nonce, GRPC: r.GRPC, Thin: r.Thin, Followers: r.Followers, MaxStaleness: r.MaxStaleness}
+	if r.Thin {
+		if r.Secure || r.Credentials != (load.Credentials{}) {
+			return nil, errors.New("thin clients have no TLS and no tokens")
+		}
+		if err := r.plan.CheckThin(); err != nil {
+			return nil, err
+		}
+	}
 	if r.Workload.Seed != nil {
 		r.plan.Seed = *r.Workload.Seed
 	}
@@ -201,6 +220,9 @@ func (r *run) direct(ctx context.Context, workers []*worker) (problems []error, 
 		helpers.Go(func() error { meter(ctx, r.own, history.Servers, r.injector.Cluster().Usage); return nil })
 		helpers.Go(func() error { problems = r.injectEvents(ctx); return nil })
 	}
+	if r.CountAllocations {
+		helpers.Go(func() (err error) { r.allocations, err = countAllocations(ctx, r.own); return err })
+	}
 	for _, w := range workers {
 		helpers.Go(w.wait)
 	}
@@ -209,7 +231,6 @@ func (r *run) direct(ctx context.Context, workers []*worker) (problems []error, 
 	}
 
 	if r.header.Share.Index == 0 {
-		r.say("reading back all that is retained")
 		if r.injector != nil {
 			r.own.Addrs = r.injector.Cluster().Addrs() // There may be more by now.
 			r.members = r.own.Addrs
@@ -217,8 +238,11 @@ func (r *run) direct(ctx context.Context, workers []*worker) (problems []error, 
 		for index, addr := range r.members {
 			r.own.Recorder.Lane(0).Add(&history.Record{Op: history.Member, Offset: uint64(index), Text: addr})
 		}
-		if err := load.ReadBack(ctx, r.own); err != nil {
-			problems = append(problems, err)
+		if !r.Floor {
+			r.say("reading back all that is retained")
+			if err := load.ReadBack(ctx, r.own); err != nil {
+				problems = append(problems, err)
+			}
 		}
 	}
 	return append(problems, r.crashes()...), nil

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +22,12 @@ func (r *run) connect(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	w := r.plan.Workload
-	r.say("%s at scale %g, seed %d: %d machines, %.0f appends/s, for %v after %v of warm-up",
-		w.Name, r.Scale, r.plan.Seed, w.Machines, w.Appends.Rate, w.Duration, w.Warmup)
+	appends := fmt.Sprintf("%.0f appends/s", w.Appends.Rate)
+	if w.Appends.InFlight > 0 {
+		appends = fmt.Sprintf("%d appends in flight from each", w.Appends.InFlight)
+	}
+	r.say("%s at scale %g, seed %d: %d machines, %s, for %v after %v of warm-up",
+		w.Name, r.Scale, r.plan.Seed, w.Machines, appends, w.Duration, w.Warmup)
 	if len(r.Addrs) == 0 {
 		if err := r.startCluster(ctx); err != nil {
 			return fmt.Errorf("starting the cluster: %w", err)
@@ -71,7 +76,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	}
 	r.injector, err = faults.Start(ctx, faults.Config{
 		Cluster: localcluster.Config{
-			Binary: r.Binary, Args: append(args, r.NodeArgs...), Dir: r.Dir, Port: r.Port, Secure: r.Secure,
+			Binary: cmp.Or(r.NodeBinary, r.Binary), Args: append(args, r.NodeArgs...), Dir: r.Dir, Port: r.Port, Secure: r.Secure,
 			Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(), CPUs: cpus,
 		},
 		Events:       w.Events,

@@ -89,5 +89,16 @@ func (j *judge) finish() *report.Report {
 	r := j.figures.Report(j.checker.Result())
 	r.Scale, r.Seed, r.FsyncP99 = j.Scale, j.Plan.Seed, float64(j.FsyncP99.Microseconds())/1000
 	r.WarmupEnded = j.Plan.Measured().Seconds()
+	if j.Plan.Thin {
+		r.Unchecked = uncheckedByThin
+	}
 	return r
+}
+
+// uncheckedByThin is what a run with thin clients says nothing about. The checker gets
+// the same records as from other clients, so the nodes are held to the rest of P1 to P5.
+var uncheckedByThin = []string{
+	"the Go client's own part in any promise: its retries, deadlines, cursors and leases",
+	"that a refused write is not stored, since a thin client takes every failure for an unknown outcome",
+	"the staleness that a progress mark claims, replays, and watchers that return from a cut",
 }

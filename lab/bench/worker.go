@@ -68,6 +68,9 @@ func (r *run) workerCount() int {
 	// Half the files are spare, for connections that are being replaced.
 	forFiles := machines * float64(w.NodesBy(w.Duration)) / float64(min(limit.Cur, maxFiles)/2)
 	forRate := min(w.Appends.Rate/parts/appendsPerWorker, float64(runtime.NumCPU())/4)
+	if w.Appends.InFlight > 0 {
+		forRate = float64(runtime.NumCPU()) / 4
+	}
 	return min(cmp.Or(r.Workers, int(math.Ceil(max(1, forFiles, forRate)))), int(math.Ceil(machines)))
 }
 
@@ -154,7 +157,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		debug.SetMemoryLimit(workerMemory + 2*load.TotalPendingBytes/int64(o.Share.Of))
 	}
 
-	dialer, err := faults.NewDialer(o.Rendezvous)
+	dialer, err := faults.NewDialer(o.Rendezvous, o.Plan.Thin)
 	if err != nil {
 		return err
 	}

@@ -152,7 +152,7 @@ func runRace(ctx context.Context, binary, dir string, w *workload.Workload) (cou
 		return counts, err
 	}
 	defer in.Close()
-	dialer, err := faults.NewDialer(in.Rendezvous())
+	dialer, err := faults.NewDialer(in.Rendezvous(), false)
 	if err != nil {
 		return counts, err
 	}

@@ -66,7 +66,7 @@ func start(t *testing.T, nodes int) *cluster {
 		clustertest.Report(t, c.Cluster())
 		c.must(c.Close())
 	})
-	c.dialer, err = faults.NewDialer(c.Rendezvous())
+	c.dialer, err = faults.NewDialer(c.Rendezvous(), false)
 	c.must(err)
 	t.Cleanup(func() { c.must(c.dialer.Close()) })
 	return c

@@ -54,13 +54,14 @@ type Dialer struct {
 }
 
 // NewDialer returns a dialer for any process on this machine, given
-// Injector.Rendezvous. For "" it is an ordinary dialer.
-func NewDialer(rendezvous string) (d *Dialer, err error) {
+// Injector.Rendezvous. For "" it is an ordinary dialer. Set wholeProcess if the connections'
+// descriptors will be taken away from Go, or a cut would miss them.
+func NewDialer(rendezvous string, wholeProcess bool) (d *Dialer, err error) {
 	d = &Dialer{}
 	if rendezvous == "" {
 		return d, nil
 	}
-	wall := &firewall.Firewall{}
+	wall := &firewall.Firewall{WholeProcess: wholeProcess}
 	d.dialer.Control = wall.Control
 	d.agent, err = startAgent(rendezvous, localcluster.ClientHost, func(c conditions) error { return wall.Drop(c.Drop) })
 	return d, err

@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/tideline/lab/bench/grpcclient"
 )
 
-// A caller is a machine's way to the cluster: the Go client, or gRPC.
+// A caller is a machine's way to the cluster: the Go client, gRPC, or a thin client.
 type caller interface {
 	Cluster(context.Context) (client.Cluster, error)
 	AppendAsync(ctx context.Context, stream string, done func(client.Ack, error), events ...[]byte) error
@@ -41,7 +41,10 @@ type watch interface {
 // A machineClient gives a caller the one type that an atomic.Pointer needs.
 type machineClient struct{ caller }
 
-func (c *Config) newMachineClient() (*machineClient, error) {
+func (c *Config) newMachineClient(p *pacer) (*machineClient, error) {
+	if c.Plan.Thin {
+		return &machineClient{p.newThinCaller()}, nil
+	}
 	if !c.Plan.GRPC {
 		goClient, err := c.newClient()
 		return &machineClient{goCaller{goClient}}, err

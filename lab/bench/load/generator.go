@@ -69,7 +69,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := g.startWatchers(ctx); err != nil {
+	if err := g.startWatchers(ctx, pacers[0]); err != nil {
 		return err
 	}
 	for _, p := range pacers {
@@ -131,19 +131,24 @@ func (g *generator) newPacers(ctx context.Context) ([]*pacer, error) {
 			continue
 		}
 		if len(pacers) < wanted {
-			pacers = append(pacers, newPacer(ctx, g, number))
+			p, err := newPacer(ctx, g, number)
+			if err != nil {
+				return nil, err
+			}
+			pacers = append(pacers, p)
 		}
 		p := pacers[len(g.machines)%wanted]
-		m, err := g.startMachine(ctx, number, cuts, holderCuts[number])
+		m, err := g.startMachine(ctx, p, number, cuts, holderCuts[number])
 		if err != nil {
 			return nil, err
 		}
-		m.pacer, p.machines = p, append(p.machines, m)
+		p.machines = append(p.machines, m)
 	}
 
 	for _, p := range pacers {
 		part := float64(len(p.machines)) / float64(w.Machines)
 		p.rates = rates{part * w.Appends.Rate, part * w.Discovery.Rate, part * w.Replays.Rate}
+		p.inFlight = int64(w.Appends.InFlight)
 	}
 
 	holders := 0

@@ -30,12 +30,12 @@ type machine struct {
 	backlog []job
 }
 
-func (g *generator) startMachine(ctx context.Context, number int, cuts, holderCuts []period) (*machine, error) {
-	c, err := g.newMachineClient()
+func (g *generator) startMachine(ctx context.Context, p *pacer, number int, cuts, holderCuts []period) (*machine, error) {
+	c, err := g.newMachineClient(p)
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{number: number, lane: g.Recorder.Lane(number / g.Share.Of), cuts: cuts, leaseCuts: union(cuts, holderCuts)}
+	m := &machine{number: number, pacer: p, lane: g.Recorder.Lane(number / g.Share.Of), cuts: cuts, leaseCuts: union(cuts, holderCuts)}
 	m.client.Store(c)
 	g.machines[number] = m
 	g.tasks.Go(func() { g.keepConnected(ctx, m) })
@@ -67,7 +67,7 @@ func (g *generator) keepConnected(ctx context.Context, m *machine) {
 		m.client.Store(nil)
 		c.Close()
 		g.Clock.SleepUntil(ctx, cuts[0].to)
-		c, _ = g.newMachineClient() // The same settings worked before.
+		c, _ = g.newMachineClient(m.pacer) // The same settings worked before.
 		m.client.Store(c)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/lab/bench/draw"
 	"github.com/harborline/tideline/lab/bench/history"
+	"github.com/harborline/tideline/lab/bench/thin"
 )
 
 const (
@@ -35,12 +36,14 @@ type pacer struct {
 	*generator
 	ctx      context.Context
 	machines []*machine
+	thin     *thin.Loop // Runs the machines' clients, if they are thin.
 	// rand decides what falls due when, and so repeats with the seed. What
 	// depends on the cluster's answers uses extra.
 	rand, extra *rand.Rand
 	finished    atomic.Bool // Nothing more will fall due but renewals, which are the clients' own.
 
 	rates                              rates
+	inFlight                           int64 // See keepInFlight.
 	phases                             []phase
 	nextAppend, nextLookup, nextReplay time.Duration
 	payload                            []byte
@@ -71,16 +74,26 @@ func (j job) held(sent time.Duration) time.Duration {
 	return sent - j.queued
 }
 
-func newPacer(ctx context.Context, g *generator, number int) *pacer {
-	p := &pacer{generator: g, ctx: ctx, rand: g.Plan.random(drawsOfPacer, number), phases: g.Plan.phases()}
+func newPacer(ctx context.Context, g *generator, number int) (p *pacer, err error) {
+	p = &pacer{generator: g, ctx: ctx, rand: g.Plan.random(drawsOfPacer, number), phases: g.Plan.phases()}
 	p.extra = rand.New(rand.NewPCG(p.rand.Uint64(), p.rand.Uint64()))
 	p.payload = make([]byte, g.workload.Appends.Size.Max)
-	return p
+	if g.Plan.Thin {
+		p.thin, err = p.newThinLoop()
+	}
+	return p, err
 }
 
 func (p *pacer) run() {
 	timer := NewTimer()
 	defer timer.Close()
+	longest := longestNap
+	if p.thin != nil || p.inFlight > 0 { // Nothing wakes it for an answer.
+		longest = shortestNap
+	}
+	if p.thin != nil {
+		defer p.thin.Close()
+	}
 	defer p.releaseLeases()
 
 	p.nextAppend = p.appendAfter(p.Plan.Begin())
@@ -92,10 +105,15 @@ func (p *pacer) run() {
 		p.tendLeases(now)
 		p.backlogged = slices.DeleteFunc(p.backlogged, func(m *machine) bool { return p.sendBacklog(m, now) })
 		p.sendDue(now)
+		p.keepInFlight(now)
+		if p.thin != nil {
+			p.thin.Exchange()
+			longest = shortestNap - (p.Clock.Now() - now) // A busy pacer goes straight on.
+		}
 		next := min(p.nextAppend, p.nextLookup, p.nextReplay)
 		p.finished.Store(next == history.Never && now >= p.Plan.End() && p.leases.next() > now)
-		if nap := min(next, p.leases.next()) - p.Clock.Now(); nap > 0 {
-			timer.Sleep(min(max(nap, shortestNap), longestNap))
+		if nap := min(next, p.leases.next()) - p.Clock.Now(); nap > 0 && longest > 0 {
+			timer.Sleep(min(max(nap, shortestNap), longest))
 		}
 	}
 }
@@ -103,9 +121,8 @@ func (p *pacer) run() {
 // sendDue sends the appends and reads that have fallen due by now. A pacer that
 // is far behind stops early, so that leases get their turn.
 func (p *pacer) sendDue(now time.Duration) {
-	w := p.workload
 	for stop := p.nextAppend + 20*time.Millisecond; p.nextAppend <= min(now, stop); p.nextAppend = p.appendAfter(p.nextAppend) {
-		j := job{due: p.nextAppend, stream: p.phases[0].ranks.stream(p.streams.Draw(p.rand)), size: draw.Size(p.rand, w.Appends.Size)}
+		j := p.drawJob(p.nextAppend)
 		if m := p.drawMachine(j.due); m != nil {
 			p.offer(m, j, now)
 		}
@@ -122,6 +139,23 @@ func (p *pacer) sendDue(now time.Duration) {
 			p.call(m, func(c *machineClient) { p.replay(p.ctx, m, c, stream, due) })
 		}
 	}
+}
+
+// keepInFlight plays a closed load, in which an append falls due as soon as its machine
+// has too few requests unanswered.
+func (p *pacer) keepInFlight(now time.Duration) {
+	if p.inFlight == 0 || now < p.Plan.Begin() || now >= p.Plan.End() {
+		return
+	}
+	for _, m := range p.machines {
+		for range p.inFlight - m.requests.Load() {
+			p.offer(m, p.drawJob(now), now)
+		}
+	}
+}
+
+func (p *pacer) drawJob(due time.Duration) job {
+	return job{due: due, stream: p.phases[0].ranks.stream(p.streams.Draw(p.rand)), size: draw.Size(p.rand, p.workload.Appends.Size)}
 }
 
 // drawMachine returns the machine for a request, or nil if that one is silent.

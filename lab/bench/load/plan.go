@@ -36,6 +36,8 @@ type Plan struct {
 	// Cluster is the cluster's ID, with which they decode cursors for the checker.
 	GRPC    bool
 	Cluster uint64
+	// Thin makes them thin clients (thin.go), which measure the nodes and not the Go client.
+	Thin bool
 	// Followers makes watchers prefer a replica that is not the writer.
 	Followers bool
 	// MaxStaleness is what look-ups and replays accept.

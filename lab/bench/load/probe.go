@@ -22,12 +22,15 @@ func Probe(ctx context.Context, config Config) error {
 	defer g.tasks.Wait()
 	defer stop()
 
-	m, err := g.startMachine(ctx, g.workload.Machines, nil, nil)
+	p, err := newPacer(ctx, g, g.workload.Machines)
 	if err != nil {
 		return err
 	}
-	p := newPacer(ctx, g, m.number)
-	m.probe, m.pacer, p.machines = true, p, []*machine{m}
+	m, err := g.startMachine(ctx, p, g.workload.Machines, nil, nil)
+	if err != nil {
+		return err
+	}
+	m.probe, p.machines = true, []*machine{m}
 	p.rates.appends = min(probeShare*g.workload.Appends.Rate, probeRate)
 	g.tasks.Go(p.run)
 

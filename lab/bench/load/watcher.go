@@ -14,6 +14,9 @@ import (
 // auditMargin is how long an auditor overlaps with the watcher that it stands in for.
 const auditMargin = 5 * time.Second
 
+// errCurrent ends a watch: the run is over, and the watcher has had everything.
+var errCurrent = errors.New("the watcher is current")
+
 // A watcher follows one topic, through its cuts.
 type watcher struct {
 	*generator
@@ -31,8 +34,9 @@ type watcher struct {
 	current map[uint32]bool
 }
 
-// startWatchers starts this share's part of the workload's watchers and of the auditors.
-func (g *generator) startWatchers(ctx context.Context) error {
+// startWatchers starts this share's part of the workload's watchers and of the auditors,
+// whose machine gets the pacer p.
+func (g *generator) startWatchers(ctx context.Context, p *pacer) error {
 	watchers := g.planWatchers()
 	for number, w := range watchers {
 		if w.machine = g.machines[number%g.workload.Machines]; w.machine != nil {
@@ -44,7 +48,7 @@ func (g *generator) startWatchers(ctx context.Context) error {
 	if len(auditors) == 0 {
 		return nil
 	}
-	m, err := g.startMachine(ctx, g.workload.Machines+g.Share.Index, nil, nil)
+	m, err := g.startMachine(ctx, p, g.workload.Machines+g.Share.Index, nil, nil)
 	if err != nil {
 		return err
 	}
@@ -95,8 +99,12 @@ func (g *generator) planWatchers() (watchers []*watcher) {
 
 // planAuditors returns extra watchers for the shards that would otherwise have
 // entries which nobody reads before retention removes them, or expiries which
-// nobody sees when they happen.
+// nobody sees when they happen. A closed load has none, since they would
+// take some of the capacity that it measures.
 func (g *generator) planAuditors(watchers []*watcher) (auditors []*watcher) {
+	if g.workload.Appends.InFlight > 0 {
+		return nil
+	}
 	unwatched := make([][]period, g.workload.Shards)
 	for shard := range unwatched {
 		unwatched[shard] = []period{{0, history.Never}}
@@ -168,7 +176,7 @@ func (w *watcher) follow(run context.Context, during period, returning bool) boo
 
 	now := w.Clock.Now()
 	switch {
-	case err == nil || run.Err() != nil:
+	case errors.Is(err, errCurrent) || run.Err() != nil:
 		return false
 	case now < during.to && errors.Is(err, client.ErrClosed): // Its machine was late in hanging up for a cut.
 		return w.follow(run, during, returning)
@@ -193,36 +201,44 @@ func (w *watcher) open(ctx context.Context) (watch, error) {
 	}
 }
 
-// read records what the watcher gets. It returns nil once the run is over and
-// the watcher has had everything.
+// read records what the watcher gets, until it fails or is current.
 func (w *watcher) read(ctx context.Context, watch watch, asked, until time.Duration) error {
 	for asked < until {
 		e, err := watch.Next(ctx)
 		if err != nil {
 			return err
 		}
-		r := history.Record{Got: w.Clock.Now()}
-		switch e.Type {
-		case client.Progress:
-			r.Op = history.Progress
-		case client.Snapshot:
-			r.Op = history.Snapshot
-		case client.Resync:
-			r.Op = history.Resync
-		default:
-			w.names.describe(&r, &e)
+		got := w.Clock.Now()
+		if err := w.take(&e, asked, got); err != nil {
+			return err
 		}
-		if r.Op != history.Entry {
-			r.Shard, r.Offset, r.Sent, r.Staleness = e.Shard, e.Offset, asked, e.Staleness
-			describeListing(&r, e.Instances)
-		}
-		w.record(&r)
-		if r.Op == history.Progress && w.isCurrent(e.Shard, r.Got-e.Staleness) {
-			return nil
-		}
-		asked = r.Got
+		asked = got
 	}
 	return context.DeadlineExceeded
+}
+
+// take records one event, and returns errCurrent or nil.
+func (w *watcher) take(e *client.Event, asked, got time.Duration) error {
+	r := history.Record{Got: got}
+	switch e.Type {
+	case client.Progress:
+		r.Op = history.Progress
+	case client.Snapshot:
+		r.Op = history.Snapshot
+	case client.Resync:
+		r.Op = history.Resync
+	default:
+		w.names.describe(&r, e)
+	}
+	if r.Op != history.Entry {
+		r.Shard, r.Offset, r.Sent, r.Staleness = e.Shard, e.Offset, asked, e.Staleness
+		describeListing(&r, e.Instances)
+	}
+	w.record(&r)
+	if r.Op == history.Progress && w.isCurrent(e.Shard, got-e.Staleness) {
+		return errCurrent
+	}
+	return nil
 }
 
 // isCurrent notes that the watcher has had all of a shard as of some time, and

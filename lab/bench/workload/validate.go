@@ -42,8 +42,10 @@ func (w *Workload) validate() error {
 
 	p.require(w.Appends.Rate >= 0 && w.Discovery.Rate >= 0 && w.Replays.Rate >= 0, "a rate can't be negative")
 	p.require(w.Appends.Zipf >= 0 && w.Discovery.Zipf >= 0 && w.Replays.Zipf >= 0, "a zipf can't be negative")
-	p.require(w.Appends.Streams > 0 || w.Appends.Streams == 0 && w.Appends.Rate == 0 && w.Replays.Rate == 0,
+	p.require(w.Appends.Streams > 0 || w.Appends.Streams == 0 && w.Appends.Rate == 0 && w.Appends.InFlight == 0 && w.Replays.Rate == 0,
 		"appends.streams must be positive")
+	p.require(w.Appends.InFlight == 0 || w.Appends.InFlight > 0 && w.Appends.Rate == 0 && len(w.Registrations)+len(w.Events) == 0,
+		"appends.in_flight must be positive, and goes with no rate, registrations or events")
 	p.size("appends", w.Appends.Size, api.MaxBatchBytes)
 	p.require(w.Replays.Rate == 0 || w.Replays.Limit > 0, "replays.limit must be positive")
 	p.require(w.Discovery.Rate == 0 || len(w.Discovery.Groups) > 0, "discovery.groups is empty")

@@ -68,6 +68,8 @@ type Appends struct {
 	Streams int     `json:"streams"`
 	Zipf    float64 `json:"zipf"`
 	Size    Size    `json:"size"`
+	// InFlight, in place of Rate, is how many each machine keeps unanswered. That finds the capacity.
+	InFlight int `json:"in_flight,omitempty"`
 }
 
 // A Group is a set of like registrations.

@@ -1,0 +1,16 @@
+//go:build !linux
+
+package netloop
+
+import "errors"
+
+type readiness struct{}
+
+func newReadiness() (*readiness, error) {
+	return nil, errors.New("thin clients and the floor need Linux")
+}
+
+func (*readiness) add(int) error          { return errors.ErrUnsupported }
+func (*readiness) remove(int)             {}
+func (*readiness) ready(func(int32) bool) {}
+func (*readiness) close()                 {}
