@@ -3,7 +3,7 @@ TOOL := go tool -modfile=tools/go.mod
 # Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
 export CGO_ENABLED := 0
 
-.PHONY: audit build compile test test-slow test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-noisy sim-cuts sweep sim-mutants heuristics model lint lint-scripts generate
+.PHONY: audit build compile test test-slow test-tools demo chaos measure floor floor-capacity nosync race fuzz sim sim-long sim-flap sim-noisy sim-cuts sweep sim-mutants heuristics model lint lint-scripts generate
 
 build:
 	go build -o bin/tideline ./cmd/tideline
@@ -114,6 +114,17 @@ audit: build
 # measure times WHAT no workload can: lone, callers, idle, churn, history, day, epochs or checkpoint. See lab/measure.
 measure: build
 	go run ./lab/measure $(if $(GB),-gb $(GB)) $(WHAT)
+
+# floor plays the calm traffic of LOADS on the floor and on real nodes, through thin clients, and prints
+# both. At full scale it wants 32 quiet cores: give FLAGS='-scale 0.05' on fewer. See workloads/README.md.
+LOADS ?= workloads/failover.json
+floor: build
+	go run ./lab/cmd/tideline-floor $(FLAGS) $(LOADS)
+
+# floor-capacity does the same for the most that three nodes take, with their logs in memory.
+floor-capacity: build
+	go build -o bin/tideline-floor ./lab/cmd/tideline-floor
+	TMPDIR=/dev/shm bin/tideline-floor $(FLAGS) workloads/capacity/*.json
 
 # nosync shows that a build which skips fsync fails the power cut test.
 # That build loses acknowledged writes, so it exists only here: run this after changing how

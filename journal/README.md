@@ -76,6 +76,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Storage: one log, an index beside each file, one cure for damage](storage.md)
 - [The suspicion timeout](suspicion-timeout.md)
 - [Seeing the harm of a reaction in the simulator](sweep.md)
+- [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
 - [Tokens: where they live and who checks them](tokens.md)
 - [Two rules for sharing room](two-rules-for-room.md)
 - [A lease that lapses and may not expire yet is marked unheard](unheard-leases.md)

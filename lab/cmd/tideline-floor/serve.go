@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"github.com/harborline/tideline/lab/floor"
+)
+
+// gcPercent makes collections rare, since each must wait for the sync that is under way.
+const gcPercent = 2000
+
+// serve takes the flags that package localcluster gives to `tideline serve`.
+func serve(ctx context.Context, args []string) (err error) {
+	flags := flag.NewFlagSet("serve", flag.ExitOnError)
+	dir := flags.String("data", "", "the directory for the log")
+	addr := flags.String("listen", "", "this node's address")
+	join := flags.String("join", "", "every node's address")
+	shards := flags.Int("shards", 256, "how many shards")
+	for _, name := range []string{"certs", "retention", "zone", "max-event-bytes"} {
+		flags.String(name, "", "ignored")
+	}
+	_ = flags.Parse(args) // It exits if they are wrong.
+
+	config := floor.Config{Addrs: strings.Split(*join, ","), Shards: *shards}
+	if config.Index = slices.Index(config.Addrs, *addr); config.Index < 0 {
+		return fmt.Errorf("--join %q lacks --listen %q", *join, *addr)
+	}
+	if err := os.MkdirAll(*dir, 0o755); err != nil {
+		return err
+	}
+	log, err := os.Create(filepath.Join(*dir, "floor.log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	config.Log = floor.FileLog(log)
+	if config.Listener, err = net.Listen("tcp", *addr); err != nil {
+		return err
+	}
+	runtime.GOMAXPROCS(floor.Procs)
+	debug.SetGCPercent(gcPercent)
+	return floor.Serve(ctx, config)
+}

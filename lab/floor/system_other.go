@@ -1,0 +1,13 @@
+//go:build !linux
+
+package floor
+
+import (
+	"os"
+	"time"
+)
+
+func sleep(d time.Duration) { time.Sleep(d) }
+
+// FileLog returns the Log that appends to f, which must stay open.
+func FileLog(f *os.File) Log { return f }
