@@ -2,7 +2,7 @@
 
 **Open.** Rank 358: On busy or noisy machines, false alarms and failovers can make appends wait longer than not reacting would, and a crash can cost a little over the 450 ms that we aim for.
 
-**How it showed.** At 272d62b, `make sweep` failed in 6 of its 39 cells: the p99 or the longest wait was over 1.25 times that of a control which reacts only to a second of silence. In `make sim-noisy`, one crash made an append wait 453 ms, against a target of 450. [The figures](../measurements/long-runs-after-the-fixes.md#the-sweep) are with the long runs. These are delays only: no append failed in the sweep.
+**How it showed.** At 272d62b, `make sweep` failed in 6 of its 39 cells: the p99 or the longest wait was over 1.25 times that of a control which reacts only to a second of silence. In `make sim-noisy`, one crash made an append wait 453 ms, against a target of 450. [The figures](../measurements/long-runs-after-the-fixes.md#the-sweep) are with the long runs. These are delays only: no append failed in the sweep. Just before and after [flow control](../flow-control.md) it failed in 3 cells, though not the same three.
 
 **Cause.** One cell is traced, `9n-3z-light-stall10s-slowdisk` on seed 3. A writer stalled for 299 ms, and was replaced just before it woke. Its successor was the shard's first home, whose syncs took 80 ms. A node applies a map from Raft only after its own syncs, so the new writer learned of its epoch 131 ms after the leader, and an append waited 461 ms.
 

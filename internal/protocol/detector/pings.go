@@ -24,10 +24,11 @@ type work struct {
 	awaited time.Duration
 	// answered is when the latest ping that has been answered was sent, and took how long that took.
 	answered, took time.Duration
-	// quickest is the least that one has taken, which is the way there and back with no queue.
-	quickest time.Duration
-	lag      health.Lag
-	loss     health.Loss
+	// quickest is the least that one has taken lately, which is the way there and back with no queue.
+	// nextQuickest is the least since renewedAt, and takes its place, in case the way has become longer.
+	quickest, nextQuickest, renewedAt time.Duration
+	lag                               health.Lag
+	loss                              health.Loss
 }
 
 func (d *Detector) ping(s *state) *peer.Ping {
@@ -41,7 +42,11 @@ func (d *Detector) ping(s *state) *peer.Ping {
 func (d *Detector) onPong(s *state, pong peer.Ping) {
 	if w := &s.work; pong.Boot == d.host.From.Boot && pong.Stamp > w.answered {
 		w.awaited, w.answered, w.took = 0, pong.Stamp, d.host.Now()-pong.Stamp
-		w.quickest = min(cmp.Or(w.quickest, w.took), w.took)
+		w.quickest, w.nextQuickest = min(cmp.Or(w.quickest, w.took), w.took), min(cmp.Or(w.nextQuickest, w.took), w.took)
+		// Rationing keeps a queue standing, which would be taken for distance, and then for more.
+		if d.clock-w.renewedAt >= timing.QuickestMemory && !d.own.Health.Rationing && !s.beat.Health.Rationing {
+			w.quickest, w.nextQuickest, w.renewedAt = w.nextQuickest, w.took, d.clock
+		}
 	}
 }
 

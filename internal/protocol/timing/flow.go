@@ -10,6 +10,8 @@ const (
 	RationAfter   = 100 * time.Millisecond
 	// QueueSample is the longest time between pings while there is a queue.
 	QueueSample = 20 * time.Millisecond
+	// QuickestMemory is how long a delay must last, at least, before it is taken for distance and not for a queue.
+	QuickestMemory = 3 * time.Second
 	// RationFor is how long it goes on after the last client has had to wait.
 	RationFor = time.Second
 	// TargetDelay is the wait that rationing aims at. It keeps the links full, and heartbeats on time.

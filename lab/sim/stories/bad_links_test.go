@@ -31,9 +31,31 @@ func TestAWrongMTUCostsUnderASecondOnce(t *testing.T) {
 		}
 		return s.Now() <= stuckUntil[connection]
 	})
+	// So the writer's answer to a seal comes before the second follower's.
+	s.delay(2*time.Millisecond, func(m sim.Message) bool { return len(m.Sealed) > 0 && m.From != bad })
 	s.Run(4 * time.Second)
 	atMost(s, "the longest wait at first", longest, time.Second)
 	longest = 0
 	s.Run(20 * time.Second)
 	atMost(s, "the longest wait afterwards", longest, calmWait)
+}
+
+// A longer route delays every ping, as a queue does. If it were taken for one, repair would crawl for good.
+func TestRepairDoesNotYieldToDistance(t *testing.T) {
+	s := begin(t, sim.Config{})
+	longer := s.delay(10*time.Millisecond, anything)
+	s.Run(10 * time.Second)
+	_, _, away := s.cast()
+	away.Pause()
+	longer.Release()
+	lost := s.Drop(to(away))
+	s.delay(10*time.Millisecond, anything)
+	for range 40 {
+		s.save(s.client.Unique() + strings.Repeat("x", 100<<10))
+	}
+	s.Run(5 * time.Second)
+	lost.Release()
+	away.Resume()
+	s.Run(5 * time.Second)
+	s.expect(away.Status().RepairBacklog == 0, "%d records are still to be copied", away.Status().RepairBacklog)
 }

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ func TestWhenMostNodesAreSlowNoneIsBlamed(t *testing.T) {
 	s := begin(t, five)
 	s.delay(20*time.Millisecond, all(from(s.Nodes[:3]...), on(peer.Replication)))
 	atMost(s, "epochs", s.epochsIn(3*time.Second), 0)
+	atMost(s, "verdicts of slowness", s.Reached[string(coverage.FoundSlow)], 0)
 }
 
 // A delay that is there from the start doesn't count as a queue, so only the comparison with the median excuses it.
@@ -167,16 +169,21 @@ func TestOnePauseOfAllNodesIsNotOverload(t *testing.T) {
 }
 
 // The dead node takes the slow one's place in the budget, so the slow one is no longer relieved.
+// Of five nodes, both can be done without. Of four, the slow one is not relieved.
 func TestANodeThatIsShortOfCPUGetsNoWritersWhenAnotherDies(t *testing.T) {
-	s := begin(t, five)
-	s.trickle()
-	homes := s.Map().Shards[0].Homes
-	dead, slow := s.NodeOf(homes[0]), s.NodeOf(homes[1])
-	s.throttle(slow, 40*time.Millisecond, 50*time.Millisecond)
-	s.Run(3 * time.Second)
-	dead.Crash()
-	s.Run(8 * time.Second)
-	atMost(s, "shards that it writes", len(s.writtenBy(slow)), 0)
+	for _, nodes := range []int{5, 4} {
+		t.Run(strconv.Itoa(nodes), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: nodes, Shards: five.Shards})
+			s.trickle()
+			homes := s.Map().Shards[0].Homes
+			dead, slow := s.NodeOf(homes[0]), s.NodeOf(homes[1])
+			s.throttle(slow, 40*time.Millisecond, 50*time.Millisecond)
+			s.Run(3 * time.Second)
+			dead.Crash()
+			s.Run(8 * time.Second)
+			atMost(s, "shards that it writes", len(s.writtenBy(slow)), 0)
+		})
+	}
 }
 
 // The writer has no memory to keep records for the follower, which so falls behind in each epoch.

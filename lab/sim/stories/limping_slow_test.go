@@ -172,6 +172,8 @@ func losePacketsEverywhere(t *testing.T, every time.Duration) {
 	})
 	s.Run(20 * time.Second) // Its start may be taken for one node's failure.
 	epochs := s.epochs()
+	clear(s.Reached)
 	s.Run(40 * time.Second)
 	s.expect(s.epochs() == epochs, "%d epochs ended", s.epochs()-epochs)
+	atMost(s, "verdicts of slowness", s.Reached[string(coverage.FoundSlow)], 0)
 }

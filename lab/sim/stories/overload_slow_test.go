@@ -17,6 +17,9 @@ func TestAFreezeOnBusyLinksIsSoonForgotten(t *testing.T) {
 		atMost(c.story, "the wait of an append after the thaw", s.longest, 2*calmWait)
 	}
 	c.expectCalm(15)
+	for _, s := range c.seconds[c.elapsed()-15 : c.elapsed()] {
+		atMost(c.story, "the wait of an append during repair", s.longest, calmWait/2)
+	}
 	c.expect(c.Nodes[0].Status().RepairBacklog == 0, "repair is still under way")
 	for i, s := range c.seconds {
 		if s.failed > 0 {
