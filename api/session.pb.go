@@ -3120,7 +3120,7 @@ type NodeStatus struct {
 	VouchableWait []string `protobuf:"bytes,66,rep,name=vouchable_wait,json=vouchableWait,proto3" json:"vouchable_wait,omitempty"`
 	// Whether the disk is known to have lost data that is not yet repaired. It can't be vouched for.
 	DiskDamaged bool `protobuf:"varint,67,opt,name=disk_damaged,json=diskDamaged,proto3" json:"disk_damaged,omitempty"`
-	// Whether most of the nodes that this one works with are short of CPU or disk time.
+	// Whether most of the nodes that this one works with are short of CPU, network or disk time.
 	Overloaded bool `protobuf:"varint,68,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// How many shards this node lacks something of. repair_backlog counts only records.
 	RepairShards uint32 `protobuf:"varint,69,opt,name=repair_shards,json=repairShards,proto3" json:"repair_shards,omitempty"`

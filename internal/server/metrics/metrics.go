@@ -103,7 +103,7 @@ func (s scrape) health(status *api.NodeStatus) {
 	voters := overview.Voters(status)
 	s.gauge("voters", "Voters of the epoch store in this node's map.", float64(len(voters)))
 	s.gauge("voters_short_of_zones", "Whether those voters are in fewer zones than the cluster could give.", oneIf(overview.ZonesOf(status).Crowded(voters)))
-	s.gauge("overloaded", "Whether most of the nodes that this one works with are short of CPU or disk time.", oneIf(status.Overloaded))
+	s.gauge("overloaded", "Whether most of the nodes that this one works with are short of CPU, network or disk time.", oneIf(status.Overloaded))
 	s.gauge("map_version", "The version of this node's map.", float64(status.MapVersion))
 	s.gauge("expiry_held", "Whether a shard that this node writes holds expiry, or may list dead instances.", oneIf(status.ExpiryHeld))
 	why := describe("expiry_held_reason", "Whether expiry is on hold for this reason.", "reason")
