@@ -70,4 +70,27 @@ After the loss of a zone of 3, 5, 6, 9 or 15 nodes, its holders were marked with
 
 In the second, the nodes went from 1.2 cores to 2.4 for three seconds of marks, and to 1.7 for six seconds of revivals. Renewals had a p99 of 0.84 s meanwhile.
 
+**At Harborline's scale**, on a virtual machine with 32 threads, b18acb5 and this rule ran in turn, three times each. Each cell has the three runs, in ms. No run broke a promise, or lost or marked a live lease.
+
+| the latest `EXPIRED`, after its TTL | calm, at b18acb5 | now | at any time, at b18acb5 | now |
+| --- | --- | --- | --- | --- |
+| `failover.json`, by Go | 272, 146, 158 | 241, 222, 151 | 22,254, 22,227, 21,930 | 22,319, 22,093, 22,272 |
+| `rolling.json`, by Go, with 15 s of warm-up | 1,373, 236, 275 | 3,827, 324, 183 | 44,534, 3,491, 778 | 31,209, 3,754, 767 |
+| `rolling.json`, by gRPC, at half its scale, with 90 s of warm-up | 201, 142, 147 | 151, 166, 159 | 490, 276, 202 | 577, 253, 250 |
+
+The host withheld much CPU from the runs of the second row, and most from the first pair, whose appends waited for tens of seconds. In `failover.json` the dead were listed as heard for 9.7 to 10.0 s after their TTL, since a new writer starts each TTL afresh.
+
+`unheard.json` at full scale, three times, with 150,000 appends a second and 20,000 watchers:
+
+| | append p99 | the longest append | renewal p99 | epoch changes |
+| --- | --- | --- | --- | --- |
+| Calm | 39, 43, 28 | | 30, 35, 24 | |
+| All holders stop for 25 s, and resume in one instant | 329, 223, 171 | 1,054, 822, 838 | 1,888, 1,776, 1,853 | 3, 4, 3 |
+| A third do, for 20 s | 68, 87, 51 | 235, 347, 214 | 453, 478, 430 | 0 |
+
+So the worst case costs appends about a second once, and nothing is lost. That instant also ends and replaces every lease whose lifetime ran out during the cut, and we did not separate that from the revivals, or try another pace.
+The dead were listed as heard for at most 17,356, 1,180 and 1,393 ms after their TTL. The first figure fits a flaw that the bench had: a look-up that was sent just before the holders returned, and answered after a revival, counted as late by the whole cut. That is fixed, but the run was not repeated. Those runs also counted the marks that followed the end of the load, so their totals are left out.
+
+**A full shard's writer** (64,000 leases, `BenchmarkNewWriter`, three runs on a busy machine) takes 13 to 19 ms to start where it took 7 to 8, and 5 ms to hand over where it took 1.4 to 2.0. A sweep takes 0.56 to 0.78 ms where it took 0.38 to 0.58.
+
 Moving crowds and roll calls into package `silence` changed no trace of 150 seeds.

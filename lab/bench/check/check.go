@@ -204,7 +204,7 @@ func (c *Checker) Finish(loadEnded time.Duration) {
 		}
 		c.settle(s, history.Never)
 		for _, l := range s.leases {
-			c.checkMarks(s, l)
+			c.checkMarks(s, l, loadEnded)
 		}
 	}
 }

@@ -440,3 +440,15 @@ func TestHowLongTheDeadAreOffered(t *testing.T) {
 		t.Errorf("offered for %v, and %v as heard, with the result %+v", got.offered, got.offeredAsHeard, result)
 	}
 }
+
+func TestASlowLookUpThatShowsARevivalOffersNoDeadInstance(t *testing.T) {
+	var s story
+	s.register(0, 1*sec)
+	s.add(Record{Op: Silence, Incarnation: 1, Sent: 2 * sec, Got: 30 * sec})
+	s.renew(1, Acked, 30*sec)
+	s.watch(billing, registered(0, 2*sec), flipped(Marked, 1, 1, 12*sec), flipped(Revived, 1, 2, 30*sec+ms))
+	s.lookUp(3, 30*sec-ms, 1).Got = 31 * sec
+	if result, got := s.check(testConfig); len(result.Counts) > 0 || got.offeredAsHeard != 0 {
+		t.Errorf("offered for %v as heard, with the result %+v", got.offeredAsHeard, result)
+	}
+}

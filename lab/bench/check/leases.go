@@ -175,7 +175,7 @@ func (c *Checker) retireLeases(s *shard, cutoff time.Duration) {
 	for incarnation, l := range s.leases {
 		if retired(l) {
 			c.checkLease(s, l, cutoff)
-			c.checkMarks(s, l)
+			c.checkMarks(s, l, cutoff)
 			delete(s.leases, incarnation)
 			for _, t := range s.topicsOf(l.topic) {
 				stale[t] = true

@@ -95,8 +95,8 @@ func (s *shard) certainlyMarked(l *lease, next uint64) bool {
 
 // sawOffered takes a look-up that has the lease, and notes by how much that was after its TTL.
 func (l *lease) sawOffered(r *read, unheard bool) {
-	if !slices.ContainsFunc(l.silences, func(p period) bool { return p.from <= r.sent && r.sent < p.to }) {
-		return
+	if !slices.ContainsFunc(l.silences, func(p period) bool { return p.from <= r.sent && r.got < p.to }) {
+		return // One that was answered after the silence may show the revival.
 	}
 	var deadline time.Duration
 	for _, safe := range l.safe {
@@ -139,8 +139,9 @@ func (c *Checker) wasSafe(l *lease, p period) bool {
 	return time.Duration(l.safe.Reach(record.Offset(max(p.from-c.config.Skew, 0)))) > p.to+c.config.Skew
 }
 
-// checkMarks tests a lease's flips, which must all be settled.
-func (c *Checker) checkMarks(s *shard, l *lease) {
+// checkMarks tests a lease's flips, which must all be settled. Only the marks that were seen until watched
+// are counted, since every lease falls silent when the load ends.
+func (c *Checker) checkMarks(s *shard, l *lease, watched time.Duration) {
 	c.timings.Offered(l.overdue.from, l.overdue.length(), false)
 	c.timings.Offered(l.overdueAsHeard.from, l.overdueAsHeard.length(), true)
 	before := flip{offset: l.incarnation - 1}
@@ -152,7 +153,9 @@ func (c *Checker) checkMarks(s *shard, l *lease) {
 			c.result.Revivals++
 			continue
 		}
-		c.result.Marks++
+		if f.made.to <= watched {
+			c.result.Marks++
+		}
 		if l.ttl > 0 && !slices.ContainsFunc(l.silences, func(p period) bool { return p.from <= f.made.to && f.made.from <= p.to+l.ttl }) {
 			c.result.LiveMarks++
 		}
