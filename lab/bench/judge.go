@@ -24,12 +24,18 @@ type header struct {
 	FsyncP99 time.Duration
 }
 
+// maxPutOffBytes is the history of about 40 million appends.
+const maxPutOffBytes = 4 << 30
+
 // A judge takes a run's history, shows its progress, and makes its report.
 type judge struct {
 	header
 	figures *report.Collector
 	checker *check.Checker
 	saved   io.Writer // If set, the history goes here and not to the checker.
+
+	putOff      []history.Frame
+	putOffBytes int64 // Of all the frames so far, so that judging goes on once it has begun.
 
 	progress io.Writer
 	nextLine time.Duration
@@ -50,7 +56,24 @@ func (j *judge) saveTo(records io.Writer) error {
 	return json.NewEncoder(records).Encode(j.header)
 }
 
+// take puts off the judging of a closed load until that has ended, or maxPutOffBytes wait. The
+// checker takes some 650,000 appends a second, and would hold the clients to that rate.
 func (j *judge) take(frame history.Frame) error {
+	j.putOff, j.putOffBytes = append(j.putOff, frame), j.putOffBytes+int64(frame.Size())
+	if j.Plan.Workload.Appends.InFlight > 0 && frame.At < j.Plan.End() && j.putOffBytes < maxPutOffBytes {
+		return nil
+	}
+	frames := j.putOff
+	j.putOff = nil
+	for _, frame := range frames {
+		if err := j.observe(frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *judge) observe(frame history.Frame) error {
 	err := frame.Each(func(r *history.Record) {
 		j.figures.Observe(r)
 		if j.saved == nil {

@@ -128,6 +128,9 @@ type Frame struct {
 	records []byte
 }
 
+// Size returns the bytes that f holds.
+func (f Frame) Size() int { return len(f.records) }
+
 // WriteFrame appends f to a stream.
 func WriteFrame(w io.Writer, f Frame) error { return writeFrame(w, f.At, f.records) }
 
