@@ -138,3 +138,23 @@ func TestACallThatCanStartNothingMoreSendsItsCallerAwayAfterASecond(t *testing.T
 		}
 	})
 }
+
+func TestAPipelinedAppendToASilentShardHasItsOutcomeByItsTimeout(t *testing.T) {
+	for _, producer := range []string{"", "a producer's long name"} {
+		synctest.Test(t, func(t *testing.T) {
+			call, began := openAppends(t, time.Hour, node.Reach{}), time.Now()
+			m := numberedAppends(producer, 0)
+			m.Appends, m.TimeoutMs = m.Appends[:1], 3000
+			check(t, call.Send(m))
+			for {
+				answer, err := call.Recv()
+				if check(t, err); time.Since(began) > 3*time.Second+100*time.Millisecond {
+					t.Fatalf("with the producer %q, there is no outcome after %v", producer, time.Since(began))
+				}
+				if len(answer.Outcomes) > 0 {
+					return
+				}
+			}
+		})
+	}
+}

@@ -60,6 +60,10 @@ type Config struct {
 	Addrs []string
 	// Timeout bounds each request, with all its tries.
 	Timeout time.Duration
+	// Sheds has it drop stale appends and end overdue ones itself, as a caller must under overload. That hides a
+	// node which overruns timeout_ms from the check of deadlines, so it is off unless the links or cores are limited.
+	// See journal/reviews/replaced-tests.md.
+	Sheds bool
 	// TLS is nil, and Token empty, for a cluster without them.
 	TLS   *tls.Config
 	Token string
@@ -104,6 +108,7 @@ func New(config Config) *Client {
 	c.spares = map[string]*grpc.ClientConn{}
 	c.appends = newPipeline(config.Timeout, func(r *api.AppendRequest, sequence uint64) { r.Sequence = sequence })
 	c.renewals = newPipeline[*api.LeaseRequest](renewalTry, nil)
+	c.appends.sheds, c.renewals.sheds = config.Sheds, config.Sheds
 	c.renewals.repeat = c.renewElsewhere
 	go c.roam()
 	return c

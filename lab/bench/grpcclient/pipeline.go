@@ -93,6 +93,8 @@ type pipeline[Body sized] struct {
 	// repeat makes another try at a request that has failed.
 	repeat func(*request[Body])
 	wake   chan struct{}
+	// sheds is Config.Sheds.
+	sheds bool
 
 	mu     sync.Mutex // guards the rest
 	closed bool
@@ -185,7 +187,9 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 		for _, outcome := range message.Outcomes {
 			p.settle(outcome)
 		}
-		p.endOverdue()
+		if p.sheds {
+			p.endOverdue()
+		}
 		p.wakeSender() // The floor may have risen.
 	}
 }
@@ -193,7 +197,9 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 // sendAll sends whatever has gathered while it sent the last message, and never waits for more.
 func (p *pipeline[Body]) sendAll(ctx context.Context, send func(batch[Body]) error) {
 	for ctx.Err() == nil {
-		p.dropStale()
+		if p.sheds {
+			p.dropStale()
+		}
 		b := p.takeBatch()
 		if len(b.bodies) == 0 {
 			select {

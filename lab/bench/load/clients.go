@@ -49,7 +49,9 @@ func (c *Config) newMachineClient(p *pacer) (*machineClient, error) {
 		goClient, err := c.newClient()
 		return &machineClient{goCaller{goClient}}, err
 	}
+	w := c.Plan.Workload
 	config := grpcclient.Config{
+		Sheds: w.SharedCores || w.Links != nil && w.Links.Mbit > 0,
 		Addrs: c.Addrs, Dial: c.Dial, Timeout: Timeout, Token: c.Credentials.Token,
 		Cluster: client.Cluster{ID: c.Plan.Cluster, Shards: c.Plan.Workload.Shards},
 	}
