@@ -25,7 +25,7 @@ The nodes, and not the client, decide when a revocation is enforced, since a cli
 
 **Cost.** Each node sends the three voters 15 small messages a second in all, and gets as many back. A minority serves no token, which narrows promises 44 and 59. Exactly half of the members, without the voters, count as a minority.
 
-**Checks.** `lab/sim/stories/authority_test.go` has 60 patterns of cuts on three to seven nodes, made while a revocation is on its way. Mutants 22a to 22g each fail a story. There is no model of this rule.
+**Checks.** `lab/sim/stories/authority_test.go` has 60 patterns of cuts on three to seven nodes, made while a revocation is on its way. Mutants 22a to 22i each fail a story. `lab/model/authority` models the rule, and [found two more holes](reviews/replaced-tests.md#the-model-of-the-lease-on-tokens).
 
 ## Descendants
 
