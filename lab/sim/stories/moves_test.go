@@ -97,6 +97,7 @@ func TestNodesThatTradeAddressesWhileTheClusterIsStoppedLoseNothing(t *testing.T
 	s := begin(t, sim.Config{})
 	seen := s.client.Append(orders, "before").Must().Response
 	w := s.client.Watch(sim.Stream(orders))
+	s.client.Keep(s.client.Register(billing, "a", ttl).Must())
 	spare := s.AddMachine()
 	s.Nodes[2].Crash()
 	s.Nodes[0].MoveDiskTo(spare)
@@ -105,6 +106,8 @@ func TestNodesThatTradeAddressesWhileTheClusterIsStoppedLoseNothing(t *testing.T
 	s.startJoined(s.Nodes[:3]...)
 	s.save("after")
 	resumed := s.client.Subscribe(watchFrom(seen))
+	s.Run(2 * ttl)
+	s.expectList(s.client.Discover(billing), "a")
 	s.end("before", "after")
 	s.expectList(append(w.Events(), resumed.Events()...), "after", "after")
 	s.expect(w.Resyncs+resumed.Resyncs == 0, "a watcher had to resync")
