@@ -87,8 +87,8 @@ func Serve(ctx context.Context, config Config) (err error) {
 
 	for ctx.Err() == nil && n.failure == nil {
 		n.round()
-		if rest := roundGap - time.Since(n.now); rest > 0 {
-			sleep(rest)
+		for next := n.now.Add(roundGap); time.Now().Before(next); {
+			netloop.Sleep(time.Until(next))
 		}
 	}
 	return n.failure

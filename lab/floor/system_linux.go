@@ -2,21 +2,14 @@ package floor
 
 import (
 	"os"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // These calls block without telling Go's scheduler, which would wake other threads at every
-// sleep and sync. That is a cost of Go and not of the job (journal/thin-clients-and-the-floor.md).
-// Each keeps its processor meanwhile, so a node needs a GOMAXPROCS of Procs.
-
-// sleep ends early on a signal.
-func sleep(d time.Duration) {
-	t := unix.NsecToTimespec(int64(d))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
-}
+// sync. That is a cost of Go and not of the job (journal/thin-clients-and-the-floor.md).
+// Like netloop.Sleep, each keeps its processor meanwhile, so a node needs a GOMAXPROCS of Procs.
 
 // FileLog returns the Log that appends to f, which must stay open.
 func FileLog(f *os.File) Log { return rawFile(f.Fd()) }

@@ -2,12 +2,7 @@
 
 package floor
 
-import (
-	"os"
-	"time"
-)
-
-func sleep(d time.Duration) { time.Sleep(d) }
+import "os"
 
 // FileLog returns the Log that appends to f, which must stay open.
 func FileLog(f *os.File) Log { return f }

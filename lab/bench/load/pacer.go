@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/lab/bench/draw"
 	"github.com/harborline/tideline/lab/bench/history"
+	"github.com/harborline/tideline/lab/bench/netloop"
 	"github.com/harborline/tideline/lab/bench/thin"
 )
 
@@ -88,7 +89,7 @@ func (p *pacer) run() {
 	timer := NewTimer()
 	defer timer.Close()
 	longest := longestNap
-	if p.thin != nil || p.inFlight > 0 { // Nothing wakes it for an answer.
+	if p.inFlight > 0 { // Nothing wakes it for an answer.
 		longest = shortestNap
 	}
 	if p.thin != nil {
@@ -106,13 +107,12 @@ func (p *pacer) run() {
 		p.backlogged = slices.DeleteFunc(p.backlogged, func(m *machine) bool { return p.sendBacklog(m, now) })
 		p.sendDue(now)
 		p.keepInFlight(now)
-		if p.thin != nil {
-			p.thin.Exchange()
-			longest = shortestNap - (p.Clock.Now() - now) // A busy pacer goes straight on.
-		}
 		next := min(p.nextAppend, p.nextLookup, p.nextReplay)
 		p.finished.Store(next == history.Never && now >= p.Plan.End() && p.leases.next() > now)
-		if nap := min(next, p.leases.next()) - p.Clock.Now(); nap > 0 && longest > 0 {
+		if p.thin != nil {
+			p.thin.Exchange()
+			netloop.Sleep(now + shortestNap - p.Clock.Now())
+		} else if nap := min(next, p.leases.next()) - p.Clock.Now(); nap > 0 {
 			timer.Sleep(min(max(nap, shortestNap), longest))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -35,6 +36,7 @@ func (p *Plan) CheckThin() error {
 
 // newThinLoop returns the loop in which the pacer's goroutine runs its machines' thin clients.
 func (p *pacer) newThinLoop() (*thin.Loop, error) {
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) // The pacer keeps a processor even while it sleeps.
 	config := thin.Config{Addrs: p.Addrs, Shards: p.workload.Shards, Dial: p.Dial, Timeout: Timeout, Post: p.post}
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, addr string) (net.Conn, error) {

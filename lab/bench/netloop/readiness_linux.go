@@ -1,10 +1,19 @@
 package netloop
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// Sleep waits for d, or until a signal comes. It doesn't tell Go's scheduler, which would wake other
+// threads each time. So the goroutine keeps its processor, and GOMAXPROCS must leave some for the rest.
+func Sleep(d time.Duration) {
+	if t := unix.NsecToTimespec(int64(d)); d > 0 {
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
+	}
+}
 
 // readiness is a level-triggered epoll set.
 type readiness struct {

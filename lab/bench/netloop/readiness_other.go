@@ -2,7 +2,13 @@
 
 package netloop
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
+
+// Sleep waits for d.
+func Sleep(d time.Duration) { time.Sleep(d) }
 
 type readiness struct{}
 
