@@ -77,7 +77,7 @@ func TestOnlyANodeCanSeal(t *testing.T) {
 	c := startSecure(t, localcluster.Config{})
 	status, err := c.Node(1).Status(deadline(t))
 	check(t, err)
-	// A node that takes a seal answers to the address in it.
+	// A node that takes a seal answers to the address in it. The sender is no member, since one is heeded only at its own address.
 	forge := func() (*peer.Envelope, chan struct{}) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		check(t, err)
@@ -89,7 +89,7 @@ func TestOnlyANodeCanSeal(t *testing.T) {
 				conn.Close()
 			}
 		}()
-		from := peer.Sender{Cluster: status.Cluster, Node: shardmap.NodeID(status.Members[0].Id), Boot: 1, Addr: listener.Addr().String()}
+		from := peer.Sender{Cluster: status.Cluster, Node: shardmap.NodeID(status.Members[0].Id + 1), Boot: 1, Addr: listener.Addr().String()}
 		return &peer.Envelope{From: from, ShardMessages: peer.ShardMessages{Seals: []peer.At{{Epoch: 1}}}}, answered
 	}
 	must := func(conn net.Conn, err error) net.Conn {
