@@ -31,6 +31,8 @@ type standing uint8
 
 const (
 	restarted standing = iota
+	// vouchedFor also stands for a disk that a machine's note proves. That has all that the epoch's boot
+	// synced, so it says no less than that boot could have, and a disk that lacks any of it has no proof.
 	vouchedFor
 	// running is the boot that the epoch names.
 	running

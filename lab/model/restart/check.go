@@ -20,6 +20,7 @@ type check struct {
 	overtakenFrom set
 	// inherited is the farewell of the previous boot, if a keeper has given it.
 	inherited farewell
+	proof     proof
 }
 
 type answer struct {
@@ -141,6 +142,7 @@ func (m *stepper) hearAnswer(n id) {
 		c.answers[v] = m.answerOf(&next, v, n)
 		c.view = max(c.view, sender.applied)
 		m.handOverFarewell(&next, v, n)
+		m.confirmProof(&next, v, n)
 		m.add(&next, "%v answers %v from term %d, with %v and the voters %v", v, n, sender.term, sender.last, next.votersOf(v))
 
 		if next.lateAnswers > 0 && previous.kind != noAnswer && previous.last != c.answers[v].last {
@@ -191,7 +193,10 @@ func (m *stepper) setFence(n id) {
 	if !wanted || m.awaited(m.from, n, firstRound) != 0 {
 		return
 	}
-	fence := m.highestTerm(n) + 1
+	fence := m.highestTerm(n) + 1 + m.slack
+	if m.has(fenceWithoutSlack) {
+		fence -= m.slack
+	}
 	if fence > m.terms {
 		return
 	}
@@ -244,7 +249,7 @@ func (m *stepper) startRaft(n id) {
 		next := *m.from
 		q := &next.nodes[n]
 		q.moveTo(t)
-		q.stage, q.last, q.applied = behind, last, applied
+		q.stage, q.last, q.applied, q.check.proof = behind, last, applied, proof{}
 		if !q.check.inherited.exists() {
 			for v := range q.check.answers {
 				q.check.answers[v].term = 0
@@ -296,7 +301,7 @@ func (m *stepper) catchUp(s *state, n id) {
 // the voters that it has not heard from are stopped.
 func (m *stepper) vouch(n id) {
 	p := &m.from.nodes[n]
-	if !m.vouching || p.old && !m.has(vouchesForOldDisks) {
+	if !m.vouching || p.old && !m.has(vouchesForOldDisks) || p.leftBehind.noted != 0 && !m.has(vouchesForCopies) {
 		return
 	}
 	for v := range m.awaited(m.from, n, firstRound).each {

@@ -47,6 +47,9 @@ func (m *stepper) leaveFarewell(n id, restarted *state, disk diskAge) {
 		if m.has(takesLateFarewells) {
 			left.keepers, left.delayedTo = 0, keepers
 		}
+		if m.has(notesPastFarewells) && disk == ownDisk {
+			next.nodes[n].check.proof.term = m.notedTerm(n)
+		}
 		m.add(&next, "%v leaves a farewell with %v, and restarts on %v", n, keepers, disk)
 	}
 }

@@ -22,23 +22,33 @@ func (m *stepper) restart(n id) {
 	if m.from.rollbacks > 0 && m.mayGoBad(n) {
 		m.restartOn(n, oldDisk)
 	}
+	m.keepNote(n)
+	m.moveBack(n)
+}
+
+// restarted returns the state in which a node has lost its memory.
+func (m *stepper) restarted(n id) state {
+	next := *m.from
+	next.forgetFarewells(n)
+	p := &next.nodes[n]
+	p.role, p.voted, p.match = follower, true, [maxNodes]index{}
+	p.stage, p.check = checking, check{view: p.applied}
+	return next
 }
 
 func (m *stepper) restartOn(n id, disk diskAge) {
-	next := *m.from
-	next.forgetFarewells(n)
+	next := m.restarted(n)
 	p := &next.nodes[n]
 	if disk == oldDisk {
 		next.rollbacks--
 		// Until it passes, it is taken to hold nothing, which tells other nodes' checks the least.
 		p.term, p.last, p.applied = 1, newLogEnd(1, 0), 0
-		p.old, p.forgetful = true, true
+		p.old, p.forgetful, p.check = true, true, check{}
 	} else {
 		next.restarts--
 	}
-	p.role, p.voted, p.match = follower, true, [maxNodes]index{}
-	p.stage, p.check = checking, check{view: p.applied}
 	m.add(&next, "%v restarts on %v", n, disk)
+	m.leaveNote(n, &next, disk)
 	m.leaveFarewell(n, &next, disk)
 }
 

@@ -35,8 +35,14 @@ type world struct {
 	learnersIdle bool
 	// farewells lets a voter stop in good order, and vouching lets an operator end a check.
 	farewells, vouching bool
+	// proofs lets a process crash while its machine stays up.
+	proofs bool
+	// slack is how many terms a fence skips. Any number is meant to be safe, and the code has a large one.
+	slack term
 	// retiring lets an operator remove a node whose disk is sound, and start an empty one at its address.
 	retiring bool
+	// moving lets the nodes move to new addresses together, at any time.
+	moving bool
 
 	budget
 	flaws flaw
@@ -49,6 +55,8 @@ type budget struct {
 	changes, writes uint8
 	// restarts on a good disk, rollbacks to an old copy, and losses of a disk
 	restarts, rollbacks, losses uint8
+	// moves to another machine after a crash. The node may go back, which is a rollback.
+	moves uint8
 	// lateAnswers arrive after a later answer from the same node.
 	lateAnswers uint8
 }
@@ -85,6 +93,8 @@ const (
 	rebuildsAlone
 	// retiresUnheard lets a node be removed while an absent member may still take it for a voter.
 	retiresUnheard
+	// movesWithMajority lets the nodes move together though a voter has not answered.
+	movesWithMajority
 
 	// keepsFarewellForever has a keeper give a farewell to every later boot.
 	keepsFarewellForever
@@ -95,9 +105,26 @@ const (
 	// twoKeepers has a voter leave its farewell with both others.
 	twoKeepers
 
+	// provesOldDisks lets a note match an old copy of the disk.
+	provesOldDisks
+	// confirmsFromAnyTerm takes a matching note for enough, though a copy may have run elsewhere.
+	confirmsFromAnyTerm
+	// provesByAnyMap lets a voter confirm a proof though it may have been promoted after a fence.
+	provesByAnyMap
+	// fenceWithoutSlack has a fence skip no terms, though a proof allows for some.
+	fenceWithoutSlack
+	// notesWhileBehind has a node note a term before it has caught up.
+	notesWhileBehind
+	// notesLeaderlessTerms has it note a term that it may be alone in.
+	notesLeaderlessTerms
+	// notesPastFarewells keeps the term in the note of a node that has left a farewell.
+	notesPastFarewells
+
 	// vouchesForOldDisks and vouchesPastRunningNodes are an operator's mistakes.
 	vouchesForOldDisks
 	vouchesPastRunningNodes
+	// vouchesForCopies has an operator vouch for a copy, while the original is still on its machine.
+	vouchesForCopies
 	// badDisksOverlap lets a disk go bad before the last has been repaired.
 	badDisksOverlap
 	// repairSkipsStaleNodes takes a lost disk for repaired while some node still takes it for a voter.
@@ -176,11 +203,13 @@ func (m *stepper) all() {
 			m.hearLateAnswer(n)
 			m.setFence(n)
 			m.pass(n)
+			m.prove(n)
 			m.vouch(n)
 		}
 		m.restart(n)
 		m.loseDisk(n)
 		m.retire(n)
+		m.moveTogether(n)
 		m.deliverLateFarewell(n)
 	}
 }
@@ -204,7 +233,7 @@ func (m *stepper) add(next *state, format string, args ...any) {
 	for n := range id(m.nodes) {
 		m.catchUp(next, n)
 	}
-	if next.violation != 0 || next.isContested() {
+	if next.violation != 0 || m.moving || next.isContested() {
 		m.steps.Add(*next, format, args...)
 	}
 }

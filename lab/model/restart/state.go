@@ -45,8 +45,9 @@ type node struct {
 	old   bool
 	check check
 	// forgetful is set for good by a rollback: a pre-vote of this node may be from an earlier boot.
-	forgetful bool
-	left      leftFarewell
+	forgetful  bool
+	left       leftFarewell
+	leftBehind machine
 	// retired is set for a node that is gone although its disk was sound.
 	retired bool
 }

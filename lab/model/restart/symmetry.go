@@ -81,6 +81,7 @@ func (r *renaming) node(p *node, nodes int) node {
 	renamed.candidacy.votes = r.set(p.candidacy.votes)
 	renamed.check.overtaken.promoting = r.set(p.check.overtaken.promoting)
 	renamed.check.overtakenFrom = r.set(p.check.overtakenFrom)
+	renamed.check.proof.confirmedBy = r.set(p.check.proof.confirmedBy)
 	renamed.left.keepers, renamed.left.delayedTo = r.set(p.left.keepers), r.set(p.left.delayedTo)
 	return renamed
 }
