@@ -56,6 +56,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [`/readyz` approves the next step, and `/servingz` steers traffic](probes.md)
 - [Producers in pipelines](producers-in-pipelines.md)
 - [Where the protocol departs from the paper design](protocol.md)
+- [Proving a disk after a crash](proving-a-disk-after-a-crash.md)
 - [Who tells clients of a new writer](pushing-routes.md)
 - [A reaction that is no worse than the fault](reacting.md)
 - [Every flag, variable and file is read by one package, and its help says how](reading-input.md)

@@ -132,3 +132,9 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** another node's directory is refused.
 - **New:** a copy of a directory is refused if it reaches that directory's node. A directory may move to a new address, one while the cluster runs or all while it is stopped, and loses nothing.
 - **Why:** a cluster whose machines were renumbered could not start ([moving disks](moving-disks.md)). A stopped node's directory at another address can't be told from a move.
+
+## 44 and 59: a crash beside an absent node
+
+- **Old:** after a restart beside an absent node the rest wait for it, or for `vouch`. The check of 59 kills all, and starts all but one.
+- **New:** they wait after a power cut, or another restart that can't prove its disk current. The check of 59 cuts the power. The fault model now says that a machine is never rolled back with its memory, which was a case of a directory that is copied back under a running process.
+- **Why:** a killed process [proves its disk](proving-a-disk-after-a-crash.md), and so needs no operator.

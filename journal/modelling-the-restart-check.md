@@ -107,7 +107,7 @@ Each of these must have a violation, or the model has lost sight of something. T
 ## What is left out
 
 - **Liveness.** Nothing here shows that a check ever ends.
-- Founding, joining and rebuilding, and so mutant 9b. [Removals](bugs/removed-unbeknown.md), [a map of one voter](bugs/map-with-one-voter.md) and [a demotion that two voters commit](bugs/spare-fails-at-promotion.md) were added later. Mutants 8a and 9a are about shards.
+- Founding, joining and rebuilding, and so mutant 9b. [Removals](bugs/removed-unbeknown.md), [a map of one voter](bugs/map-with-one-voter.md) and [a demotion that two voters commit](bugs/spare-fails-at-promotion.md) were added later, as were [proofs after a crash](proving-a-disk-after-a-crash.md). Mutants 8a and 9a are about shards.
 - The gap between a write and its sync. A node moves to a term and syncs it in one step, which is why the code reports only a synced term.
 - An append that stops short of its leader's own term, and an old disk's own term, which is taken to be 1 until the node passes.
 - A removed node that runs again, and one that is removed while it is still a running voter.
@@ -119,4 +119,4 @@ Two more searches were too large, and we stopped each after 75 to 90 s and about
 - A keeper that holds its farewell through two changes of voters. That is a flaw, and by our count its trace has about 24 steps and two candidacies, so `two-changes-and-farewells` would not see it either. Only `TestAKeeperForgetsAFarewellWhenTheVotersChange` covers that rule.
 
 States are remembered as 64-bit hashes, so the largest search has about one chance in 10,000 of having skipped one. The counts vary slightly from run to run, because the renaming of nodes merges most equivalent states and not all.
-The model is written by hand from the code, and no test ties the two together. A change to `epochstore/check.go`, `fence.go` or `farewell.go` needs the same change here.
+The model is written by hand from the code, and no test ties the two together. A change to `epochstore/check.go`, `fence.go`, `farewell.go` or `proof.go` needs the same change here.

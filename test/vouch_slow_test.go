@@ -32,7 +32,7 @@ func TestVouchAdvisesNoRemovalWhileShardsStayDown(t *testing.T) {
 	if dead == nil {
 		t.Fatalf("no shard has two replicas that don't vote: %v", status)
 	}
-	localcluster.Kill(c.Nodes()...)
+	localcluster.CutPower(c.Nodes()...)
 	for _, n := range c.Nodes() {
 		if !slices.Contains(dead, n.Addr) {
 			check(t, n.Start())

@@ -57,7 +57,7 @@ func TestOneCommandEndsTheWaitAfterAPowerCut(t *testing.T) {
 			check(t, c.WaitRepaired(deadline(t)))
 			c.appendToEveryShard("before")
 			dead := c.busyMember(test.voter)
-			localcluster.Kill(c.Nodes()...)
+			localcluster.CutPower(c.Nodes()...)
 			for _, n := range c.Nodes() {
 				if n != dead {
 					check(t, n.Start())

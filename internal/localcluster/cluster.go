@@ -172,6 +172,7 @@ func (c *Cluster) newNode() (*Node, error) {
 	}
 	dir := filepath.Join(c.config.Dir, "node"+strconv.Itoa(index))
 	n := &Node{Index: index, Addr: addr, Dir: dir, Log: dir + ".log", cluster: c}
+	n.memory = fmt.Sprintf("/dev/shm/tideline-node-%016x", rand.Uint64())
 	if c.config.Secure {
 		if err := n.issueCerts(); err != nil {
 			return nil, err
@@ -309,7 +310,7 @@ func (c *Cluster) Stop(ctx context.Context) error {
 // Close kills the nodes, and removes the directory if it was temporary. If a
 // node has crashed, the logs stay: the reason may be far from the end, or in another's.
 func (c *Cluster) Close() (err error) {
-	Kill(c.Nodes()...)
+	CutPower(c.Nodes()...)
 	c.releaseClaims()
 	if !c.temporary {
 		return nil

@@ -23,6 +23,8 @@ type Node struct {
 	Dir, Log string
 
 	cluster *Cluster
+	// memory stands for the part of the node's machine that outlives a process, but not a power cut.
+	memory string
 
 	mu      sync.Mutex
 	process *process // Nil while the node is down.
@@ -50,6 +52,9 @@ func (n *Node) Start() error {
 	}
 	cmd := exec.Command(n.cluster.config.Binary, n.cluster.args(n)...)
 	cmd.Env = append(os.Environ(), n.cluster.config.Env...)
+	if err := os.Mkdir(n.memory, 0o700); err == nil || os.IsExist(err) {
+		cmd.Env = append(cmd.Env, "RUNTIME_DIRECTORY="+n.memory)
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = childAttributes()
 
@@ -125,6 +130,15 @@ func Kill(nodes ...*Node) {
 	}
 	for _, exited := range exits {
 		<-exited
+	}
+}
+
+// CutPower is Kill for nodes whose machines then forget all that they had in memory, except
+// for the page cache. So the nodes can't prove their disks current when they start again.
+func CutPower(nodes ...*Node) {
+	Kill(nodes...)
+	for _, n := range nodes {
+		_ = os.RemoveAll(n.memory) // It is this user's own.
 	}
 }
 

@@ -89,7 +89,7 @@ func TestStatusWarnsWhenNoVoterCanBeSpared(t *testing.T) {
 	s := cluster()
 	s.Nodes = s.Nodes[1:]
 	s.Nodes[0].Leader = "b"
-	if problems := strings.Join(Summarize(s).Problems, " "); !strings.Contains(problems, "if b or c crashes, the cluster will wait for a") {
+	if problems := strings.Join(Summarize(s).Problems, " "); !strings.Contains(problems, "if b or c loses power, the cluster will wait for a") {
 		t.Errorf("got %q", problems)
 	}
 }

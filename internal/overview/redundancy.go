@@ -74,7 +74,7 @@ func voterProblems(summary *api.StatusResponse, zones Zones) (found []string) {
 	case len(voters) < shardmap.Voters:
 		found = append(found, fmt.Sprintf("the epoch store has only %d voters, so no shard can fail over while one of them is down: add a node", len(voters)))
 	case len(down) > 0:
-		found = append(found, fmt.Sprintf("the epoch store has no voter to spare: if %s crashes, the cluster will wait for %s or an operator."+
+		found = append(found, fmt.Sprintf("the epoch store has no voter to spare: if %s loses power, the cluster will wait for %s or an operator."+
 			" To restart one of them, use SIGTERM, and leave the other running", strings.Join(up, " or "), strings.Join(down, " and ")))
 	}
 	if zones.Crowded(voters) {

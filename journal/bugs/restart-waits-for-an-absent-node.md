@@ -1,8 +1,8 @@
-# After a power cut or a crash, two nodes of three wait for the third
+# After a power cut, two nodes of three wait for the third
 
-**Open.** Rank 302: After a power cut from which a machine doesn't return, or a crash while another node is down or stuck, the rest wait for that node. Start it, or run [`tideline vouch`](../../docs/failures.md#the-cluster-waits-for-an-absent-node).
+**Open.** Rank 302: After a power cut from which a machine doesn't return, or one on a single machine while another node is down or stuck, the rest wait for that node. Start it, or run [`tideline vouch`](../../docs/failures.md#the-cluster-waits-for-an-absent-node).
 
-**How it shows.** All nodes lose power, and one never returns. Or a node crashes and restarts while another is down, or has a stalled disk. Two replicas and two voters then run and can talk, which by promise 44 is enough.
+**How it shows.** All nodes lose power, and one never returns. Or a node loses power and restarts while another is down, or has a stalled disk. Two replicas and two voters then run and can talk, which by promise 44 is enough.
 Yet shards stay down, or can't fail over, until the absent node is back or an operator runs `tideline vouch`. Nothing is lost.
 
 **Cause.** Rule 8: a node that has restarted can't tell whether its disk is an old copy.
@@ -15,7 +15,8 @@ That doesn't cover a voter whose disk is stalled, since it can still say what it
 An independent review let a voter promise from memory, and lose that term in a restart, in a throwaway copy of the model. With one restart and one rollback, three voters (4 M states) and four with a demotion (11 M) were safe. The search with two voters was stopped unfinished.
 It was not built, because the model leaves out what a stalled voter has most of: entries and acknowledgements that wait for the sync. If its answer left one out, that could later complete a quorum with a forgotten acknowledgement, and a wait would have become a lost write.
 
-**What was tried.** [A clean stop leaves a farewell](../shortening-rule-8.md) with another voter, which tells the two runs apart. So a rolling restart beside a dead node needs no operator, [on conditions](../../docs/guarantees.md#when-it-waits). Where they don't hold, it waits as after a crash.
-With nodes to spare, a dead voter is replaced after 2 s, and a later crash waits for nobody.
+**What was tried.** [A clean stop leaves a farewell](../shortening-rule-8.md) with another voter, which tells the two runs apart. So a rolling restart beside a dead node needs no operator, [on conditions](../../docs/guarantees.md#when-it-waits). Where they don't hold, it waits as after a power cut.
+A process that crashes on a machine that stays up [proves its disk](../proving-a-disk-after-a-crash.md), which tells them apart too. Where it has no proof, it waits as after a power cut.
+With nodes to spare, a dead voter is replaced after 2 s, and a later restart waits for nobody.
 
-**Tests.** `TestTwoNodesOfThreeServeAfterAPowerCut` and `TestTheStoreOutlivesACrashBesideAStalledVoter` are expected to fail.
+**Tests.** `TestTwoNodesOfThreeServeAfterAPowerCut` and `TestTheStoreOutlivesAPowerCutBesideAStalledVoter` are expected to fail.

@@ -147,17 +147,31 @@ func (n *Node) Crash() {
 	n.cluster.disturb()
 	n.powered = false
 	n.end("crashes")
+	n.Disk.LoseNote()
 }
 
-// Kill is like Crash, but the machine closes the process's connections.
+// Kill is like Crash, but the machine closes the process's connections, and keeps the disk's note.
 func (n *Node) Kill() {
 	n.cluster.disturb()
 	n.end("is killed")
 }
 
+// FailSync stops the node as a failed sync does.
+func (n *Node) FailSync() {
+	n.Kill()
+	n.Disk.LoseNote()
+}
+
 // Restart kills the node and starts it again at once.
 func (n *Node) Restart() {
 	n.Kill()
+	n.Start()
+}
+
+// Reboot is Restart for a machine that loses its memory too, so the node can't prove its disk.
+func (n *Node) Reboot() {
+	n.Kill()
+	n.Disk.LoseNote()
 	n.Start()
 }
 

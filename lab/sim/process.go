@@ -233,9 +233,11 @@ func (p *process) flush() {
 		n.Start()
 	case err != nil:
 		n.end("exits: " + err.Error())
+		n.Disk.LoseNote()
 		n.Err = err
 	case p.leaving && p.node.Left():
 		n.end("exits")
+		n.Disk.LoseNote()
 		n.stoppedCleanly = true
 		c.patrol() // Two stops may overlap for less than a round of it.
 	}

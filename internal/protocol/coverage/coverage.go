@@ -80,6 +80,9 @@ var (
 	RaftSnapshot  = branch("raft_snapshot_restored")
 	VoterReplaced = branch("voter_replaced")
 
+	VoterProved   = branch("voter_proved_its_disk")
+	ReplicaProved = branch("replica_proved_its_disk")
+
 	FarewellInherited     = branch("farewell_inherited")
 	FarewellShowedOldDisk = branch("farewell_showed_old_disk")
 )

@@ -16,6 +16,7 @@ type Disk interface {
 	Checkpoints
 	RaftStore
 	Health
+	Note
 }
 
 // A WAL is the write-ahead log that all shards share. What it has synced, History holds.

@@ -20,12 +20,13 @@ import (
 //
 //   - With three voters, the restart check passes only once both others have answered,
 //     or once the keeper has. There is one keeper, so it is asked in either case.
+//     The next boot can't skip the check by a proof, since the noted term is emptied (proof.go).
 //   - The keeper gives a farewell only to the first other boot that it hears from.
 //   - While the retired voter is silent, the voters can't change without an entry in the
 //     keeper's log, and on such an entry the keeper forgets every farewell.
 //
 // No farewell is written to a disk, so no copy of a disk can bring one back. If the
-// keeper restarts too, the farewell is gone and the voter waits as it would after a crash.
+// keeper restarts too, the farewell is gone and the voter waits as it would after a power cut.
 // A disk that proves old does note what it lacks, but that never shortens a check (blank.go).
 //
 // Only an operator can let a boot take part unseen, by vouching for its disk while the
@@ -75,6 +76,7 @@ func (s *Store) Retire() {
 		r.done = true
 		return
 	}
+	s.host.Disk.NoteTerm(0)
 	r.keeper, s.raft = keeper, nil
 	s.askAt(keeper)
 }

@@ -91,6 +91,7 @@ func (s *Store) isSwitching() bool {
 // an old copy of a disk that has voted in the new history already.
 func (s *Store) begin(m *shardmap.Map, witnessed bool) {
 	s.raft, s.behind, s.fence, s.fenceRequests, s.farewell = nil, false, 0, nil, nil
+	s.host.Disk.NoteTerm(0)
 	s.log.own = s.log.own || witnessed
 	s.log.begin(m, func() {
 		clear(s.answers)

@@ -77,7 +77,7 @@ type Sealed struct {
 	Commit record.Offset `cbor:"4,keyasint,omitempty"`
 	// Ready is as in ReadIndexAck.
 	Ready bool `cbor:"5,keyasint,omitempty"`
-	// Trusted means that an operator has vouched for the sender's disk.
+	// Trusted means that the sender's disk has all that the epoch's replica synced, by its machine's note or an operator's word.
 	Trusted bool `cbor:"6,keyasint,omitempty"`
 	// Damaged is as in RaftStatus, and LostRecords means that the sender's log of records was hit.
 	Damaged     bool `cbor:"65,keyasint,omitempty"`

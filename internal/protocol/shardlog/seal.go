@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -48,7 +49,7 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 			Held:    s.log.Disk.Held(s.ID, at.Epoch),
 			Commit:  s.log.Disk.Checkpointed(s.ID),
 			Ready:   s.Ready(),
-			Trusted: s.log.DiskTrusted(),
+			Trusted: s.log.DiskTrusted() || s.isProvedIn(at.Epoch),
 			Damaged: s.log.DiskDamaged(),
 		}
 		sealed.LostRecords = s.log.Disk.LostRecords()
@@ -64,6 +65,22 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 	} else {
 		s.log.sync(answer)
 	}
+}
+
+// isProvedIn reports whether an earlier boot was this node's replica of the open epoch, and the disk is proved to
+// have all that it synced. No other boot has acknowledged a record of that epoch (rule 7), wherever it ran.
+// The open epoch of a recovered map is left out, since the map may have been older than the disks.
+func (s *Shard) isProvedIn(epoch record.Epoch) bool {
+	open := s.Info().Open()
+	replica, named := open.On(s.log.ID())
+	if !named || open.Epoch != epoch || epoch == s.Info().RebuiltIn || replica == s.log.Self() {
+		return false
+	}
+	proved := s.log.Disk.HasAllOf(uint64(replica.Boot))
+	if proved {
+		s.log.Count(coverage.ReplicaProved)
+	}
+	return proved
 }
 
 // findEpoch learns the epoch of the checkpoint on the disk, and then calls done, unless it is at that already.

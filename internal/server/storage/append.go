@@ -209,6 +209,7 @@ func (l *recordLog) writeBatch(h *head, runs []record.Run, number uint64) error 
 		l.fail(err) // Under the lock, or the janitor could save a sidecar that lists this batch.
 		return err
 	}
+	l.note.set(fileKey(f.fileID), uint64(f.index.End))
 	return l.confirm(func() {
 		l.syncs.Add(1)
 		l.syncNanos.Add(uint64(time.Since(began)))

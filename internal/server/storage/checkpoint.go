@@ -167,6 +167,9 @@ func (c *checkpoints) fileLock(shard record.ShardID) *sync.Mutex {
 func (c *checkpoints) save(shard record.ShardID, next record.Offset, data []byte) error {
 	c.fileLock(shard).Lock()
 	defer c.fileLock(shard).Unlock()
+	if noted, _ := c.note.get(checkpointKey(shard)); noted > uint64(next) {
+		c.note.set(checkpointKey(shard), uint64(next))
+	}
 	name := checkpointName(shard)
 	spare := name + spareSuffix
 	if c.dir.isBroken(name) {
@@ -177,6 +180,7 @@ func (c *checkpoints) save(shard record.ShardID, next record.Offset, data []byte
 	if err := c.dir.replace(name, encodeCheckpoint(shard, next, data)); err != nil {
 		return err
 	}
+	c.note.set(checkpointKey(shard), uint64(next))
 	c.remember(shard, checkpointInfo{name, next, len(data)})
 	if name == spare || c.mayBeNewer(spare, shard, next) {
 		return nil
@@ -187,6 +191,7 @@ func (c *checkpoints) save(shard record.ShardID, next record.Offset, data []byte
 func (c *checkpoints) retire(shard record.ShardID) error {
 	c.fileLock(shard).Lock()
 	defer c.fileLock(shard).Unlock()
+	c.note.delete(checkpointKey(shard))
 	known, ok := c.info(shard)
 	if !ok || c.dir.fs.Rename(c.dir.join(known.name), c.dir.join(checkpointName(shard)+retiredSuffix)) != nil {
 		return nil // The next save replaces it, which matters more.

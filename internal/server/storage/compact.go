@@ -208,6 +208,7 @@ func (l *recordLog) swap(old []*file, fresh *file, data []byte, index *logfile.I
 		} else if err != nil {
 			return err
 		}
+		l.note.set(fileKey(fresh.fileID), uint64(index.End))
 		fresh.work.Lock()
 		defer fresh.work.Unlock()
 		l.catalog.addFile(fresh)

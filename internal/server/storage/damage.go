@@ -74,6 +74,7 @@ func (e *env) reportDamage(path string, why error) error {
 // cureDamage reports damage, and then runs cure, which must not wait for room.
 // The path is a sidecar's only if its log file has lost nothing.
 func (e *env) cureDamage(path string, why error, cure func() error) error {
+	e.note.void()
 	e.damage.Add(1)
 	e.logger.Warn("found damage on the disk", "file", path, "error", why)
 	e.sound.changing.Lock()

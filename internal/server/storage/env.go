@@ -28,6 +28,7 @@ type env struct {
 	running atomic.Bool
 
 	sound soundness
+	note  note
 
 	failedMu sync.Mutex
 	failed   error
@@ -64,6 +65,7 @@ func (e *env) fail(err error) {
 		e.failed = err
 	}
 	e.failedMu.Unlock()
+	e.note.void()
 	if first {
 		e.logger.Error("a write to the disk failed", "error", err)
 		e.onFail(err)

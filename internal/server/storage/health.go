@@ -17,6 +17,7 @@ func (s *Store) LostRecords() bool { return s.sound.inLog.Load() }
 
 // MarkDamaged implements disk.Health.
 func (s *Store) MarkDamaged() {
+	s.note.void()
 	s.sound.note()
 	s.metadata.submit(func() { s.attempt(s.removeSoundFile) })
 }

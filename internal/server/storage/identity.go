@@ -239,6 +239,7 @@ func (s *Store) SaveCluster(cluster uint64, done func()) {
 // node id and empties the Raft log. Records and checkpoints stay. It blocks, and
 // waits for room like any write, until the Store is closed.
 func (s *Store) RenewIdentity() error {
+	s.note.void()
 	done := make(chan error, 1)
 	s.metadata.submit(func() {
 		done <- s.attempt(func() error {

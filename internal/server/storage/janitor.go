@@ -129,6 +129,7 @@ func (l *recordLog) drop(floors []disk.Floor) {
 // after a crash holds true records, and goes again.
 func (l *recordLog) delete(f *file, gently bool) error {
 	f.deleted, f.index = true, nil
+	l.note.delete(fileKey(f.fileID))
 	l.catalog.removeFile(f)
 	// Closing before the removal leaves the slow freeing of blocks to this
 	// goroutine, outside any lock. Closing after catches readers that were late.

@@ -37,6 +37,7 @@ type machine struct {
 	// wrap, if set, comes between the Store and fs.
 	wrap     func(vfs.FS) vfs.FS
 	maxBytes uint64
+	noteDir  string
 
 	posted   chan func()
 	failures chan error
@@ -73,7 +74,7 @@ func injecting(hook func(errorfs.Op) error) func(*machine) {
 func (m *machine) open() (*Store, error) {
 	posted, failures := make(chan func(), 1<<12), make(chan error, 10)
 	o := Options{
-		Dir: m.dir, FS: m.fs, MaxBytes: m.maxBytes,
+		Dir: m.dir, NoteDir: m.noteDir, FS: m.fs, MaxBytes: m.maxBytes,
 		Post: func(f func()) { posted <- f },
 		Fail: func(err error) { failures <- err },
 	}

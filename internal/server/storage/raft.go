@@ -296,13 +296,18 @@ func (r *raftLog) commit(items [][]byte, replace bool) error {
 		if err != nil {
 			return err
 		}
+		r.note.set(pendingRaftKey, r.state())
 		return errors.Join(batch.Commit(pebble.Sync), batch.Close())
 	})
 	if err == nil {
+		r.note.set(syncedRaftKey, r.state())
 		r.synced.Store(new(r.sum))
 	}
 	return err
 }
+
+// state tells the log's items from any earlier ones, by their number and the checksum that covers them all.
+func (r *raftLog) state() uint64 { return uint64(len(r.items))<<32 | uint64(r.sum) }
 
 // RaftLog implements disk.RaftStore.
 func (s *Store) RaftLog() [][]byte { return s.raftAtOpen }

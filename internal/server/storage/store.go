@@ -23,7 +23,7 @@
 //	ballast                 space to give back when the disk fills
 //
 // It is a disk.WAL in append.go, a History in history.go, Checkpoints in checkpoint.go, a RaftStore in
-// raft.go and identity.go, and a Health in health.go and scrub.go.
+// raft.go and identity.go, a Health in health.go and scrub.go, and a Note in proof.go.
 //
 // The node's own calls only queue work and read small tables. One goroutine writes
 // the log (append.go) and publishes what it has synced in the catalog (catalog.go).
@@ -69,6 +69,8 @@ type Options struct {
 	Dir string
 	// FS is the file system, or nil for the real one.
 	FS vfs.FS
+	// NoteDir is a tmpfs for the note that proves the directory current after a crash, or "" for none.
+	NoteDir string
 	// MaxBytes is the size of the log above which Usage has an Excess, or 0.
 	MaxBytes uint64
 	Log      *slog.Logger
@@ -130,6 +132,7 @@ var defaultTuning = tuning{
 type Store struct {
 	*env
 	lock        io.Closer
+	lockedDir   string
 	maxBytes    uint64
 	identity    *identity
 	records     *recordLog
@@ -157,7 +160,7 @@ func open(o Options, t tuning) (*Store, error) {
 		// The log shrinks by whole files, so the limit must hold many.
 		t.fileBytes = int64(min(uint64(t.fileBytes), max(o.MaxBytes/16, 64<<10)))
 	}
-	s := &Store{maxBytes: o.MaxBytes, janitorWake: newSignal(), env: &env{
+	s := &Store{lockedDir: o.Dir, maxBytes: o.MaxBytes, janitorWake: newSignal(), env: &env{
 		dir:     directory{privateFS{cmp.Or(o.FS, vfs.Default)}, o.Dir},
 		logger:  cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		tuning:  t,
@@ -170,6 +173,7 @@ func open(o Options, t tuning) (*Store, error) {
 	s.patientFS = ballastFS{FS: waiting, space: s.space, patient: true}
 	s.dir.fs = ballastFS{FS: waiting, space: s.space}
 
+	place, _ := placeOf(o.Dir) // If this fails, no note has that place.
 	var err error
 	if s.lock, err = s.dir.claim(); err != nil {
 		return nil, err
@@ -180,6 +184,7 @@ func open(o Options, t tuning) (*Store, error) {
 		s.lock.Close()
 		return nil, fmt.Errorf("open data directory %s: %w", o.Dir, err)
 	}
+	s.openNote(o.NoteDir, place)
 	s.measure()
 	scrubber := s.newScrubber()
 	s.running.Store(true)
@@ -250,6 +255,7 @@ func (s *Store) Close() (err error) {
 		s.metadata.stop()
 		s.backfiller.stop()
 		s.background.Wait()
+		s.note.void()
 		s.records.close()
 		err = errors.Join(ignoreGaveUp(s.raft.db.close()), s.lock.Close())
 	})

@@ -80,7 +80,11 @@ func (in *Injector) holdDown(nodes []*localcluster.Node) (lift func() error) {
 
 func (in *Injector) kill(nodes []*localcluster.Node, disk workload.Disk) (lift func() error, err error) {
 	lift = in.holdDown(nodes)
-	localcluster.Kill(nodes...)
+	if disk == workload.DiskPowerCut {
+		localcluster.CutPower(nodes...)
+	} else {
+		localcluster.Kill(nodes...)
+	}
 	return lift, in.each(nodes, func(t *target) error { return in.changeDisk(t, disk) })
 }
 

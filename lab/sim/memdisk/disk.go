@@ -78,6 +78,7 @@ func Open(image *Image, volume *Volume, driver Driver, random *rand.Rand) *Disk 
 		image.identity.Node, d.drew = random.Uint64()|1, true
 		image.serial = cmp.Or(image.serial, image.identity.Node)
 	}
+	d.openNote()
 	return d
 }
 
@@ -269,7 +270,10 @@ func (d *Disk) Checks() disk.Checks {
 func (d *Disk) LostRecords() bool { return d.image.lostRecords }
 
 // MarkDamaged puts off the sync for as long as it may.
-func (d *Disk) MarkDamaged() { d.marks++ }
+func (d *Disk) MarkDamaged() {
+	d.marks++
+	d.image.LoseNote()
+}
 
 func (d *Disk) syncMarks() { d.image.damageFound, d.marks = d.image.damageFound+d.marks, 0 }
 

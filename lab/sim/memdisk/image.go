@@ -39,6 +39,8 @@ type Image struct {
 	damageFound, damageCleared int
 	// lostRecords is set if any of the damage since then was to records.
 	lostRecords bool
+	// note is no part of the contents. A change of the Raft log from outside loses it, since it no longer matches.
+	note *note
 
 	logBytes, checkpointBytes, raftBytes uint64
 }
@@ -80,7 +82,7 @@ func (im *Image) Size() uint64 { return im.logBytes + im.checkpointBytes + im.ra
 func (im *Image) Clone() *Image {
 	clone := *im
 	clone.checkpoints, clone.raft = maps.Clone(im.checkpoints), slices.Clone(im.raft)
-	clone.epochs, clone.index = nil, nil
+	clone.epochs, clone.index, clone.note = nil, nil, nil
 	for _, e := range im.epochs {
 		clone.addEpoch(&storedEpoch{e.epochKey, slices.Clone(e.runs), slices.Clone(e.held)})
 	}
@@ -90,6 +92,7 @@ func (im *Image) Clone() *Image {
 // RenewIdentity makes the next Open draw a new identity. Records and checkpoints stay.
 func (im *Image) RenewIdentity() {
 	im.identity.Node = 0
+	im.LoseNote()
 	im.keepRaft(0)
 }
 
@@ -172,7 +175,12 @@ func (im *Image) GarbleCheckpoint(shard record.ShardID) {
 }
 
 // DamageRaftLog loses the last n items of the Raft log, or all if it has fewer.
-func (im *Image) DamageRaftLog(n int) { im.keepRaft(max(0, len(im.raft)-n)) }
+func (im *Image) DamageRaftLog(n int) {
+	if n > 0 {
+		im.LoseNote()
+	}
+	im.keepRaft(max(0, len(im.raft)-n))
+}
 
 // HasHiddenDamage reports whether Scrub would find any damaged records.
 func (im *Image) HasHiddenDamage() bool {
@@ -183,6 +191,7 @@ func (im *Image) HasHiddenDamage() bool {
 
 // TakeRaftLog puts the Raft log of another image in the place of this one's.
 func (im *Image) TakeRaftLog(other *Image) {
+	im.LoseNote()
 	im.raft, im.raftBytes = slices.Clone(other.raft), other.raftBytes
 }
 

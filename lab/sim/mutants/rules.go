@@ -116,7 +116,7 @@ var All = []Mutant{
 		{"protocol/epochstore/farewell.go", "keeper, nil\n\ts.askAt(keeper)", "keeper, nil\n\ts.ask()"},
 	}},
 	{"8h", "the restart check has no second round", []Edit{
-		{"protocol/epochstore/check.go", "s.fence = s.highestTerm() + 1", "s.behind = true; s.startRaft(s.highestTerm() + 1)"},
+		{"protocol/epochstore/check.go", "s.fence = s.highestTerm() + 1 + fenceSlack", "s.behind = true; s.startRaft(s.highestTerm() + 1)"},
 		{"protocol/epochstore/check.go", "s.needsFence() && ", "s.raft == nil && s.log.savingSince == 0 && "},
 	}},
 	{"8i", "answers from before the fence count for the second round", []Edit{
@@ -124,6 +124,8 @@ var All = []Mutant{
 	}},
 	{"8j", "a node answers a pre-vote without moving to the candidate's term", []Edit{
 		{"protocol/epochstore/raft.go", "s.followCandidate(m)", ""},
+		// The slack would hide this until a candidate had stood that many times.
+		{"protocol/epochstore/proof.go", "const fenceSlack = 1000", "const fenceSlack = 0"},
 	}},
 	{"8k", "one of two voters doesn't wait for a third that may have been promoted", []Edit{
 		{"protocol/epochstore/check.go", "len(voters) >= shardmap.Voters", "true"},
@@ -136,6 +138,18 @@ var All = []Mutant{
 	}},
 	{"8n", "the voter that was promoted last counts as one of the two that commit a demotion", []Edit{
 		{"protocol/epochstore/fourth.go", " || member.ID == m.Newcomer", ""},
+	}},
+	{"8o", "a voter takes its note for proof whatever term the others are in", []Edit{
+		{"protocol/epochstore/proof.go", "unfenced := noted + fenceSlack", "unfenced := ^uint64(0)"},
+	}},
+	{"8p", "a voter keeps its noted term when it leaves a farewell", []Edit{
+		{"protocol/epochstore/farewell.go", "s.host.Disk.NoteTerm(0)", ""},
+	}},
+	{"8q", "a voter notes a term before it has caught up", []Edit{
+		{"protocol/epochstore/proof.go", " || s.behind", ""},
+	}},
+	{"8r", "a replica takes its note for proof of a boot that the note lacks", []Edit{
+		{"protocol/shardlog/seal.go", "HasAllOf(uint64(replica.Boot))", "HasAllOf(uint64(s.log.Self().Boot))"},
 	}},
 	{"9a", "a lost disk counts as a replica that has nothing", []Edit{
 		{"protocol/shardlog/end.go", "lost++", "certain++"},

@@ -16,6 +16,8 @@ import (
 type disks struct {
 	harmed  bool
 	backups map[*sim.Node][]*memdisk.Image
+	// leftBehind has the disk of the machine that a node last crashed on and moved from. Its note still matches it.
+	leftBehind map[*sim.Node]*memdisk.Image
 	// retired machines are gone for good.
 	retired []*sim.Node
 	// requests counts what the operator has asked for and not yet seen done.
@@ -82,7 +84,21 @@ func (s *story) restore(n *sim.Node) {
 	s.Tracef("%v gets an old disk", n)
 	backups := s.backups[n]
 	n.Disk = pick(s.Rand, backups[len(backups)-1], pick(s.Rand, backups...)).Clone()
+	if original := s.leftBehind[n]; original != nil && s.Chance(0.7) {
+		s.Tracef("that is the disk of the machine that %v left", n)
+		n.Disk = original
+		delete(s.leftBehind, n)
+	}
 	s.scrubSoon(n)
+}
+
+// moveAway takes a node that is down to another machine, with a copy of its disk.
+func (s *story) moveAway(n *sim.Node) {
+	s.Tracef("%v moves to another machine", n)
+	if s.leftBehind == nil {
+		s.leftBehind = map[*sim.Node]*memdisk.Image{}
+	}
+	s.leftBehind[n], n.Disk = n.Disk, n.Disk.Clone()
 }
 
 func (s *story) damage(n *sim.Node) {
@@ -105,6 +121,7 @@ func (s *story) scrubSoon(n *sim.Node) {
 
 func (s *story) vouchForRunningNodes() {
 	s.Tracef("the operator vouches for every running node")
+	clear(s.leftBehind) // Nobody may vouch for a copy whose original could return.
 	for _, n := range s.Others(s.retired...) {
 		if n.Running() {
 			s.users[0].Admin(n, n.Vouching())

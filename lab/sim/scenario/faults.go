@@ -88,7 +88,10 @@ func (s *story) start(n *sim.Node) {
 }
 
 func (s *story) crash(n *sim.Node) {
-	pick(s.Rand, n.Crash, n.Kill)()
+	pick(s.Rand, n.Crash, n.Crash, n.Crash, n.Kill, n.Kill, n.Kill, n.Kill, n.FailSync)()
+	if !s.harmed && s.Chance(0.25) {
+		s.moveAway(n)
+	}
 	s.forAWhile(func() { s.start(n) })
 }
 

@@ -280,7 +280,7 @@ func TestAVoterResumesInALaterTermThanItsFarewells(t *testing.T) {
 	old, term := stopped.Disk.Clone(), s.Map().Term
 	s.keepStale(keeper)
 	for range 3 {
-		third.Restart() // Each restart check begins a new term.
+		third.Reboot() // Each restart check begins a new term.
 		s.Run(time.Second)
 	}
 	third.Crash()

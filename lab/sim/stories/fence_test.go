@@ -270,7 +270,7 @@ func TestAFenceCountsOnlyOnceItIsSynced(t *testing.T) {
 	s := begin(t, sim.Config{})
 	_, restarted, stalled := s.castVoters()
 	stalled.StallDisk()
-	restarted.Restart()
+	restarted.Reboot()
 	sent := s.overhear(all(from(restarted), raft))
 	s.Run(2 * time.Second)
 	s.expect(len(*sent) == 0, "%v takes part in Raft, though %v has not synced the fence", restarted, stalled)

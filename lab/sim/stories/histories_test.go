@@ -191,7 +191,7 @@ func TestRecoveryIsRefusedWhereTheNodeSeesThatItIsAMistake(t *testing.T) {
 	c.Crash()
 	s.expectNoRecovery("there is a quorum", c)
 
-	b.Restart() // It now waits for the third, and vouching would end that.
+	b.Reboot() // It now waits for the third, and vouching would end that.
 	s.expectNoRecovery("most voters are left", c)
 	s.expectNoRecovery(b.Addr+" is running", b, c)
 

@@ -306,8 +306,8 @@ func TestACopyThatWasCutShortIsNotTakenForDamage(t *testing.T) {
 	s.Drop(all(from(writer), sealAnswers))
 	copies := s.Hold(copyOrders)
 	answered := s.overhear(all(from(a), to(b), sealAnswers))
-	writer.Restart()
-	b.Restart()
+	writer.Reboot()
+	b.Reboot()
 	s.until(func() bool { return len(*answered) > 0 && len(copies.Caught) > 0 })
 
 	// The writer's own recovery gets only the first record to a. It starts again,

@@ -135,7 +135,7 @@ func TestAnOperatorVouchesForAVoter(t *testing.T) {
 	absent, restarted, _ := s.cast()
 	absent.Crash()
 	s.save("on two")
-	restarted.Restart()
+	restarted.Reboot()
 	s.expect(s.untilSaid("waiting to hear from "+absent.Addr, "tideline vouch") == restarted, "another node complains")
 
 	s.vouch(restarted)

@@ -58,13 +58,22 @@ func TestTwoNodesOfThreeServeAfterAPowerCut(t *testing.T) {
 }
 
 func TestTheStoreOutlivesACrashBesideAStalledVoter(t *testing.T) {
+	expectStoreOutlivesBesideAStalledVoter(t, (*sim.Node).Kill)
+}
+
+func TestTheStoreOutlivesAPowerCutBesideAStalledVoter(t *testing.T) {
 	if knownbug.Expect(t, "restart-waits-for-an-absent-node", `two voters of three work, and end no epoch`) {
 		return
 	}
+	expectStoreOutlivesBesideAStalledVoter(t, (*sim.Node).Crash)
+}
+
+func expectStoreOutlivesBesideAStalledVoter(t *testing.T, end func(*sim.Node)) {
 	s := begin(t, sim.Config{})
 	_, restarted, stalled := s.castVoters()
 	stalled.StallDisk()
-	restarted.Restart()
+	end(restarted)
+	restarted.Start()
 	epoch := s.Epoch(0)
 	s.Seal(0)
 	s.Run(10 * time.Second)
@@ -201,7 +210,7 @@ func TestVouchingEndsTheWaitForADeadVotersEntries(t *testing.T) {
 		return false
 	}))
 	s.client.Admin(leader, &api.Admin{Drain: spare.Addr}).Must()
-	restarted.Restart()
+	restarted.Reboot()
 	s.Run(200 * time.Millisecond)
 	leader.Crash()
 	s.untilSaid("entries from "+leader.Addr, "tideline vouch")

@@ -1,0 +1,222 @@
+package storage
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// After a crash of the process, the note (note.go) proves that the directory is current. It has
+//
+//   - how far each log file, each checkpoint and the Raft log are synced. A number is raised after
+//     the sync and before anyone is told, and is lowered or deleted before the disk loses anything.
+//     So the directory always has at least what the note lists, and an old copy, whole or in part, has less;
+//   - the directory's place: this run of the kernel, this mount of the file system, and the lock file's
+//     inode and change time. Each Open moves that time, and no program can set it. So no copy is believed,
+//     however recent, and nor is a directory that another process has opened since, with or without this note.
+//
+// Open takes over the noted boots and term only if both match, and it finds no damage. A failed write,
+// damage, a new identity and Close void the note.
+
+const (
+	notePrefix = "tideline-note-"
+	// maxNotedBoots bounds the note in a crash loop.
+	maxNotedBoots = 1024
+	// staleNoteAge is how long the note of a node that doesn't come back takes up memory.
+	staleNoteAge = 24 * time.Hour
+
+	noNoteWarning = "this node can't keep the note that proves its disk current: after a crash it will wait for absent nodes, as after a power cut"
+)
+
+var (
+	termKey        = noteKey{kind: termSlot}
+	syncedRaftKey  = noteKey{kind: raftSlot}
+	pendingRaftKey = noteKey{kind: raftSlot, a: 1}
+)
+
+func bootKey(boot uint64) noteKey { return noteKey{kind: bootSlot, a: boot} }
+func fileKey(id fileID) noteKey   { return noteKey{fileSlot, id.number, id.salt} }
+func checkpointKey(shard record.ShardID) noteKey {
+	return noteKey{kind: checkpointSlot, a: uint64(shard)}
+}
+
+// DefaultNoteDir returns the directory for notes that systemd has made for the service, if it has, or else /dev/shm.
+func DefaultNoteDir() string {
+	if dir, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":"); dir != "" {
+		return dir
+	}
+	return "/dev/shm"
+}
+
+// placeOf returns where a data directory is, and when it was last opened.
+func placeOf(dir string) (noteKey, error) {
+	var info unix.Stat_t
+	if err := unix.Stat(filepath.Join(dir, lockName), &info); err != nil {
+		return noteKey{}, err
+	}
+	mount, err := mountOf(&info)
+	if err != nil {
+		return noteKey{}, err
+	}
+	sum := sha256.Sum256(fmt.Append(nil, mount, info.Dev, info.Ino, info.Ctim))
+	return noteKey{placeSlot, le.Uint64(sum[:]), le.Uint64(sum[8:])}, nil
+}
+
+// openNote ends Open. before is the directory's place before this process locked it. Without a
+// note the node only waits longer after a crash, so nothing here is an error.
+func (s *Store) openNote(noteDir string, before noteKey) {
+	// Locking has done this too, but only as a side effect.
+	touched := s.hasFileTimes && os.Chtimes(filepath.Join(s.lockedDir, lockName), time.Time{}, time.Now()) == nil
+	if noteDir == "" || !touched {
+		return
+	}
+	path := filepath.Join(noteDir, fmt.Sprintf("%s%016x", notePrefix, s.Identity().Node))
+	values, earlier := s.syncedValues(), takeNote(path)
+	if s.Damage() != 0 {
+		return
+	}
+	if _, samePlace := earlier[before]; samePlace && values.cover(earlier) {
+		s.logger.Info("the last process crashed, and this machine's note proves that the disk has all that it synced")
+		for key, value := range earlier {
+			if key.kind == bootSlot || key.kind == termSlot {
+				values[key] = value
+			}
+		}
+	}
+	place, err := placeOf(s.lockedDir)
+	var file *os.File
+	if err == nil {
+		file, err = createNote(path)
+	}
+	if err != nil {
+		s.logger.Warn(noNoteWarning, "error", err)
+		return
+	}
+	s.note.begin(file, values, place, s.logger)
+	removeStaleNotes(noteDir)
+}
+
+// syncedValues returns what a note should say of the directory as Open has found it.
+func (s *Store) syncedValues() noteValues {
+	values := noteValues{syncedRaftKey: s.raft.state()}
+	for _, f := range s.records.catalog.list() {
+		s.records.catalog.inspect(f, func(c *contents) { values[fileKey(f.fileID)] = uint64(c.End) })
+	}
+	for shard, info := range s.checkpoints.good {
+		values[checkpointKey(shard)] = uint64(info.next)
+	}
+	return values
+}
+
+// cover reports whether a directory has all that an earlier note lists. It may have more, since
+// the process may have died between a sync and the change of its note.
+func (found noteValues) cover(earlier noteValues) bool {
+	for key, value := range earlier {
+		if (key.kind == fileSlot || key.kind == checkpointSlot) && found[key] < value {
+			return false
+		}
+	}
+	pending, saving := earlier[pendingRaftKey]
+	return found[syncedRaftKey] == earlier[syncedRaftKey] || saving && found[syncedRaftKey] == pending
+}
+
+// takeNote reads and removes a note. It returns nil for one that another user could have written,
+// or whose process still runs, on a copy of the directory.
+func takeNote(path string) noteValues {
+	f, err := openIdleNote(path)
+	_ = os.Remove(path) // If it stays, it no longer has the directory's place.
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	values, err := readNote(f)
+	if err != nil {
+		return nil
+	}
+	return values
+}
+
+func openIdleNote(path string) (*os.File, error) {
+	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	var info unix.Stat_t
+	err = errors.Join(unix.Fstat(int(f.Fd()), &info), unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB))
+	if err == nil && (int(info.Uid) != os.Geteuid() || info.Mode != unix.S_IFREG|fileMode) {
+		err = fs.ErrPermission
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// createNote returns an empty file, which is locked for as long as it is open.
+func createNote(path string) (*os.File, error) {
+	if err := checkInMemory(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(err, f.Close(), os.Remove(path))
+	}
+	return f, nil
+}
+
+func removeStaleNotes(dir string) {
+	entries, _ := os.ReadDir(dir) // They take only a little memory.
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), notePrefix) {
+			continue
+		}
+		if info, err := entry.Info(); err != nil || time.Since(info.ModTime()) < staleNoteAge {
+			continue
+		}
+		if f, err := openIdleNote(filepath.Join(dir, entry.Name())); err == nil {
+			_ = os.Remove(f.Name())
+			f.Close()
+		}
+	}
+}
+
+// NoteBoot implements disk.Note.
+func (s *Store) NoteBoot(boot uint64) {
+	var count uint64
+	boots := s.note.inOrder(bootSlot)
+	if len(boots) > 0 {
+		count, _ = s.note.get(boots[len(boots)-1])
+	}
+	if len(boots) >= maxNotedBoots {
+		s.note.delete(boots[0])
+	}
+	s.note.set(bootKey(boot), count+1)
+}
+
+// HasAllOf implements disk.Note.
+func (s *Store) HasAllOf(boot uint64) bool {
+	_, ok := s.note.get(bootKey(boot))
+	return ok
+}
+
+// NoteTerm implements disk.Note.
+func (s *Store) NoteTerm(term uint64) { s.note.set(termKey, term) }
+
+// NotedTerm implements disk.Note.
+func (s *Store) NotedTerm() uint64 {
+	term, _ := s.note.get(termKey)
+	return term
+}

@@ -1,0 +1,35 @@
+//go:build slow
+
+package test
+
+import "testing"
+
+// The node's directory is a file system on a loop device, which needs root.
+func TestAVolumeThatWasMountedAgainIsNotProved(t *testing.T) {
+	for name, script := range map[string]string{
+		"the same volume": `umount "$1"; mount -o loop "$1.img" "$1"`,
+		"its snapshot":    `umount "$1"; cp "$1.snapshot" "$1.img"; mount -o loop "$1.img" "$1"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startBesideDead(t, func(c cluster) {
+				n := c.Node(1)
+				n.Kill()
+				inDirectoryOf(t, n, `mkfs.ext4 -q -d "$1" "$1.img" 2G; mount -o loop "$1.img" "$1"`)
+				t.Cleanup(func() { inDirectoryOf(t, n, `umount --lazy "$1"`) })
+				check(t, n.Start())
+				check(t, c.WaitRepaired(deadline(t)))
+			})
+			// While it stays mounted, the node goes on.
+			c.Node(1).Kill()
+			check(t, c.Node(1).Start())
+			for _, stream := range c.appendToEveryShard("proved") {
+				c.expect("before on-two proved", stream)
+			}
+			inDirectoryOf(t, c.Node(1), `fsfreeze -f "$1"; cp "$1.img" "$1.snapshot" || true; fsfreeze -u "$1"`)
+			c.Node(1).Kill()
+			inDirectoryOf(t, c.Node(1), script)
+			c.expectWait("proved")
+		})
+	}
+}
