@@ -57,6 +57,12 @@ type want struct {
 // needsCredit reports whether w must be paid for. The registry goes on under overload.
 func (n *node) needsCredit(w *write) bool { return n.rationed && len(w.body.Events) > 0 }
 
+// awaitsCredit reports whether w has never been sent, though its writer answers, because that rations.
+func (w *write) awaitsCredit() bool {
+	n := w.queue.shard.writer()
+	return !w.tried && w.queue.tries == 0 && n != nil && n.needsCredit(w) && n.way().healthy()
+}
+
 // hasRoomFor reports whether w may be sent now. It may overdraw the allowance, but not the credit.
 func (n *node) hasRoomFor(w *write) bool {
 	if n.needsCredit(w) {

@@ -106,6 +106,15 @@ func TestAWriteThatWaitsForCreditUntilItIsTooLateIsRefused(t *testing.T) {
 	s.ended(late, ErrRefused, ErrTimeout)
 }
 
+func TestAnAppendThatTimesOutInLineNamesTheOverload(t *testing.T) {
+	s := newStory(t)
+	s.ration("a")
+	late := s.append(100 * ms)
+	s.pass(101 * ms)
+	s.ended(late, ErrRefused, ErrTimeout)
+	equal(t, "the detail", late.Err.(*Error).Detail, "a is overloaded, and the append was still waiting for its turn")
+}
+
 func TestAFailoverWaitsForNoCreditOfTheOldWriter(t *testing.T) {
 	s := newStory(t)
 	s.ration("a")

@@ -351,6 +351,9 @@ func (w *write) Cancel(cause error) {
 	}
 	err := w.queue.s.giveUp(cause, w.deadline.at, w.queue.shard.writer(), w.queue.last)
 	err.Outcome = outcome(w.doubtful() || w.mayTakeEffect() || w.keyed())
+	if cause == ErrTimeout && w.awaitsCredit() {
+		err.Detail = w.queue.shard.writer().addr + " is overloaded, and the append was still waiting for its turn"
+	}
 	waitedAt := w.queue.waitsAt
 	w.finish(nil, err)
 	if waitedAt != nil {
