@@ -2,53 +2,23 @@
 
 Each line of [the promises](../docs/promises.md) that has changed since b18acb5, as it was and as it is. P1 to P5 have not changed.
 
-## 65: DNS
+## 11: idempotency keys
 
-- **Old:** DNS answers are whole or SERVFAIL, at most 1 s stale, and only for the published prefixes.
-- **New:** A DNS answer has every endpoint of one service that DNS can carry, or is SERVFAIL. It is never another service's, nor empty for a service with such instances, even under a name that only looks like that service's. It is at most 1 s stale, and only for the published prefixes.
-- **Why:** one odd endpoint failed a whole service, and one name could stand for two ([names in DNS](names-in-dns.md)).
+- **Old:** Appends or registrations with one idempotency key, token and name are one write, through any nodes, APIs and failovers, for at least two minutes, whatever the retention. Every call gets the first answer, a refusal too. Another request under that key is refused. A keyed call is never ABORTED. (G, A, P, C)
+- **New:** Appends or registrations with one idempotency key, token and name are one write, through any nodes, APIs and failovers, for at least two minutes, whatever the retention. A call of our own clients that begins in that time, or any with a mark, is never a second copy, however late it arrives; a bare key must reach a node in that time. Every call gets the first answer, a refusal too. Another request under that key is refused. A keyed call is never ABORTED. (G, A, P, C)
+- **Why:** stronger: see [late keyed attempts](late-keyed-attempts.md).
+
+## 17: writes that replace
+
+- **Old:** An acknowledged registration, update, deregistration or saved cursor is not lost or undone; LoadCursor is linearizable; live registrations and saved cursors are never trimmed. (G, C)
+- **New:** An acknowledged registration, update, deregistration or saved cursor is not lost, nor undone by an earlier call that came from our own clients or named what it replaces; without that, an update is only its incarnation's first and a cursor only moves forwards; a stream or cursor that has taken a fencing token refuses earlier ones; LoadCursor is linearizable; live registrations and saved cursors are never trimmed. (G, C)
+- **Why:** a late call that names nothing can't be told from a new one, so the old line was impossible for it. See [a write says what it replaces](writes-say-what-they-replace.md) and [fences](fences.md).
 
 ## 18: retention under a limit
 
 - **Old:** Events stay for the retention, or less only under `--max-bytes`, which deletes the oldest first and leaves three quarters of the limit. (G, Z)
 - **New:** Events stay for the retention, or less only under `--max-bytes` while one tenant alone has history. It then deletes the oldest first and leaves three quarters of the limit. No tenant's writes shorten another's history. (G, Z)
 - **Why:** stronger: see [the limit and tenants](limit-and-tenants.md).
-
-## 53: damage
-
-- **Old:** Damage on one disk is found, never served, and repaired from a peer. (F, G)
-- **New:** Damage on one disk is never served, and is repaired from a peer once it is found. It is found within the scrub's period, or status fails. (F, G)
-- **Why:** it now has a deadline: see [the scrub's period](scrub-period.md).
-
-## 58: a clean status
-
-- **Old:** `tideline status` lists every problem in the table of F, and none when all is well; `--check` exits 1 exactly then. **No problem listed means that repair is done and the next disk may be lost.** (F, G, D, H)
-- **New:** `tideline status` lists every problem in the table of F, and none when all is well; `--check` exits 1 exactly then. **No problem listed means that repair is done and the next disk may be lost,** unless another has rotted within the scrub's period. (F, G, D, H)
-- **Why:** narrower, since the old line is impossible: a disk can rot between the last read and the answer. See [the scrub's period](scrub-period.md).
-
-## 61: readiness
-
-- **Old:** `/readyz` is 200 only while the node is a member and reaches the epoch store; `/healthz` is 200 unless the node is stuck. (D)
-- **New:** `/readyz` is 200 only while the node is a member, reaches the epoch store, and lacks no history that its peers can give it; `/healthz` is 200 unless the node is stuck. (D)
-- **Why:** stronger: see [the probes](probes.md).
-
-## 49: founding
-
-- **Old:** The same `serve` command founds, restarts, replaces a wiped node and adds one.
-- **New:** Only `init` founds a cluster, and it changes nothing if a node belongs to one. The same `serve` command restarts a node, replaces a wiped one and adds one.
-- **Why:** a first start can't be told from one after a wipe ([founding by command](founding-by-command.md)).
-
-## 63: another cluster's directory
-
-- **Old:** a removed node, or another cluster's or node's directory, is refused.
-- **New:** a removed node, or another node's directory, is refused; a node on another cluster's directory says so, and serves nobody.
-- **Why:** a wrong directory can't be told from a sound one whose fellows were retired ([founding by command](founding-by-command.md)).
-
-## 66: a named watch
-
-- **Old:** A named `tideline watch` resumes from its saved cursor with no gap.
-- **New:** A named `tideline watch` resumes from its saved cursor with no gap, and that cursor passes only events that COMMAND has acknowledged by exit status 0, or that are synced to its output file; with any other output it exits 2.
-- **Why:** a pipe can't show what its reader has handled ([acknowledged batches](acknowledged-batches.md)).
 
 ## 34: nothing early
 
@@ -82,44 +52,51 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 
 ## 41: warnings
 
-- **Old:** While expiry is held, look-ups, snapshots and progress marks say so, from any replica, and status lists it.
-- **New:** A dead instance is listed late only as unheard, or with a warning in look-ups, snapshots and progress marks, from any replica. Status lists a problem for a warning, and none for marks.
+- **Old:** While expiry is held, look-ups, snapshots and progress marks say so, from any replica, and status lists it. (G, P) *Check:* a lease listed well past its TTL with no change of writer comes with `expiry_held`.
+- **New:** A dead instance is listed late only as unheard, or with a warning in look-ups, snapshots and progress marks, from any replica. Status lists a problem for a warning, and none for marks. (G, P) *Check:* a lease listed well past its TTL with no change of writer comes with `unheard` or `expiry_held`.
 - **Why:** the mark names the instance, where the warning was for a whole shard ([unheard leases](unheard-leases.md)).
-
-## 11: idempotency keys
-
-- **Old:** Appends or registrations with one idempotency key, token and name are one write, through any nodes, APIs and failovers, for at least two minutes, whatever the retention. Every call gets the first answer, a refusal too. Another request under that key is refused. A keyed call is never ABORTED. (G, A, P, C)
-- **New:** Appends or registrations with one idempotency key, token and name are one write, through any nodes, APIs and failovers, for at least two minutes, whatever the retention. A call of our own clients that begins in that time, or any with a mark, is never a second copy, however late it arrives; a bare key must reach a node in that time. Every call gets the first answer, a refusal too. Another request under that key is refused. A keyed call is never ABORTED. (G, A, P, C)
-- **Why:** stronger: see [late keyed attempts](late-keyed-attempts.md).
-
-## 17: writes that replace
-
-- **Old:** An acknowledged registration, update, deregistration or saved cursor is not lost or undone; LoadCursor is linearizable; live registrations and saved cursors are never trimmed. (G, C)
-- **New:** An acknowledged registration, update, deregistration or saved cursor is not lost, nor undone by an earlier call that came from our own clients or named what it replaces; without that, an update is only its incarnation's first and a cursor only moves forwards; a stream or cursor that has taken a fencing token refuses earlier ones; LoadCursor is linearizable; live registrations and saved cursors are never trimmed. (G, C)
-- **Why:** a late call that names nothing can't be told from a new one, so the old line was impossible for it. See [a write says what it replaces](writes-say-what-they-replace.md) and [fences](fences.md).
 
 ## 43: a lock's command
 
 - **Old:** `tideline register --if-absent` stops its command before the lease can have expired, even if `register` is killed or frozen; without `--if-absent` it registers again after an expiry. (G, H)
 - **New:** `tideline register --if-absent` stops its command before the lease can have expired, even if `register` is killed or frozen, unless a process of the command becomes another user or makes a new group that a starved supervisor can't see; a fenced write of any process that outlives the lock is refused once the next holder has written; without `--if-absent` it registers again after an expiry. (G, H)
 - **Why:** narrower for two kinds of process that no supervisor can end, and stronger for all of them, a frozen machine's included. See [fences](fences.md).
+
 ## 44: a shard in a minority
 
-- **Old:** A shard serves while two of its three replicas can talk, and fails over while two of three voters can. Losing any one machine, disk and all, costs "a fraction of a second". (R, G)
-- **New:** A shard serves while two of its three replicas can talk, and fails over while two of three voters can. For callers with tokens, the two must also reach most of the members or most of the voters. Losing any one machine, disk and all, costs "a fraction of a second". (R, G)
-- **Why:** narrower. A minority can't tell a good token from a revoked one, and a right answer comes first: see [a node's authority lapses](authority-lapses.md).
+- **Old:** A shard serves while two of its three replicas can talk, and fails over while two of three voters can. Losing any one machine, disk and all, costs "a fraction of a second". (R, G) *Check:* L4-serve: during any single-node fault every shard takes appends again within seconds. *Exception* in G: after a restart beside an absent node the rest wait for it, or for `vouch`.
+- **New:** A shard serves while two of its three replicas can talk, and fails over while two of three voters can. For callers with tokens, the two must also reach most of the members or most of the voters. Losing any one machine, disk and all, costs "a fraction of a second". (R, G) *Check:* L4-serve: during any single-node fault every shard takes appends again within seconds. *Exception* in G: after a power cut beside an absent node, or another restart that can't prove its disk current, the rest wait for it, or for `vouch`. A killed process on a machine that stays up can, on the conditions in G.
+- **Why:** narrower. A minority can't tell a good token from a revoked one, and a right answer comes first: see [a node's authority lapses](authority-lapses.md). Also, a killed process now [proves its disk](proving-a-disk-after-a-crash.md), so only a power cut needs an operator. The fault model now says that a machine is never rolled back with its memory, which was a case of a directory that is copied back under a running process.
+
+## 49: founding
+
+- **Old:** The same `serve` command founds, restarts, replaces a wiped node and adds one.
+- **New:** Only `init` founds a cluster, and it changes nothing if a node belongs to one. The same `serve` command restarts a node, replaces a wiped one and adds one.
+- **Why:** a first start can't be told from one after a wipe ([founding by command](founding-by-command.md)).
+
+## 53: damage
+
+- **Old:** Damage on one disk is found, never served, and repaired from a peer. (F, G)
+- **New:** Damage on one disk is never served, and is repaired from a peer once it is found. It is found within the scrub's period, or status fails. (F, G)
+- **Why:** it now has a deadline: see [the scrub's period](scrub-period.md).
+
+## 58: a clean status
+
+- **Old:** `tideline status` lists every problem in the table of F, and none when all is well; `--check` exits 1 exactly then. **No problem listed means that repair is done and the next disk may be lost.** (F, G, D, H)
+- **New:** `tideline status` lists every problem in the table of F, and none when all is well; `--check` exits 1 exactly then. **No problem listed means that repair is done and the next disk may be lost,** unless another has rotted within the scrub's period. (F, G, D, H)
+- **Why:** narrower, since the old line is impossible: a disk can rot between the last read and the answer. See [the scrub's period](scrub-period.md).
 
 ## 59: status without a quorum
 
-- **Old:** Status works with no quorum, and names the absent node that the cluster waits for. (F, G, C)
-- **New:** Status works with no quorum, and names the absent node that the cluster waits for. At a node that reaches neither most members nor most voters it takes `--certs`, and no token. (F, G, C)
-- **Why:** narrower, for the same reason as 44.
+- **Old:** Status works with no quorum, and names the absent node that the cluster waits for. (F, G, C) *Check:* kill all, and start all but one.
+- **New:** Status works with no quorum, and names the absent node that the cluster waits for. At a node that reaches neither most members nor most voters it takes `--certs`, and no token. (F, G, C) *Check:* cut the power to all, and start all but one.
+- **Why:** narrower, for the same reason as 44. Also, a killed process now [proves its disk](proving-a-disk-after-a-crash.md), so only a power cut needs an operator.
 
-## 73: revocation
+## 61: readiness
 
-- **Old:** When `token revoke` returns, no node that answers takes the token; its watches and sessions end and get nothing later; a restarted node takes no token until it has caught up; a rebuild revokes all. (S, F) *Exception* in S: a node that is cut off still takes it.
-- **New:** When `token revoke` returns, no node takes the token, even one that is paused or cut off, and `token list` never shows it; a token that has made others is revoked only with `--descendants`; its watches and sessions end and get nothing later; a restarted node takes no token until it has caught up; a rebuild revokes all. (S, F)
-- **Why:** stronger: see [a node's authority lapses](authority-lapses.md).
+- **Old:** `/readyz` is 200 only while the node is a member and reaches the epoch store; `/healthz` is 200 unless the node is stuck. (D)
+- **New:** `/readyz` is 200 only while the node is a member, reaches the epoch store, and lacks no history that its peers can give it; `/healthz` is 200 unless the node is stuck. (D)
+- **Why:** stronger: see [the probes](probes.md).
 
 ## 62: going on without a quorum
 
@@ -127,14 +104,26 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **New:** nothing is given up before `accept-loss --yes` or `recover`, watchers then resync, and no position or incarnation is reused within a line of histories. Status never advises `recover`. Each recovery begins a history, which no node, Go client or cursor takes for another: a cursor from beyond its fork, or from a sibling, gets one resync. Its incarnations exceed the clock's floor, and `--above`.
 - **Why:** no node can know that a quorum is gone, and two recoveries from one disk share nothing by which to order their numbers ([recovering by command](recovering-by-command.md)). In promise 73, "a rebuild" is now `recover`.
 
-## 63: another node's directory
+## 63: another cluster's directory, and another node's directory
 
-- **Old:** another node's directory is refused.
-- **New:** a copy of a directory is refused if it reaches that directory's node. A directory may move to a new address, one while the cluster runs or all while it is stopped, and loses nothing.
-- **Why:** a cluster whose machines were renumbered could not start ([moving disks](moving-disks.md)). A stopped node's directory at another address can't be told from a move.
+- **Old:** `node drain` returns when the others have all that the node held; `node remove` warns if a member doesn't answer; a removed node, or another cluster's or node's directory, is refused. (F, H) *Check:* run them under faults.
+- **New:** `node drain` returns when the others have all that the node held; `node remove` warns if a member doesn't answer; a removed node is refused, and so is a copy of a directory whose node it reaches; a directory may move to a new address, one while the cluster runs or all while it is stopped, and loses nothing; a node on another cluster's directory says so, and serves nobody. (D, F, H) *Check:* run them under faults.
+- **Why:** a wrong directory can't be told from a sound one whose fellows were retired ([founding by command](founding-by-command.md)). Also, a cluster whose machines were renumbered could not start ([moving disks](moving-disks.md)). A stopped node's directory at another address can't be told from a move.
 
-## 44 and 59: a crash beside an absent node
+## 65: DNS
 
-- **Old:** after a restart beside an absent node the rest wait for it, or for `vouch`. The check of 59 kills all, and starts all but one.
-- **New:** they wait after a power cut, or another restart that can't prove its disk current. The check of 59 cuts the power. The fault model now says that a machine is never rolled back with its memory, which was a case of a directory that is copied back under a running process.
-- **Why:** a killed process [proves its disk](proving-a-disk-after-a-crash.md), and so needs no operator.
+- **Old:** DNS answers are whole or SERVFAIL, at most 1 s stale, and only for the published prefixes.
+- **New:** A DNS answer has every endpoint of one service that DNS can carry, or is SERVFAIL. It is never another service's, nor empty for a service with such instances, even under a name that only looks like that service's. It is at most 1 s stale, and only for the published prefixes.
+- **Why:** one odd endpoint failed a whole service, and one name could stand for two ([names in DNS](names-in-dns.md)).
+
+## 66: a named watch
+
+- **Old:** A named `tideline watch` resumes from its saved cursor with no gap; a flag that differs from the founding value is reported. (H, D) *Check:* kill and restart it; status.
+- **New:** A named `tideline watch` resumes from its saved cursor with no gap, and that cursor passes only events that COMMAND has acknowledged by exit status 0, or that are synced to its output file; with any other output it exits 2; a flag that differs from the founding value is reported. (H, D) *Check:* kill it or its COMMAND, and restart it; status.
+- **Why:** a pipe can't show what its reader has handled ([acknowledged batches](acknowledged-batches.md)).
+
+## 73: revocation
+
+- **Old:** When `token revoke` returns, no node that answers takes the token; its watches and sessions end and get nothing later; a restarted node takes no token until it has caught up; a rebuild revokes all. (S, F) *Check:* revoke under faults. *Exception* in S: a node that is cut off still takes it.
+- **New:** When `token revoke` returns, no node takes the token, even one that is paused or cut off, and `token list` never shows it; a token that has made others is revoked only with `--descendants`; its watches and sessions end and get nothing later; a restarted node takes no token until it has caught up; `recover` revokes all. (S, F) *Check:* revoke under faults.
+- **Why:** stronger: see [a node's authority lapses](authority-lapses.md).

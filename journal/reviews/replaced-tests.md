@@ -4,7 +4,7 @@ A test that is replaced must be as strict, and be checked by somebody who didn't
 [the amended promises](../amended-promises.md), and modelled the one new safety rule that had no model. What it added has had no second review.
 
 **Method.** The authors' lists were not taken on trust. Every function and table in the tests and in `lab/` was compared with b18acb5's, token by token, less the renames.
-Of 1,592 tests and fuzzers, 50 have lost their names and about 190 have other bodies, as have about 240 helpers, checkers and tables. Each difference was read.
+Of 1,592 tests and fuzzers, 50 have lost their names and about 200 have other bodies, as have over 240 helpers, checkers and tables. Each difference was read.
 Build tags, skips, known-bug marks, workloads and CI were compared too. No test has moved to a slower tag, none is newly skipped, and no old workload has changed.
 
 A test can also weaken with no edit, when the product stops saying what it looks for. So the tests were searched for text that the product no longer has, and every heuristic was switched off again.
@@ -18,6 +18,7 @@ Verdicts that name no trial come from reading.
 | `TestAHoldCoversTheGatewayAndShowsEverywhere` looks for marks, not warnings. | Promise 41 still has warnings, and no test saw one reach gRPC, HTTP, a view or the command line. | `TestAWarningShowsEverywhere` tries the same eight ways, at a writer in a minority. With the reason dropped in the gateway it fails, and the edited test passes. |
 | The bench's gRPC caller drops stale appends and ends overdue ones itself. | P4e could no longer fail for a node that overruns `timeout_ms`, in any workload or in `make chaos`. | It sheds only where links or shared cores are limited, which no old workload does. `TestAPipelinedAppendToASilentShardHasItsOutcomeByItsTimeout` checks the node's side. It fails if the timeout is doubled. |
 | The heuristics `lag-median` and `margin-for-general-delay` | Their stories were not edited, but passed with the heuristic off once queues and losses were measured. At b18acb5 they failed. | Two more stories, in which 21 and 14 epochs end without them, and none with them. |
+| A killed node now proves its disk. | 37 stories were not edited, but no longer went through the restart check, which a machine without a note still does. | `TestWithoutProofs` tells them again that way. All pass. |
 | The dead lock behind waiting handshakes | Its bound went from 2 s after the TTL to a minute. | 2 s again. |
 | The simulator's check of one client's order skips a write that was overtaken. | The exemption covered appends too. | It doesn't. |
 | Mutant 9b became a late order. | No mutant founded a cluster on a node that is in one. | Mutant 9c does, and a story catches it. |
@@ -58,6 +59,7 @@ These can't be mended without undoing a design. Each new test is as strict about
 | A named watch's consumers | As strict or stricter: the same deaths and offsets, and four more. |
 | Two slow nodes, and a distant zone | As strict. The budget's story now keeps the others busy, and still fails without the budget. |
 | Nodes that a recovery gave up while they ran | Stricter: they must go on while they have a quorum, and stop only afterwards. |
+| Eight tests of the wait after a restart | As strict: they lose the machine's note, and are otherwise the same. Mutant 8j now also removes the fence's slack, which would mask it. |
 | DNS | Stricter, but for one odd endpoint, which now hides no others. |
 | A request for credit needs no right. | The list of such requests grew by one. It names no stream, and the append is still checked. |
 | CI in lanes | Stricter. Every old stage runs, as do script linters and fixed seeds. A failed stage or lane fails the run. |
@@ -65,7 +67,7 @@ These can't be mended without undoing a design. Each new test is as strict about
 
 ## The amended promises
 
-Each changed line of docs/promises.md is in the entry, old and new. Promise 73 was misquoted, 63 was in two parts, and the changed checks of 41 and 66 were missing: all are mended.
+Each changed line of docs/promises.md is in the entry, old and new. Promise 73 was misquoted, 44, 59 and 63 were in two parts, and the changed checks of 41 and 66 were missing: all are mended.
 None bends P1 to P5. The nearest is 17: a late call that names nothing may take effect once, which P1 allows for an unknown outcome.
 
 ## The model of the lease on tokens

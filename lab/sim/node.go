@@ -154,6 +154,9 @@ func (n *Node) Crash() {
 func (n *Node) Kill() {
 	n.cluster.disturb()
 	n.end("is killed")
+	if n.cluster.config.NoProofs {
+		n.Disk.LoseNote()
+	}
 }
 
 // FailSync stops the node as a failed sync does.

@@ -66,6 +66,7 @@ func newStory(t *testing.T, config sim.Config) *story {
 	if *trace {
 		config.Trace = t.Output()
 	}
+	config.NoProofs = strings.HasPrefix(t.Name(), "TestWithoutProofs/")
 	s := &story{Cluster: sim.New(t, config), t: t}
 	if !config.Unfounded {
 		s.client = s.NewClient()
