@@ -18,6 +18,7 @@ Verdicts that name no trial come from reading.
 | `TestAHoldCoversTheGatewayAndShowsEverywhere` looks for marks, not warnings. | Promise 41 still has warnings, and no test saw one reach gRPC, HTTP, a view or the command line. | `TestAWarningShowsEverywhere` tries the same eight ways, at a writer in a minority. With the reason dropped in the gateway it fails, and the edited test passes. |
 | The bench's gRPC caller drops stale appends and ends overdue ones itself. | P4e could no longer fail for a node that overruns `timeout_ms`, in any workload or in `make chaos`. | It sheds only where links or shared cores are limited, which no old workload does. `TestAPipelinedAppendToASilentShardHasItsOutcomeByItsTimeout` checks the node's side. It fails if the timeout is doubled. |
 | The heuristics `lag-median` and `margin-for-general-delay` | Their stories were not edited, but passed with the heuristic off once queues and losses were measured. At b18acb5 they failed. | Two more stories, in which 21 and 14 epochs end without them, and none with them. |
+| The heuristic `slow-keeps-its-place` | An idle cluster now relieves both slow nodes, so its story passed without it. | A story at 40% of the CPU, in which no epoch ends in 30 s once it has settled. **Settling is slow:** 43 epochs ended in the 30 s before that, and at 50% some still ended after a minute. The cause was not looked for. |
 | A killed node now proves its disk. | 37 stories were not edited, but no longer went through the restart check, which a machine without a note still does. | `TestWithoutProofs` tells them again that way. All pass. |
 | The dead lock behind waiting handshakes | Its bound went from 2 s after the TTL to a minute. | 2 s again. |
 | The simulator's check of one client's order skips a write that was overtaken. | The exemption covered appends too. | It doesn't. |

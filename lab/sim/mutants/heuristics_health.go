@@ -133,7 +133,7 @@ var healthHeuristics = []Heuristic{
 			{"protocol/health/health.go", "idle > v.Budget() &&", "false &&"},
 		}},
 	{"slow-keeps-its-place", "two nodes that are about as slow take turns at losing their shards",
-		story("TestTwoNodesThatAreAboutAsSlowDoNotTakeTurns"), []Edit{
+		story("TestTwoSlowNodesOfABusyClusterDoNotTakeTurns"), []Edit{
 			{"protocol/health/health.go", "2 * delay", "delay"},
 		}},
 	{"room", "a busy cluster idles a slow node, and the others fall behind",
