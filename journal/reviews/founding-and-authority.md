@@ -15,6 +15,7 @@ The protocol held: no run lost an acknowledged event in silence, or gave a watch
 | **Wrong answer.** A backup ignored a saved cursor's history. | A sibling's cursor was restored as the shard's end, and skipped three events with no resync. | Fixed. |
 | Two `init`s at once, on two halves of one `--join`. | Both exited 0, with a cluster each, in 2 runs of 2. | Fixed: one cluster, in 2 runs of 2. |
 | A mistaken `recover` on one node that was cut off. | When the link returned, the four working nodes exited, and advised emptying their disks. Status counted their shards for the lone node. | Fixed: they go on serving, and status keeps the sides apart. |
+| Two crashed voters that a recovery had given up started again, and their notes proved their disks. | They elected a leader before the survivor answered, passed for a side that works, and acknowledged appends that the cluster never got, in 4 runs of 4. | Fixed if they hear of the recovery within 2 s of starting, on disks from before the fork. Otherwise they still serve apart, and status fails. The rule has a story, but no model. |
 | Requests about tokens went only to advertised addresses. | Through a tunnel, a leaked token could not be revoked. | Fixed. |
 | `upgrade finish` through a tunnel, beside another cluster. | It failed, and called the nodes an old release. | Fixed. |
 | A query that is not UTF-8. | It got a 500, which means that the write may have taken effect. | Fixed: 400. |

@@ -54,7 +54,7 @@ func (s *Store) consider(m *shardmap.Map) {
 	_, givenUp := m.Tombstone(s.host.ID())
 	switch lastTerm, lastIndex := s.log.last(); {
 	case !descends || s.log.savingSince != 0 || s.Retiring():
-	case s.host.Map != nil && m.History() != s.pledge.order && s.mayStillWork():
+	case s.host.Map != nil && m.History() != s.pledge.order && !(givenUp && s.isRevived(fork)) && s.mayStillWork():
 	case givenUp && max(own.Version, lastIndex) > fork.ForkedAt:
 		s.err = errGivenUp
 	case own.Version > fork.ForkedAt, fork.LastTerm != 0 && older(fork.LastTerm, fork.ForkedAt, lastTerm, lastIndex):
@@ -62,6 +62,12 @@ func (s *Store) consider(m *shardmap.Map) {
 		s.host.Log.Warn("following the cluster into a new history", "history", fmt.Sprintf("%016x", m.History()))
 		s.begin(m, m.History() == s.pledge.order)
 	}
+}
+
+// isRevived reports whether this node has only just started, on a disk that had not passed a fork. Crashed voters
+// prove their disks and elect a leader before a survivor answers, so such a quorum says nothing against the recovery.
+func (s *Store) isRevived(fork shardmap.History) bool {
+	return s.startIndex <= fork.ForkedAt && s.host.Now()-s.startedAt < 2*timing.RaftStatusMemory
 }
 
 // mayStillWork reports, once a descendant is known, whether this node's history may have outlived its recovery.
