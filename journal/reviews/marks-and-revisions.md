@@ -27,7 +27,7 @@ Three old checks changed with their promises. A lock that is taken, or a stated 
 | Marks could starve. | They went in the order of the table. Beside 800 leases with 30 KB of metadata that kept lapsing, a dead instance of another service with a TTL of 3 s was still listed as heard after 40 s. | Tenants take turns, oldest first. The same run marks it after 3.9 s. |
 | A mark for keys could be outdated from the start. | A new client whose connections took 300 ms got offset 0 for most shards of a healthy cluster, and 66 of 80 first calls failed for good. From a node in a minority, 4 of 80 did. | `KeyMark` waits for the shards. All 80 pass, and the minority gives an error. |
 
-A mark with a `+` in the query of a raw append is refused as bad base64, and the message doesn't say to escape it.
+A mark with a `+` in the query of a raw append was refused as bad base64. It is now taken as it was pasted.
 
 ## The bound for the dead
 

@@ -72,6 +72,18 @@ func TestARawAppendKeepsItsConditions(t *testing.T) {
 	}
 }
 
+func TestAMarkMayBePastedIntoTheQuery(t *testing.T) {
+	h, received := serveAppends(t)
+	for _, mark := range []string{"+/+/", "%2B%2F%2B%2F"} {
+		if code, answer := do(h, "POST /v1/append?stream=s&mark="+mark, "x", keyHeader, "k"); code != 200 {
+			t.Fatal(mark, code, answer)
+		}
+		if got := (<-received).GetMark(); string(got) != "\xfb\xff\xbf" {
+			t.Errorf("%s became %q", mark, got)
+		}
+	}
+}
+
 func TestAnAppendWithTwoMeaningsIsRefused(t *testing.T) {
 	h, received := serveAppends(t)
 	for _, c := range []struct {

@@ -39,6 +39,7 @@ func withStrictQuery(next http.Handler) http.Handler {
 			return
 		}
 		dropStar(r.URL)
+		keepPluses(r.URL)
 		next.ServeHTTP(w, r)
 	})
 }
@@ -51,6 +52,15 @@ func dropStar(u *url.URL) {
 			given[0] = prefix
 			u.RawQuery = query.Encode()
 		}
+	}
+}
+
+// keepPluses lets a mark be pasted into a query unescaped. A space is no part of base64, so it was a plus.
+func keepPluses(u *url.URL) {
+	query := u.Query()
+	if given := query["mark"]; len(given) == 1 {
+		given[0] = strings.ReplaceAll(given[0], " ", "+")
+		u.RawQuery = query.Encode()
 	}
 }
 
