@@ -29,7 +29,8 @@ type Health interface {
 // Usage says how much room the disk has.
 type Usage struct {
 	Bytes uint64
-	// ReadingFor is how long the oldest read that has begun has been under way.
+	// ReadingFor is how long the oldest read that has begun has been under way, or a save of a
+	// checkpoint, which holds up reads, beyond what its size excuses.
 	ReadingFor time.Duration
 	// Full is set while only the room kept for the map and the registry is left.
 	Full bool

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
@@ -62,7 +63,7 @@ type checkpoints struct {
 	// files serializes the use of a shard's file, so that a load never sees a
 	// checkpoint whose name is not yet synced. Shards share these locks.
 	files [64]sync.Mutex
-	// reading has when the read under each of those began, or nil.
+	// reading has when the read under each of those began, or nil. For a write it has when that becomes overdue.
 	reading [64]atomic.Pointer[time.Time]
 
 	mu   sync.Mutex
@@ -164,9 +165,20 @@ func (c *checkpoints) fileLock(shard record.ShardID) *sync.Mutex {
 	return &c.files[int(shard)%len(c.files)]
 }
 
-func (c *checkpoints) save(shard record.ShardID, next record.Offset, data []byte) error {
+// lockToWrite takes a shard's file, and times its use as a read's, since loads wait behind it. A file is
+// written and synced whole, so it is first allowed as long for each piece as a read of one may take.
+func (c *checkpoints) lockToWrite(shard record.ShardID, size int) (unlock func()) {
 	c.fileLock(shard).Lock()
-	defer c.fileLock(shard).Unlock()
+	began := &c.reading[int(shard)%len(c.reading)]
+	began.Store(new(time.Now().Add(time.Duration(size/directBytes) * timing.ReadStuckAfter)))
+	return func() {
+		began.Store(nil)
+		c.fileLock(shard).Unlock()
+	}
+}
+
+func (c *checkpoints) save(shard record.ShardID, next record.Offset, data []byte) error {
+	defer c.lockToWrite(shard, len(data))()
 	if noted, _ := c.note.get(checkpointKey(shard)); noted > uint64(next) {
 		c.note.set(checkpointKey(shard), uint64(next))
 	}
@@ -189,8 +201,7 @@ func (c *checkpoints) save(shard record.ShardID, next record.Offset, data []byte
 }
 
 func (c *checkpoints) retire(shard record.ShardID) error {
-	c.fileLock(shard).Lock()
-	defer c.fileLock(shard).Unlock()
+	defer c.lockToWrite(shard, 0)()
 	c.note.delete(checkpointKey(shard))
 	known, ok := c.info(shard)
 	if !ok || c.dir.fs.Rename(c.dir.join(known.name), c.dir.join(checkpointName(shard)+retiredSuffix)) != nil {

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 )
@@ -510,9 +509,6 @@ func TestALargeCheckpointIsTimedPieceByPiece(t *testing.T) {
 }
 
 func TestALoadThatWaitsBehindAHungSaveOfACheckpointIsTimed(t *testing.T) {
-	if knownbug.Expect(t, "hung-checkpoint-save", `the load's wait is not timed`) {
-		return
-	}
 	var hung atomic.Bool
 	mended, mend := context.WithCancel(t.Context())
 	defer mend()
@@ -529,5 +525,22 @@ func TestALoadThatWaitsBehindAHungSaveOfACheckpointIsTimed(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	if m.store.Usage().ReadingFor == 0 {
 		t.Error("the load's wait is not timed")
+	}
+}
+
+func TestASaveOfALargeCheckpointIsGivenTimeForEachPiece(t *testing.T) {
+	var (
+		m       *machine
+		overdue = time.Duration(-1)
+	)
+	m = newMachine(t, injecting(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, checkpointName(3)) {
+			overdue = m.store.Usage().ReadingFor
+		}
+		return nil
+	}))
+	m.await(func(done func()) { m.store.SaveCheckpoint(3, 10, make([]byte, 10*directBytes), done) })
+	if overdue != 0 || m.store.checkpoints.reading[3].Load() != nil {
+		t.Fatalf("at its sync the save was %v overdue, or it is still timed", overdue)
 	}
 }
