@@ -7,7 +7,7 @@ It supersedes [pacing writes in the client](pacing-writes.md).
 With links of 100 Mbit/s that were 63% used, freezing one of three nodes for 5 s left 8 of 890 appends a second acknowledged 45 s later. After a burst, none were.
 The report blamed resent payloads. Treating every refusal as BUSY had not helped.
 
-Unless a line says otherwise, real runs are `workloads/overload/*.json` on four cores of a busy machine, once each. The figures of a quiet machine are in [performance](../docs/performance.md#overload-and-bad-networks).
+Unless a line says otherwise, real runs are `workloads/overload/*.json` on four cores of a busy machine, once each. The figures of a larger machine are in [performance](../docs/performance.md#overload-and-bad-networks).
 
 ## The causes, as measured
 
