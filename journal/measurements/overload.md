@@ -21,7 +21,7 @@ Three runs at 82cfcd6. The first five workloads ran at once, each on its own 4 t
 
 **CPUs miss the aim** of 80% of the capacity in two runs of three, if the best second is the capacity. The burst was then about twice the capacity, not three times.
 
-**The gRPC violations** were not broken down in these runs. In a shorter run on four cores all 1,330 were P4e, and those printed were refusals by the bench's own caller, 16 s late. It dropped stale appends only between sends, and a send blocks while the node doesn't read. So a rationing node can leave one pipeline unread for tens of seconds.
+**The gRPC violations** were not broken down in these runs. In a shorter run on four cores all 1,330 were P4e, and those printed were appends that the bench's own caller never sent, and refused over 15 s late. It drops stale appends only between sends, and a send blocks while the node doesn't read. Dropping them at each answer too left 50, and by a timer 98, so that is not the whole cause.
 
 ## A crash, before and after flow control
 
