@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 )
 
 // numbers are a write's sequence, floor, after and known.
@@ -94,6 +95,19 @@ func TestABusyWriterIsNotSentTheWholeBacklogAgain(t *testing.T) {
 }
 
 func TestABusyNodeIsSparedForAllItsShards(t *testing.T) {
+	spareABusyNode(t, true, int(2*time.Second/busyMax))
+}
+
+// A full inbox admits by weight, so a Want may pass where writes don't.
+func TestANodeThatRefusesOnlyWritesIsSparedForAllItsShards(t *testing.T) {
+	if knownbug.Expect(t, "busy-node-that-answers-wants-is-not-spared", `it was sent \d+ requests in a second`) {
+		return
+	}
+	spareABusyNode(t, false, 4*int(2*time.Second/busyMax))
+}
+
+func spareABusyNode(t *testing.T, refusesWants bool, mostInASecond int) {
+	t.Helper()
 	s := newUnconnectedStory(t)
 	s.shardCount = 50
 	s.pass(ms)
@@ -109,9 +123,9 @@ func TestABusyNodeIsSparedForAllItsShards(t *testing.T) {
 		}
 		return count
 	}
-	s.rationing["a"] = true // It refuses Wants too.
+	s.rationing["a"] = refusesWants
 	refuse(2 * time.Second)
-	if count := refuse(time.Second); count == 0 || count > int(2*time.Second/busyMax) {
+	if count := refuse(time.Second); count == 0 || count > mostInASecond {
 		t.Errorf("it was sent %d requests in a second", count)
 	}
 

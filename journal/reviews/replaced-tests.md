@@ -54,7 +54,7 @@ These can't be mended without undoing a design. Each new test is as strict about
 | The bench's excuse for a lease lost while no node could be reached | Stricter: it is gone. |
 | Stories that run `init` or `recover`, in place of waiting or `accept-loss` | As strict about records. Four now want the refusal's reason. |
 | The four tests that were overwritten, and put back in `test/losses_test.go` | As strict. One is identical, two run `recover`, and one no longer wants `--zone` ignored. |
-| The client's pacing | As strict. Three keep their assertions, or a tighter one, and one is rewritten for bytes. The additive increase went with its code, and the node's equal shares have a test. |
+| The client's pacing | As strict, but for one that a second review found weaker (below). Two keep their assertions, and one is rewritten for bytes. The additive increase went with its code, and the node's equal shares have a test. |
 | The client's pings to writers in a revocation (five tests) | Replaced by 60 patterns of cuts, and mutants 22a to 22g. As strict, though all missed the two holes below. |
 | Late updates and cursors | As strict: the last change must be the later write. The thawed node's test now also checks that the later writes stand. |
 | A named watch's consumers | As strict or stricter: the same deaths and offsets, and four more. |
@@ -85,3 +85,13 @@ Writing it showed two holes. Each failed a story first, and is now a flaw of the
 - A node that is removed while it still runs can renew other members' leases (`beyond/removed-while-running`). The manual says to stop it first.
 - A cluster that already had tokens at b18acb5 has the second hole once, for the moment after its upgrade.
 - The model has one revocation, and no clocks. It leaves out recoveries, and a token that revokes itself.
+
+## A second review
+
+It read the 28 changes to tests that came with flow control and with the proof after a crash, and found three weaker.
+
+| change | why it was weaker | now |
+| --- | --- | --- |
+| `TestABusyNodeIsSparedForAllItsShards` | Its node had come to refuse `Want`s too, which is an easier fault. The first review missed that. | The old staging and limit are back as a second test, which [fails](../bugs/busy-node-that-answers-wants-is-not-spared.md). |
+| The bench's gRPC caller | Its messages had shrunk from 256 to 64 KiB in every workload. | Only where it sheds. There, P4e checks the caller and not the node, and [still fails](../bugs/grpc-appends-end-late-under-overload.md). |
+| Random scenarios | Only about half of the crashes still led to the restart check. | `TestFixedSeedsWithoutProofs` plays 300 seeds in which all do. |

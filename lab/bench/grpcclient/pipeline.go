@@ -28,8 +28,8 @@ const (
 	sequenceWindow = api.MaxWritesInFlight / 2
 	// firstWindow is how many requests a call begins with, if the last was short. Each outcome adds one.
 	firstWindow = 64
-	// batchBytes is the size at which a message takes no more requests.
-	batchBytes = 64 << 10
+	// batchBytes is the size at which a message takes no more requests. A caller that sheds sends less at once.
+	batchBytes, sheddingBatchBytes = 256 << 10, 64 << 10
 )
 
 // AppendAsync sends an append, and calls done with its outcome.
@@ -243,7 +243,11 @@ func (p *pipeline[Body]) takeBatch() batch[Body] {
 	first := *p.unsent[0] // As it was before it was numbered.
 	b := batch[Body]{mark: cmp.Or(first.mark, p.mark), resent: first.sequence != 0}
 	timeout := p.try
-	for size := 0; len(p.unsent) > 0 && len(p.sent) < p.window && len(b.bodies) < api.MaxManyRequests && size < batchBytes; p.next++ {
+	mostBytes := batchBytes
+	if p.sheds {
+		mostBytes = sheddingBatchBytes
+	}
+	for size := 0; len(p.unsent) > 0 && len(p.sent) < p.window && len(b.bodies) < api.MaxManyRequests && size < mostBytes; p.next++ {
 		r := p.unsent[0]
 		if r.mark != first.mark || r.deadline.Sub(first.deadline).Abs() > batchSpread {
 			break

@@ -31,7 +31,10 @@ type Outcome struct {
 }
 
 // Run plays a seed. trace may be nil, and changes nothing.
-func Run(seed uint64, trace io.Writer) (outcome Outcome) {
+func Run(seed uint64, trace io.Writer) Outcome { return play(seed, trace, false) }
+
+// play is Run, where with noProofs every crash leads to the restart check.
+func play(seed uint64, trace io.Writer, noProofs bool) (outcome Outcome) {
 	outcome.Seed = seed
 	defer func() {
 		switch cause := recover().(type) {
@@ -43,7 +46,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 		}
 	}()
 	config := chooseConfig(rand.New(rand.NewPCG(seed, 1)))
-	config.Seed, config.Trace = seed, trace
+	config.Seed, config.Trace, config.NoProofs = seed, trace, noProofs
 	s := &story{Cluster: sim.New(panicker{}, config), config: config}
 	outcome.Reached = s.Reached
 	s.tell()

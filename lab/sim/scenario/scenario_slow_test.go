@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"fmt"
 	"io"
 	"maps"
 	"testing"
@@ -17,6 +18,22 @@ func TestFixedSeeds(t *testing.T) {
 		if outcome.Err != nil {
 			t.Errorf("make sim SEED=%d: %v", outcome.Seed, outcome.Err)
 		}
+	}
+}
+
+// A killed node mostly proves its disk, which would leave the restart check half as much tried.
+func TestFixedSeedsWithoutProofs(t *testing.T) {
+	count := uint64(300)
+	if testing.Short() {
+		count = 30
+	}
+	for seed := uint64(1); seed <= count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := play(seed, nil, true).Err; err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
