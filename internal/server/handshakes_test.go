@@ -90,6 +90,7 @@ func TestADeadHoldersLockPassesOnThoughStrangersKeepHandshakesWaiting(t *testing
 	_, err := c.RegisterOnce(t.Context(), lock, true)
 	check(t, err)
 	starve(time.Hour)
+	go connect().Discover(t.Context(), "s", client.DiscoverOptions{}) // The crowd computes, and this caller waits.
 	time.Sleep(lock.TTL + 2*time.Second)
 	list, err := c.Discover(t.Context(), "s", client.DiscoverOptions{IncludeUnheard: true})
 	if check(t, err); len(list.Instances) != 1 || !list.Instances[0].Unheard {
