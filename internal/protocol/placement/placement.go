@@ -71,14 +71,6 @@ func (s Shard) follower(m *health.Member) Follower {
 // has reports whether a member is a replica of the open epoch, under its present boot.
 func (s Shard) has(m *health.Member) bool { return slices.Contains(s.Open().Replicas, m.Replica()) }
 
-// homeRank is a node's place among the shard's homes, or after them all.
-func (s Shard) homeRank(node shardmap.NodeID) int {
-	if i := slices.Index(s.Homes, node); i >= 0 {
-		return i
-	}
-	return shardmap.Copies
-}
-
 // restarted reports whether a replica's node is known to run under another boot now.
 func (c *Cluster) restarted(r shardmap.Replica) bool {
 	boot := c.Member(r.Node).Boot

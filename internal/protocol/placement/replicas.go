@@ -144,7 +144,7 @@ func (c *Cluster) compareFollowers(s Shard, a, b candidate) int {
 	}
 	return cmp.Or(
 		prefer(welcome(a.Member), welcome(b.Member)),
-		cmp.Compare(s.homeRank(a.ID), s.homeRank(b.ID)),
+		cmp.Compare(s.HomeRank(a.ID), s.HomeRank(b.ID)),
 		prefer(s.has(a.Member), s.has(b.Member)),
 		cmp.Compare(shardmap.Affinity(s.ID, a.ID), shardmap.Affinity(s.ID, b.ID)))
 }
@@ -179,6 +179,5 @@ func compareWriters(s Shard, a, b *health.Member) int {
 	return cmp.Or(
 		prefer(mayWrite(a), mayWrite(b)),
 		prefer(a.Fault != health.Slow, b.Fault != health.Slow),
-		cmp.Compare(s.homeRank(a.ID), s.homeRank(b.ID)),
-		cmp.Compare(shardmap.Affinity(s.ID, a.ID), shardmap.Affinity(s.ID, b.ID)))
+		s.CompareWriters(s.ID, a.ID, b.ID))
 }

@@ -140,7 +140,7 @@ func (c *Cluster) reviewAsWriter(s Shard) Change {
 	}
 	next := c.nextWriter(s, func(m *health.Member) bool {
 		hasRoom := m.Fault != health.Slow || !m.Said.Busy
-		return s.homeRank(m.ID) < s.homeRank(c.Self) && hasRoom && c.hasServed(s, m)
+		return s.HomeRank(m.ID) < s.HomeRank(c.Self) && hasRoom && c.hasServed(s, m)
 	})
 	if next == 0 {
 		return Change{}
