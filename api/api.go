@@ -138,7 +138,7 @@ func (r *Request) IsOrderedWithWrites() bool {
 }
 
 // IsFlowControl reports whether r is a subscription's credit or cancellation, which gets no answer.
-func (r *Request) IsFlowControl() bool { return r.Cancel || r.Credit > 0 }
+func (r *Request) IsFlowControl() bool { return r.Cancel || r.Credit > 0 || len(r.DropParts) > 0 }
 
 // SessionPreamble opens a session's connection.
 const SessionPreamble = "TLCLIENT"

@@ -248,6 +248,11 @@ const (
 	Filter_CURSORS Filter_Kind = 5
 	// The fences of every stream and saved cursor whose name starts with name. For Lookup only.
 	Filter_FENCES Filter_Kind = 20
+	// Every stream whose name starts with name. For Subscribe only.
+	Filter_STREAMS Filter_Kind = 6
+	// The changes that a state machine makes to name, or to every name that starts with it. For Subscribe only.
+	Filter_STATE        Filter_Kind = 7
+	Filter_STATE_PREFIX Filter_Kind = 8
 )
 
 // Enum value maps for Filter_Kind.
@@ -260,15 +265,21 @@ var (
 		4:  "CURSOR",
 		5:  "CURSORS",
 		20: "FENCES",
+		6:  "STREAMS",
+		7:  "STATE",
+		8:  "STATE_PREFIX",
 	}
 	Filter_Kind_value = map[string]int32{
-		"SHARD":   0,
-		"STREAM":  1,
-		"SERVICE": 2,
-		"PREFIX":  3,
-		"CURSOR":  4,
-		"CURSORS": 5,
-		"FENCES":  20,
+		"SHARD":        0,
+		"STREAM":       1,
+		"SERVICE":      2,
+		"PREFIX":       3,
+		"CURSOR":       4,
+		"CURSORS":      5,
+		"FENCES":       20,
+		"STREAMS":      6,
+		"STATE":        7,
+		"STATE_PREFIX": 8,
 	}
 )
 
@@ -357,6 +368,8 @@ const (
 	Entry_UPDATED      Entry_Kind = 2
 	Entry_DEREGISTERED Entry_Kind = 3
 	Entry_EXPIRED      Entry_Kind = 4
+	// A state machine's record. Only STATE and STATE_PREFIX pick these.
+	Entry_COMMAND Entry_Kind = 9
 )
 
 // Enum value maps for Entry_Kind.
@@ -367,6 +380,7 @@ var (
 		2: "UPDATED",
 		3: "DEREGISTERED",
 		4: "EXPIRED",
+		9: "COMMAND",
 	}
 	Entry_Kind_value = map[string]int32{
 		"EVENT":        0,
@@ -374,6 +388,7 @@ var (
 		"UPDATED":      2,
 		"DEREGISTERED": 3,
 		"EXPIRED":      4,
+		"COMMAND":      9,
 	}
 )
 
@@ -424,6 +439,8 @@ type Request struct {
 	Credit uint32 `protobuf:"varint,10,opt,name=credit,proto3" json:"credit,omitempty"`
 	// Ends the subscription with this id. No answer.
 	Cancel bool `protobuf:"varint,11,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// Ends these parts of the subscription with this id. No answer. It counts only when credit does.
+	DropParts []uint32 `protobuf:"varint,110,rep,packed,name=drop_parts,json=dropParts,proto3" json:"drop_parts,omitempty"`
 	// Answered with OK at once. With an epoch, the answer has a next of the shard, and its staleness_us.
 	Ping   bool    `protobuf:"varint,12,opt,name=ping,proto3" json:"ping,omitempty"`
 	Admin  *Admin  `protobuf:"bytes,13,opt,name=admin,proto3" json:"admin,omitempty"`
@@ -550,6 +567,13 @@ func (x *Request) GetCancel() bool {
 		return x.Cancel
 	}
 	return false
+}
+
+func (x *Request) GetDropParts() []uint32 {
+	if x != nil {
+		return x.DropParts
+	}
+	return nil
 }
 
 func (x *Request) GetPing() bool {
@@ -1386,9 +1410,11 @@ func (x *Renew) GetIncarnation() uint64 {
 
 // A Filter picks records of one shard.
 type Filter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Filter_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=tideline.v1.Filter_Kind" json:"kind,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Filter_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=tideline.v1.Filter_Kind" json:"kind,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// With STATE and STATE_PREFIX: the state machine.
+	Machine       string `protobuf:"bytes,3,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1433,6 +1459,13 @@ func (x *Filter) GetKind() Filter_Kind {
 func (x *Filter) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *Filter) GetMachine() string {
+	if x != nil {
+		return x.Machine
 	}
 	return ""
 }
@@ -1650,6 +1683,12 @@ type Subscribe struct {
 	History *uint64 `protobuf:"fixed64,200,opt,name=history,proto3,oneof" json:"history,omitempty"`
 	// Credit is spent on entries' headers too. Clients from before there were headers don't count them.
 	CountsHeaders bool `protobuf:"varint,8,opt,name=counts_headers,json=countsHeaders,proto3" json:"counts_headers,omitempty"`
+	// For a filter by prefix: the shards to follow at this node, in place of the request's shard and
+	// epoch, and of from and history. They are in order of shard, and at most MaxParts.
+	//
+	// The parts share the credit. Each is answered as a subscription of its own would be, with
+	// Response.part, but most of their progress marks come together, in Response.advances.
+	Parts         []*Subscribe_Part `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1717,6 +1756,13 @@ func (x *Subscribe) GetCountsHeaders() bool {
 		return x.CountsHeaders
 	}
 	return false
+}
+
+func (x *Subscribe) GetParts() []*Subscribe_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
 }
 
 // Admin sets exactly one field. Any node takes it, and shard is ignored. A
@@ -2251,6 +2297,13 @@ type Response struct {
 	Cursors map[string][]byte `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Fences  []*KeptFence      `protobuf:"bytes,23,rep,name=fences,proto3" json:"fences,omitempty"`
 	Result  []byte            `protobuf:"bytes,25,opt,name=result,proto3" json:"result,omitempty"`
+	// Which of a subscription's parts this answer is about, counted from 1.
+	Part uint32 `protobuf:"varint,110,opt,name=part,proto3" json:"part,omitempty"`
+	// That part has ended with this code. The others go on, so code is OK.
+	PartEnded Code `protobuf:"varint,111,opt,name=part_ended,json=partEnded,proto3,enum=tideline.v1.Code" json:"part_ended,omitempty"`
+	// A progress mark for many parts, with a number for each. 0 says nothing of that part. Any other
+	// is 1 more than its next has grown by since its last answer or mark.
+	Advances []uint64 `protobuf:"varint,112,rep,packed,name=advances,proto3" json:"advances,omitempty"`
 	// With cursor, and with the CONFLICT of an instance or a cursor: its revision, or 0 if it is absent.
 	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	// With an instance's CONFLICT: the live incarnation, or the fence's token with FENCED.
@@ -2437,6 +2490,27 @@ func (x *Response) GetFences() []*KeptFence {
 func (x *Response) GetResult() []byte {
 	if x != nil {
 		return x.Result
+	}
+	return nil
+}
+
+func (x *Response) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Response) GetPartEnded() Code {
+	if x != nil {
+		return x.PartEnded
+	}
+	return Code_OK
+}
+
+func (x *Response) GetAdvances() []uint64 {
+	if x != nil {
+		return x.Advances
 	}
 	return nil
 }
@@ -3865,6 +3939,74 @@ func (x *Loss) GetEpoch() uint64 {
 	return 0
 }
 
+type Subscribe_Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	From          *uint64                `protobuf:"varint,3,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	History       *uint64                `protobuf:"fixed64,4,opt,name=history,proto3,oneof" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subscribe_Part) Reset() {
+	*x = Subscribe_Part{}
+	mi := &file_api_session_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscribe_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscribe_Part) ProtoMessage() {}
+
+func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscribe_Part.ProtoReflect.Descriptor instead.
+func (*Subscribe_Part) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *Subscribe_Part) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Subscribe_Part) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Subscribe_Part) GetFrom() uint64 {
+	if x != nil && x.From != nil {
+		return *x.From
+	}
+	return 0
+}
+
+func (x *Subscribe_Part) GetHistory() uint64 {
+	if x != nil && x.History != nil {
+		return *x.History
+	}
+	return 0
+}
+
 type Order_Party struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in NodeStatus.
@@ -3876,7 +4018,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +4030,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +4064,7 @@ var File_api_session_proto protoreflect.FileDescriptor
 
 const file_api_session_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/session.proto\x12\vtideline.v1\"\xa9\x05\n" +
+	"\x11api/session.proto\x12\vtideline.v1\"\xc8\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -3935,7 +4077,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\tsubscribe\x18\t \x01(\v2\x16.tideline.v1.SubscribeR\tsubscribe\x12\x16\n" +
 	"\x06credit\x18\n" +
 	" \x01(\rR\x06credit\x12\x16\n" +
-	"\x06cancel\x18\v \x01(\bR\x06cancel\x12\x12\n" +
+	"\x06cancel\x18\v \x01(\bR\x06cancel\x12\x1d\n" +
+	"\n" +
+	"drop_parts\x18n \x03(\rR\tdropParts\x12\x12\n" +
 	"\x04ping\x18\f \x01(\bR\x04ping\x12(\n" +
 	"\x05admin\x18\r \x01(\v2\x12.tideline.v1.AdminR\x05admin\x12+\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x13.tideline.v1.TokensR\x06tokens\x12%\n" +
@@ -4017,10 +4161,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Renew\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xa7\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xec\x01\n" +
 	"\x06Filter\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tideline.v1.Filter.KindR\x04kind\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"[\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\amachine\x18\x03 \x01(\tR\amachine\"\x85\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05SHARD\x10\x00\x12\n" +
 	"\n" +
@@ -4032,7 +4177,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06CURSOR\x10\x04\x12\v\n" +
 	"\aCURSORS\x10\x05\x12\n" +
 	"\n" +
-	"\x06FENCES\x10\x14\"\xb8\x01\n" +
+	"\x06FENCES\x10\x14\x12\v\n" +
+	"\aSTREAMS\x10\x06\x12\t\n" +
+	"\x05STATE\x10\a\x12\x10\n" +
+	"\fSTATE_PREFIX\x10\b\"\xb8\x01\n" +
 	"\x06Lookup\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12(\n" +
 	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\x12'\n" +
@@ -4051,13 +4199,22 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +
 	"\n" +
-	"\b_history\"\xc5\x01\n" +
+	"\b_history\"\xf9\x02\n" +
 	"\tSubscribe\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\rR\x06credit\x12\x1e\n" +
 	"\ahistory\x18\xc8\x01 \x01(\x06H\x01R\ahistory\x88\x01\x01\x12%\n" +
-	"\x0ecounts_headers\x18\b \x01(\bR\rcountsHeadersB\a\n" +
+	"\x0ecounts_headers\x18\b \x01(\bR\rcountsHeaders\x121\n" +
+	"\x05parts\x18\t \x03(\v2\x1b.tideline.v1.Subscribe.PartR\x05parts\x1a\x7f\n" +
+	"\x04Part\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
+	"\x04from\x18\x03 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x1d\n" +
+	"\ahistory\x18\x04 \x01(\x06H\x01R\ahistory\x88\x01\x01B\a\n" +
+	"\x05_fromB\n" +
+	"\n" +
+	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
 	"\b_history\"\x9a\x04\n" +
@@ -4113,7 +4270,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05admin\x18\x06 \x03(\tR\x05admin\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\x9c\t\n" +
+	"\x06_maker\"\xfe\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -4134,7 +4291,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06cursor\x18\x0f \x01(\fR\x06cursor\x12<\n" +
 	"\acursors\x18\x13 \x03(\v2\".tideline.v1.Response.CursorsEntryR\acursors\x12.\n" +
 	"\x06fences\x18\x17 \x03(\v2\x16.tideline.v1.KeptFenceR\x06fences\x12\x16\n" +
-	"\x06result\x18\x19 \x01(\fR\x06result\x12\x1a\n" +
+	"\x06result\x18\x19 \x01(\fR\x06result\x12\x12\n" +
+	"\x04part\x18n \x01(\rR\x04part\x120\n" +
+	"\n" +
+	"part_ended\x18o \x01(\x0e2\x11.tideline.v1.CodeR\tpartEnded\x12\x1a\n" +
+	"\badvances\x18p \x03(\x04R\badvances\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12 \n" +
 	"\vincarnation\x18\x15 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\binstance\x18\x16 \x01(\fR\binstance\x12\x1f\n" +
@@ -4156,7 +4317,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_grantedJ\x04\b\\\x10]\"\xa4\x02\n" +
+	"\b_grantedJ\x04\b\\\x10]\"\xb1\x02\n" +
 	"\x05Entry\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.tideline.v1.Entry.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -4165,14 +4326,15 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x16\n" +
 	"\x06unsure\x18\x06 \x01(\bR\x06unsure\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x18\n" +
-	"\aheaders\x18\b \x01(\fR\aheaders\"M\n" +
+	"\aheaders\x18\b \x01(\fR\aheaders\"Z\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EVENT\x10\x00\x12\x0e\n" +
 	"\n" +
 	"REGISTERED\x10\x01\x12\v\n" +
 	"\aUPDATED\x10\x02\x12\x10\n" +
 	"\fDEREGISTERED\x10\x03\x12\v\n" +
-	"\aEXPIRED\x10\x04\"\xef\x03\n" +
+	"\aEXPIRED\x10\x04\x12\v\n" +
+	"\aCOMMAND\x10\t\"\xef\x03\n" +
 	"\bInstance\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -4352,7 +4514,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),               // 0: tideline.v1.Code
 	(Restart)(0),            // 1: tideline.v1.Restart
@@ -4390,10 +4552,11 @@ var file_api_session_proto_goTypes = []any{
 	(*ShardStatus)(nil),     // 33: tideline.v1.ShardStatus
 	(*SegmentStatus)(nil),   // 34: tideline.v1.SegmentStatus
 	(*Loss)(nil),            // 35: tideline.v1.Loss
-	(*Order_Party)(nil),     // 36: tideline.v1.Order.Party
-	nil,                     // 37: tideline.v1.Response.CursorsEntry
-	nil,                     // 38: tideline.v1.Instance.MetaEntry
-	nil,                     // 39: tideline.v1.NodeStatus.CountersEntry
+	(*Subscribe_Part)(nil),  // 36: tideline.v1.Subscribe.Part
+	(*Order_Party)(nil),     // 37: tideline.v1.Order.Party
+	nil,                     // 38: tideline.v1.Response.CursorsEntry
+	nil,                     // 39: tideline.v1.Instance.MetaEntry
+	nil,                     // 40: tideline.v1.NodeStatus.CountersEntry
 }
 var file_api_session_proto_depIdxs = []int32{
 	6,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
@@ -4418,36 +4581,38 @@ var file_api_session_proto_depIdxs = []int32{
 	8,  // 19: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
 	15, // 20: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
 	15, // 21: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	35, // 22: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	20, // 23: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	20, // 24: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	36, // 25: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	23, // 26: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	3,  // 27: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	23, // 28: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 29: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	25, // 30: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 31: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	37, // 32: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	11, // 33: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	28, // 34: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	31, // 35: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	22, // 36: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 37: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	38, // 38: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	26, // 39: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	30, // 40: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	29, // 41: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	32, // 42: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	33, // 43: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	35, // 44: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	39, // 45: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	34, // 46: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	36, // 22: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
+	35, // 23: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	20, // 24: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	20, // 25: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	37, // 26: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	23, // 27: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	3,  // 28: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
+	23, // 29: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 30: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	25, // 31: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 32: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	38, // 33: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	11, // 34: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	0,  // 35: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
+	28, // 36: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	31, // 37: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	22, // 38: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 39: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	39, // 40: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	26, // 41: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	30, // 42: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	29, // 43: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	32, // 44: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	33, // 45: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	35, // 46: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	40, // 47: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	34, // 48: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -4463,13 +4628,14 @@ func file_api_session_proto_init() {
 	file_api_session_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

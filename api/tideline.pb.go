@@ -3194,6 +3194,7 @@ type BackupPart struct {
 	//	*BackupPart_Page_
 	//	*BackupPart_End_
 	//	*BackupPart_Fence
+	//	*BackupPart_State_
 	Part          isBackupPart_Part `protobuf_oneof:"part"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3281,6 +3282,15 @@ func (x *BackupPart) GetFence() *FenceRequest {
 	return nil
 }
 
+func (x *BackupPart) GetState() *BackupPart_State {
+	if x != nil {
+		if x, ok := x.Part.(*BackupPart_State_); ok {
+			return x.State
+		}
+	}
+	return nil
+}
+
 type isBackupPart_Part interface {
 	isBackupPart_Part()
 }
@@ -3305,6 +3315,10 @@ type BackupPart_Fence struct {
 	Fence *FenceRequest `protobuf:"bytes,20,opt,name=fence,proto3,oneof"`
 }
 
+type BackupPart_State_ struct {
+	State *BackupPart_State `protobuf:"bytes,5,opt,name=state,proto3,oneof"`
+}
+
 func (*BackupPart_Header_) isBackupPart_Part() {}
 
 func (*BackupPart_Cursor) isBackupPart_Part() {}
@@ -3314,6 +3328,8 @@ func (*BackupPart_Page_) isBackupPart_Part() {}
 func (*BackupPart_End_) isBackupPart_Part() {}
 
 func (*BackupPart_Fence) isBackupPart_Part() {}
+
+func (*BackupPart_State_) isBackupPart_Part() {}
 
 type BackupPart_Header struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3383,7 +3399,9 @@ type BackupPart_SavedCursor struct {
 	// The offset at which it goes on. Unset if it is not a place in one shard.
 	Next *uint64 `protobuf:"varint,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
 	// It came from an earlier restore, and has yet to say resync for events that were gone then.
-	Overtaken     bool `protobuf:"varint,4,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	Overtaken bool `protobuf:"varint,4,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	// In place of shard and next, for a watch of all streams under a prefix: where it goes on in each shard.
+	Nexts         []uint64 `protobuf:"varint,5,rep,packed,name=nexts,proto3" json:"nexts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3446,6 +3464,152 @@ func (x *BackupPart_SavedCursor) GetOvertaken() bool {
 	return false
 }
 
+func (x *BackupPart_SavedCursor) GetNexts() []uint64 {
+	if x != nil {
+		return x.Nexts
+	}
+	return nil
+}
+
+// One entry of a state machine, which alone knows what its data means.
+type BackupPart_State struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Machine string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	Shard   uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Name    string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Data    []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// The places in the log that it refers to. A restore moves them along with the events.
+	Places        []*BackupPart_Place `protobuf:"bytes,5,rep,name=places,proto3" json:"places,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPart_State) Reset() {
+	*x = BackupPart_State{}
+	mi := &file_api_tideline_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPart_State) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPart_State) ProtoMessage() {}
+
+func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
+func (*BackupPart_State) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{35, 2}
+}
+
+func (x *BackupPart_State) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *BackupPart_State) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BackupPart_State) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BackupPart_State) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *BackupPart_State) GetPlaces() []*BackupPart_Place {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+type BackupPart_Place struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Next  uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Set by a restore: some events from here on were gone when the backup was taken.
+	Overtaken     bool `protobuf:"varint,3,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPart_Place) Reset() {
+	*x = BackupPart_Place{}
+	mi := &file_api_tideline_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPart_Place) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPart_Place) ProtoMessage() {}
+
+func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
+func (*BackupPart_Place) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{35, 3}
+}
+
+func (x *BackupPart_Place) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *BackupPart_Place) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *BackupPart_Place) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
 // A shard's pages are in order. The shards take turns, each with the same share of its log.
 type BackupPart_Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3467,7 +3631,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3643,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3656,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -3547,7 +3711,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3723,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3736,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35, 5}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -3848,24 +4012,36 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +
-	"\rBackupRequest\"\xd1\x05\n" +
+	"\rBackupRequest\"\x89\b\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
 	"\x06cursor\x18\x02 \x01(\v2#.tideline.v1.BackupPart.SavedCursorH\x00R\x06cursor\x122\n" +
 	"\x04page\x18\x03 \x01(\v2\x1c.tideline.v1.BackupPart.PageH\x00R\x04page\x12/\n" +
 	"\x03end\x18\x04 \x01(\v2\x1b.tideline.v1.BackupPart.EndH\x00R\x03end\x121\n" +
-	"\x05fence\x18\x14 \x01(\v2\x19.tideline.v1.FenceRequestH\x00R\x05fence\x1aS\n" +
+	"\x05fence\x18\x14 \x01(\v2\x19.tideline.v1.FenceRequestH\x00R\x05fence\x125\n" +
+	"\x05state\x18\x05 \x01(\v2\x1d.tideline.v1.BackupPart.StateH\x00R\x05state\x1aS\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x1aw\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x1a\x8d\x01\n" +
 	"\vSavedCursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\x04H\x00R\x04next\x88\x01\x01\x12\x1c\n" +
-	"\tovertaken\x18\x04 \x01(\bR\tovertakenB\a\n" +
-	"\x05_next\x1a\xbc\x01\n" +
+	"\tovertaken\x18\x04 \x01(\bR\tovertaken\x12\x14\n" +
+	"\x05nexts\x18\x05 \x03(\x04R\x05nextsB\a\n" +
+	"\x05_next\x1a\x96\x01\n" +
+	"\x05State\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\tR\amachine\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x125\n" +
+	"\x06places\x18\x05 \x03(\v2\x1d.tideline.v1.BackupPart.PlaceR\x06places\x1aO\n" +
+	"\x05Place\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1c\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x1a\xbc\x01\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x18\n" +
@@ -3918,7 +4094,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_api_tideline_proto_goTypes = []any{
 	(Event_Type)(0),                // 0: tideline.v1.Event.Type
 	(*AppendRequest)(nil),          // 1: tideline.v1.AppendRequest
@@ -3964,8 +4140,10 @@ var file_api_tideline_proto_goTypes = []any{
 	nil,                            // 41: tideline.v1.NodeSummary.CountersEntry
 	(*BackupPart_Header)(nil),      // 42: tideline.v1.BackupPart.Header
 	(*BackupPart_SavedCursor)(nil), // 43: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_Page)(nil),        // 44: tideline.v1.BackupPart.Page
-	(*BackupPart_End)(nil),         // 45: tideline.v1.BackupPart.End
+	(*BackupPart_State)(nil),       // 44: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),       // 45: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),        // 46: tideline.v1.BackupPart.Page
+	(*BackupPart_End)(nil),         // 47: tideline.v1.BackupPart.End
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	2,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
@@ -3995,55 +4173,57 @@ var file_api_tideline_proto_depIdxs = []int32{
 	41, // 24: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
 	42, // 25: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
 	43, // 26: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	44, // 27: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	45, // 28: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	46, // 27: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	47, // 28: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
 	4,  // 29: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	17, // 30: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	1,  // 31: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	10, // 32: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	13, // 33: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	14, // 34: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	16, // 35: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	19, // 36: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	21, // 37: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	23, // 38: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	23, // 39: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	24, // 40: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	21, // 41: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	25, // 42: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	27, // 43: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	28, // 44: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	4,  // 45: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	4,  // 46: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	5,  // 47: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	7,  // 48: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	30, // 49: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	35, // 50: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	9,  // 51: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	11, // 52: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	15, // 53: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	15, // 54: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	17, // 55: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	20, // 56: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	22, // 57: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	11, // 58: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	11, // 59: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	9,  // 60: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	9,  // 61: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	26, // 62: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	9,  // 63: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	29, // 64: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	9,  // 65: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	9,  // 66: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	6,  // 67: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	8,  // 68: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	31, // 69: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	36, // 70: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	51, // [51:71] is the sub-list for method output_type
-	31, // [31:51] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	44, // 30: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	45, // 31: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	17, // 32: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	1,  // 33: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	10, // 34: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	13, // 35: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	14, // 36: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	16, // 37: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	19, // 38: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	21, // 39: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	23, // 40: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	23, // 41: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	24, // 42: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	21, // 43: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	25, // 44: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	27, // 45: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	28, // 46: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	4,  // 47: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	4,  // 48: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	5,  // 49: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	7,  // 50: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	30, // 51: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	35, // 52: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	9,  // 53: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	11, // 54: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	15, // 55: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	15, // 56: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	17, // 57: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	20, // 58: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	22, // 59: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	11, // 60: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	11, // 61: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	9,  // 62: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	9,  // 63: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	26, // 64: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	9,  // 65: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	29, // 66: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	9,  // 67: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	9,  // 68: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	6,  // 69: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	8,  // 70: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	31, // 71: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	36, // 72: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	53, // [53:73] is the sub-list for method output_type
+	33, // [33:53] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -4080,6 +4260,7 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_Page_)(nil),
 		(*BackupPart_End_)(nil),
 		(*BackupPart_Fence)(nil),
+		(*BackupPart_State_)(nil),
 	}
 	file_api_tideline_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
@@ -4088,7 +4269,7 @@ func file_api_tideline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

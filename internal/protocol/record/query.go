@@ -12,12 +12,19 @@ const (
 	Service
 	// Prefix is the changes to every service whose name starts with the filter's.
 	Prefix
+	// Streams is the events of every stream whose name starts with the filter's.
+	Streams
+	// State is the commands of the filter's machine that have its name, and StatePrefix those whose names start with it.
+	State
+	StatePrefix
 )
 
 // A Filter picks records of a shard. The zero Filter picks them all.
 type Filter struct {
 	Class Class
 	Name  string
+	// Machine is set for State and StatePrefix.
+	Machine string `cbor:",omitempty"`
 }
 
 // Matches reports whether f picks r.
@@ -28,10 +35,29 @@ func (f Filter) Matches(r Record) bool {
 	case Service:
 		return r.Kind().IsChange() && string(name) == f.Name
 	case Prefix:
-		return r.Kind().IsChange() && len(name) >= len(f.Name) && string(name[:len(f.Name)]) == f.Name
+		return r.Kind().IsChange() && f.isPrefixOf(name)
+	case Streams:
+		return r.Kind() == Event && f.isPrefixOf(name)
+	case State:
+		return string(name) == f.Name && r.IsCommandOf(f.Machine)
+	case StatePrefix:
+		return f.isPrefixOf(name) && r.IsCommandOf(f.Machine)
 	default:
 		return true
 	}
+}
+
+func (f Filter) isPrefixOf(name []byte) bool {
+	return len(name) >= len(f.Name) && string(name[:len(f.Name)]) == f.Name
+}
+
+// IsCommandOf reports whether r is a Command of the state machine with this name.
+func (r Record) IsCommandOf(machine string) bool {
+	if r.Kind() != Command {
+		return false
+	}
+	owner, _ := r.Fields().Get(TagMachine)
+	return string(owner) == machine
 }
 
 // A Query asks for the matching records in a range of one epoch.

@@ -182,11 +182,11 @@ func (l *Log) query() record.Query {
 	a, b := record.Offset(l.rng.IntN(len(l.records[s])+2)), record.Offset(l.rng.IntN(len(l.records[s])+2))
 	q := record.Query{
 		Shard: s.shard, Epoch: s.epoch, Range: record.Range{From: min(a, b), To: max(a, b)},
-		Filter:     record.Filter{Class: record.Class(l.rng.IntN(4)), Name: l.name()},
+		Filter:     record.Filter{Class: record.Class(l.rng.IntN(int(record.Streams) + 1)), Name: l.name()},
 		Backward:   l.rng.IntN(2) == 0,
 		MaxRecords: 1 << l.rng.IntN(10), MaxBytes: 1 << (6 + l.rng.IntN(14)),
 	}
-	if q.Filter.Class == record.Prefix {
+	if q.Filter.Class == record.Prefix || q.Filter.Class == record.Streams {
 		q.Filter.Name = q.Filter.Name[:l.rng.IntN(4)]
 	}
 	return q

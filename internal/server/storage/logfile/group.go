@@ -161,7 +161,7 @@ func (g Group) read(r io.ReaderAt, from, to int64) ([]byte, error) {
 
 // Lacks reports whether it is certain that no member has a record that matches f.
 func (g Group) Lacks(r io.ReaderAt, f record.Filter) (bool, error) {
-	if f.Class == record.All {
+	if f.Class == record.All || f.Class == record.Streams || f.Class == record.StatePrefix {
 		return false, nil
 	}
 	key, last := keysOf(f)

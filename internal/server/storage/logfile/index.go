@@ -63,8 +63,10 @@ func keyOf(r record.Record) uint32 {
 func keysOf(f record.Filter) (first, last uint32) {
 	key := uint32(xxhash.Sum64String(f.Name)) &^ changeKeys
 	switch f.Class {
-	case record.Stream:
+	case record.Stream, record.State:
 		return key, key
+	case record.Streams, record.StatePrefix:
+		return 0, changeKeys - 1
 	case record.Service:
 		return key | changeKeys, key | changeKeys
 	default:

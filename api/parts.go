@@ -1,0 +1,19 @@
+package api
+
+// MaxParts bounds the shards of one subscription. A client with more at one node makes several.
+const MaxParts = 1024
+
+// SpansShards reports whether the filter picks names by prefix, which may be in any shard.
+func (f *Filter) SpansShards() bool {
+	kind := f.GetKind()
+	return kind == Filter_PREFIX || kind == Filter_STREAMS || kind == Filter_STATE_PREFIX
+}
+
+// HasState reports whether a subscription with this filter begins with a snapshot.
+func (f *Filter) HasState() bool {
+	kind := f.GetKind()
+	return kind == Filter_SERVICE || kind == Filter_PREFIX || kind == Filter_STATE || kind == Filter_STATE_PREFIX
+}
+
+// Shards returns how many shards the subscription follows.
+func (s *Subscribe) Shards() int { return max(len(s.GetParts()), 1) }
