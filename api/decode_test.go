@@ -13,10 +13,17 @@ func FuzzDecode(f *testing.F) {
 		r.Entries = append(r.Entries, &Entry{Name: "orders", Epoch: 1, Offset: uint64(i), Data: bytes.Repeat([]byte{byte(i)}, 200)})
 	}
 	whole, _ := r.MarshalVT()
+	earlier, _ := (&Response{Message: "old", Entries: []*Entry{{Unsure: true}, {Headers: []byte("old")}}}).MarshalVT()
+	few, _ := (&Response{Id: 8, Entries: r.Entries[:2]}).MarshalVT()
+	f.Add(few)
 	f.Add(whole)
 	f.Add(whole[:len(whole)-100])
 	f.Fuzz(func(t *testing.T, b []byte) {
 		got, want := new(Response), new(Response)
+		if err := got.Decode(earlier); err != nil { // Nothing of it may show in the next.
+			t.Fatal(err)
+		}
+		got.Clear()
 		err := got.Decode(b)
 		if err != nil && bytes.Equal(b, whole) {
 			t.Fatal(err)

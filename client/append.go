@@ -1,9 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -148,7 +148,10 @@ func (c *Client) AppendAsyncWith(ctx context.Context, stream string, o AppendOpt
 		c.pending.Release(a.weight)
 		return err
 	}
-	c.session.WriteCalledAt(a.called, &a.write, a.deadline, a.finish)
+	if a.onResult == nil {
+		a.onResult = a.finish
+	}
+	c.session.WriteCalledAt(a.called, &a.write, a.deadline, a.onResult)
 	c.unlock()
 	return nil
 }
@@ -167,11 +170,13 @@ type admitted struct {
 	client   *Client
 	write    api.Write
 	single   [1][]byte // backs write.Events in the usual case
+	copied   []byte    // holds the events
 	weight   int64
 	called   time.Duration // only with a key
 	deadline time.Duration
 	done     func(Ack, error)
 	result   clientcore.Result
+	onResult func(clientcore.Result) // finish, bound once
 }
 
 func (a *admitted) finish(r clientcore.Result) {
@@ -182,10 +187,13 @@ func (a *admitted) finish(r clientcore.Result) {
 func (a *admitted) run() {
 	a.client.pending.Release(a.weight)
 	a.done(a.client.ack(a.result, len(a.write.Events)))
+	if a.result.Err == nil {
+		a.client.recycle(a.result.Response)
+	}
+	a.recycle()
 }
 
-// admit validates an append, waits until there is room for it, and copies it: a
-// link may still be sending an attempt after the call has ended.
+// admit validates an append, waits until there is room for it, and copies it.
 func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, events [][]byte) (*admitted, error) {
 	if err := checkName("stream", stream); err != nil {
 		return nil, err
@@ -209,7 +217,8 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 	if err := cmp.Or(c.checkHeaders(headers), c.checkEvents(events, len(headers))); err != nil {
 		return nil, err
 	}
-	a := &admitted{client: c, called: called, deadline: deadline, weight: int64(min(weigh(events, headers), c.config.MaxPendingBytes))}
+	a := appends.Get().(*admitted)
+	a.client, a.called, a.deadline, a.weight = c, called, deadline, int64(min(weigh(events, headers), c.config.MaxPendingBytes))
 	if a.write.KeyMark, err = c.keyMark(stream, o.IdempotencyKey, o.Mark); err != nil {
 		return nil, err
 	}
@@ -231,17 +240,27 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 			return nil, &clientcore.Error{Cause: err, Detail: "too many earlier appends are unanswered"}
 		}
 	}
-	a.write.Name, a.write.Events, a.write.Fence = stream, a.single[:0], fence
+	a.write.Name, a.write.Fence = stream, fence
 	if a.write.Headers = headers; o.Time != nil {
 		a.write.TimeMs = new(max(o.Time.UnixMilli(), 0))
 	}
 	if o.IdempotencyKey != "" {
 		a.write.IdempotencyKey = []byte(o.IdempotencyKey)
 	}
-	for _, e := range events {
-		a.write.Events = append(a.write.Events, bytes.Clone(e))
-	}
+	a.copyEvents(events)
 	return a, nil
+}
+
+func (a *admitted) copyEvents(events [][]byte) {
+	size := 0
+	for _, e := range events {
+		size += len(e)
+	}
+	a.copied, a.write.Events = slices.Grow(a.copied, size), slices.Grow(a.single[:0], len(events))
+	for _, e := range events {
+		a.copied = append(a.copied, e...)
+		a.write.Events = append(a.write.Events, slices.Clip(a.copied[len(a.copied)-len(e):]))
+	}
 }
 
 // weigh estimates the memory that a pending write holds.

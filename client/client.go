@@ -166,13 +166,15 @@ func (c *Client) tick() {
 	c.dispatch()
 }
 
-func (c *Client) receive(l *link, r *api.Response) error {
+func (c *Client) receive(l *link, answers []*api.Response) error {
 	c.mu.Lock()
 	if l.closed {
 		c.mu.Unlock()
 		return ErrClosed
 	}
-	c.session.Receive(l.id, r)
+	for _, r := range answers {
+		c.session.Receive(l.id, r) // If one makes it close the link, it ignores the rest.
+	}
 	c.noteReadiness()
 	c.dispatch()
 	return nil

@@ -38,7 +38,7 @@ func TrustFile(path string) (func() *tls.Config, error) {
 }
 
 // dial connects to addr. The connection is closed when ctx ends.
-func (c *Config) dial(ctx context.Context, addr string) (net.Conn, error) {
+func (c *Config) dial(ctx context.Context, addr string) (*socketio.Conn, error) {
 	conn, err := c.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -46,13 +46,13 @@ func (c *Config) dial(ctx context.Context, addr string) (net.Conn, error) {
 	socketio.DropUnsentOnClose(conn)
 	// Closing its TLS instead could wait for room to say goodbye.
 	context.AfterFunc(ctx, func() { conn.Close() })
+	wrapped := socketio.New(conn)
 	if c.TLS == nil {
-		return conn, nil
+		return wrapped, nil
 	}
 	config := c.TLS().Clone()
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(addr)
 	}
-	secured := tls.Client(conn, config)
-	return secured, secured.Handshake()
+	return wrapped, wrapped.Secure(config)
 }

@@ -2,10 +2,10 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +24,8 @@ const (
 	// A slow link can collect writes whose callers have given up and moved on. When it
 	// holds this many times what can still be pending, it is cheaper to start afresh.
 	backlogFactor = 4
+	// answersAtOnce is how many answers of one read share a hold of the client's lock.
+	answersAtOnce = 32
 )
 
 var errBacklog = errors.New("the connection can't keep up")
@@ -46,8 +48,8 @@ type link struct {
 	idle, closed bool
 	sentAt       time.Duration
 	// Writes may be large and many, so everything else, renewals above all, goes first.
-	others, writes queue[*api.Request]
-	backlog        int // the weight of writes
+	others, writes queue[*batch]
+	backlog        int // the bytes in both
 }
 
 // link returns an open link. There are few, so a list is quicker than a map.
@@ -79,101 +81,104 @@ func (l *link) close(why error) {
 }
 
 // run connects, and receives until the link ends.
-func (l *link) run(ctx context.Context, addr string) error {
-	conn, err := l.client.config.dial(ctx, addr) // The session closes every link, broken or not.
-	if err != nil {
+func (l *link) run(ctx context.Context, addr string) (err error) {
+	if l.conn, err = l.client.config.dial(ctx, addr); err != nil { // The session closes every link, broken or not.
 		return err
 	}
-	l.conn = socketio.New(conn)
-	go l.sendQueued([]byte(api.SessionPreamble))
+	l.conn.Send([]byte(api.SessionPreamble))
+	go l.sendQueued()
 	l.cancel(l.conn.ReadAll(l.receive))
 	return context.Cause(ctx)
 }
 
 func (l *link) receive(b []byte) error {
-	err := l.frames.Feed(b, api.MaxResponseBytes, func(payload []byte, own bool) error {
+	var answers [answersAtOnce]*api.Response
+	count := 0
+	err := l.frames.Feed(b, api.MaxResponseBytes, func(payload []byte, own bool) (err error) {
 		if !own {
 			payload = bytes.Clone(payload) // The response's fields point into it.
 		}
-		r := new(api.Response)
+		r := responses.Get().(*api.Response)
 		if err := r.Decode(payload); err != nil {
 			return err
 		}
-		return l.client.receive(l, r)
+		if answers[count], count = r, count+1; count == len(answers) {
+			count, err = 0, l.client.receive(l, answers[:])
+		}
+		return err
 	})
 	if l.frames.Partial() > 0 {
 		l.lastByte.Store(int64(l.client.now()))
 	}
+	if count > 0 {
+		err = cmp.Or(l.client.receive(l, answers[:count]), err)
+	}
 	return err
 }
 
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
-
+// send encodes r, so the link keeps nothing of it.
 func (l *link) send(r *api.Request) {
-	weight, now := 0, l.client.now()
-	if r.IsOrderedWithWrites() {
-		weight = weigh(r.Write.GetEvents(), r.Write.GetHeaders())
-	}
+	now := l.client.now()
 	// Renewals fall due in batches. The goroutine that sends them waits for the client's lock, so it gets them all.
-	lone := l.idle && now-l.sentAt > gatherWithin && weight < writeBatchBytes && r.Renew == nil
-	l.sentAt = now
-	if lone {
-		l.sendAtOnce(r)
+	lone := l.idle && now-l.sentAt > gatherWithin && r.Renew == nil
+	if l.sentAt = now; l.closed {
 		return
 	}
+	lane := &l.others
 	if r.IsOrderedWithWrites() {
-		l.writes.push(r)
-	} else {
-		l.others.push(r)
+		lane = &l.writes
 	}
-	if l.backlog += weight; l.backlog/backlogFactor > max(l.client.config.MaxPendingBytes, api.MaxBatchBytes) {
+	if lone && weigh(r.Write.GetEvents(), r.Write.GetHeaders()) < writeBatchBytes {
+		b := batches.Get().(*batch)
+		*b = frame.AppendMessage(*b, r)
+		sent := l.conn.Send(*b)
+		if b.recycle(); sent {
+			return
+		}
+	} else if l.enqueue(lane, r); l.backlog/backlogFactor > max(l.client.config.MaxPendingBytes, api.MaxBatchBytes) {
 		l.close(errBacklog)
 	}
 	if l.idle {
 		l.idle = false
-		go l.sendQueued(nil)
+		go l.sendQueued()
 	}
 }
 
-func (l *link) sendAtOnce(r *api.Request) {
-	buffer := scratch.Get().(*[]byte)
-	defer scratch.Put(buffer)
-	*buffer = frame.AppendMessage((*buffer)[:0], r)
-	if n := l.conn.TryWrite(*buffer); n < len(*buffer) {
-		l.idle = false
-		go l.sendQueued(bytes.Clone((*buffer)[n:]))
+func (l *link) enqueue(lane *queue[*batch], r *api.Request) {
+	b, ok := lane.last()
+	if !ok || len(*b) >= writeBatchBytes {
+		b = batches.Get().(*batch)
+		lane.push(b)
 	}
+	before := len(*b)
+	*b = frame.AppendMessage(*b, r)
+	l.backlog += len(*b) - before
 }
 
-// sendQueued writes the bytes in first, and then whatever has gathered, until nothing has.
-func (l *link) sendQueued(first []byte) {
-	var requests []*api.Request
-	for batch := first; ; batch = batch[:0] {
-		if requests = l.dequeue(requests[:0], len(batch) > 0); len(requests) == 0 && len(batch) == 0 {
+// sendQueued writes whatever has gathered, until nothing has.
+func (l *link) sendQueued() {
+	err := l.conn.Flush()
+	for err == nil {
+		b := l.dequeue()
+		if b == nil {
 			return
 		}
-		for _, r := range requests {
-			batch = frame.AppendMessage(batch, r)
-		}
-		if _, err := l.conn.Write(batch); err != nil {
-			l.cancel(err)
-			return
-		}
+		err = l.conn.Write(*b)
+		b.recycle()
 	}
+	l.cancel(err)
 }
 
-// dequeue appends the requests to send next. If there are none, and the caller
-// has nothing unsent either, the link is idle.
-func (l *link) dequeue(requests []*api.Request, unsent bool) []*api.Request {
+// dequeue returns the batch to send next. If there is none, the link is idle.
+func (l *link) dequeue() *batch {
 	l.client.mu.Lock()
 	defer l.client.mu.Unlock()
-	for r, ok := l.others.pop(); ok; r, ok = l.others.pop() {
-		requests = append(requests, r)
+	b, ok := l.others.pop()
+	if !ok {
+		b, ok = l.writes.pop()
 	}
-	for until := l.backlog - writeBatchBytes; l.backlog > max(until, 0); {
-		r, _ := l.writes.pop()
-		requests, l.backlog = append(requests, r), l.backlog-weigh(r.Write.GetEvents(), r.Write.GetHeaders())
+	if l.idle = !ok; ok {
+		l.backlog -= len(*b)
 	}
-	l.idle = len(requests) == 0 && !unsent
-	return requests
+	return b
 }

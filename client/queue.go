@@ -1,16 +1,25 @@
 package client
 
-// A queue is first in, first out. It allocates nothing while it is emptied between
-// pushes, which is the usual case.
+// A queue is first in, first out. It is a ring, so it allocates only to grow.
 type queue[T any] struct {
-	items  []T
-	popped int // how many have ever left
+	ring           []T // a power of two long; the item with ticket t is at t modulo that
+	pushed, popped int // how many have ever come, and left
 }
+
+// maxIdleRing is the longest ring that an empty queue keeps, so that a burst holds no memory for good.
+const maxIdleRing = 64
 
 // push adds an item, and returns its ticket for at.
 func (q *queue[T]) push(item T) (ticket int) {
-	q.items = append(q.items, item)
-	return q.popped + len(q.items)
+	if old := *q; q.pushed-q.popped == len(q.ring) {
+		q.ring = make([]T, max(2*len(q.ring), 1))
+		for t := q.popped + 1; t <= q.pushed; t++ {
+			*q.at(t) = *old.at(t)
+		}
+	}
+	q.pushed++
+	*q.at(q.pushed) = item
+	return q.pushed
 }
 
 // at returns the item with a ticket, or nil if it has left or the ticket is 0.
@@ -18,19 +27,24 @@ func (q *queue[T]) at(ticket int) *T {
 	if ticket <= q.popped {
 		return nil
 	}
-	return &q.items[ticket-q.popped-1]
+	return &q.ring[ticket&(len(q.ring)-1)]
+}
+
+func (q *queue[T]) last() (item T, ok bool) {
+	if newest := q.at(q.pushed); newest != nil {
+		return *newest, true
+	}
+	return item, false
 }
 
 func (q *queue[T]) pop() (item T, ok bool) {
-	if len(q.items) == 0 {
+	if q.popped == q.pushed {
 		return item, false
 	}
-	item, q.items[0] = q.items[0], item
-	q.popped++
-	if len(q.items) == 1 {
-		q.items = q.items[:0]
-	} else {
-		q.items = q.items[1:]
+	oldest := q.at(q.popped + 1)
+	item, *oldest = *oldest, item
+	if q.popped++; q.popped == q.pushed && len(q.ring) > maxIdleRing {
+		q.ring = nil
 	}
 	return item, true
 }

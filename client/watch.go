@@ -51,11 +51,12 @@ type Watcher struct {
 	room access.Room
 
 	// Only Next and Cursor touch these, once the watch has begun.
-	place   place.Place  // after what Next has returned
-	entries []*api.Entry // what is left of the delivery that Next is reading
-	shard   uint32       // whose those are
-	history uint64       // and of which history
-	reading int          // what that delivery has taken of room
+	place   place.Place   // after what Next has returned
+	answer  *api.Response // the delivery that Next is reading
+	entries []*api.Entry  // what is left of it
+	shard   uint32        // whose those are
+	history uint64        // and of which history
+	reading int           // what that delivery has taken of room
 
 	// Guarded by the client's lock.
 	feeds   []feed // one for each shard, from place.first
@@ -268,7 +269,7 @@ func (w *Watcher) Next(ctx context.Context) (Event, error) {
 			return Event{}, err
 		}
 		w.shard, w.history, w.entries = w.place.First+uint32(d.feed), d.Response.History, d.Response.Entries
-		if len(w.entries) == 0 {
+		if w.answer = d.Response; len(w.entries) == 0 {
 			return w.yield(w.decodeNotice(d.Delivery))
 		}
 	}
@@ -340,6 +341,10 @@ func (w *Watcher) yield(e Event, err error) (Event, error) {
 		w.entries = nil
 		w.abort(err)
 		return Event{}, err
+	}
+	if len(w.entries) == 0 {
+		w.client.recycle(w.answer)
+		w.answer, w.entries = nil, nil
 	}
 	w.place.Set(int(e.Shard-w.place.First), e.history, e.next())
 	if w.place.Missed != place.MissedNothing && !slices.Contains(w.place.Next, place.NotBegun) {

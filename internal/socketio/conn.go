@@ -3,48 +3,65 @@ package socketio
 import (
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
-	"syscall"
 )
 
-// A Conn is a connection that can be written without waiting, and that holds no
-// buffer while it waits to read. Both need plain TCP. Over anything else, such as
-// TLS, TryWrite writes nothing and ReadAll keeps a small buffer.
+// A Conn is a client's connection, with or without TLS. It can be written without
+// waiting, and holds no read buffer while it is idle. Both need a TCP socket: over
+// any other net.Conn, Send leaves everything for Flush, and ReadAll keeps a small buffer.
+//
+// Calls of Send, Flush and Write must not overlap. ReadAll may run beside them.
 type Conn struct {
-	net.Conn
-	raw syscall.RawConn // or nil
-
-	// These are TryWrite's, kept here so that it allocates nothing.
-	try     func(fd uintptr)
-	unsent  []byte
-	written int
+	socket  socket
+	secured *tls.Conn // or nil
 }
 
-// New wraps conn.
+// New wraps conn. Closing conn ends every call.
 func New(conn net.Conn) *Conn {
-	c := &Conn{Conn: conn}
-	if tcp, ok := conn.(*net.TCPConn); ok && supported {
-		c.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
-	}
-	c.try = func(fd uintptr) { c.written, _ = Write(fd, c.unsent) }
+	c := new(Conn)
+	c.socket.init(conn)
 	return c
 }
 
-// TryWrite writes as much of p as it can without waiting. An error is left for
-// the Write of the rest to find. Calls must not overlap, with Write either.
-func (c *Conn) TryWrite(p []byte) int {
-	if c.written = 0; c.raw != nil {
-		c.unsent = p
-		_ = c.raw.Control(c.try)
-		c.unsent = nil
+// Secure makes a TLS handshake. It must come before any other call.
+func (c *Conn) Secure(config *tls.Config) error {
+	c.secured, c.socket.handshaking = tls.Client(&c.socket, config), true
+	defer func() { c.socket.handshaking = false }()
+	return c.secured.Handshake()
+}
+
+// Send takes all of p without waiting. It reports whether the socket has it all.
+// If not, the caller must Flush, which also returns any error.
+func (c *Conn) Send(p []byte) (sent bool) {
+	if c.secured == nil {
+		_, _ = c.socket.Write(p) // It keeps what it can't write.
+	} else if _, err := c.secured.Write(p); err != nil {
+		c.socket.fail(err)
 	}
-	return c.written
+	return c.socket.isFlushed()
+}
+
+// Flush waits until the socket has all that Send took.
+func (c *Conn) Flush() error { return c.socket.flush() }
+
+// Write sends p, and waits until the socket has it. Send copies what doesn't fit, so it gets p in pieces.
+func (c *Conn) Write(p []byte) error {
+	for piece := range slices.Chunk(p, bufferBytes) {
+		if c.Send(piece) {
+			continue
+		}
+		if err := c.Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Resending reports whether TCP is resending on the socket beneath c: see SendState.
 func (c *Conn) Resending() (resending bool) {
-	conn := c.Conn
-	if secured, ok := conn.(*tls.Conn); ok {
+	conn := c.socket.Conn
+	if secured, ok := conn.(*tls.Conn); ok { // The caller's own dialer made it.
 		conn = secured.NetConn()
 	}
 	if tcp, ok := conn.(*net.TCPConn); ok {
@@ -69,35 +86,31 @@ const bufferBytes = 256 << 10
 var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 
 // ReadAll gives take all that arrives, until either fails. take may not keep the bytes.
-func (c *Conn) ReadAll(take func([]byte) error) (err error) {
-	if c.raw == nil {
-		return c.readBuffered(take)
+func (c *Conn) ReadAll(take func([]byte) error) error {
+	if c.secured == nil {
+		return c.socket.readAll(take)
 	}
-	closed := c.raw.Read(func(fd uintptr) (done bool) {
-		buffer := buffers.Get().(*[bufferBytes]byte)
-		defer buffers.Put(buffer)
-		for n := 0; err == nil; err = take(buffer[:n]) {
-			if n, err = Read(fd, buffer[:]); n == 0 {
-				break
-			}
-		}
-		return err != nil
-	})
-	if closed != nil {
-		return closed
+	// The handshake may have read records beyond its own.
+	if err := c.decrypt(nil, take); err != nil {
+		return err
 	}
-	return err
+	return c.socket.readAll(func(b []byte) error { return c.decrypt(b, take) })
 }
 
-func (c *Conn) readBuffered(take func([]byte) error) error {
-	for buffer := make([]byte, 16<<10); ; {
-		n, err := c.Read(buffer)
+// decrypt gives take the text of each TLS record that arrived completes.
+func (c *Conn) decrypt(arrived []byte, take func([]byte) error) error {
+	text := buffers.Get().(*[bufferBytes]byte)
+	defer buffers.Put(text)
+	for c.socket.arrived = arrived; ; {
+		n, err := c.secured.Read(text[:])
 		if n > 0 {
-			if err := take(buffer[:n]); err != nil {
+			if err := take(text[:n]); err != nil {
 				return err
 			}
 		}
-		if err != nil {
+		if err == errDrained {
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}

@@ -2,19 +2,25 @@ package socketio
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 )
 
-// eachKind runs a test on plain TCP, and on a connection that hides its socket, as TLS does.
+// eachKind runs a test on TCP and on a connection that hides its socket, each with and without TLS.
 func eachKind(t *testing.T, test func(t *testing.T, near *Conn, far net.Conn)) {
-	for name, wrap := range map[string]func(net.Conn) net.Conn{
-		"plain":   func(c net.Conn) net.Conn { return c },
-		"layered": func(c net.Conn) net.Conn { return struct{ net.Conn }{c} },
+	certified := httptest.NewTLSServer(nil)
+	certified.Close()
+	trusting := certified.Client().Transport.(*http.Transport).TLSClientConfig
+	trusting.ServerName = "127.0.0.1"
+	for name, kind := range map[string]struct{ layered, secure bool }{
+		"plain": {}, "layered": {layered: true}, "TLS": {secure: true}, "layered TLS": {true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -22,36 +28,68 @@ func eachKind(t *testing.T, test func(t *testing.T, near *Conn, far net.Conn)) {
 				t.Fatal(err)
 			}
 			defer listener.Close()
-			near, err := net.Dial("tcp", listener.Addr().String())
+			dialled, err := net.Dial("tcp", listener.Addr().String())
 			if err != nil {
 				t.Fatal(err)
 			}
-			defer near.Close()
+			defer dialled.Close()
 			far, err := listener.Accept()
 			if err != nil {
 				t.Fatal(err)
 			}
 			defer far.Close()
-			near.SetDeadline(time.Now().Add(time.Minute))
-			test(t, New(wrap(near)), far)
+			dialled.SetDeadline(time.Now().Add(time.Minute))
+			if kind.layered {
+				dialled = struct{ net.Conn }{dialled}
+			}
+			near := New(dialled)
+			if kind.secure {
+				server, done := tls.Server(far, certified.TLS), make(chan error)
+				go func() { done <- server.Handshake() }()
+				if err := errors.Join(near.Secure(trusting), <-done); err != nil {
+					t.Fatal(err)
+				}
+				far = server
+			}
+			test(t, near, far)
 		})
 	}
 }
 
-func TestWriteCarriesOnWhereTryWriteStopped(t *testing.T) {
-	want := make([]byte, 16<<20)
-	rand.NewChaCha8([32]byte{}).Read(want)
+func randomBytes(n int) []byte {
+	b := make([]byte, n)
+	rand.NewChaCha8([32]byte{}).Read(b)
+	return b
+}
+
+func TestWriteCarriesOnWhereSendStopped(t *testing.T) {
+	want := randomBytes(32 << 20)
 	eachKind(t, func(t *testing.T, near *Conn, far net.Conn) {
 		rest := want
-		for n := -1; n != 0; rest = rest[n:] { // Nobody reads yet, so this must not wait.
-			n = near.TryWrite(rest)
+		for unsent := 0; unsent < 3; rest = rest[10_000:] { // Nobody reads yet, so this must not wait.
+			if !near.Send(rest[:10_000]) {
+				unsent++
+			}
 		}
 		go func() {
 			near.Write(rest)
-			near.Close()
+			near.socket.Close()
+		}()
+		if got, err := io.ReadAll(far); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%d of %d bytes came, or not the same ones: %v", len(got), len(want), err)
+		}
+	})
+}
+
+func TestReadAllGivesEverythingBeforeTheEnd(t *testing.T) {
+	want := randomBytes(16 << 20)
+	eachKind(t, func(t *testing.T, near *Conn, far net.Conn) {
+		go func() {
+			far.Write(want)
+			far.Close()
 		}()
 		var got []byte
-		err := New(far).ReadAll(func(b []byte) error { got = append(got, b...); return nil })
+		err := near.ReadAll(func(b []byte) error { got = append(got, b...); return nil })
 		if !errors.Is(err, io.EOF) || !bytes.Equal(got, want) {
 			t.Errorf("%d of %d bytes came, or not the same ones: %v", len(got), len(want), err)
 		}
@@ -68,14 +106,14 @@ func TestReadAllEndsWhenTakeFails(t *testing.T) {
 	})
 }
 
-func TestCloseEndsReadAllAndTryWrite(t *testing.T) {
+func TestCloseEndsReadAllAndSend(t *testing.T) {
 	eachKind(t, func(t *testing.T, near *Conn, far net.Conn) {
 		far.Write([]byte("x"))
-		if err := near.ReadAll(func([]byte) error { go near.Close(); return nil }); !errors.Is(err, net.ErrClosed) {
+		if err := near.ReadAll(func([]byte) error { go near.socket.Close(); return nil }); !errors.Is(err, net.ErrClosed) {
 			t.Errorf("it ended with %v", err)
 		}
-		if n := near.TryWrite([]byte("late")); n != 0 {
-			t.Errorf("%d bytes went to a closed descriptor", n)
+		if near.Send([]byte("late")) || !errors.Is(near.Flush(), net.ErrClosed) {
+			t.Error("bytes went to a closed descriptor")
 		}
 	})
 }
