@@ -78,7 +78,7 @@ workloads/README.md describes the files and the report.`,
 	f.BoolVar(&c.Followers, "followers", false, "watch replicas other than the writer")
 	f.DurationVar(&c.MaxStaleness, "max-staleness", 0, "let any replica answer look-ups and replays, if it is at most this stale")
 	f.IntVar(&c.Workers, "workers", 0, "how many processes play the clients (default: as many as they need)")
-	f.StringVar(&c.ProfileDir, "profile", "", "write a CPU profile of each of them into `DIR`")
+	f.StringVar(&c.ProfileDir, "profile", "", "write a CPU and a heap profile of each of them into `DIR`")
 	f.StringVar(&b.part, "part", "", "play only part `I/N` of the machines, counted from 1")
 	f.StringVar(&b.start, "start", "", "the `TIME` at which all parts start, in RFC 3339")
 	f.DurationVar(&b.skew, "skew", 10*time.Millisecond, "how far this machine's clock may be from the true time, with --part")

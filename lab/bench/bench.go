@@ -51,7 +51,7 @@ type Config struct {
 	Floor bool
 	// Workers is how many processes play the clients. 0 is as many as they need.
 	Workers int
-	// ProfileDir gets a CPU profile of each worker, from the end of warm-up.
+	// ProfileDir gets a CPU profile of each worker, from the end of warm-up, and a heap profile.
 	ProfileDir string
 	// GRPC, Thin, Followers and MaxStaleness are as in load.Plan.
 	GRPC, Thin   bool

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -14,6 +15,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -184,7 +186,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	return errors.Join(err, profileErr, config.Recorder.Close())
 }
 
-// profile writes a CPU profile of the measured part of the run.
+// profile writes a CPU profile of the measured part of the run, and beside it a heap profile from its end.
 func profile(ctx context.Context, config load.Config, path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
@@ -198,5 +200,7 @@ func profile(ctx context.Context, config load.Config, path string) error {
 		config.Clock.SleepUntil(ctx, config.Plan.End())
 		pprof.StopCPUProfile()
 	}
-	return errors.Join(err, file.Close())
+	runtime.GC() // A heap profile is as of the last collection.
+	var heap bytes.Buffer
+	return errors.Join(err, file.Close(), pprof.WriteHeapProfile(&heap), os.WriteFile(strings.TrimSuffix(path, ".pprof")+".heap", heap.Bytes(), 0o644))
 }
