@@ -307,7 +307,7 @@ func (x Filter_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Filter_Kind.Descriptor instead.
 func (Filter_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Tokens_Descendants int32
@@ -357,7 +357,7 @@ func (x Tokens_Descendants) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tokens_Descendants.Descriptor instead.
 func (Tokens_Descendants) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Entry_Kind int32
@@ -416,7 +416,7 @@ func (x Entry_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Entry_Kind.Descriptor instead.
 func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // A Request sets exactly one of the fields from hello on.
@@ -457,7 +457,13 @@ type Request struct {
 	// and cancel of such a subscription name the same member. Not for hello or tokens.
 	To string `protobuf:"bytes,22,opt,name=to,proto3" json:"to,omitempty"`
 	// With ping: the serial of a token, for token_revoked in the answer. It takes an admin's right.
-	TokenSerial   *uint64 `protobuf:"varint,23,opt,name=token_serial,json=tokenSerial,proto3,oneof" json:"token_serial,omitempty"`
+	TokenSerial *uint64 `protobuf:"varint,23,opt,name=token_serial,json=tokenSerial,proto3,oneof" json:"token_serial,omitempty"`
+	// With write, renew or lookup: this is a second attempt, sent to the shard's successor because the
+	// writer is silent. The node serves it only as the shard's writer. Until then it holds the request,
+	// and answers RETRY once it has heard from the writer, or has held it for half a second.
+	Hedge bool `protobuf:"varint,42,opt,name=hedge,proto3" json:"hedge,omitempty"`
+	// With ping: which other nodes the client would rather hear of a failover from.
+	Informants    *Informants `protobuf:"bytes,43,opt,name=informants,proto3" json:"informants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +638,66 @@ func (x *Request) GetTokenSerial() uint64 {
 	return 0
 }
 
+func (x *Request) GetHedge() bool {
+	if x != nil {
+		return x.Hedge
+	}
+	return false
+}
+
+func (x *Request) GetInformants() *Informants {
+	if x != nil {
+		return x.Informants
+	}
+	return nil
+}
+
+// A client ranks the nodes that push routes to it, so that only one of them tells it of a failover at once.
+type Informants struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The addresses of those that rank before this node. The node counts the first 8, if it can reach them.
+	Before        []string `protobuf:"bytes,1,rep,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Informants) Reset() {
+	*x = Informants{}
+	mi := &file_api_session_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Informants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Informants) ProtoMessage() {}
+
+func (x *Informants) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Informants.ProtoReflect.Descriptor instead.
+func (*Informants) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Informants) GetBefore() []string {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
 // Hello opens a session. The answer carries all the routes, or RETRY from a
 // node that is not yet part of a cluster.
 type Hello struct {
@@ -646,7 +712,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_api_session_proto_msgTypes[1]
+	mi := &file_api_session_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +724,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[1]
+	mi := &file_api_session_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +737,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{1}
+	return file_api_session_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hello) GetVersion() uint32 {
@@ -774,7 +840,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_session_proto_msgTypes[2]
+	mi := &file_api_session_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +852,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[2]
+	mi := &file_api_session_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +865,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{2}
+	return file_api_session_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Write) GetProducer() uint64 {
@@ -997,7 +1063,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_api_session_proto_msgTypes[3]
+	mi := &file_api_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1075,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[3]
+	mi := &file_api_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1088,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{3}
+	return file_api_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Command) GetOperation() string {
@@ -1051,7 +1117,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_session_proto_msgTypes[4]
+	mi := &file_api_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1129,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[4]
+	mi := &file_api_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1142,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{4}
+	return file_api_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fence) GetLock() string {
@@ -1105,7 +1171,7 @@ type FenceChange struct {
 
 func (x *FenceChange) Reset() {
 	*x = FenceChange{}
-	mi := &file_api_session_proto_msgTypes[5]
+	mi := &file_api_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1183,7 @@ func (x *FenceChange) String() string {
 func (*FenceChange) ProtoMessage() {}
 
 func (x *FenceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[5]
+	mi := &file_api_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1196,7 @@ func (x *FenceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceChange.ProtoReflect.Descriptor instead.
 func (*FenceChange) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{5}
+	return file_api_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FenceChange) GetOfCursor() bool {
@@ -1159,7 +1225,7 @@ type KeptFence struct {
 
 func (x *KeptFence) Reset() {
 	*x = KeptFence{}
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1237,7 @@ func (x *KeptFence) String() string {
 func (*KeptFence) ProtoMessage() {}
 
 func (x *KeptFence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1250,7 @@ func (x *KeptFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFence.ProtoReflect.Descriptor instead.
 func (*KeptFence) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{6}
+	return file_api_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeptFence) GetName() string {
@@ -1225,7 +1291,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1303,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1316,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{7}
+	return file_api_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Want) GetLeast() uint32 {
@@ -1285,7 +1351,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1363,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1376,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{8}
+	return file_api_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Offer) GetProducer() uint64 {
@@ -1359,7 +1425,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1437,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1450,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{9}
+	return file_api_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Renew) GetService() string {
@@ -1421,7 +1487,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1499,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1512,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{10}
+	return file_api_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Filter) GetKind() Filter_Kind {
@@ -1488,7 +1554,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1566,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1579,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{11}
+	return file_api_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lookup) GetFilter() *Filter {
@@ -1574,7 +1640,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1652,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1665,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{12}
+	return file_api_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Scan) GetFilter() *Filter {
@@ -1695,7 +1761,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1773,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1786,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13}
+	return file_api_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Subscribe) GetFilter() *Filter {
@@ -1809,7 +1875,7 @@ type Admin struct {
 
 func (x *Admin) Reset() {
 	*x = Admin{}
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1887,7 @@ func (x *Admin) String() string {
 func (*Admin) ProtoMessage() {}
 
 func (x *Admin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1900,7 @@ func (x *Admin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admin.ProtoReflect.Descriptor instead.
 func (*Admin) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14}
+	return file_api_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Admin) GetStatus() bool {
@@ -1960,7 +2026,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2038,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2051,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15}
+	return file_api_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2036,7 +2102,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2114,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2127,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16}
+	return file_api_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tokens) GetCreate() *Token {
@@ -2108,7 +2174,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2186,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2199,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17}
+	return file_api_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TokenList) GetIssued() uint64 {
@@ -2185,7 +2251,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2263,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2276,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18}
+	return file_api_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Token) GetSerial() uint64 {
@@ -2340,7 +2406,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2418,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2431,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19}
+	return file_api_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Response) GetId() uint64 {
@@ -2641,7 +2707,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2719,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2732,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20}
+	return file_api_session_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Entry) GetKind() Entry_Kind {
@@ -2753,7 +2819,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2831,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2844,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21}
+	return file_api_session_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Instance) GetService() string {
@@ -2888,7 +2954,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2966,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2979,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22}
+	return file_api_session_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Instances) GetInstances() []*Instance {
@@ -2945,7 +3011,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3023,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3036,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{23}
+	return file_api_session_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Routes) GetCluster() uint64 {
@@ -3040,7 +3106,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3118,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3131,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{24}
+	return file_api_session_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *History) GetId() uint64 {
@@ -3090,14 +3156,16 @@ type Route struct {
 	// has no writer.
 	Replicas []uint32 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// The epoch's first offset, which will do as a write's known.
-	Start         uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	Start uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	// The index into replicas of the node that is expected to take over if the writer fails, or 0.
+	Successor     uint32 `protobuf:"varint,5,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3177,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3190,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{25}
+	return file_api_session_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -3149,6 +3217,13 @@ func (x *Route) GetReplicas() []uint32 {
 func (x *Route) GetStart() uint64 {
 	if x != nil {
 		return x.Start
+	}
+	return 0
+}
+
+func (x *Route) GetSuccessor() uint32 {
+	if x != nil {
+		return x.Successor
 	}
 	return 0
 }
@@ -3231,7 +3306,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3318,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3331,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{26}
+	return file_api_session_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -3568,7 +3643,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3655,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3668,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{27}
+	return file_api_session_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -3698,7 +3773,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3785,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3798,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{28}
+	return file_api_session_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3803,7 +3878,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3815,7 +3890,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3828,7 +3903,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{29}
+	return file_api_session_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -3876,7 +3951,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +3963,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3901,7 +3976,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{30}
+	return file_api_session_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -3951,7 +4026,7 @@ type Subscribe_Part struct {
 
 func (x *Subscribe_Part) Reset() {
 	*x = Subscribe_Part{}
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +4038,7 @@ func (x *Subscribe_Part) String() string {
 func (*Subscribe_Part) ProtoMessage() {}
 
 func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +4051,7 @@ func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe_Part.ProtoReflect.Descriptor instead.
 func (*Subscribe_Part) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Subscribe_Part) GetShard() uint32 {
@@ -4018,7 +4093,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4030,7 +4105,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +4118,7 @@ func (x *Order_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order_Party.ProtoReflect.Descriptor instead.
 func (*Order_Party) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Order_Party) GetAddress() string {
@@ -4064,7 +4139,7 @@ var File_api_session_proto protoreflect.FileDescriptor
 
 const file_api_session_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/session.proto\x12\vtideline.v1\"\xc8\x05\n" +
+	"\x11api/session.proto\x12\vtideline.v1\"\x97\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -4087,8 +4162,15 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05offer\x18) \x01(\v2\x12.tideline.v1.OfferR\x05offer\x12%\n" +
 	"\x0eroutes_version\x18\x15 \x01(\x04R\rroutesVersion\x12\x0e\n" +
 	"\x02to\x18\x16 \x01(\tR\x02to\x12&\n" +
-	"\ftoken_serial\x18\x17 \x01(\x04H\x00R\vtokenSerial\x88\x01\x01B\x0f\n" +
-	"\r_token_serial\"Q\n" +
+	"\ftoken_serial\x18\x17 \x01(\x04H\x00R\vtokenSerial\x88\x01\x01\x12\x14\n" +
+	"\x05hedge\x18* \x01(\bR\x05hedge\x127\n" +
+	"\n" +
+	"informants\x18+ \x01(\v2\x17.tideline.v1.InformantsR\n" +
+	"informantsB\x0f\n" +
+	"\r_token_serial\"$\n" +
+	"\n" +
+	"Informants\x12\x16\n" +
+	"\x06before\x18\x01 \x03(\tR\x06before\"Q\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
@@ -4370,12 +4452,13 @@ const file_api_session_proto_rawDesc = "" +
 	"\rknows_headers\x18\a \x01(\bR\fknowsHeaders\"6\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
-	"\tforked_at\x18\x02 \x01(\x04R\bforkedAt\"e\n" +
+	"\tforked_at\x18\x02 \x01(\x04R\bforkedAt\"\x83\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xff\v\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1c\n" +
+	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\xff\v\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -4514,7 +4597,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),               // 0: tideline.v1.Code
 	(Restart)(0),            // 1: tideline.v1.Restart
@@ -4522,97 +4605,99 @@ var file_api_session_proto_goTypes = []any{
 	(Tokens_Descendants)(0), // 3: tideline.v1.Tokens.Descendants
 	(Entry_Kind)(0),         // 4: tideline.v1.Entry.Kind
 	(*Request)(nil),         // 5: tideline.v1.Request
-	(*Hello)(nil),           // 6: tideline.v1.Hello
-	(*Write)(nil),           // 7: tideline.v1.Write
-	(*Command)(nil),         // 8: tideline.v1.Command
-	(*Fence)(nil),           // 9: tideline.v1.Fence
-	(*FenceChange)(nil),     // 10: tideline.v1.FenceChange
-	(*KeptFence)(nil),       // 11: tideline.v1.KeptFence
-	(*Want)(nil),            // 12: tideline.v1.Want
-	(*Offer)(nil),           // 13: tideline.v1.Offer
-	(*Renew)(nil),           // 14: tideline.v1.Renew
-	(*Filter)(nil),          // 15: tideline.v1.Filter
-	(*Lookup)(nil),          // 16: tideline.v1.Lookup
-	(*Scan)(nil),            // 17: tideline.v1.Scan
-	(*Subscribe)(nil),       // 18: tideline.v1.Subscribe
-	(*Admin)(nil),           // 19: tideline.v1.Admin
-	(*Order)(nil),           // 20: tideline.v1.Order
-	(*Tokens)(nil),          // 21: tideline.v1.Tokens
-	(*TokenList)(nil),       // 22: tideline.v1.TokenList
-	(*Token)(nil),           // 23: tideline.v1.Token
-	(*Response)(nil),        // 24: tideline.v1.Response
-	(*Entry)(nil),           // 25: tideline.v1.Entry
-	(*Instance)(nil),        // 26: tideline.v1.Instance
-	(*Instances)(nil),       // 27: tideline.v1.Instances
-	(*Routes)(nil),          // 28: tideline.v1.Routes
-	(*History)(nil),         // 29: tideline.v1.History
-	(*Route)(nil),           // 30: tideline.v1.Route
-	(*NodeStatus)(nil),      // 31: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),    // 32: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),     // 33: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil),   // 34: tideline.v1.SegmentStatus
-	(*Loss)(nil),            // 35: tideline.v1.Loss
-	(*Subscribe_Part)(nil),  // 36: tideline.v1.Subscribe.Part
-	(*Order_Party)(nil),     // 37: tideline.v1.Order.Party
-	nil,                     // 38: tideline.v1.Response.CursorsEntry
-	nil,                     // 39: tideline.v1.Instance.MetaEntry
-	nil,                     // 40: tideline.v1.NodeStatus.CountersEntry
+	(*Informants)(nil),      // 6: tideline.v1.Informants
+	(*Hello)(nil),           // 7: tideline.v1.Hello
+	(*Write)(nil),           // 8: tideline.v1.Write
+	(*Command)(nil),         // 9: tideline.v1.Command
+	(*Fence)(nil),           // 10: tideline.v1.Fence
+	(*FenceChange)(nil),     // 11: tideline.v1.FenceChange
+	(*KeptFence)(nil),       // 12: tideline.v1.KeptFence
+	(*Want)(nil),            // 13: tideline.v1.Want
+	(*Offer)(nil),           // 14: tideline.v1.Offer
+	(*Renew)(nil),           // 15: tideline.v1.Renew
+	(*Filter)(nil),          // 16: tideline.v1.Filter
+	(*Lookup)(nil),          // 17: tideline.v1.Lookup
+	(*Scan)(nil),            // 18: tideline.v1.Scan
+	(*Subscribe)(nil),       // 19: tideline.v1.Subscribe
+	(*Admin)(nil),           // 20: tideline.v1.Admin
+	(*Order)(nil),           // 21: tideline.v1.Order
+	(*Tokens)(nil),          // 22: tideline.v1.Tokens
+	(*TokenList)(nil),       // 23: tideline.v1.TokenList
+	(*Token)(nil),           // 24: tideline.v1.Token
+	(*Response)(nil),        // 25: tideline.v1.Response
+	(*Entry)(nil),           // 26: tideline.v1.Entry
+	(*Instance)(nil),        // 27: tideline.v1.Instance
+	(*Instances)(nil),       // 28: tideline.v1.Instances
+	(*Routes)(nil),          // 29: tideline.v1.Routes
+	(*History)(nil),         // 30: tideline.v1.History
+	(*Route)(nil),           // 31: tideline.v1.Route
+	(*NodeStatus)(nil),      // 32: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),    // 33: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),     // 34: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil),   // 35: tideline.v1.SegmentStatus
+	(*Loss)(nil),            // 36: tideline.v1.Loss
+	(*Subscribe_Part)(nil),  // 37: tideline.v1.Subscribe.Part
+	(*Order_Party)(nil),     // 38: tideline.v1.Order.Party
+	nil,                     // 39: tideline.v1.Response.CursorsEntry
+	nil,                     // 40: tideline.v1.Instance.MetaEntry
+	nil,                     // 41: tideline.v1.NodeStatus.CountersEntry
 }
 var file_api_session_proto_depIdxs = []int32{
-	6,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
-	7,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
-	14, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
-	16, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
-	17, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
-	18, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	19, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	21, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
-	12, // 8: tideline.v1.Request.want:type_name -> tideline.v1.Want
-	13, // 9: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
-	26, // 10: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	26, // 11: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	26, // 12: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
-	9,  // 13: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
-	10, // 14: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
-	8,  // 15: tideline.v1.Write.command:type_name -> tideline.v1.Command
-	9,  // 16: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
-	2,  // 17: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
-	15, // 18: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
-	8,  // 19: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
-	15, // 20: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
-	15, // 21: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	36, // 22: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
-	35, // 23: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	20, // 24: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	20, // 25: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	37, // 26: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	23, // 27: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	3,  // 28: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	23, // 29: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 30: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	25, // 31: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 32: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	38, // 33: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	11, // 34: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	0,  // 35: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	28, // 36: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	31, // 37: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	22, // 38: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 39: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	39, // 40: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	26, // 41: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	30, // 42: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	29, // 43: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	32, // 44: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	33, // 45: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	35, // 46: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	40, // 47: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	34, // 48: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	7,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
+	8,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
+	15, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
+	17, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
+	18, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
+	19, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
+	20, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	22, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	13, // 8: tideline.v1.Request.want:type_name -> tideline.v1.Want
+	14, // 9: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
+	6,  // 10: tideline.v1.Request.informants:type_name -> tideline.v1.Informants
+	27, // 11: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	27, // 12: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	27, // 13: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	10, // 14: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
+	11, // 15: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
+	9,  // 16: tideline.v1.Write.command:type_name -> tideline.v1.Command
+	10, // 17: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
+	2,  // 18: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
+	16, // 19: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
+	9,  // 20: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
+	16, // 21: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
+	16, // 22: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
+	37, // 23: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
+	36, // 24: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	21, // 25: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	21, // 26: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	38, // 27: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	24, // 28: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	3,  // 29: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
+	24, // 30: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 31: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	26, // 32: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 33: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	39, // 34: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	12, // 35: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	0,  // 36: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
+	29, // 37: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	32, // 38: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	23, // 39: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 40: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	40, // 41: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	27, // 42: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	31, // 43: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	30, // 44: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	33, // 45: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	34, // 46: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	36, // 47: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	41, // 48: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	35, // 49: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -4621,21 +4706,21 @@ func file_api_session_proto_init() {
 		return
 	}
 	file_api_session_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[13].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
