@@ -218,19 +218,23 @@ func newBenchWorkerCommand() *cobra.Command {
 
 // A verdict is how a bench's report is given out.
 type verdict struct {
-	file string
-	json bool
+	file        string
+	json, steps bool
 }
 
 func (v *verdict) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&v.file, "report", "", "write the report to `FILE`, as JSON")
 	cmd.Flags().BoolVar(&v.json, "json", false, "print the report as one line of JSON, instead of the summary")
+	cmd.Flags().BoolVar(&v.steps, "steps", false, "add to the summary a timeline of the second after each fault")
 }
 
 func (v *verdict) announce(cmd *cobra.Command, result *report.Report) (err error) {
 	if v.json {
 		err = json.NewEncoder(cmd.OutOrStdout()).Encode(result)
 	} else {
+		if v.steps {
+			result.PrintSteps(cmd.OutOrStdout())
+		}
 		result.Print(cmd.OutOrStdout())
 	}
 	if v.file != "" {

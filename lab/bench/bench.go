@@ -126,6 +126,11 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 	if result.AppendsAcked > 0 {
 		result.AllocationsPerAppend = r.allocations / float64(result.AppendsAcked)
 	}
+	if r.injector != nil {
+		if err := r.addLoggedSteps(result); err != nil {
+			r.say("the steps lack what the nodes logged: %v", err)
+		}
+	}
 	if r.injector != nil && r.VerifyCopies {
 		problems = append(problems, r.verifyCopies(ctx, result)...)
 	}

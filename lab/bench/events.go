@@ -79,7 +79,7 @@ func (r *run) inject(ctx context.Context, index int, e workload.Event) ([]blow, 
 	before := r.routes()
 	lane.Add(&history.Record{Op: history.EventBegan, Offset: uint64(index), Got: clock.Now()})
 	outcome, err := r.injector.Inject(ctx, e)
-	ended := history.Record{Op: history.EventEnded, Offset: uint64(index), Got: clock.Now()}
+	ended := history.Record{Op: history.EventEnded, Offset: uint64(index), Sent: clock.At(outcome.Began), Got: clock.Now()}
 	if e.For == 0 {
 		clock.SleepUntil(ctx, ended.Got+2*time.Second) // For the shards to move.
 	}

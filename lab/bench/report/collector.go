@@ -102,7 +102,7 @@ func (c *Collector) Observe(r *history.Record) {
 		c.events[r.Offset].ended = history.Never
 	case history.EventEnded:
 		e := c.events[r.Offset]
-		e.ended, e.detail = max(r.Got, c.measured+e.End()), r.Text
+		e.struck, e.ended, e.detail = r.Sent, max(r.Got, c.measured+e.End()), r.Text
 		for _, node := range r.Members {
 			e.nodes = append(e.nodes, int(node))
 		}
@@ -119,6 +119,9 @@ func (c *Collector) onAppend(r *history.Record) {
 	for _, e := range c.events {
 		if r.Outcome == history.Acked && e.inForce(r.Got) && r.Got < c.end {
 			e.ackedInForce++
+		}
+		if r.Outcome == history.Acked {
+			e.noteAck(r)
 		}
 	}
 	if !c.isMeasured(r.Due) {
@@ -212,6 +215,9 @@ func (c *Collector) addWait(kind int, due, got time.Duration) {
 	}
 	for _, e := range c.events {
 		if e.covers(due) {
+			if kind == appendWait && inMicros(wait) > e.waits[kind].longest {
+				e.longestDue = due
+			}
 			e.waits[kind].add(wait)
 		}
 		if kind == appendWait && due >= e.began+settling && e.inForce(due) {

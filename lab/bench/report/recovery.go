@@ -38,6 +38,8 @@ func (c *Collector) reportEvent(e *event, r *Report, moves []move) Event {
 	for _, node := range e.nodes {
 		event.Nodes = append(event.Nodes, c.reportStruck(e, node, moves))
 	}
+	event.LongestAppendDue, event.StruckAt = milliseconds(max(e.longestDue-c.measured, 0))/1000, e.struck
+	c.addSteps(&event, e, moves)
 	return event
 }
 

@@ -24,7 +24,7 @@ func newStory(t *testing.T, events string) story {
 		s.Observe(&history.Record{Op: history.Member, Offset: uint64(index), Text: addr})
 	}
 	for index, e := range w.Events {
-		ended := &history.Record{Op: history.EventEnded, Offset: uint64(index), Got: warmup + e.End()}
+		ended := &history.Record{Op: history.EventEnded, Offset: uint64(index), Sent: warmup + e.At.D(), Got: warmup + e.End()}
 		if node, ok := e.Node.Index(); ok {
 			ended.Members = []uint64{uint64(node)}
 		}
@@ -95,8 +95,8 @@ func TestANodeThatLosesItsShardAndGetsItBack(t *testing.T) {
 
 func TestShardsThatComeBackTogetherOrByDegreesAreOneReturn(t *testing.T) {
 	const node, other = 1, 2
-	loss := func(at time.Duration) move { return move{at, node, other} }
-	gain := func(at time.Duration) move { return move{at, other, node} }
+	loss := func(at time.Duration) move { return move{at: at, from: node, to: other} }
+	gain := func(at time.Duration) move { return move{at: at, from: other, to: node} }
 	for name, test := range map[string]struct {
 		moves []move
 		want  int

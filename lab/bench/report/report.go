@@ -6,7 +6,11 @@
 // was due, so a stall can't hide by delaying the requests that would show it.
 package report
 
-import "github.com/harborline/tideline/lab/bench/check"
+import (
+	"time"
+
+	"github.com/harborline/tideline/lab/bench/check"
+)
 
 // NeverMs is the wait of a request that failed or was never answered.
 const NeverMs = 1e9
@@ -108,6 +112,8 @@ type Event struct {
 	At                float64 `json:"at_s"`
 	Detail            string  `json:"detail,omitempty"`
 	LongestAppendWait float64 `json:"longest_append_wait_ms"`
+	// LongestAppendDue is when that append fell due, counted like At.
+	LongestAppendDue float64 `json:"longest_append_due_s"`
 	// LongestDeliveryWait is of events and registry changes alike.
 	LongestDeliveryWait float64  `json:"longest_delivery_wait_ms"`
 	CaughtUp            *float64 `json:"caught_up_ms,omitempty"`
@@ -119,6 +125,10 @@ type Event struct {
 
 	Nodes []Struck `json:"nodes,omitempty"`
 	Burst *Burst   `json:"burst,omitempty"`
+
+	// Steps count from StruckAt, which is on the run's clock.
+	Steps    []Step        `json:"steps,omitempty"`
+	StruckAt time.Duration `json:"-"`
 }
 
 // Struck is what became of the work of a node that an event struck.

@@ -27,6 +27,7 @@ type event struct {
 	// began is as planned. ended is too, unless the event takes longer.
 	began, ended time.Duration
 	next         time.Duration // When the next event begins.
+	struck       time.Duration // When the bench began to inject its fault.
 	detail       string
 	nodes        []int // The indexes of those that it struck.
 
@@ -35,6 +36,9 @@ type event struct {
 	settled    histogram // The appends' waits, from settling until it is no longer in force.
 	calmBefore histogram // The calm appends' waits before a burst.
 	caughtUp   time.Duration
+	// longestDue is when the append that waited longest fell due.
+	longestDue time.Duration
+	acks       []ack
 
 	epochChanges, epochChangesInForce int
 	ackedInForce                      int

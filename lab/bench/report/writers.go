@@ -40,14 +40,15 @@ func (t terms) addAck(r *history.Record) {
 type move struct {
 	at       time.Duration
 	from, to uint64
+	shard    uint32
 }
 
 // moves returns the changes of writer in all shards, the earliest first.
 func (t terms) moves() (moves []move) {
-	for _, known := range t {
+	for shard, known := range t {
 		for i := 1; i < len(known); i++ {
 			if known[i].writer != known[i-1].writer {
-				moves = append(moves, move{known[i].firstAck, known[i-1].writer, known[i].writer})
+				moves = append(moves, move{known[i].firstAck, known[i-1].writer, known[i].writer, shard})
 			}
 		}
 	}
