@@ -63,8 +63,7 @@ func (t *attempts) find(id uint64) *attempt {
 // send puts r in flight to n, on l, which must then answer. sh is nil for a request that is about no shard.
 func (s *Session) send(a *attempt, n *node, l *link, sh *shard, r *api.Request) {
 	s.begin(a, n, l, sh, r)
-	a.awaited = true
-	l.asked(a.sent)
+	a.await(a.sent)
 	s.world.Send(l.id, r)
 }
 
@@ -90,14 +89,6 @@ func (a *attempt) forwardedTo() string {
 // stuck reports whether the attempt is on a suspect link, though there is a healthy way to its node.
 func (a *attempt) stuck() bool {
 	return a.link != nil && a.link.state == suspect && a.node.way().healthy()
-}
-
-// settle stops counting the attempt among those that its link must answer.
-func (a *attempt) settle() {
-	if a.awaited {
-		a.awaited = false
-		a.link.awaited--
-	}
 }
 
 // release forgets the attempt, if one is in flight. Its answers will be ignored.

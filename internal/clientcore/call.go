@@ -73,6 +73,7 @@ type call struct {
 	last      *api.Response // why it was last turned away
 	uncertain bool          // an attempt may have taken effect
 	dropped   bool          // it is about to end with ErrStalled
+	hedge     *callHedge    // nil until it is hedged
 	rest      timer
 	deadline  timer
 	done      func(Result) // nil once it has ended
@@ -105,9 +106,10 @@ func (c *call) resume() {
 	if c.link != nil || c.rest.armed || c.dropped {
 		return
 	}
-	if n, l := c.findWay(); l != nil {
+	if n, l := c.findWay(); l != nil && (c.hedge == nil || !c.s.adopt(&c.attempt, &c.hedge.attempt, n, l)) {
 		c.s.send(&c.attempt, n, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin, Tokens: c.tokens, Ping: c.ping})
 	}
+	c.sendHedge()
 }
 
 func (c *call) findWay() (*node, *link) {
@@ -148,6 +150,7 @@ func (c *call) onAnswer(r *api.Response) {
 		if c.shard != nil && c.scan == nil {
 			c.shard.known = max(c.shard.known, r.Next)
 		}
+		c.s.hedges.earn(callCost)
 		c.finish(r, nil)
 	case retryable(r.Code):
 		c.last, c.uncertain = r, c.uncertain || inconclusive(r.Code)
@@ -205,6 +208,9 @@ func (c *call) end(cause error) {
 }
 
 func (c *call) fail(r *api.Response, err *Error) {
+	if c.dropHedge() && !final(r.GetCode()) {
+		c.uncertain = true
+	}
 	if c.renew != nil || c.tokens.GetCreate() != nil && c.uncertain {
 		err.Outcome = outcome(c.uncertain)
 	}
@@ -217,6 +223,7 @@ func (c *call) finish(r *api.Response, err error) {
 		result.Shard = c.shard.id
 	}
 	c.done = nil
+	c.dropHedge()
 	c.s.timers.stop(&c.deadline)
 	c.s.timers.stop(&c.rest)
 	c.roster().remove(c)

@@ -65,7 +65,7 @@ func (n *node) sendScouts() {
 
 func (s *Session) workWaitsFor(n *node) (waits bool) {
 	for _, sh := range s.activeShards() {
-		waits = waits || (sh.hasWrites() && sh.writer() == n)
+		waits = waits || (sh.hasWrites() && sh.writer() == n) || (sh.successor == n && sh.writer().silent)
 	}
 	s.eachTask(func(t task) { waits = waits || t.waitsFor(n) })
 	return waits
@@ -80,6 +80,7 @@ func (sc *scout) onAnswer(r *api.Response) {
 		n.via = l
 		n.s.timers.stop(&n.search)
 		n.s.redirectWork(n)
+		n.s.hedgeAll() // n may be a successor.
 	case r.Code != api.Code_OK && !n.s.mayDial(n) && len(n.scouts) == 0:
 		// No link of its own will come, and a forwarder tries another way each time that it is asked.
 		n.s.timers.stop(&n.search)

@@ -57,6 +57,8 @@ type link struct {
 	spare bool // dialled to hear routes, not because work needed it
 	// informant is set if its node is to push new routes unasked. Otherwise its session is quiet.
 	informant bool
+	// rank is what its node was last told of the other informants, or nil. See informants.go.
+	rank *api.Informants
 	// cutOff is what its node last said of itself. See cutoff.go.
 	cutOff bool
 
@@ -141,9 +143,11 @@ func (l *link) sendProbe() {
 	if l.probe.link != nil {
 		return
 	}
-	r := &api.Request{Ping: true}
-	if !l.joined() {
-		r = &api.Request{Hello: &api.Hello{Version: api.Version, Cluster: l.s.cluster, Token: l.s.token}}
+	r := new(api.Request)
+	if l.joined() {
+		r.Ping, r.Informants = true, l.newRank()
+	} else {
+		r.Hello = &api.Hello{Version: api.Version, Cluster: l.s.cluster, Token: l.s.token}
 	}
 	if !l.informant {
 		r.RoutesVersion = l.s.version
@@ -334,7 +338,7 @@ func (l *link) probeIfDue(now time.Duration) {
 		next = min(next, l.probe.sent+probeSubscribed)
 		interval = probeSubscribed
 	}
-	if l.lagging(now) || now >= next {
+	if l.lagging(now) || now >= next || l.rankIsOutdated() {
 		l.sendProbe()
 		next = now + interval
 	}

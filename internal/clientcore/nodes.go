@@ -21,10 +21,12 @@ const (
 type node struct {
 	s        *Session
 	addr     string
-	link     *link // nil while it has none
-	failures int   // since a link was last answered
-	wanted   bool  // work has been sent to it
-	rest     timer // armed while it must not be dialled
+	link     *link  // nil while it has none
+	failures int    // since a link was last answered
+	wanted   bool   // work has been sent to it
+	rest     timer  // armed while it must not be dialled
+	lot      uint64 // its rank among the informants; see informants.go
+	hearing
 	detour
 	budget
 }
@@ -53,6 +55,7 @@ func (s *Session) node(addr string) *node {
 	}
 	n := new(node)
 	n.init(s, addr)
+	n.lot = s.world.Rand.Uint64()
 	s.nodes = append(s.nodes, n)
 	return n
 }
@@ -168,6 +171,7 @@ func (s *Session) revive(n *node) {
 func (s *Session) fail(l *link, err error) {
 	n := l.node
 	s.trouble = fmt.Errorf("%s: %w", n.addr, err)
+	s.silenceNodesBehind(l)
 	s.hangUp(l, err)
 	rest := min(redialMin<<min(3*n.failures, 8), redialMax)
 	if n.via.healthy() {

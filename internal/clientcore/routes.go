@@ -15,12 +15,14 @@ type shard struct {
 	epoch    uint64
 	version  uint64  // of the routes that last changed it
 	replicas []*node // the writer first; empty while there is none
-	known    uint64  // the highest committed offset heard of; see api.Write.Known
-	writes   writeQueue
-	patient  *writeQueue         // nil until it is needed; see keys.go
-	guests   roster[*writeQueue] // the queues of Producers
-	tasks    roster[task]
-	listed   bool // it is in Session.active
+	// successor is the follower that is expected to take over, or nil. See hedge.go.
+	successor *node
+	known     uint64 // the highest committed offset heard of; see api.Write.Known
+	writes    writeQueue
+	patient   *writeQueue         // nil until it is needed; see keys.go
+	guests    roster[*writeQueue] // the queues of Producers
+	tasks     roster[task]
+	listed    bool // it is in Session.active
 	// surveyAt is when a mark next needs a ping of it. See producer.go.
 	surveyAt time.Duration
 	// These are for stall.go. stalledAt is when it first stalled after an answer.
@@ -95,7 +97,7 @@ func (s *Session) checkRoutes(r *api.Routes) error {
 	}
 	unlisted := func(i uint32) bool { return int(i) >= len(r.Nodes) }
 	for _, route := range r.Shards {
-		if route.Shard >= r.ShardCount || slices.ContainsFunc(route.Replicas, unlisted) {
+		if route.Shard >= r.ShardCount || slices.ContainsFunc(route.Replicas, unlisted) || route.Successor >= uint32(max(len(route.Replicas), 1)) {
 			return errBadRoutes
 		}
 	}
@@ -128,6 +130,9 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 		replicas := make([]*node, len(route.Replicas))
 		for i, index := range route.Replicas {
 			replicas[i] = nodes[index]
+		}
+		if sh.successor = nil; route.Successor != 0 {
+			sh.successor = replicas[route.Successor]
 		}
 		sh.version, sh.known = r.Version, max(sh.known, route.Start)
 		if route.Epoch != sh.epoch || !slices.Equal(replicas, sh.replicas) {

@@ -11,7 +11,7 @@
 // and may be numbered by a caller (producer.go); calls (call.go), which have one
 // answer and can simply be repeated; leases (lease.go), which are a series of
 // renewals (renewal.go); and subscriptions (subscription.go).
-// Each has at most one attempt in flight, on one link. Work never waits for a
+// Each has one attempt in flight, and perhaps a hedge at the shard's successor (hedge.go). Work never waits for a
 // timeout to learn that its attempt is dead: a new route (routes.go), a lost
 // link (link.go) or a better way (detour.go) takes the attempt back, and the work
 // sends another.
@@ -127,6 +127,8 @@ type Session struct {
 	links    map[LinkID]*link
 	lastLink LinkID
 	attempts attempts
+	vigil    vigil
+	hedges   hedgeBudget
 
 	admin  roster[task]
 	leases roster[*Lease]
@@ -148,6 +150,8 @@ func New(config Config, world World) *Session {
 		links:     make(map[LinkID]*link),
 	}
 	s.leasePhase = s.producer // It is random, and differs from client to client.
+	s.vigil = vigil{patience: firstPatience, checkAt: Never}
+	s.hedges = hedgeBudget{left: leastHedgeBudget, toppedUpAt: world.Now()}
 	s.side.init(s, "")
 	s.side.owedSince, s.side.turns, s.timedOutAt = Never, s.rotation, -retryAllSilent
 	s.sweep.fire = s.sweepSubscriptions
@@ -199,7 +203,11 @@ func (s *Session) receiveAnswer(a *attempt, r *api.Response) {
 	if r.Code != api.Code_BUSY && r.Code != api.Code_DENIED {
 		l.proven = max(l.proven, a.sent)
 	}
-	l.heard(s.world.Now())
+	now := s.world.Now()
+	if r.Code != api.Code_UNREACHABLE { // That is a forwarder's word.
+		n.heard(now, a.awaited)
+	}
+	l.heard(now)
 	if a.link == nil || a.id != r.Id {
 		return // Hearing has moved the work to a better way.
 	}
@@ -226,6 +234,7 @@ func (s *Session) Close() {
 	}
 	s.timers.stop(&s.sweep)
 	s.timers.stop(&s.stalls.check)
+	s.vigil.checkAt = Never
 }
 
 func (s *Session) endWork(cause error) {

@@ -29,7 +29,9 @@ type story struct {
 	shardCount uint32 // All have the same route.
 	// replicas are indexes into nodes, the writer first.
 	replicas []uint32
-	nodes    []string
+	// successor is as in api.Route. Without one, nothing is hedged.
+	successor uint32
+	nodes     []string
 	// unreachable nodes can be reached only through another, and silent ones not at all.
 	unreachable, silent map[string]bool
 	// rationing nodes leave each Want for the test to answer.
@@ -101,7 +103,7 @@ func newStoryOf(t *testing.T, config Config) *story {
 func (s *story) routes() *api.Routes {
 	routes := &api.Routes{Cluster: testCluster, Version: s.epoch, ShardCount: s.shardCount, Nodes: s.nodes}
 	for shard := range s.shardCount {
-		routes.Shards = append(routes.Shards, &api.Route{Shard: shard, Epoch: s.epoch, Replicas: s.replicas})
+		routes.Shards = append(routes.Shards, &api.Route{Shard: shard, Epoch: s.epoch, Replicas: s.replicas, Successor: s.successor})
 	}
 	return routes
 }

@@ -11,10 +11,24 @@ import (
 // the route changed, or on a link that the write has left for a better one.
 // The write goes on without it, and must assume that it was
 // numbered. But an old writer in good health soon answers that it wasn't.
+// A write's hedge (hedge.go) is a stray too.
 type stray struct {
 	attempt
 	write *write
 	since time.Duration
+	hedge bool
+	// sentThrough is as in write, and set only for a hedge.
+	sentThrough int64
+}
+
+func (w *write) addStray() *stray {
+	st := &stray{write: w, since: w.queue.s.world.Now()}
+	st.owner, w.strays = st, append(w.strays, st)
+	return st
+}
+
+func (w *write) removeStray(st *stray) {
+	w.strays = slices.DeleteFunc(w.strays, func(other *stray) bool { return other == st })
 }
 
 // leaveStray takes back w's attempt, and keeps listening for its answer.
@@ -23,20 +37,33 @@ func (w *write) leaveStray() {
 		w.release()
 		return
 	}
-	s := w.queue.s
-	st := &stray{attempt: attempt{link: w.link, node: w.node, id: w.id, sent: w.sent}, write: w, since: s.world.Now()}
+	st := w.addStray()
+	st.link, st.node, st.id, st.sent = w.link, w.node, w.id, w.sent
 	w.release()
-	st.owner = st
-	s.attempts.add(&st.attempt)
-	w.strays = append(w.strays, st)
+	w.queue.s.attempts.add(&st.attempt)
 }
 
 func (st *stray) onAnswer(r *api.Response) {
 	w := st.write
 	w.queue.s.release(&st.attempt)
-	w.strays = slices.DeleteFunc(w.strays, func(other *stray) bool { return other == st })
-	didNothing := r.Code == api.Code_FORGOTTEN || r.Code == api.Code_KEY_OUTDATED || r.Code == api.Code_FULL || (retryable(r.Code) && !inconclusive(r.Code))
-	w.uncertain = w.uncertain || !didNothing
+	w.removeStray(st)
+	st.node.arrived = max(st.node.arrived, st.sentThrough)
+	if st.hedge && numbered(r.Code) { // That is the answer to every attempt.
+		w.release()
+		w.offered = false
+		w.judge(r, st.node.quietSince)
+		return
+	}
+	w.uncertain = w.uncertain || !didNothing(r.Code)
+}
+
+// didNothing reports whether the attempt that got this code surely had no effect.
+func didNothing(code api.Code) bool {
+	switch code {
+	case api.Code_FORGOTTEN, api.Code_KEY_OUTDATED, api.Code_FULL, api.Code_INVALID, api.Code_DENIED:
+		return true
+	}
+	return retryable(code) && !inconclusive(code)
 }
 
 // doubtful reports whether any earlier attempt may have been numbered.

@@ -13,14 +13,18 @@ const Never = time.Duration(math.MaxInt64)
 // session may change it.
 func (s *Session) Next() time.Duration {
 	if len(s.timers) == 0 {
-		return Never
+		return s.vigil.checkAt
 	}
-	return s.timers[0].at
+	return min(s.timers[0].at, s.vigil.checkAt)
 }
 
 // Tick does whatever is due. Calling it early or late is harmless.
 func (s *Session) Tick() {
 	for now := s.world.Now(); s.Next() <= now; {
+		if s.Next() == s.vigil.checkAt {
+			s.checkSilence(now)
+			continue
+		}
 		t := s.timers[0].timer
 		s.timers.stop(t)
 		t.fire()

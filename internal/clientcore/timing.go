@@ -28,6 +28,18 @@ const (
 // surveyPatience is how long a mark waits for a shard that doesn't answer.
 const surveyPatience = 250 * time.Millisecond
 
+// Hedging work whose node is silent. See silence.go and hedge.go.
+const (
+	// The silence after which work is hedged begins at firstPatience, and is then learnt within these limits.
+	shortestPatience = 15 * time.Millisecond
+	firstPatience    = 20 * time.Millisecond
+	longestPatience  = 250 * time.Millisecond
+	// A check for silence that runs lateSilenceCheck late is put off once, for as long.
+	lateSilenceCheck = 4 * time.Millisecond
+	// hedgeTopUp is how often a budget for hedges that has run out is given its minimum again.
+	hedgeTopUp = 10 * time.Second
+)
+
 // Giving up on a link that owes an answer and stays silent. See the states in link.go.
 const (
 	// pingAfter is the silence after which the link is pinged. It is also the time from

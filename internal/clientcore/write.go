@@ -82,11 +82,13 @@ type writeQueue struct {
 	s                  *Session
 	shard              *shard
 	head, cursor, tail *write
-	count              uint64 // how many writes it has been given
-	window             uint64
-	tries              int
-	last               *api.Response // why it last stalled
-	rest               timer
+	// lastHedged is the last write that has had its turn to be hedged under this route, or nil.
+	lastHedged *write
+	count      uint64 // how many writes it has been given
+	window     uint64
+	tries      int
+	last       *api.Response // why it last stalled
+	rest       timer
 	standing
 
 	// lastStray is the sequence of the last append that has ended and may yet be stored, or 0.
@@ -124,6 +126,9 @@ func (q *writeQueue) remove(w *write) {
 	if q.cursor == w {
 		q.cursor = w.next
 	}
+	if q.lastHedged == w {
+		q.lastHedged = w.prev
+	}
 	if w.prev != nil {
 		w.prev.next = w.next
 	} else {
@@ -139,8 +144,14 @@ func (q *writeQueue) remove(w *write) {
 
 func (q *writeQueue) ready() bool { return q.cursor != nil && !q.rest.armed && !q.s.closed }
 
-// pump sends what it can from the cursor on, unless other shards are waiting for the writer.
+// pump sends whatever may be sent now.
 func (q *writeQueue) pump() {
+	q.sendToWriter()
+	q.hedge()
+}
+
+// sendToWriter sends what it can from the cursor on, unless other shards are waiting for the writer.
+func (q *writeQueue) sendToWriter() {
 	if !q.ready() {
 		return
 	}
@@ -162,30 +173,40 @@ func (q *writeQueue) pump() {
 // canSend reports whether the write at the cursor may go. One that is still in flight from
 // before the cursor went back is about to be turned away, and so would anything sent behind it.
 func (q *writeQueue) canSend() bool {
-	w := q.cursor
-	return q.ready() && w.link == nil && !w.givenUp && !q.awaitsOffer() && !w.awaitsEarlier() &&
+	return q.ready() && q.cursor.link == nil && q.isInTurn(q.cursor)
+}
+
+// isInTurn reports whether nothing in the queue holds w back, once those before it have been sent.
+func (q *writeQueue) isInTurn(w *write) bool {
+	return !w.givenUp && !q.awaitsOffer() && !w.awaitsEarlier() &&
 		w.rank-q.head.rank < q.window && w.body.Sequence-q.head.body.Sequence < api.MaxWritesInFlight
 }
 
 func (q *writeQueue) sendNext(l *link) {
 	w := q.cursor
 	q.cursor = w.next
+	if w.adoptHedge(l) {
+		return
+	}
 	q.shard.writer().spend(w)
 	if w.offered, w.invited = w.shouldOffer(), false; w.offered {
 		w.offer(l)
 	} else {
-		w.transmit(l, q.floor(w.body.Sequence))
+		w.prepare()
+		q.s.send(&w.attempt, q.shard.writer(), l, q.shard, &api.Request{Write: w.body})
+		w.noteSent(w.sent)
 	}
 }
 
-func (w *write) transmit(l *link, floor uint64) {
+// prepare brings w's body up to date for another attempt.
+func (w *write) prepare() {
 	q, b := w.queue, w.body
 	if w.tried {
 		// The driver may still be reading the last one.
 		b = copyOf(b)
 		w.body = b
 	}
-	b.Floor = floor
+	b.Floor = q.floor(b.Sequence)
 	if w.prev != nil {
 		b.After = w.prev.body.Sequence
 	}
@@ -201,9 +222,11 @@ func (w *write) transmit(l *link, floor uint64) {
 	if b.KeyKnown != nil {
 		w.dateKey(q.s.world.Now(), q.shard.known)
 	}
-	q.s.send(&w.attempt, q.shard.writer(), l, q.shard, &api.Request{Write: b})
+}
+
+func (w *write) noteSent(at time.Duration) {
 	if !w.tried {
-		w.tried, w.firstSent = true, w.sent
+		w.tried, w.firstSent = true, at
 	}
 }
 
@@ -224,12 +247,18 @@ func (w *write) keyed() bool { return len(w.body.IdempotencyKey) > 0 }
 func (w *write) release() { w.queue.s.release(&w.attempt) }
 
 func (w *write) onAnswer(r *api.Response) {
-	q, l := w.queue, w.link
+	now := w.link.silentSince
 	w.release()
 	w.node.arrived = max(w.node.arrived, w.sentThrough)
+	w.judge(r, now)
+}
+
+// judge ends w, or has it sent again, by the answer to an attempt that is no longer in flight.
+func (w *write) judge(r *api.Response, now time.Duration) {
+	q := w.queue
 	q.shard.known = max(q.shard.known, r.Next)
 	if slowsDown(r.Code) || !retryable(r.Code) {
-		q.shard.answered(l.silentSince)
+		q.shard.answered(now)
 	}
 	switch {
 	case w.offered && invites(r.Code):
@@ -238,13 +267,14 @@ func (w *write) onAnswer(r *api.Response) {
 		q.pump()
 	case r.Code == api.Code_OK:
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
+		q.s.hedges.earn(w.body.Cost())
 		w.finish(r, nil)
 	case r.Code == api.Code_OVERTAKEN:
 		w.startAgain(r)
 	case r.Code == api.Code_KEY_OUTDATED && w.mayTrustAbsence():
 		w.keyAbsentAt = new(r.Next)
 		q.stall(w, r)
-	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil, w.awaitsRoom(r):
+	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil, w.awaitsRoom(r), w.awaitsHedge(r):
 		w.uncertain = w.uncertain || inconclusive(r.Code)
 		if q.stall(w, r); r.Code == api.Code_AWAIT_KEY {
 			q.endLongWaits()
@@ -338,7 +368,7 @@ func (q *writeQueue) redirect() {
 		}
 	}
 	q.s.timers.stop(&q.rest)
-	q.tries, q.window = 0, api.MaxWritesInFlight
+	q.tries, q.window, q.lastHedged = 0, api.MaxWritesInFlight, nil
 	q.pump()
 }
 

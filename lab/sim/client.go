@@ -19,6 +19,8 @@ type Client struct {
 	Timeout time.Duration
 	// BehindProxy hides from the client that the network is losing its packets.
 	BehindProxy bool
+	// RoutesPushed counts the shards' routes that have arrived unasked.
+	RoutesPushed int
 
 	cluster *Cluster
 	number  int
@@ -95,6 +97,9 @@ func (cl *Client) dial(id clientcore.LinkID, addr string) {
 		local:   cl.gateway,
 		blocked: func() bool { return len(cl.cut) > 0 && cl.cut[n] || c.Unplugged(n) },
 		receive: func(r *api.Response) {
+			if r.Id == 0 {
+				cl.RoutesPushed += len(r.Routes.GetShards())
+			}
 			cl.session.Receive(id, r)
 			cl.rearm()
 		},

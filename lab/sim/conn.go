@@ -15,6 +15,8 @@ type Conn struct {
 	Broken bool
 	// Pushed has the true time at which each update of the routes arrived unasked.
 	Pushed []time.Duration
+	// RoutesPushed counts the shards in those updates.
+	RoutesPushed int
 
 	link    *link
 	calls   map[uint64]*Call
@@ -45,6 +47,7 @@ func (c *Cluster) DialWithToken(n *Node, serial access.TokenID, tenant access.Te
 				call.Answers = append(call.Answers, r)
 			} else if r.Routes != nil {
 				conn.Pushed = append(conn.Pushed, c.Now())
+				conn.RoutesPushed += len(r.Routes.Shards)
 			}
 		},
 	}, n)

@@ -50,6 +50,8 @@ var (
 // Forwarding for clients.
 var (
 	Forwarded     = branch("request_forwarded")
+	HedgeServed   = branch("hedge_served")
+	HedgeNeedless = branch("hedge_needless")
 	ChannelClosed = branch("channel_closed")
 )
 

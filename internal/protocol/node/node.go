@@ -63,6 +63,7 @@ type Node struct {
 	closing []*Session
 	marking marking
 	routes  routes
+	pushes  pushes
 	// onTokens has been told the tokens of the map tokensOf.
 	onTokens    func(cluster uint64, tokens access.Tokens)
 	tokensOf    *shardmap.Map
@@ -78,6 +79,8 @@ type Node struct {
 	rationing   rationing
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int
+	// hedged has the shards at which some of them are hedges.
+	hedged []*shard
 	// congested has the sessions with waiting reads, which are next looked at at congestionCheckAt.
 	congested         []*Session
 	congestionCheckAt time.Duration
@@ -230,7 +233,7 @@ func (n *Node) Flush() (next time.Duration) {
 			n.Receive(e)
 		}
 	}
-	n.pushRoutes(now)
+	next = min(next, cmp.Or(n.pushRoutes(now), next))
 	n.channels.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
 	clear(n.snapshotBytes)
@@ -284,6 +287,7 @@ func (n *Node) tick(now time.Duration) {
 	n.continueLeaving(now)
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
+	n.refuseNeedlessHedges()
 	n.channels.Tick()
 	n.channels.Bypass(n.controlLaneWorks)
 	n.channels.Divert(n.shouldLeave)

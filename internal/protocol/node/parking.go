@@ -5,12 +5,19 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A client can hear of a new epoch before this node is ready in it. Its requests
 // are parked meanwhile, which is quicker than having it try again.
+//
+// A client that finds a writer silent also sends its requests to the shard's successor, as hedges. They
+// are parked until this node takes the shard over, or until it hears from the writer, which is then alive.
+
+// hedgesPart is the part of the room for parked requests beyond which hedges are turned away.
+const hedgesPart = 4
 
 type parkedRequest struct {
 	session *Session
@@ -24,14 +31,23 @@ type parkedRequest struct {
 // as any replica. Otherwise it parks the request or turns it away.
 func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool, arrived time.Duration) bool {
 	able, named := s.Ready(), s.IsReplica()
-	if asWriter {
+	if r.Hedge {
+		able = s.Serving()
+	} else if asWriter {
 		able, named = s.Serving(), s.IsWriter()
 	}
 	switch behind := record.Epoch(r.Epoch) > s.Epoch(); {
 	case able && !behind:
+		if r.Hedge {
+			session.hedgeServed = true
+			s.node.host.Count(coverage.HedgeServed)
+		}
 		return true
 	case !named && !behind:
+		session.lacksRoute(r)
 		session.fail(r, api.Code_MOVED, "")
+	case r.Hedge && !s.node.hasRoomForHedge(r):
+		session.fail(r, api.Code_RETRY, "the node has no room for hedges")
 	case s.node.parkedBytes > s.node.config.Tuning.PendingBytes:
 		session.fail(r, api.Code_BUSY, "")
 	default:
@@ -39,8 +55,36 @@ func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool, arriv
 		p := parkedRequest{session, r, api.HeldBytes(r, r.SizeVT()) + overhead, s.node.host.Now(), arrived}
 		s.parked = append(s.parked, p)
 		s.node.parkedBytes += p.bytes
+		if r.Hedge && !s.hasHedges {
+			s.hasHedges, s.node.hedged = true, append(s.node.hedged, s)
+		}
 	}
 	return false
+}
+
+func (n *Node) hasRoomForHedge(r *api.Request) bool {
+	needsCredit := n.rationing.gate.Rationing() && len(r.Write.GetEvents()) > 0
+	return !needsCredit && n.parkedBytes <= n.config.Tuning.PendingBytes/hedgesPart
+}
+
+// refuseNeedlessHedges turns away the hedges whose writer has been heard since they came.
+// A client can't call a write refused while its hedge is parked, so they don't wait to expire.
+func (n *Node) refuseNeedlessHedges() {
+	n.hedged = slices.DeleteFunc(n.hedged, func(s *shard) bool {
+		writer := n.detector.View().Member(s.Info().Open().Writer().Node)
+		s.hasHedges = false
+		s.parked = slices.DeleteFunc(s.parked, func(p parkedRequest) bool {
+			needless := p.request.Hedge && !s.IsWriter() && !writer.Relieved && writer.HeardAt > p.arrived
+			if needless {
+				n.parkedBytes -= p.bytes
+				n.host.Count(coverage.HedgeNeedless)
+				p.session.fail(p.request, api.Code_RETRY, "the shard's writer is alive")
+			}
+			s.hasHedges = s.hasHedges || (p.request.Hedge && !needless)
+			return needless
+		})
+		return !s.hasHedges
+	})
 }
 
 func (s *shard) unpark(n int) []parkedRequest {

@@ -3,144 +3,128 @@ package node
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// Telling every session at once costs as much as many thousand appends, on both
-// sides, just when there is least to spare. So a session normally gets new routes
-// with its progress marks, or when it asks the wrong node. They are pushed to all
-// only when appends may be waiting on a writer that can't answer: at once by the
-// node that took over, and a little later by the others, for the clients that
-// aren't connected to that one. A client with many links hears of them on only a
-// few, and its other sessions are quiet.
+// This file keeps track of which routes each session lacks. push.go decides when it gets them.
 
 // maxUpdates bounds the messages that are kept, since clients choose the versions.
 const maxUpdates = 256
 
+// A stamp dates a change of the routes. It is the map's version, and then a count, because
+// a node may enter an epoch before the version that records it.
+type stamp uint64
+
+func stampOf(version uint64) stamp { return stamp(version << 16) }
+
 type routes struct {
-	// noted is the map that noteRoutes last saw.
+	// noted is the map that noteRoutes last saw, and now is its stamp.
 	noted *shardmap.Map
-	// shardsAt has the version of the map in which each shard's route was seen to
-	// change last, and changedAt the one in which any did, or the members.
-	shardsAt  []uint64
-	changedAt uint64
-	// updates has the message that brings a session from each older version to the host's.
-	updates map[uint64]*api.Response
-	// misled has the sessions that have just asked the wrong node. Their routes
-	// follow the answers: a client that learns of a move first must give up on
-	// the attempts in flight, and can't then say that they were refused.
-	misled []*Session
-	// moved is set if a writer has changed since the last push to all.
-	moved bool
-	// pushAt is when the next is due, or 0.
-	pushAt, pushedAt time.Duration
-	// eagerHave is the changedAt that the eager sessions have been told of.
-	eagerHave uint64
+	now   stamp
+	// shardsAt says when each shard's route was seen to change last, and changedAt when any did, or the members.
+	shardsAt  []stamp
+	changedAt stamp
+	// writersAt and movedAt are the same for changes of writer.
+	writersAt []stamp
+	movedAt   stamp
+	// tookOverAt is when this node last became a shard's writer.
+	tookOverAt stamp
+	// updates has the messages that have been made from the noted map.
+	updates map[update]*api.Response
 }
 
-// PushRoutesAtOnce has the session hear of every new route in the turn that brings it. That
-// is for a client in the node's own process, which costs no packet and hears from no other node.
-func (s *Session) PushRoutesAtOnce() { s.eager = true }
+// An update names a message with the routes that have changed after a stamp.
+type update struct {
+	after       stamp
+	onlyWriters bool
+}
 
-// noteRoutes looks for changes in the map that clients can't wait to hear of.
+// noteRoutes dates the changes in the map, and plans a push for those that clients can't wait to hear of.
 func (n *Node) noteRoutes() {
 	r, m := &n.routes, n.host.Map
+	r.now = max(r.now+1, stampOf(m.Version))
 	if r.noted == nil || r.noted.History() != m.History() {
-		r.shardsAt, r.changedAt = slices.Repeat([]uint64{m.Version}, len(m.Shards)), m.Version
+		r.shardsAt, r.writersAt, r.changedAt = slices.Repeat([]stamp{r.now}, len(m.Shards)), make([]stamp, len(m.Shards)), r.now
 	}
 	before := cmp.Or(r.noted, m)
 	if before.History() != m.History() {
-		defer n.tellOfHistory()
+		// Even a quiet session must decide whether to follow.
+		defer n.updateSessions(func(s *Session) bool { return !s.forwarded })
 	}
-	r.noted, r.updates = m, map[uint64]*api.Response{}
+	r.noted, r.updates = m, map[update]*api.Response{}
 	if !slices.Equal(before.Members, m.Members) {
-		r.changedAt = m.Version
+		r.changedAt = r.now
 	}
-	for id, s := range m.Shards {
-		was, is := before.Shards[id].Open(), s.Open()
-		if was.Epoch != is.Epoch {
-			r.shardsAt[id], r.changedAt = m.Version, m.Version
+	var failed []shardmap.Replica
+	for i, s := range m.Shards {
+		id, was, is := record.ShardID(i), before.Shards[i].Open(), s.Open()
+		if was.Epoch != is.Epoch || (s != before.Shards[i] && before.Successor(id) != m.Successor(id)) {
+			r.shardsAt[id], r.changedAt = r.now, r.now
 		}
 		if was.Writer() == is.Writer() {
 			continue
 		}
-		switch r.moved = true; {
-		case is.Reason.IsHandover() && is.Epoch == was.Epoch+1:
-		case is.Writer() == n.host.Self():
-			r.pushBy(r.pushedAt + timing.RoutePushGap)
-		default:
-			r.pushBy(n.host.Now() + timing.OthersPushAfter)
+		r.writersAt[id], r.movedAt = r.now, r.now
+		if is.Writer() == n.host.Self() {
+			r.tookOverAt = r.now
 		}
-	}
-}
-
-// tellOfHistory sends the routes of a new history to every client, even a quiet one. It must decide whether to follow.
-func (n *Node) tellOfHistory() {
-	for _, s := range n.sessions {
-		if !s.forwarded {
-			s.UpdateRoutes()
-		}
-	}
-}
-
-func (r *routes) pushBy(at time.Duration) { r.pushAt = min(cmp.Or(r.pushAt, at), at) }
-
-// pushRoutes brings the sessions up to date that are due for it.
-func (n *Node) pushRoutes(now time.Duration) {
-	r := &n.routes
-	for _, s := range r.misled {
-		s.UpdateRoutes()
-	}
-	r.misled = nil
-	if r.eagerHave < r.changedAt {
-		r.eagerHave = r.changedAt
-		for _, s := range n.sessions {
-			if s.eager {
-				s.UpdateRoutes()
-			}
+		if planned := is.Reason.IsHandover() && is.Epoch == was.Epoch+1; !planned && !slices.Contains(failed, was.Writer()) {
+			failed = append(failed, was.Writer())
 		}
 	}
 	switch {
-	case !r.moved:
-	case n.store.Retiring():
-		r.pushBy(now)
-	case r.pushAt == 0 && n.detector.View().Any(func(m *health.Member) bool { return !m.Reachable }):
-		r.pushBy(now + timing.OthersPushAfter) // A writer that handed over in good health may have failed since.
+	case failed == nil:
+	case slices.ContainsFunc(m.Shards, func(s *shardmap.Shard) bool { return slices.Contains(failed, s.Open().Writer()) }):
+		n.planPush(n.host.Now() + timing.GatherRoutes) // The rest of the failover is probably in the next map.
+	default:
+		n.planPush(n.host.Now())
 	}
-	if r.pushAt == 0 || now < r.pushAt {
-		return
-	}
-	for _, s := range n.sessions {
-		if !s.quiet {
-			s.UpdateRoutes()
-		}
-	}
-	r.moved, r.pushAt, r.pushedAt = false, 0, now
 }
 
 // UpdateRoutes sends what has changed since the session was last told.
 func (s *Session) UpdateRoutes() {
 	if r := &s.node.routes; s.routed != 0 && s.routed < r.changedAt {
-		s.Send(r.since(s.routed))
-		s.routed = r.noted.Version
+		s.Send(r.message(update{after: s.routed}))
+		s.routed = r.now
 	}
 }
 
-// since returns a message with the routes that have changed after a version.
-func (r *routes) since(version uint64) *api.Response {
-	update := r.updates[version]
-	if update == nil {
-		update = &api.Response{Routes: routesOf(r.noted, func(id int) bool { return r.shardsAt[id] > version })}
+// updateWriters is UpdateRoutes for only the shards whose writer has changed. It reports whether there were any.
+func (s *Session) updateWriters() bool {
+	r, told := &s.node.routes, max(s.routed, s.toldOfWriters)
+	if s.routed == 0 || told >= r.movedAt {
+		return false
+	}
+	s.Send(r.message(update{after: told, onlyWriters: true}))
+	s.toldOfWriters = r.now
+	return true
+}
+
+// lacksRoute is for a request that has come to the wrong node. If its epoch is old, the session's
+// next update has the shard, whatever version the client claims: it may have that from a push.
+func (s *Session) lacksRoute(r *api.Request) {
+	if routes := &s.node.routes; record.Epoch(r.Epoch) < routes.noted.Shards[r.Shard].Open().Epoch {
+		s.routed = min(s.routed, max(routes.shardsAt[r.Shard]-1, 1))
+	}
+}
+
+func (r *routes) message(u update) *api.Response {
+	message := r.updates[u]
+	if message == nil {
+		changedAt := r.shardsAt
+		if u.onlyWriters {
+			changedAt = r.writersAt
+		}
+		message = &api.Response{Routes: routesOf(r.noted, func(id int) bool { return changedAt[id] > u.after })}
 		if len(r.updates) < maxUpdates {
-			r.updates[version] = update
+			r.updates[u] = message
 		}
 	}
-	return update
+	return message
 }
 
 func routesOf(m *shardmap.Map, include func(shard int) bool) *api.Routes {
@@ -157,8 +141,12 @@ func routesOf(m *shardmap.Map, include func(shard int) bool) *api.Routes {
 			continue
 		}
 		route := &api.Route{Shard: uint32(id), Epoch: uint64(s.Open().Epoch), Start: uint64(s.Open().Start)}
+		successor := m.Successor(record.ShardID(id))
 		for _, r := range s.Open().Replicas {
 			if i, ok := index[r.Node]; ok && m.Has(s.Open().Writer().Node) {
+				if r.Node == successor {
+					route.Successor = uint32(len(route.Replicas))
+				}
 				route.Replicas = append(route.Replicas, i)
 			}
 		}

@@ -27,12 +27,9 @@ type Session struct {
 	// index is its place in node.sessions.
 	index  int
 	closed bool
-	// routed is the version that the client has the routes of, or 0 before its Hello.
-	routed uint64
-	// quiet is set if the client hears of new routes from other nodes.
-	quiet bool
-	// eager is set if it hears of every new route at once.
-	eager         bool
+	// routed dates the routes that the client has, or is 0 before its Hello. It may have later writers.
+	routed, toldOfWriters stamp
+	informing
 	subscriptions subscriptions
 	budget        Budget
 	// token and tenant are 0 if the session has no token. See caller.go.
@@ -84,9 +81,7 @@ func (s *Session) isOpen() bool { return !s.closed }
 
 // Send implements watch.Conn.
 func (s *Session) Send(r *api.Response) {
-	if r.Code == api.Code_MOVED || r.Code == api.Code_INTERRUPTED {
-		s.node.routes.misled = append(s.node.routes.misled, s)
-	}
+	s.noteAnswer(r.Code)
 	// An answer with id 0 is shared among sessions, and a forwarded one has its target's history.
 	if history := s.node.host.From.History; history != 0 && r.Id != 0 && r.History == 0 {
 		r.History = history
@@ -130,8 +125,9 @@ func (s *Session) serve(r *api.Request) {
 	case r.Ping:
 		revoked := s.node.knowsRevoked(access.TokenID(r.GetTokenSerial()))
 		next, staleness := s.node.reached(r)
+		s.rankBehind(r.Informants)
 		if s.Send(&api.Response{Id: r.Id, Next: next, StalenessUs: staleness, CutOff: !s.node.reach.Whole(), TokenRevoked: revoked}); s.quiet {
-			s.routed = max(s.routed, r.RoutesVersion)
+			s.routed = max(s.routed, stampOf(r.RoutesVersion))
 			s.UpdateRoutes()
 		}
 	case !r.IsFlowControl() && s.inDoubt():
@@ -184,7 +180,7 @@ func (s *Session) hello(r *api.Request) {
 	case r.Hello.Cluster != 0 && r.Hello.Cluster != m.Cluster:
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))
 	default:
-		s.routed, s.quiet = m.Version, r.RoutesVersion != 0
-		s.Send(&api.Response{Id: r.Id, Routes: s.node.routes.since(r.RoutesVersion).Routes})
+		s.routed, s.quiet = s.node.routes.now, r.RoutesVersion != 0
+		s.Send(&api.Response{Id: r.Id, Routes: s.node.routes.message(update{after: stampOf(r.RoutesVersion)}).Routes})
 	}
 }

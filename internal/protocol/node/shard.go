@@ -53,6 +53,8 @@ type shard struct {
 
 	// parked has the requests that wait for an epoch change to finish, oldest first.
 	parked []parkedRequest
+	// hasHedges is set while the shard is in node.hedged.
+	hasHedges bool
 }
 
 func (n *Node) newShard(log *shardlog.Shard) shardlog.App {

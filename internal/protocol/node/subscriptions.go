@@ -146,9 +146,7 @@ func (n *Node) markProgress(elapsed time.Duration) {
 			s := n.sessions[m.session]
 			m.left = s.subscriptions.line.Len()
 			m.owed--
-			if !s.quiet {
-				s.UpdateRoutes()
-			}
+			s.refreshRoutes()
 		}
 		// Its subscriptions may have ended, or it may have, and marks that are charged must be real.
 		m.left = min(m.left, n.sessions[m.session].subscriptions.line.Len())

@@ -117,11 +117,13 @@ const (
 	GatherCloses = 20 * time.Millisecond
 )
 
-// Telling clients of a new epoch. See node/routes.go.
+// Telling clients of a new epoch. See node/push.go.
 const (
-	// RoutePushGap is the least time between two pushes of routes by a node that has taken over shards.
-	RoutePushGap = 20 * time.Millisecond
-	// OthersPushAfter is how long the other nodes wait before they push the same routes.
+	// GatherRoutes is how long a push of routes waits for the rest of a failed writer's shards to move.
+	GatherRoutes = 20 * time.Millisecond
+	// RoutePushStep is the time between the steps of a push, each of which tells a few dozen clients.
+	RoutePushStep = time.Millisecond
+	// OthersPushAfter is how long a client's second informant waits before it pushes the same routes.
 	OthersPushAfter = 100 * time.Millisecond
 	// LongestParking is how long a request waits for its shard's new epoch before the client is told to retry.
 	LongestParking = 500 * time.Millisecond

@@ -39,7 +39,7 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{FetchTimeout, CopyTimeout, "a recovery would start again before a copy could try a second source"},
 		{Sweep, MovesTake, "moves would be spread over no sweeps"},
 		{api.ProgressInterval, HandoverAfter, "a follower would become the writer before every client had heard of it"},
-		{RoutePushGap, OthersPushAfter, "other nodes would push routes before the new writer does"},
+		{GatherRoutes, OthersPushAfter, "a client's second informant would push routes before its first does"},
 		{CampaignRetry + 2*CampaignStagger, LongestParking, "parked requests would be turned away during one election"},
 
 		{2 * Sweep, LongestGap, "a healthy writer would doubt itself, and its leases would never run down"},

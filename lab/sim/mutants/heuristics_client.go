@@ -16,6 +16,46 @@ var clientHeuristics = []Heuristic{
 		sessionTest("TestANodeThatIsBackAsAFollowerIsDialledBeforeItWrites"), []Edit{
 			{"clientcore/routes.go", "if n.wanted && !slices.Contains(known, n) {", "if false && !slices.Contains(known, n) {"},
 		}},
+	{"hedges", "a failover's backlog crosses the network only after each client has heard of it",
+		story("TestWritesRenewalsAndLookupsWaitAtTheSuccessor"), []Edit{
+			{"clientcore/routes.go", "route.Successor != 0 {", "false {"},
+		}},
+	{"adopt-hedges", "a new writer is sent again what it already has",
+		sessionTest("TestAHedgeIsNotSentAgainWhenItsNodeTakesOver"), []Edit{
+			{"clientcore/write.go", "if w.adoptHedge(l) {", "if false {"},
+		}},
+	{"hedge-budget", "a cluster that answers late is sent every write twice",
+		sessionTest("TestHedgesAreASmallPartOfTheWritesHoweverOftenTheWriterIsSilent"), []Edit{
+			{"clientcore/hedge.go", "b.left -= cost", ""},
+		}},
+	{"learn-patience", "a client that is far away hedges until its budget is gone",
+		sessionTest("TestAFarClientLearnsNotToHedge"), []Edit{
+			{"clientcore/silence.go", "v.patience+v.patience/patienceGrowth", "v.patience"},
+		}},
+	{"needless-hedges", "a write that was hedged in vain can't be called refused for half a second",
+		story("TestAHedgeIsSoonRefusedWhileTheWriterIsAlive"), []Edit{
+			{"protocol/node/parking.go", "writer.HeardAt > p.arrived", "false"},
+		}},
+	{"routes-after-hedges", "a client whose hedge was served goes on sending to the old writer",
+		story("TestRoutesFollowTheAnswerToAHedge"), []Edit{
+			{"protocol/node/parking.go", "session.hedgeServed = true", ""},
+		}},
+	{"rank-informants", "every node tells every client of a failover",
+		story("TestEachClientHearsOfAFailoverFromOneNode"), []Edit{
+			{"clientcore/informants.go", "n.lot < l.node.lot", "false"},
+		}},
+	{"push-only-writers", "a push also has the shards in which only a follower has changed",
+		story("TestAPushHasNoShardWhoseWriterStays"), []Edit{
+			{"protocol/node/routes.go", "changedAt = r.writersAt", ""},
+		}},
+	{"second-informant", "a client that can't hear its first informant waits for a progress mark",
+		story("TestAClientsSecondInformantTellsItIfTheFirstCannot"), []Edit{
+			{"protocol/node/push.go", "s.rank() <= rank", "s.rank() == 0"},
+		}},
+	{"push-pace", "a node tells all its clients of a failover in one turn, while appends wait",
+		story("TestRoutesArePushedAtAPace"), []Edit{
+			{"protocol/node/push.go", " && told < pushesPerStep", ""},
+		}},
 	{"give-up-early", "in a long overload every append is sent just as its time runs out, and none is acknowledged",
 		sessionTest("TestAWriteThatWaitsForCreditUntilItIsTooLateIsRefused"), []Edit{
 			{"clientcore/line.go", "q.cursor.tooLate(now) {", "false {"},
@@ -34,7 +74,7 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"routes-at-once", "a gRPC call waits 100 ms longer in each failover",
 		story("TestAGatewayWaitsNoLongerForAFailoverThanAClientOfEveryNode"), []Edit{
-			{"protocol/node/routes.go", "if s.eager {", "if false {"},
+			{"protocol/node/push.go", "{ return s.eager }", "{ return false }"},
 		}},
 	{"second-hop", "one cut link between two nodes expires the leases of the callers of either",
 		story("TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter"), []Edit{

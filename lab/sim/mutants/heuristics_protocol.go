@@ -56,13 +56,13 @@ var protocolHeuristics = []Heuristic{
 		}},
 
 	// Telling clients.
-	{"route-push-gap", "a node pushes routes to every client for each shard that it takes over",
+	{"gather-routes", "a node pushes routes to every client for each shard that it takes over",
 		story("TestANodeThatTakesOverInStepsSpacesItsPushes"), []Edit{
-			{"protocol/node/routes.go", "r.pushedAt + timing.RoutePushGap", "n.host.Now()"},
+			{"protocol/node/routes.go", "n.host.Now() + timing.GatherRoutes", "n.host.Now() + 0*timing.GatherRoutes"},
 		}},
 	{"others-push-after", "every node pushes routes to every client for each new map of a failover",
 		story("TestANodeThatTookNothingOverPushesRoutesOnce"), []Edit{
-			{"protocol/node/routes.go", "n.host.Now() + timing.OthersPushAfter", "n.host.Now()"},
+			{"protocol/node/push.go", "at+time.Duration(rank)*timing.OthersPushAfter", "at"},
 		}},
 	{"quiet-handover", "routes are pushed to every client for a handover that no append waits for",
 		story("TestAPlannedHandoverPushesNoRoutes"), []Edit{
@@ -70,11 +70,11 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"push-before-exit", "clients still send to a node that has stopped, until another node tells them",
 		story("TestAStoppingNodeTellsItsClientsWhereItsShardsWent"), []Edit{
-			{"protocol/node/routes.go", "case n.store.Retiring():", "case false:"},
+			{"protocol/node/push.go", "case n.store.Retiring():", "case false:"},
 		}},
 	{"push-after-late-death", "clients wait on a dead node for a shard that it had already handed over",
 		story("TestClientsHearOfAHandoverWhoseOldWriterThenDies"), []Edit{
-			{"protocol/node/routes.go", "r.pushBy(now + timing.OthersPushAfter)", ""},
+			{"protocol/node/push.go", "n.planPush(now + timing.OthersPushAfter)", ""},
 		}},
 	{"parking", "a client that hears of an epoch before its writer does is turned away",
 		story("TestARequestThatIsAheadOfItsNodeWaitsForTheEpoch"), []Edit{

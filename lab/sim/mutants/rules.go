@@ -68,6 +68,15 @@ var All = []Mutant{
 	{"3o", "a writer overlooks the keys that a pending tick drops", []Edit{
 		{"protocol/dedup/keys.go", "expiry = expiry.afterTick(table)", ""},
 	}},
+	{"3p", "the client calls a write refused while its hedge is parked", []Edit{
+		{"clientcore/stray.go", "w.uncertain || len(w.strays) > 0 }", "w.uncertain || (len(w.strays) > 0 && !w.strays[0].hedge) }"},
+	}},
+	{"3q", "a hedge doesn't name the write that it must follow", []Edit{
+		{"clientcore/hedge.go", "{Write: w.body}", "{Write: copyOf(w.body)}"},
+	}},
+	{"3r", "the client takes any refusal of a hedge for the answer to its write", []Edit{
+		{"clientcore/stray.go", "st.hedge && numbered(r.Code)", "st.hedge"},
+	}},
 	{"4a", "a tail is read without sealing", []Edit{
 		{"protocol/shardlog/seal.go", "s.seal(at.Epoch)", ""},
 	}},

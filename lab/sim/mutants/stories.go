@@ -12,6 +12,9 @@ import (
 // that reach such a rule. A story goes there on purpose.
 var Stories = map[string]Test{
 	"3m":  story("TestAKeyedAttemptThatIsHeldUpForLongerThanItsKeyIsNoSecondCopy"),
+	"3p":  story("TestAWriteThatOnlyItsHedgeCarriesIsNotCalledRefused"),
+	"3q":  story("TestAHedgeDoesNotPassAnEarlierWriteWhoseHedgeWasRefused"),
+	"3r":  sessionTest("TestARefusedHedgeCausesNothing"),
 	"20i": story("TestAWriteThatTheGoClientGaveUpDoesNotUndoALaterOne"),
 	"6c":  story("TestOneCheckpointIsEnoughToReadForgottenEpochs"),
 	"8d":  story("TestAFarewellIsGoodForOneBootOnly"),

@@ -154,3 +154,83 @@ func (s *story) appendFromEach(clients []*sim.Client) time.Duration {
 	}
 	return s.Now() - began
 }
+
+// rankBehind has a connection say that it would rather hear of a failover from these nodes.
+func rankBehind(conn *sim.Conn, nodes ...*sim.Node) {
+	informants := new(api.Informants)
+	for _, n := range nodes {
+		informants.Before = append(informants.Before, n.Addr)
+	}
+	conn.Send(&api.Request{Ping: true, Informants: informants})
+}
+
+func TestEachClientHearsOfAFailoverFromOneNode(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Shards: 80})
+	var clients []*sim.Client
+	for range 40 {
+		clients = append(clients, s.NewClient())
+	}
+	s.Run(4 * time.Second)
+	dead := s.bystander()
+	orphans := s.writtenBy(dead)
+	for _, client := range clients {
+		client.RoutesPushed = 0
+	}
+	dead.Pause()
+	s.until(func() bool { return len(s.writtenBy(dead)) == 0 })
+	s.Run(timing.OthersPushAfter / 2)
+	var counts []int
+	for _, client := range clients {
+		counts = append(counts, client.RoutesPushed)
+	}
+	slices.Sort(counts)
+	s.expect(counts[0] >= len(orphans), "a client heard of %d of the %d new writers", counts[0], len(orphans))
+	atMost(s, "routes pushed to the median client", counts[len(counts)/2], len(orphans))
+}
+
+func TestAPushHasNoShardWhoseWriterStays(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Shards: 80})
+	restarted := s.bystander()
+	others, moved := s.Others(restarted), len(s.writtenBy(restarted))
+	conn := s.Dial(others[0])
+	rankBehind(conn, others[1])
+	restarted.Restart() // Each shard that it follows begins a new epoch too.
+	s.Run(api.ProgressInterval)
+	s.expect(conn.RoutesPushed > 0, "no routes were pushed")
+	atMost(s, "routes pushed", conn.RoutesPushed, moved)
+}
+
+func TestAClientsSecondInformantTellsItIfTheFirstCannot(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	first, second := s.Voters()[0], s.Voters()[1]
+	conns, epoch := s.listen(second, 9), s.Epoch(0)
+	for _, conn := range conns {
+		rankBehind(conn, first, s.Writer(0))
+	}
+	s.Writer(0).Crash()
+	s.untilClosed(epoch)
+	s.Run(timing.OthersPushAfter / 2)
+	atMost(s, "early pushes", pushes(conns), 0)
+	s.Run(timing.OthersPushAfter)
+	s.expect(pushes(conns) == 1, "the second informant pushed routes %d times", pushes(conns))
+}
+
+func TestRoutesArePushedAtAPace(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	conns, epoch := s.listen(s.Leader(), 1500), s.Epoch(0)
+	for _, conn := range conns {
+		rankBehind(conn)
+	}
+	s.Writer(0).Crash()
+	s.untilClosed(epoch)
+	told := func() (count int) {
+		for _, conn := range conns {
+			count += min(len(conn.Pushed), 1)
+		}
+		return count
+	}
+	s.Run(8 * time.Millisecond)
+	atMost(s, "clients told in 8 ms", told(), len(conns)/2)
+	s.Run(32 * time.Millisecond)
+	s.expect(told() == len(conns), "only %d clients were told in 40 ms", told())
+}

@@ -1,0 +1,101 @@
+package clientcore
+
+import "time"
+
+// A node is silent when it owes an answer and has sent nothing for the session's patience, or when
+// the way to it has broken. Work that waits for a silent node is hedged (hedge.go). Silence is judged
+// for each node and not for each link, because a forwarder's link stays lively when one target dies.
+//
+// The patience is learnt. Each false alarm lengthens it by one part in patienceGrowth, and each
+// timely answer shortens it by one in patienceDecay, so it settles where about 2% of waits outlast it.
+const patienceGrowth, patienceDecay = 8, 512
+
+// A hearing is what the session has lately heard from one node.
+type hearing struct {
+	// awaited counts the attempts that the node has yet to answer.
+	awaited int
+	// quietSince is when it last answered, or began to owe an answer.
+	quietSince time.Duration
+	silent     bool
+}
+
+// A vigil looks for silent nodes. It has no timer in the heap, which every request would have to move.
+type vigil struct {
+	patience time.Duration
+	// awaited is the sum of the nodes' counts. While it is 0, checkAt is Never.
+	awaited int
+	checkAt time.Duration
+	// excused is set if the last check ran late, and was put off.
+	excused bool
+}
+
+// await counts a among the attempts that its link and its node must answer.
+func (a *attempt) await(now time.Duration) {
+	n, v := a.node, &a.node.s.vigil
+	a.awaited = true
+	a.link.asked(now)
+	if n.awaited == 0 {
+		n.quietSince, v.checkAt = now, min(v.checkAt, now+v.patience)
+	}
+	n.awaited++
+	v.awaited++
+}
+
+// settle undoes await.
+func (a *attempt) settle() {
+	if !a.awaited {
+		return
+	}
+	v := &a.node.s.vigil
+	a.awaited = false
+	a.link.awaited--
+	a.node.awaited--
+	if v.awaited--; v.awaited == 0 {
+		v.checkAt = Never
+	}
+}
+
+// heard notes a response from n. awaited says that it is the first to its request.
+func (n *node) heard(now time.Duration, awaited bool) {
+	v := &n.s.vigil
+	n.quietSince = now
+	switch {
+	case n.silent:
+		n.silent = false
+		v.patience = min(v.patience+v.patience/patienceGrowth, longestPatience)
+		v.checkAt = min(v.checkAt, now+v.patience)
+	case awaited:
+		v.patience = max(v.patience-v.patience/patienceDecay, shortestPatience)
+	}
+}
+
+// checkSilence finds the nodes that have fallen silent, and has their work hedged.
+func (s *Session) checkSilence(now time.Duration) {
+	v := &s.vigil
+	// If this process was paused, the answers may be waiting unread.
+	if v.excused = !v.excused && now > v.checkAt+lateSilenceCheck; v.excused {
+		v.checkAt = now + lateSilenceCheck
+		return
+	}
+	v.checkAt = Never
+	found := false
+	for _, n := range s.nodes {
+		switch due := n.quietSince + v.patience; {
+		case n.silent || n.awaited == 0:
+		case due > now:
+			v.checkAt = min(v.checkAt, due)
+		default:
+			n.silent, found = true, true
+		}
+	}
+	if found {
+		s.hedgeAll()
+	}
+}
+
+// silenceNodesBehind is for a link that has failed.
+func (s *Session) silenceNodesBehind(l *link) {
+	for _, n := range s.nodes {
+		n.silent = n.silent || n.way() == l
+	}
+}
