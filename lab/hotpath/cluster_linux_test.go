@@ -217,6 +217,7 @@ func (s *server) decodeEnvelopes() {
 func (s *server) turn() {
 	for _, e := range s.envelopes {
 		s.Receive(e)
+		e.Recycle()
 	}
 	for i, r := range s.requests {
 		s.senders[i].session.Handle(r)
@@ -230,6 +231,7 @@ func (s *server) turn() {
 func (s *server) encodeEnvelopes() {
 	for _, p := range s.parcels {
 		p.to.fromPeers = frame.Append(p.to.fromPeers, p.envelope.Encode)
+		p.envelope.Recycle()
 	}
 	empty(&s.parcels)
 }

@@ -24,6 +24,7 @@ type WAL interface {
 	// Append queues a run for the log. A run is kept or lost whole. It may
 	// overlap earlier runs of its epoch, with the same records, or leave a gap.
 	// A crash loses only a suffix of the runs that were queued.
+	// It keeps the records, but not the list of them, which the caller may use again.
 	Append(run record.Run)
 	// Sync calls done once every run queued so far is synced, in order of call.
 	Sync(done func())

@@ -11,7 +11,6 @@ package peer
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/harborline/tideline/internal/pages"
@@ -93,16 +92,16 @@ type Envelope struct {
 	ShardMessages   `cbor:"4,keyasint,omitempty"`
 	HistoryMessages `cbor:"5,keyasint,omitempty"`
 	ForwardMessages `cbor:"6,keyasint,omitempty"`
+
+	// records has the lists of records of all Replicates, end to end.
+	records []record.Record
 }
 
 // Encode appends the envelope's bytes to dst: the packed messages, and then the
 // others through the codec, if there are any.
 func (e *Envelope) Encode(dst []byte) []byte {
 	dst = e.pack(dst)
-	others := *e
-	others.From, others.Replicates, others.Acks, others.ReadIndexes, others.ReadIndexAcks, others.Batches = Sender{}, nil, nil, nil, nil, nil
-	others.Timers = nil
-	if reflect.ValueOf(&others).Elem().IsZero() {
+	if !e.hasCodedMessages() {
 		return dst
 	}
 	for _, m := range e.Fetched {
@@ -115,8 +114,8 @@ func (e *Envelope) Encode(dst []byte) []byte {
 
 // Weight returns the size of the parts of an envelope that can be large.
 func (e *Envelope) Weight() (size int) {
-	for _, m := range e.Replicates {
-		for _, r := range m.Run.Records {
+	for i := range e.Replicates {
+		for _, r := range e.Replicates[i].Run.Records {
 			size += len(r)
 		}
 	}
@@ -136,8 +135,8 @@ func (e *Envelope) Weight() (size int) {
 
 // Decode parses and checks what Encode returned. It keeps nothing of b.
 func Decode(b []byte) (*Envelope, error) {
-	e := new(Envelope)
-	others, err := e.unpack(pages.Clone(b))
+	e := envelopes.Get()
+	others, err := e.unpack(b)
 	if err == nil && len(others) > 0 {
 		err = codec.Decode(others, e)
 	}
@@ -158,8 +157,9 @@ func Decode(b []byte) (*Envelope, error) {
 // An Outbox gathers messages into envelopes until it is flushed.
 type Outbox struct {
 	// From is stamped on each envelope when it is sent.
-	From    Sender
-	parcels []parcel
+	From Sender
+	// spare is the memory of the parcels that were last flushed.
+	parcels, spare []parcel
 }
 
 type parcel struct {
@@ -179,18 +179,20 @@ func (o *Outbox) To(addr string, lane Lane) *Envelope {
 			return p.envelope
 		}
 	}
-	o.parcels = append(o.parcels, parcel{addr, lane, new(Envelope)})
+	o.parcels = append(o.parcels, parcel{addr, lane, envelopes.Get()})
 	return o.parcels[len(o.parcels)-1].envelope
 }
 
 // Flush passes each envelope to send, which may put more in the outbox.
 func (o *Outbox) Flush(send func(addr string, lane Lane, e *Envelope)) {
 	parcels := o.parcels
-	o.parcels = nil
+	o.parcels, o.spare = o.spare, nil
 	for _, p := range parcels {
 		if p.addr != "" {
 			p.envelope.From = o.From
 			send(p.addr, p.lane, p.envelope)
 		}
 	}
+	clear(parcels)
+	o.spare = parcels[:0]
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/reuse"
 )
 
 func TestLargeAnswersGoInEnvelopesOfTheirOwn(t *testing.T) {
@@ -36,7 +37,7 @@ func sample() *Envelope {
 	event := record.New(record.Event, "orders", record.Origin{Producer: 9, Sequence: 4, Floor: 2}, false, []byte("hello"))
 	e := &Envelope{From: Sender{Cluster: 1, Node: 2, Boot: 3, Addr: "a:1"}}
 	e.Heartbeat = &Heartbeat{Sequence: 1, MapVersion: 5, Health: Health{Leads: true}}
-	e.Replicates = []Replicate{{Run: record.Run{Shard: 3, Epoch: 2, First: 7, Records: []record.Record{event}}, Commit: 6, Poll: true}}
+	e.AddReplicate(Replicate{Run: record.Run{Shard: 3, Epoch: 2, First: 7, Records: []record.Record{event}}, Commit: 6, Poll: true})
 	e.Acks = []Ack{{At: at, Synced: 7, Gap: true, Tail: 8}}
 	e.ReadIndexes = []ReadIndex{{At: at, Stamp: 11}}
 	e.ReadIndexAcks = []ReadIndexAck{{ReadIndex: ReadIndex{At: at, Stamp: 12}, Applied: 6, Saved: 4, Ready: true}}
@@ -64,6 +65,37 @@ func TestAnEnvelopeSurvivesEncoding(t *testing.T) {
 		if err != nil || !reflect.DeepEqual(got, e) {
 			t.Fatalf("got %+v, %v", got, err)
 		}
+	}
+}
+
+func TestADecodedEnvelopeKeepsNothingOfItsBytes(t *testing.T) {
+	for _, e := range []*Envelope{sample(), forwardingSample()} {
+		encoded := e.Encode(nil)
+		got, err := Decode(encoded)
+		if clear(encoded); err != nil || !bytes.Equal(got.Encode(nil), e.Encode(nil)) {
+			t.Fatalf("got %+v, %v", got, err)
+		}
+	}
+}
+
+func TestARecycledEnvelopeIsEmptyAndItsRecordsLast(t *testing.T) {
+	t.Cleanup(func() { envelopes = reuse.Pool[Envelope]{} })
+	whole := sample()
+	sent := &Envelope{From: whole.From}
+	sent.Replicates, sent.Acks, sent.ReadIndexes, sent.ReadIndexAcks, sent.Timers = whole.Replicates, whole.Acks, whole.ReadIndexes, whole.ReadIndexAcks, whole.Timers
+	got, err := Decode(sent.Encode(nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept := got.Replicates[0].Run.Records[0]
+	if got.Recycle(); !bytes.Equal(got.Encode(nil), new(Envelope).Encode(nil)) {
+		t.Errorf("the next user would find %+v", got)
+	}
+	if !bytes.Equal(kept, whole.Replicates[0].Run.Records[0]) {
+		t.Errorf("the record is now %q", kept)
+	}
+	if whole.Recycle(); whole.Heartbeat == nil {
+		t.Error("an envelope with other messages was recycled, though their handlers may keep it")
 	}
 }
 

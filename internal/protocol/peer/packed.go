@@ -4,10 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"time"
+	"unique"
 
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/reuse"
 )
 
 // The messages of an open epoch are sent about once for each record or renewal,
@@ -19,7 +22,8 @@ var errPacked = errors.New("malformed packed messages")
 func (e *Envelope) pack(b []byte) []byte {
 	b = pack(b, e.From.Cluster, e.From.History, uint64(e.From.Node), uint64(e.From.Boot), uint64(len(e.From.Addr)))
 	b = pack(append(b, e.From.Addr...), uint64(len(e.Replicates)))
-	for _, m := range e.Replicates {
+	for i := range e.Replicates {
+		m := &e.Replicates[i]
 		b = pack(b, uint64(m.Run.Shard), uint64(m.Run.Epoch), uint64(m.Run.First), uint64(m.Commit), bit(m.Poll), uint64(len(m.Run.Records)))
 		for _, r := range m.Run.Records {
 			b = append(pack(b, uint64(len(r))), r...)
@@ -84,33 +88,49 @@ func (m ReadIndex) pack(b []byte) []byte {
 	return pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(m.Stamp))
 }
 
-// unpack returns what follows the packed messages. The records point into b.
+// unpack returns what follows the packed messages. Neither points into b: the records all point into one copy of it.
 func (e *Envelope) unpack(b []byte) (rest []byte, err error) {
-	u := &unpacker{rest: b}
-	e.From = Sender{Cluster: u.number(), History: u.number(), Node: shardmap.NodeID(u.number()), Boot: shardmap.Boot(u.number()), Addr: string(u.bytes())}
-	e.Replicates = list(u, (*unpacker).replicate)
-	e.Acks = list(u, func(u *unpacker) Ack {
-		return Ack{At: u.at(), Synced: u.offset(), Gap: u.number() != 0, Tail: u.offset()}
-	})
-	e.ReadIndexes = list(u, (*unpacker).probe)
-	e.ReadIndexAcks = list(u, func(u *unpacker) ReadIndexAck {
-		return ReadIndexAck{ReadIndex: u.probe(), Applied: u.offset(), Saved: u.offset(), Ready: u.number() != 0, ForkedIn: record.Epoch(u.number())}
-	})
+	u := unpackers.Get()
+	*u = unpacker{rest: b}
+	e.From = Sender{Cluster: u.number(), History: u.number(), Node: shardmap.NodeID(u.number()), Boot: shardmap.Boot(u.number()), Addr: unique.Make(string(u.borrow())).Value()}
+	for range u.count() {
+		e.unpackReplicate(u)
+	}
+	for range u.count() {
+		e.Acks = append(e.Acks, Ack{At: u.at(), Synced: u.offset(), Gap: u.number() != 0, Tail: u.offset()})
+	}
+	for range u.count() {
+		e.ReadIndexes = append(e.ReadIndexes, u.probe())
+	}
+	for range u.count() {
+		ack := ReadIndexAck{ReadIndex: u.probe(), Applied: u.offset(), Saved: u.offset(), Ready: u.number() != 0, ForkedIn: record.Epoch(u.number())}
+		e.ReadIndexAcks = append(e.ReadIndexAcks, ack)
+	}
 	e.Batches = list(u, (*unpacker).batch)
 	e.Timers = list(u, (*unpacker).timers)
-	return u.rest, u.err
+	if len(u.rest) > 0 {
+		u.own()
+	}
+	rest, err, u.rest = u.rest, u.err, nil
+	unpackers.Put(u)
+	return rest, err
 }
 
-func (u *unpacker) replicate() Replicate {
-	at := u.at()
+func (e *Envelope) unpackReplicate(u *unpacker) {
+	at, first := u.at(), len(e.records)
 	m := Replicate{Run: record.Run{Shard: at.Shard, Epoch: at.Epoch, First: u.offset()}, Commit: u.offset(), Poll: u.number() != 0}
-	m.Run.Records = list(u, func(u *unpacker) record.Record { return u.bytes() })
-	for i, r := range m.Run.Records {
-		if r.Check() != nil || i == len(m.Run.Records)-1 && r.More() {
+	for left := u.count(); left > 0; left-- {
+		r := record.Record(u.bytes())
+		if r.Check() != nil || left == 1 && r.More() {
 			u.rest, u.err = nil, errPacked
+			return
 		}
+		e.records = append(e.records, r)
 	}
-	return m
+	if end := len(e.records); end > first {
+		m.Run.Records = e.records[first:end:end]
+	}
+	e.Replicates = append(e.Replicates, m)
 }
 
 func (u *unpacker) probe() ReadIndex        { return ReadIndex{At: u.at(), Stamp: u.duration()} }
@@ -150,7 +170,11 @@ func bit(set bool) uint64 {
 type unpacker struct {
 	rest []byte
 	err  error
+	// owned is set once rest is a copy, which messages may point into.
+	owned bool
 }
+
+var unpackers reuse.Pool[unpacker]
 
 func (u *unpacker) number() uint64 {
 	n, size := binary.Uvarint(u.rest)
@@ -172,7 +196,20 @@ func (u *unpacker) count() int {
 	return int(n)
 }
 
+func (u *unpacker) own() {
+	if !u.owned {
+		u.rest, u.owned = pages.Clone(u.rest), true
+	}
+}
+
+// bytes reads a length and that many bytes, which the caller may keep.
 func (u *unpacker) bytes() []byte {
+	u.own()
+	return u.borrow()
+}
+
+// borrow is bytes for a caller that keeps nothing.
+func (u *unpacker) borrow() []byte {
 	n := u.count()
 	b := u.rest[:n:n]
 	u.rest = u.rest[n:]

@@ -1,6 +1,8 @@
 package shardlog
 
 import (
+	"slices"
+
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 )
@@ -27,6 +29,7 @@ func (s *Shard) onReplicate(from peer.Sender, m peer.Replicate) {
 	if run.Epoch > s.segment.Epoch {
 		if len(s.early) < maxEarlyRuns {
 			s.log.Count(coverage.RunBeforeMap)
+			m.Run.Records = slices.Clone(run.Records) // The envelope's list is used again.
 			s.early = append(s.early, earlyRun{from, m})
 		}
 		return

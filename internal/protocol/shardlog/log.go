@@ -40,6 +40,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/internal/reuse"
 )
 
 // An App is the state that a shard's records fold into.
@@ -111,8 +112,13 @@ type Log struct {
 	keptBytes int
 	// stuckBytes is how much of pendingBytes is in shards that can't commit, as of the last review.
 	stuckBytes int
-	// syncs has the start of each sync under way, oldest first.
-	syncs []time.Duration
+	// syncs has those under way, oldest first, and stored has the tails that their group commits make durable.
+	syncs  reuse.Queue[pendingSync]
+	stored reuse.Queue[storedTail]
+	// onSync is finishSync, bound once.
+	onSync func()
+	// scratch is the memory for a list of records that is given to the disk or an envelope, which copy it.
+	scratch []record.Record
 
 	// lanes has one for each node that has been a follower.
 	lanes      []*lane
@@ -131,6 +137,7 @@ type Log struct {
 // The shards take up their epochs at the first MapChanged.
 func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp func(*Shard) App) *Log {
 	l := &Log{Config: c, Host: h, detector: d, store: store}
+	l.onSync = l.finishSync
 	seed := h.Rand.Uint64() // Random, and seen only by peers.
 	tables := &dedup.Config{Entries: c.DedupEntries, MaxKeys: c.MaxKeys, KeyLifetime: c.KeyLifetime, Seed: seed, Now: h.Now, Count: h.Count}
 	l.History = history.New(history.Config{
@@ -252,21 +259,37 @@ func (l *Log) Flush() time.Duration {
 	return l.sendProbes()
 }
 
+// A pendingSync is a group commit of so many stored tails and bytes, or else has a done.
+type pendingSync struct {
+	began        time.Duration
+	tails, bytes int
+	done         func()
+}
+
 // sync calls done once everything appended so far is on the disk.
-func (l *Log) sync(done func()) {
-	l.syncs = append(l.syncs, l.Now())
-	l.Disk.Sync(func() {
-		l.syncs = l.syncs[1:]
-		done()
-	})
+func (l *Log) sync(done func()) { l.startSync(pendingSync{done: done}) }
+
+func (l *Log) startSync(p pendingSync) {
+	p.began = l.Now()
+	l.syncs.Push(p)
+	l.Disk.Sync(l.onSync)
+}
+
+// finishSync takes the end of the oldest sync. The disk finishes them in order.
+func (l *Log) finishSync() {
+	if p := l.syncs.Pop(); p.done != nil {
+		p.done()
+	} else {
+		l.finishGroupCommit(p)
+	}
 }
 
 // SyncingSince returns when the oldest sync under way began, or 0.
 func (l *Log) SyncingSince() time.Duration {
-	if len(l.syncs) == 0 {
+	if l.syncs.Len() == 0 {
 		return 0
 	}
-	return l.syncs[0]
+	return l.syncs.At(0).began
 }
 
 // A worklist is a set of shards that keeps the order they were added in, so

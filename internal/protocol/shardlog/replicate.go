@@ -98,23 +98,25 @@ func (s *Shard) follower(from peer.Sender, at peer.At) *follower {
 	return nil
 }
 
+// A storedTail is how far a shard's epoch had been given to the disk when a sync began.
+type storedTail struct {
+	shard *Shard
+	epoch record.Epoch
+	tail  record.Offset
+}
+
 // storeAndSend gives the disk every shard's new records, for one group commit. A
 // writer sends them to its followers meanwhile.
 func (l *Log) storeAndSend() {
-	type stored struct {
-		shard *Shard
-		epoch record.Epoch
-		tail  record.Offset
-	}
-	batch := make([]stored, 0, len(l.dirty.shards))
-	var batchBytes int
+	var commit pendingSync
 	l.dirty.drain(func(s *Shard) {
 		if !s.open() {
 			return
 		}
 		if s.tail < s.window.end() {
-			bytes := s.store()
-			batch, batchBytes = append(batch, stored{s, s.segment.Epoch, s.tail}), batchBytes+bytes
+			commit.bytes += s.store()
+			commit.tails++
+			l.stored.Push(storedTail{s, s.segment.Epoch, s.tail})
 		}
 		if s.writer != nil {
 			s.replicate()
@@ -122,28 +124,35 @@ func (l *Log) storeAndSend() {
 		s.checkInvariants()
 	})
 	l.sendWaiting()
-	if len(batch) == 0 {
-		return
+	if commit.tails > 0 {
+		l.unsyncedBytes += commit.bytes
+		l.startSync(commit)
 	}
-	l.unsyncedBytes += batchBytes
-	began := l.Now()
-	l.sync(func() {
-		l.detector.NoteSync(began)
-		l.unsyncedBytes -= batchBytes
-		for _, b := range batch {
-			b.shard.onSynced(b.epoch, b.tail)
-		}
-	})
+}
+
+func (l *Log) finishGroupCommit(commit pendingSync) {
+	l.detector.NoteSync(commit.began)
+	l.unsyncedBytes -= commit.bytes
+	for range commit.tails {
+		stored := l.stored.Pop()
+		stored.shard.onSynced(stored.epoch, stored.tail)
+	}
 }
 
 // store gives the disk the records of the window that it has not been given, and returns their size.
 func (s *Shard) store() (bytes int) {
-	records, bytes := s.window.records(s.tail, s.window.end(), math.MaxInt)
+	records, bytes := s.window.appendRecords(s.log.scratch, s.tail, s.window.end(), math.MaxInt)
 	if len(records) > 0 {
 		s.log.Disk.Append(record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: s.tail, Records: records})
 		s.tail = s.window.end()
 	}
+	s.log.keepScratch(records)
 	return bytes
+}
+
+func (l *Log) keepScratch(used []record.Record) {
+	clear(used)
+	l.scratch = used[:0]
 }
 
 // replicate sends each follower what it has not been sent, as far as its lane has room.
@@ -161,10 +170,11 @@ func (s *Shard) sendRecords(f *follower) {
 	if !s.canSend(f) || (f.synced < f.sent && s.isStalled(*f)) {
 		return
 	}
-	records, bytes := s.window.records(f.sent, s.tail, min(f.lane.window.Room(), sendBytes))
+	records, bytes := s.window.appendRecords(s.log.scratch, f.sent, s.tail, min(f.lane.window.Room(), sendBytes))
 	f.inFlight += bytes
 	f.lane.window.InFlight += bytes
 	s.send(f, records, false)
+	s.log.keepScratch(records)
 	if f.sent < s.tail {
 		s.log.dirty.add(s)
 	}
@@ -181,8 +191,7 @@ func (s *Shard) canSend(f *follower) bool {
 // send tells a follower the commit, with its next records or with none.
 func (s *Shard) send(f *follower, records []record.Record, poll bool) {
 	run := record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: f.sent, Records: records}
-	e := s.log.ToNode(f.Node, peer.Replication)
-	e.Replicates = append(e.Replicates, peer.Replicate{Run: run, Commit: s.commit, Poll: poll})
+	s.log.ToNode(f.Node, peer.Replication).AddReplicate(peer.Replicate{Run: run, Commit: s.commit, Poll: poll})
 	f.sent, f.told = run.End(), s.commit
 }
 

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/internal/reuse"
 )
 
 // windowSweeps is the least time, in sweeps, that a committed record stays in memory.
@@ -13,47 +15,78 @@ const windowSweeps = int(timing.KeepInMemory / timing.Sweep)
 
 // A window is a replica's newest records, in memory: those not yet committed or
 // synced, and enough before them to resend from and for watchers to resume in.
+//
+// A record shares its memory with other shards' records that came at about the same time: in
+// the writer's slab, or the follower's envelope. Those leave their windows within two trims.
+// One that stays longer is copied, or a few bytes of it would keep all of that memory alive.
 type window struct {
 	start   record.Offset
-	entries []record.Entry
+	entries reuse.Queue[windowEntry]
+	// trimmedAt has the window's end at the last two trims, the earlier first.
+	// detachOld has been through the records below detached.
+	trimmedAt [2]record.Offset
+	detached  record.Offset
 	// settled is what was committed and synced at the last trim.
 	settled record.Offset
 	// postponed counts the trims in a row that have waited for a follower.
 	postponed int
 }
 
-func (w *window) end() record.Offset { return w.start + record.Offset(len(w.entries)) }
+type windowEntry struct {
+	epoch  record.Epoch
+	record record.Record
+}
+
+func (w *window) end() record.Offset { return w.start + record.Offset(w.entries.Len()) }
 
 func (w *window) has(offset record.Offset) bool { return w.start <= offset && offset < w.end() }
 
-func (w *window) at(offset record.Offset) record.Entry { return w.entries[offset-w.start] }
+func (w *window) slot(offset record.Offset) *windowEntry { return w.entries.At(int(offset - w.start)) }
+
+func (w *window) at(offset record.Offset) record.Entry {
+	e := w.slot(offset)
+	return record.Entry{Epoch: e.epoch, Offset: offset, Record: e.record}
+}
 
 func (w *window) add(epoch record.Epoch, records []record.Record) {
 	for _, r := range records {
-		w.entries = append(w.entries, record.Entry{Epoch: epoch, Offset: w.end(), Record: r})
+		w.entries.Push(windowEntry{epoch, r})
 	}
 }
 
 // cut drops the records from end on.
 func (w *window) cut(end record.Offset) {
-	keep := max(end, w.start) - w.start
-	clear(w.entries[keep:])
-	w.entries = w.entries[:keep]
+	w.entries.KeepOldest(int(max(end, w.start) - w.start))
+	w.detached = min(w.detached, w.end())
 }
 
-// records returns whole writes from from on, until to or about maxBytes.
-func (w *window) records(from, to record.Offset, maxBytes int) (records []record.Record, bytes int) {
-	records = make([]record.Record, 0, min(to-from, 1024))
-	for _, e := range w.entries[from-w.start : to-w.start] {
-		records, bytes = append(records, e.Record), bytes+len(e.Record)
-		if bytes >= maxBytes && !e.Record.More() {
+// appendRecords appends whole writes from from on, until to or about maxBytes.
+func (w *window) appendRecords(dst []record.Record, from, to record.Offset, maxBytes int) (_ []record.Record, bytes int) {
+	for offset := from; offset < to; offset++ {
+		r := w.slot(offset).record
+		dst, bytes = append(dst, r), bytes+len(r)
+		if bytes >= maxBytes && !r.More() {
 			break
 		}
 	}
-	return records, bytes
+	return dst, bytes
 }
 
-// read answers q as a disk would.
+// maxDetached keeps a turn short. A shard that has more records than this in
+// one trim's time is busy enough to own a good part of the memory that they share.
+const maxDetached = 1 << 14
+
+// detachOld copies the records that have outlasted two trims.
+func (w *window) detachOld() {
+	from, to := max(w.detached, w.start), min(w.trimmedAt[0], w.end())
+	for offset := from; offset < to && to-from <= maxDetached; offset++ {
+		e := w.slot(offset)
+		e.record = slices.Clone(e.record)
+	}
+	w.detached, w.trimmedAt = to, [2]record.Offset{w.trimmedAt[1], w.end()}
+}
+
+// read answers q as a disk would, with copies: a slow reader is charged only for the records' own size.
 func (w *window) read(q record.Query) record.Page {
 	page := record.Page{Next: q.Start()}
 	for !page.Full(q) {
@@ -69,6 +102,12 @@ func (w *window) read(q record.Query) record.Page {
 		}
 		page.Next = next
 	}
+	copies := pages.Grow(nil, page.Bytes)
+	for i := range page.Entries {
+		e, begin := &page.Entries[i], len(copies)
+		copies = append(copies, e.Record...)
+		e.Record = slices.Clip(copies[begin:])
+	}
 	return page
 }
 
@@ -77,17 +116,16 @@ func (s *Shard) trimWindow() {
 		return
 	}
 	w := &s.window
+	defer w.detachOld()
+	w.entries.Shrink() // Now, while it is fullest.
 	if s.writer != nil && s.keepForFollower() {
 		w.postponed++
 		return
 	}
 	w.postponed = 0
 	if drop := min(w.settled, w.end()); drop > w.start {
-		clear(w.entries[:drop-w.start])
-		w.start, w.entries = drop, w.entries[drop-w.start:]
-	}
-	if len(w.entries) == 0 {
-		w.entries = nil
+		w.entries.DropOldest(int(drop - w.start))
+		w.start = drop
 	}
 	w.settled = min(s.commit, s.synced)
 	if s.writer != nil {
@@ -106,8 +144,8 @@ func (s *Shard) keepForFollower() bool {
 		return false
 	}
 	var bytes int
-	for _, e := range w.entries {
-		bytes += len(e.Record)
+	for i := range w.entries.Len() {
+		bytes += len(w.entries.At(i).record)
 	}
 	if l.keptBytes+bytes > l.PendingBytes {
 		return false

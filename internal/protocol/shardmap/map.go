@@ -148,8 +148,10 @@ func (m *Map) MemberAt(addr string) (Member, bool) {
 
 // Addr returns a member's address, or "" for a node that is not one.
 func (m *Map) Addr(id NodeID) string {
-	member, _ := m.Member(id)
-	return member.Addr
+	if i := m.index(id); i >= 0 {
+		return m.Members[i].Addr
+	}
+	return ""
 }
 
 // Has reports whether id is a member.

@@ -29,11 +29,14 @@ type appender struct {
 	wake    signal
 	janitor signal
 	stopped chan struct{}
-	// synced counts the runs that are synced. It belongs to the goroutine.
+	// synced counts the runs that are synced. It belongs to the goroutine, and so does ready.
 	synced uint64
+	ready  []waiter
 
-	mu      sync.Mutex
-	runs    []record.Run
+	mu   sync.Mutex
+	runs []record.Run
+	// records has the lists of runs, end to end.
+	records []record.Record
 	queued  uint64
 	waiters []waiter
 	// tests are the calls of TestSync that the next commit must reach the disk for, even if
@@ -60,6 +63,9 @@ func (a *appender) append(run record.Run) {
 		return
 	}
 	a.mu.Lock()
+	first := len(a.records)
+	a.records = append(a.records, run.Records...)
+	run.Records = a.records[first:]
 	a.runs = append(a.runs, run)
 	a.queued++
 	a.mu.Unlock()
@@ -87,6 +93,7 @@ func (a *appender) run() {
 	ticker := time.NewTicker(a.log.tick)
 	defer ticker.Stop()
 	var runs []record.Run
+	var records []record.Record
 	for last := false; !last; {
 		select {
 		case <-a.wake:
@@ -96,6 +103,7 @@ func (a *appender) run() {
 		}
 		a.mu.Lock()
 		runs, a.runs = a.runs, runs[:0]
+		records, a.records = a.records, records[:0]
 		test := len(a.tests) > 0
 		for _, done := range a.tests {
 			a.waiters = append(a.waiters, waiter{a.queued, done})
@@ -108,6 +116,7 @@ func (a *appender) run() {
 		}
 		a.commit(runs)
 		clear(runs)
+		clear(records)
 	}
 }
 
@@ -161,23 +170,20 @@ func batchLength(runs []record.Run) int {
 	return len(runs)
 }
 
-// release posts, as one callback, the waiters whose runs are synced.
+// release posts the waiters whose runs are synced.
 func (a *appender) release() {
 	a.mu.Lock()
 	n := 0
 	for n < len(a.waiters) && a.waiters[n].after <= a.synced {
 		n++
 	}
-	ready := slices.Clone(a.waiters[:n])
+	a.ready = append(a.ready[:0], a.waiters[:n]...)
 	a.waiters = slices.Delete(a.waiters, 0, n)
 	a.mu.Unlock()
-	if n > 0 {
-		a.log.deliver(func() {
-			for _, w := range ready {
-				w.done()
-			}
-		})
+	for _, w := range a.ready {
+		a.log.deliver(w.done)
 	}
+	clear(a.ready)
 }
 
 // writeBatch writes and syncs runs, and only then lets them be seen. If they begin

@@ -104,6 +104,7 @@ func (d *Disk) SaveCluster(cluster uint64, done func()) {
 }
 
 func (d *Disk) Append(run record.Run) {
+	run.Records = slices.Clone(run.Records)
 	d.unsynced = append(d.unsynced, run)
 	d.driver.Queued(run)
 }
