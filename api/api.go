@@ -140,6 +140,12 @@ func (r *Request) IsOrderedWithWrites() bool {
 // IsFlowControl reports whether r is a subscription's credit or cancellation, which gets no answer.
 func (r *Request) IsFlowControl() bool { return r.Cancel || r.Credit > 0 || len(r.DropParts) > 0 }
 
+// These follow a state machine's name, in the operations by which a backup reads it and a restore writes it.
+const (
+	ExportSuffix = ".export"
+	ImportSuffix = ".import"
+)
+
 // SessionPreamble opens a session's connection.
 const SessionPreamble = "TLCLIENT"
 

@@ -17,3 +17,8 @@ func (f *Filter) HasState() bool {
 
 // Shards returns how many shards the subscription follows.
 func (s *Subscribe) Shards() int { return max(len(s.GetParts()), 1) }
+
+// MarkFor returns the progress mark at next that r, which has advances, stands for in one of its parts.
+func (r *Response) MarkFor(next uint64) *Response {
+	return &Response{Next: next, StalenessUs: r.StalenessUs, ExpiryHeld: r.ExpiryHeld, ExpiryHeldReason: r.ExpiryHeldReason, History: r.History}
+}

@@ -1332,11 +1332,16 @@ type WatchRequest struct {
 	//	*WatchRequest_Service
 	//	*WatchRequest_Prefix
 	//	*WatchRequest_Shard
+	//	*WatchRequest_Streams
 	Source isWatchRequest_Source `protobuf_oneof:"source"`
 	// Empty starts now: a service with a SNAPSHOT, a prefix with a SNAPSHOT of each
 	// shard, and the others with a PROGRESS. A service or a prefix takes only a
 	// cursor that came from the same service or prefix.
-	After         string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	After string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	// For prefix and streams, whose cursors have an offset for every shard: most events then have a cursor of
+	// about ten bytes, which begins with a dot. Add such a one to the end of the cursor that you hold, and let
+	// any other replace it. It is off because it takes that rule. Set it for a busy watch (journal/prefix-subscriptions.md).
+	ShortCursors  bool `protobuf:"varint,7,opt,name=short_cursors,json=shortCursors,proto3" json:"short_cursors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,11 +1419,27 @@ func (x *WatchRequest) GetShard() uint32 {
 	return 0
 }
 
+func (x *WatchRequest) GetStreams() string {
+	if x != nil {
+		if x, ok := x.Source.(*WatchRequest_Streams); ok {
+			return x.Streams
+		}
+	}
+	return ""
+}
+
 func (x *WatchRequest) GetAfter() string {
 	if x != nil {
 		return x.After
 	}
 	return ""
+}
+
+func (x *WatchRequest) GetShortCursors() bool {
+	if x != nil {
+		return x.ShortCursors
+	}
+	return false
 }
 
 type isWatchRequest_Source interface {
@@ -1442,6 +1463,11 @@ type WatchRequest_Shard struct {
 	Shard uint32 `protobuf:"varint,4,opt,name=shard,proto3,oneof"`
 }
 
+type WatchRequest_Streams struct {
+	// Every stream whose name starts with this, on all shards.
+	Streams string `protobuf:"bytes,6,opt,name=streams,proto3,oneof"`
+}
+
 func (*WatchRequest_Stream) isWatchRequest_Source() {}
 
 func (*WatchRequest_Service) isWatchRequest_Source() {}
@@ -1449,6 +1475,8 @@ func (*WatchRequest_Service) isWatchRequest_Source() {}
 func (*WatchRequest_Prefix) isWatchRequest_Source() {}
 
 func (*WatchRequest_Shard) isWatchRequest_Source() {}
+
+func (*WatchRequest_Streams) isWatchRequest_Source() {}
 
 // An Event is one step of a read or a watch.
 type Event struct {
@@ -3832,13 +3860,15 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12!\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04R\vstalenessMs\x12\x18\n" +
 	"\ahorizon\x182 \x01(\x04R\ahorizon\x12/\n" +
-	"\x14start_may_be_trimmed\x183 \x01(\bR\x11startMayBeTrimmed\"\x96\x01\n" +
+	"\x14start_may_be_trimmed\x183 \x01(\bR\x11startMayBeTrimmed\"\xd7\x01\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
 	"\x06prefix\x18\x03 \x01(\tH\x00R\x06prefix\x12\x16\n" +
-	"\x05shard\x18\x04 \x01(\rH\x00R\x05shard\x12\x14\n" +
-	"\x05after\x18\x05 \x01(\tR\x05afterB\b\n" +
+	"\x05shard\x18\x04 \x01(\rH\x00R\x05shard\x12\x1a\n" +
+	"\astreams\x18\x06 \x01(\tH\x00R\astreams\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\tR\x05after\x12#\n" +
+	"\rshort_cursors\x18\a \x01(\bR\fshortCursorsB\b\n" +
 	"\x06source\"\xaf\x06\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
@@ -4245,6 +4275,7 @@ func file_api_tideline_proto_init() {
 		(*WatchRequest_Service)(nil),
 		(*WatchRequest_Prefix)(nil),
 		(*WatchRequest_Shard)(nil),
+		(*WatchRequest_Streams)(nil),
 	}
 	file_api_tideline_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[17].OneofWrappers = []any{}

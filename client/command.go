@@ -3,8 +3,12 @@ package client
 import (
 	"bytes"
 	"context"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // Command makes a write that the nodes' table of operations has, and this package has no method for.
@@ -27,4 +31,63 @@ func (c *Client) Query(ctx context.Context, operation, name string, args []byte)
 	}
 	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: &api.Filter{Name: name}, Command: &api.Command{Operation: operation, Args: bytes.Clone(args)}})
 	return r.Response.GetResult(), r.Err
+}
+
+// WatchState watches a name in a state machine that this package has no method for, or with byPrefix
+// every name that starts with it. Each Snapshot and Resync has State, and each change is a Changed.
+func (c *Client) WatchState(ctx context.Context, machine, name string, byPrefix bool, o WatchOptions) (*Watcher, error) {
+	filter := &api.Filter{Kind: api.Filter_STATE, Machine: machine, Name: name}
+	if byPrefix {
+		filter.Kind = api.Filter_STATE_PREFIX
+	}
+	return c.watch(ctx, filter, 0, o)
+}
+
+// ExportState is for a backup. It returns the next page of a state machine's entries in a
+// shard, whose names come after one. An empty page is the last.
+func (c *Client) ExportState(ctx context.Context, machine string, shard uint32, after string) (page []*api.BackupPart_State, _ error) {
+	rest, err := c.queryShard(ctx, shard, machine+api.ExportSuffix, "", []byte(after))
+	for err == nil && len(rest) > 0 {
+		encoded, size := protowire.ConsumeBytes(rest)
+		if size < 0 {
+			return nil, protowire.ParseError(size)
+		}
+		entry := &api.BackupPart_State{Machine: machine, Shard: shard}
+		page, rest, err = append(page, entry), rest[size:], entry.UnmarshalVT(encoded)
+	}
+	return page, err
+}
+
+// ImportState is for a restore. It stores an entry that ExportState returned in another cluster.
+func (c *Client) ImportState(ctx context.Context, entry *api.BackupPart_State) error {
+	args, _ := entry.MarshalVT() // It can't fail.
+	return c.commandShard(ctx, entry.Shard, entry.Machine+api.ImportSuffix, entry.Name, args)
+}
+
+// queryShard is Query for a shard that the name doesn't decide.
+func (c *Client) queryShard(ctx context.Context, shard uint32, operation, name string, args []byte) ([]byte, error) {
+	lookup := &api.Lookup{Filter: &api.Filter{Name: name}, Command: &api.Command{Operation: operation, Args: args}}
+	r := c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
+		return c.session.Lookup(shard, lookup, deadline, done)
+	})
+	return r.Response.GetResult(), r.Err
+}
+
+// commandShard is the same for Command.
+func (c *Client) commandShard(ctx context.Context, shard uint32, operation, name string, args []byte) error {
+	w := &api.Write{Name: name, Command: &api.Command{Operation: operation, Args: args}}
+	return c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
+		return c.session.WriteTo(shard, w, deadline, done)
+	}).Err
+}
+
+func (c *Client) callShard(ctx context.Context, shard uint32, start func(time.Duration, func(clientcore.Result)) clientcore.Op) clientcore.Result {
+	deadline, err := c.begin(ctx)
+	if err == nil {
+		err = c.checkShard(shard)
+	}
+	if err != nil {
+		return clientcore.Result{Err: err}
+	}
+	return c.await(ctx, func(done func(clientcore.Result)) clientcore.Op { return start(deadline, done) })
 }

@@ -21,10 +21,10 @@ import (
 type Cursor string
 
 func sourceOf(filter *api.Filter) place.Source {
-	if filter.Kind != api.Filter_SERVICE && filter.Kind != api.Filter_PREFIX {
+	if !filter.HasState() {
 		return place.LogSource
 	}
-	hash := crc32.ChecksumIEEE(append([]byte{byte(filter.Kind)}, filter.Name...))
+	hash := crc32.ChecksumIEEE(append([]byte{byte(filter.Kind)}, filter.Machine+filter.Name...))
 	return max(place.Source(hash), place.LogSource+1)
 }
 
@@ -89,6 +89,8 @@ func (c Cluster) offsets(cursor Cursor, want place.Source, first uint32, count i
 	return p.Next, nil
 }
 
+var errNotBegun = fmt.Errorf("%w: it is from a watch that had not read its snapshot, and can only resume that", ErrBadCursor)
+
 // offset returns where a cursor goes on in one shard's log.
 func (c Cluster) offset(cursor Cursor, shard uint32) (uint64, error) {
 	next, err := c.offsets(cursor, place.LogSource, shard, 1)
@@ -96,7 +98,7 @@ func (c Cluster) offset(cursor Cursor, shard uint32) (uint64, error) {
 		return 0, err
 	}
 	if next[0] == place.NotBegun {
-		return 0, fmt.Errorf("%w: it is from a watch that had not read its snapshot, and can only resume that", ErrBadCursor)
+		return 0, errNotBegun
 	}
 	return next[0], nil
 }

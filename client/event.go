@@ -29,9 +29,11 @@ const (
 	Resync
 	// Progress says that nothing has been missed in one shard, and moves the cursor.
 	Progress
+	// Changed is a record of a state machine. Only WatchState yields these.
+	Changed
 )
 
-var eventTypeNames = [...]string{"event", "registered", "updated", "deregistered", "expired", "snapshot", "resync", "progress"}
+var eventTypeNames = [...]string{"event", "registered", "updated", "deregistered", "expired", "snapshot", "resync", "progress", "changed"}
 
 func (t EventType) String() string {
 	if int(t) >= len(eventTypeNames) {
@@ -69,6 +71,8 @@ type Event struct {
 	Unsure bool
 	// Instances, in a Snapshot or Resync, replace all that are known of Shard.
 	Instances []Instance
+	// State is in place of Instances, for WatchState.
+	State [][]byte
 	// Staleness is set in a Snapshot, Resync or Progress. It reflects every write
 	// that was acknowledged more than this long before Watcher.Next returned it.
 	// It is UnknownStaleness until a resumed watch has caught up.
@@ -98,7 +102,7 @@ func (e Event) UnixMs() int64 {
 }
 
 func (e Event) next() uint64 {
-	if e.Type >= Snapshot {
+	if e.Type >= Snapshot && e.Type <= Progress {
 		return e.Offset
 	}
 	return e.Offset + 1
@@ -112,6 +116,8 @@ func (c *Client) decodeEntry(shard uint32, history uint64, entry *api.Entry) (Ev
 		if e.Headers = api.DecodeHeaders(entry.Headers); entry.TimeMs != 0 {
 			e.Time = time.UnixMilli(entry.TimeMs)
 		}
+	case entry.Kind == api.Entry_COMMAND:
+		e.Type, e.Data = Changed, slices.Clip(entry.Data)
 	case entry.Kind < 0 || entry.Kind > api.Entry_EXPIRED:
 		return Event{}, fmt.Errorf("shard %d, offset %d: unknown kind of record %d; upgrade this client", shard, entry.Offset, entry.Kind)
 	default:

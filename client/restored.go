@@ -10,7 +10,7 @@ import (
 
 // concerns reports whether a reader with this filter has missed something.
 func concerns(m place.Missed, filter *api.Filter) bool {
-	return m >= place.MissedEvents || m == place.MissedRegistry && filter.Kind != api.Filter_STREAM
+	return m >= place.MissedEvents || m == place.MissedRegistry && filter.Kind != api.Filter_STREAM && filter.Kind != api.Filter_STREAMS
 }
 
 var errMissed = fmt.Errorf("%w: the cursor comes from a backup, which lacks some records after it", ErrTrimmed)
@@ -20,8 +20,15 @@ var errMissed = fmt.Errorf("%w: the cursor comes from a backup, which lacks some
 // unless it is of a stream. If events after it were overtaken, that goes for a stream too.
 // Any watch of a service or a prefix takes it.
 func (c Cluster) RestoredCursor(shard uint32, next uint64, overtaken bool) Cursor {
-	p := place.Place{Cluster: c.ID, First: shard, Next: make([]uint64, 1), Missed: place.MissedRegistry}
-	p.Set(0, c.History, next)
+	return c.RestoredCursorOf(shard, []uint64{next}, overtaken)
+}
+
+// RestoredCursorOf is RestoredCursor with an offset for each shard from first on.
+func (c Cluster) RestoredCursorOf(first uint32, nexts []uint64, overtaken bool) Cursor {
+	p := place.Place{Cluster: c.ID, First: first, Next: make([]uint64, len(nexts)), Missed: place.MissedRegistry}
+	for i, next := range nexts {
+		p.Set(i, c.History, next)
+	}
 	if overtaken {
 		p.Missed = place.MissedEvents
 	}
@@ -52,9 +59,15 @@ func (w *Watcher) resumeAfter(cursor Cursor, filter *api.Filter) (err error) {
 		return err
 	}
 	w.place.Histories = p.Histories
-	if !w.registry && w.place.Missed != place.MissedNothing {
-		resync := delivery{}
-		resync.Response, resync.AsOf = &api.Response{Restart: api.Restart_RESTART_RESYNC, Next: w.place.Next[0], History: p.History(0)}, -UnknownStaleness
+	if filter.Kind == api.Filter_STREAMS && slices.Contains(w.place.Next, place.NotBegun) {
+		return errNotBegun
+	}
+	if w.registry || w.place.Missed == place.MissedNothing {
+		return nil
+	}
+	for i, next := range w.place.Next {
+		resync := delivery{feed: i}
+		resync.Response, resync.AsOf = &api.Response{Restart: api.Restart_RESTART_RESYNC, Next: next, History: p.History(i)}, -UnknownStaleness
 		w.queue.push(resync)
 	}
 	return nil

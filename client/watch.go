@@ -13,10 +13,10 @@ import (
 	"github.com/harborline/tideline/internal/place"
 )
 
-// The default of WatchOptions.BufferBytes, and the least that a shard gets of it.
+// The default of WatchOptions.BufferBytes, and the least that counts.
 const (
-	defaultBuffer  = 4 << 20
-	minShardBuffer = 4 << 10
+	defaultBuffer = 4 << 20
+	minBuffer     = 4 << 10
 )
 
 // WatchOptions adjusts a watch. The zero value is fine.
@@ -42,15 +42,17 @@ type WatchOptions struct {
 //
 // A watcher that is not read holds a bounded buffer and delays nobody.
 type Watcher struct {
-	client   *Client
-	registry bool          // it begins with snapshots
-	wake     chan struct{} // the queue or err may have changed
-	begun    chan struct{} // closed when every shard has answered, or on an error
+	client    *Client
+	registry  bool          // it begins with snapshots
+	ofMachine bool          // those are a state machine's, and not the registry's
+	wake      chan struct{} // the queue or err may have changed
+	begun     chan struct{} // closed when every shard has answered, or on an error
 
 	// room is nil except in a gateway.
 	room access.Room
 
 	// Only Next and Cursor touch these, once the watch has begun.
+	trail   place.Trail   // for ShortCursor
 	place   place.Place   // after what Next has returned
 	answer  *api.Response // the delivery that Next is reading
 	entries []*api.Entry  // what is left of it
@@ -59,20 +61,26 @@ type Watcher struct {
 	reading int           // what that delivery has taken of room
 
 	// Guarded by the client's lock.
-	feeds   []feed // one for each shard, from place.first
-	queue   queue[delivery]
-	pending int // feeds that must answer before the watch has begun
-	err     error
+	subscription subscription
+	feeds        []feed // one for each shard, from place.first
+	queue        queue[delivery]
+	pending      int // feeds that must answer before the watch has begun
+	err          error
 	// done is of the context that signals wake, until unhook is called.
 	done   <-chan struct{}
 	unhook func() bool
 }
 
-// A feed is a watcher's subscription to one shard.
+// A subscription is to one shard, or to all.
+type subscription interface {
+	Consumed(cost int)
+	Cancel()
+}
+
+// A feed is what a watcher has had from one shard.
 type feed struct {
-	subscription *clientcore.Subscription
-	answered     bool
-	mark         int // the ticket of its last delivery, if that is a progress mark
+	answered bool
+	mark     int // the ticket of its last delivery, if that is a progress mark
 }
 
 type delivery struct {
@@ -92,6 +100,16 @@ func (c *Client) WatchStream(ctx context.Context, stream string, o WatchOptions)
 		return nil, err
 	}
 	return c.watch(ctx, &api.Filter{Kind: api.Filter_STREAM, Name: stream}, 0, o)
+}
+
+// WatchStreams watches the events of every stream whose name starts with prefix, which may be empty.
+// It needs the right to read only that prefix. Each stream's events are in order, and each shard has
+// its own Resync and Progress events. Watcher.Cursor is the one cursor for all of them.
+func (c *Client) WatchStreams(ctx context.Context, prefix string, o WatchOptions) (*Watcher, error) {
+	if err := checkPrefix(prefix); err != nil {
+		return nil, err
+	}
+	return c.watch(ctx, &api.Filter{Kind: api.Filter_STREAMS, Name: prefix}, 0, o)
 }
 
 // WatchService watches the instances of a service. See also View.
@@ -123,18 +141,18 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 		return nil, err
 	}
 	count := 1
-	switch filter.Kind {
-	case api.Filter_SHARD:
+	switch {
+	case filter.Kind == api.Filter_SHARD:
 		if err := c.checkShard(shard); err != nil {
 			return nil, err
 		}
-	case api.Filter_PREFIX:
+	case filter.SpansShards():
 		count = c.cluster.Shards
 	default:
 		shard = c.cluster.ShardOf(filter.Name)
 	}
 	w := &Watcher{
-		client: c, room: access.RoomOf(ctx), registry: filter.Kind == api.Filter_SERVICE || filter.Kind == api.Filter_PREFIX,
+		client: c, room: access.RoomOf(ctx), registry: filter.HasState(), ofMachine: filter.Machine != "",
 		wake: make(chan struct{}, 1), begun: make(chan struct{}), unhook: func() bool { return false },
 		place: place.Place{Cluster: c.cluster.ID, Source: sourceOf(filter), First: shard}, feeds: make([]feed, count),
 	}
@@ -143,8 +161,7 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 	} else if err := w.resumeAfter(o.After, filter); err != nil {
 		return nil, err
 	}
-	window := max(cmp.Or(o.BufferBytes, defaultBuffer)/count, minShardBuffer)
-	if err := w.subscribe(clientcore.WatchConfig{Filter: filter, Window: window, Follower: o.Follower}); err != nil {
+	if err := w.subscribe(filter, o); err != nil {
 		return nil, err
 	}
 	if o.After != "" {
@@ -176,20 +193,31 @@ func (w *Watcher) stopWaiting() {
 	}
 }
 
-func (w *Watcher) subscribe(config clientcore.WatchConfig) error {
+func (w *Watcher) subscribe(filter *api.Filter, o WatchOptions) error {
 	c := w.client
 	if err := c.lock(); err != nil {
 		return err
 	}
 	defer c.unlock()
-	for i, next := range w.place.Next {
-		config.Shard, config.From = w.place.First+uint32(i), nil
-		if next != place.NotBegun {
-			config.From, config.History = &next, new(w.place.History(i))
-		}
-		w.feeds[i].subscription = c.session.Subscribe(config, func(d clientcore.Delivery) { w.deliver(delivery{Delivery: d, feed: i}) })
+	window := max(cmp.Or(o.BufferBytes, defaultBuffer), minBuffer)
+	deliver := func(d clientcore.Delivery) { w.deliver(delivery{Delivery: d, feed: int(d.Shard - w.place.First)}) }
+	if filter.SpansShards() {
+		w.subscription = c.session.SubscribePrefix(clientcore.PrefixConfig{Filter: filter, Start: w.start, Window: window, Follower: o.Follower}, deliver)
+		return nil
 	}
+	config := clientcore.WatchConfig{Shard: w.place.First, Filter: filter, Window: window, Follower: o.Follower}
+	config.From, config.History = w.start(config.Shard)
+	w.subscription = c.session.Subscribe(config, deliver)
 	return nil
+}
+
+// start returns where the watch begins in a shard, or nil for now.
+func (w *Watcher) start(shard uint32) (from, history *uint64) {
+	i := int(shard - w.place.First)
+	if w.place.Next[i] == place.NotBegun {
+		return nil, nil
+	}
+	return new(w.place.Next[i]), new(w.place.History(i))
 }
 
 func (w *Watcher) awaitStart(ctx context.Context) error {
@@ -247,9 +275,7 @@ func (w *Watcher) deliver(d delivery) {
 func (w *Watcher) end(err error) {
 	w.err = cmp.Or(w.err, err)
 	w.unhook()
-	for _, f := range w.feeds {
-		f.subscription.Cancel()
-	}
+	w.subscription.Cancel()
 	w.stopWaiting()
 	signal(w.wake)
 }
@@ -284,7 +310,7 @@ func (w *Watcher) take(ctx context.Context) (delivery, error) {
 	for {
 		c.mu.Lock()
 		if d, ok := w.queue.pop(); ok {
-			w.feeds[d.feed].subscription.Consumed(d.Cost)
+			w.subscription.Consumed(d.Cost)
 			c.unlock()
 			return d, nil
 		}
@@ -327,7 +353,11 @@ func (w *Watcher) decodeNotice(d clientcore.Delivery) (e Event, err error) {
 		if r.Restart == api.Restart_RESTART_FIRST && w.place.Missed == place.MissedNothing {
 			e.Type = Snapshot
 		}
-		e.Instances, err = decodeSnapshot(r.Snapshot)
+		if w.ofMachine {
+			e.State = r.Snapshot
+		} else {
+			e.Instances, err = decodeSnapshot(r.Snapshot)
+		}
 	}
 	e.AsOf = w.client.born.Add(d.AsOf)
 	e.Staleness = min(w.client.now()-d.AsOf, UnknownStaleness)
@@ -346,8 +376,10 @@ func (w *Watcher) yield(e Event, err error) (Event, error) {
 		w.client.recycle(w.answer)
 		w.answer, w.entries = nil, nil
 	}
-	w.place.Set(int(e.Shard-w.place.First), e.history, e.next())
-	if w.place.Missed != place.MissedNothing && !slices.Contains(w.place.Next, place.NotBegun) {
+	i := int(e.Shard - w.place.First)
+	w.trail.Moved(i, e.history == w.place.History(i) && w.place.Missed == place.MissedNothing)
+	w.place.Set(i, e.history, e.next())
+	if w.place.Missed != place.MissedNothing && !slices.Contains(w.place.Next, place.NotBegun) && (w.registry || i == len(w.feeds)-1) {
 		w.place.Missed = place.MissedNothing // Every shard has said Resync.
 	}
 	return e, nil
@@ -356,6 +388,12 @@ func (w *Watcher) yield(e Event, err error) (Event, error) {
 // Cursor returns the cursor after the last event that Next returned. A watch that
 // resumes from it misses nothing, not even a Snapshot that had yet to be returned.
 func (w *Watcher) Cursor() Cursor { return Cursor(w.place.String()) }
+
+// ShortCursor is Cursor for those who send or store a cursor with every event of a watch by prefix,
+// where a whole one has an offset for each shard. Call it once after each Next. A result that begins with
+// a dot has about ten bytes, and is to be added to the end of the cursor so far. Any other replaces that.
+// The sum is a cursor like any other, and at most five times as long as a whole one.
+func (w *Watcher) ShortCursor() Cursor { return Cursor(w.trail.Next(w.place)) }
 
 // Close ends the watch. Next soon returns ErrClosed. Any goroutine may call it.
 func (w *Watcher) Close() { w.abort(ErrClosed) }

@@ -91,6 +91,8 @@ func (c secureCluster) sessionWays() (ways []way) {
 	add("watch stream", readsApp, func(cl *client.Client) error { return first(ctx)(cl.WatchStream(ctx, "app/s", watch)) })
 	add("watch prefix", readsApp, func(cl *client.Client) error { return first(ctx)(cl.WatchPrefix(ctx, "app/", watch)) })
 	add("watch wider prefix", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchPrefix(ctx, "ap", watch)) })
+	add("watch streams", readsApp, func(cl *client.Client) error { return first(ctx)(cl.WatchStreams(ctx, "app/", watch)) })
+	add("watch more streams", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchStreams(ctx, "ap", watch)) })
 	add("watch shard", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchShard(ctx, 0, watch)) })
 	add("status", runsAll, func(cl *client.Client) error { return errOf(cl.Status(ctx)) })
 	add("accept loss", runsAll, func(cl *client.Client) error { return cl.AcceptLoss(ctx, nil, client.LossOptions{}) })
@@ -127,6 +129,7 @@ func (c secureCluster) grpcWays() (ways []way) {
 		return errOf(s.Append(ctx, &api.AppendRequest{Stream: "app/s", Events: [][]byte{{1}}}))
 	})
 	add("watch prefix", readsApp, watch(&api.WatchRequest{Source: &api.WatchRequest_Prefix{Prefix: "app/"}}))
+	add("watch streams", readsApp, watch(&api.WatchRequest{Source: &api.WatchRequest_Streams{Streams: "app/"}}))
 	add("watch shard", readsAll, watch(&api.WatchRequest{Source: &api.WatchRequest_Shard{}}))
 	add("backup", runsAll, func(ctx context.Context, s api.TidelineClient) error {
 		stream, err := s.Backup(ctx, &api.BackupRequest{})

@@ -50,7 +50,7 @@ func (r *Rights) Call(request any) error {
 	case *api.DiscoverRequest:
 		return r.Need(Read, q.GetService()+q.GetPrefix())
 	case *api.WatchRequest:
-		return r.Need(Read, q.GetStream()+q.GetService()+q.GetPrefix())
+		return r.Need(Read, q.GetStream()+q.GetStreams()+q.GetService()+q.GetPrefix())
 	}
 	return r.Need(Admin, "")
 }

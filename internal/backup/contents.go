@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -17,6 +18,8 @@ type Contents struct {
 	Events, Bytes uint64
 	Cursors       []*api.BackupPart_SavedCursor
 	Fences        []client.KeptFence
+	// States has the entries of the other state machines.
+	States []*api.BackupPart_State
 	// Losses counts the stretches of which the cluster itself had no copy left,
 	// and Unaccepted those of them that no operator had given up.
 	Losses, Unaccepted int
@@ -51,8 +54,10 @@ func (c *Contents) add(part *api.BackupPart) error {
 	case header != nil && !begun && header.Shards <= api.MaxShards: // A damaged one must not take all memory.
 		c.Cluster, c.Shards, c.Began = header.Cluster, header.Shards, time.UnixMilli(header.UnixMs)
 		c.shards = make([]shardContents, header.Shards)
-	case cursor != nil && cursor.Shard < c.Shards:
+	case cursor != nil && cursor.Shard < c.Shards && (cursor.Nexts == nil || len(cursor.Nexts) == int(c.Shards)):
 		c.Cursors = append(c.Cursors, cursor)
+	case part.GetState() != nil && c.hasShardsOf(part.GetState()):
+		c.States = append(c.States, part.GetState())
 	case part.GetFence() != nil && begun:
 		c.Fences = append(c.Fences, client.KeptFenceOf(part.GetFence()))
 	case page != nil && page.Shard < c.Shards:
@@ -63,6 +68,10 @@ func (c *Contents) add(part *api.BackupPart) error {
 		return fmt.Errorf("%w: its parts don't fit together", ErrDamaged)
 	}
 	return nil
+}
+
+func (c *Contents) hasShardsOf(s *api.BackupPart_State) bool {
+	return s.Shard < c.Shards && !slices.ContainsFunc(s.Places, func(p *api.BackupPart_Place) bool { return p.Shard >= c.Shards })
 }
 
 func (c *Contents) addPage(page *api.BackupPart_Page) {

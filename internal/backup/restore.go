@@ -91,6 +91,9 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 		err = r.saveCursors(ctx)
 	}
 	if err == nil {
+		err = r.importStates(ctx)
+	}
+	if err == nil {
 		err = r.raiseFences(ctx)
 	}
 	if err == nil {
@@ -140,20 +143,20 @@ type restoring struct {
 	result   Restored
 }
 
-// A restoringShard moves each saved cursor to just after the new copy of the last
-// event that it had passed. The new offsets are pointers, because they are handed
+// A restoringShard moves each place that a cursor or a state refers to, to just after the new copy of
+// the last event that it had passed. The new offsets are pointers, because they are handed
 // out as events are sent, and filled in as those are acknowledged.
 type restoringShard struct {
-	// ahead has the cursors that the events sent so far have not reached, in order.
-	ahead []*api.BackupPart_SavedCursor
-	moved map[*api.BackupPart_SavedCursor]*uint64
+	// ahead has the old offsets that the events sent so far have not reached, in order.
+	ahead []uint64
+	moved map[uint64]*uint64
 	// next is the offset after the last event that was sent.
 	next *uint64
 }
 
-// reach moves the cursors that go on at or before an old offset.
+// reach moves the places at or before an old offset.
 func (s *restoringShard) reach(offset uint64) {
-	for ; len(s.ahead) > 0 && s.ahead[0].GetNext() <= offset; s.ahead = s.ahead[1:] {
+	for ; len(s.ahead) > 0 && s.ahead[0] <= offset; s.ahead = s.ahead[1:] {
 		s.moved[s.ahead[0]] = s.next
 	}
 }
@@ -161,22 +164,39 @@ func (s *restoringShard) reach(offset uint64) {
 func newRestoring(c *client.Client, cluster client.Cluster, contents *Contents, unsure Unsure, floor uint64) *restoring {
 	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: unsure, result: Restored{Cluster: cluster.ID, Floor: floor}}
 	r.room = semaphore.NewWeighted(bytesInFlight)
-	for range contents.Shards {
-		r.shards = append(r.shards, restoringShard{moved: make(map[*api.BackupPart_SavedCursor]*uint64), next: new(floor)})
+	var places []*api.BackupPart_Place
+	for _, cursor := range contents.Cursors {
+		places = append(places, placesOf(cursor)...)
 	}
-	byOffset := func(a, b *api.BackupPart_SavedCursor) int { return cmp.Compare(a.GetNext(), b.GetNext()) }
-	for _, cursor := range slices.SortedStableFunc(slices.Values(contents.Cursors), byOffset) {
-		if cursor.Next != nil && r.overtaken(cursor) {
-			r.result.OvertakenCursors = append(r.result.OvertakenCursors, cursor.Name)
-		}
-		r.shards[cursor.Shard].ahead = append(r.shards[cursor.Shard].ahead, cursor)
+	for _, state := range contents.States {
+		places = append(places, state.Places...)
+	}
+	slices.SortFunc(places, func(a, b *api.BackupPart_Place) int { return cmp.Compare(a.Next, b.Next) })
+	for range contents.Shards {
+		r.shards = append(r.shards, restoringShard{moved: map[uint64]*uint64{}, next: new(floor)})
+	}
+	for _, p := range places {
+		r.shards[p.Shard].ahead = append(r.shards[p.Shard].ahead, p.Next)
 	}
 	return r
 }
 
-// overtaken reports whether the backup may lack an event after a cursor.
-func (r *restoring) overtaken(cursor *api.BackupPart_SavedCursor) bool {
-	return cursor.Overtaken || cursor.Next == nil || *cursor.Next < r.contents.shards[cursor.Shard].wholeFrom
+func placesOf(cursor *api.BackupPart_SavedCursor) (places []*api.BackupPart_Place) {
+	if cursor.Nexts == nil {
+		return []*api.BackupPart_Place{{Shard: cursor.Shard, Next: cursor.GetNext()}}
+	}
+	for shard, next := range cursor.Nexts {
+		places = append(places, &api.BackupPart_Place{Shard: uint32(shard), Next: next})
+	}
+	return places
+}
+
+// moved returns where an old place is now, and whether the backup may lack an event after it.
+// All events must have been acknowledged.
+func (r *restoring) moved(shard uint32, old uint64) (next uint64, overtaken bool) {
+	s := &r.shards[shard]
+	s.reach(math.MaxUint64)
+	return *s.moved[old], old < r.contents.shards[shard].wholeFrom
 }
 
 // appendEvents keeps as many appends in flight as there is room for. One client's
@@ -250,16 +270,24 @@ const cursorsInFlight = 32
 func (r *restoring) saveCursors(ctx context.Context) error {
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(cursorsInFlight)
-	for _, shard := range r.shards {
-		shard.reach(math.MaxUint64)
-		for old, next := range shard.moved {
-			cursor := r.cluster.RestoredCursor(old.Shard, *next, r.overtaken(old))
-			saving.Go(func() error {
-				_, err := r.client.SaveCursor(ctx, old.Name, cursor)
-				return err
-			})
-			r.result.Cursors++
+	byOffset := func(a, b *api.BackupPart_SavedCursor) int { return cmp.Compare(a.GetNext(), b.GetNext()) }
+	for _, old := range slices.SortedStableFunc(slices.Values(r.contents.Cursors), byOffset) {
+		var nexts []uint64
+		overtaken := old.Overtaken
+		for _, p := range placesOf(old) {
+			next, lacks := r.moved(p.Shard, p.Next)
+			nexts, overtaken = append(nexts, next), overtaken || lacks
 		}
+		placeless := old.Next == nil && old.Nexts == nil
+		if overtaken && !placeless {
+			r.result.OvertakenCursors = append(r.result.OvertakenCursors, old.Name)
+		}
+		cursor := r.cluster.RestoredCursorOf(old.Shard, nexts, overtaken || placeless)
+		saving.Go(func() error {
+			_, err := r.client.SaveCursor(ctx, old.Name, cursor)
+			return err
+		})
+		r.result.Cursors++
 	}
 	err := saving.Wait()
 	if errors.Is(err, client.ErrStateFull) {

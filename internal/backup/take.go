@@ -1,5 +1,5 @@
-// Package backup copies a running cluster's events, saved cursors and fences to a file,
-// and from there into a new cluster.
+// Package backup copies a running cluster's events, saved cursors, fences and other state
+// machines to a file, and from there into a new cluster.
 //
 // Both are done with the ordinary client, so the protocol knows only of a hold on retention.
 // Take reads each shard as any reader would, and Restore appends what was read.
@@ -51,9 +51,12 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if err != nil {
 		return err
 	}
-	// Cursors go first, so that none points past the events that are read afterwards.
+	// Cursors and states go first, so that none points past the events that are read afterwards.
 	if err := t.cursors(ctx); err != nil {
 		return fmt.Errorf("reading the saved cursors: %w", err)
+	}
+	if err := t.states(ctx); err != nil {
+		return err
 	}
 	for _, page := range firstPages {
 		if err := send(&api.BackupPart{Part: &api.BackupPart_Page_{Page: page}}); err != nil {
@@ -127,11 +130,8 @@ func (t *taking) cursors(ctx context.Context) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(cursors)) {
 		saved := &api.BackupPart_SavedCursor{Name: name, Overtaken: t.cluster.Overtaken(cursors[name])}
-		if shard, next, err := t.cluster.Locate(cursors[name]); err == nil && shard < uint32(t.cluster.Shards) {
-			saved.Shard, saved.Next = shard, &next
-			if err := t.followFork(ctx, cursors[name], saved); err != nil {
-				return err
-			}
+		if err := t.locate(ctx, cursors[name], saved); err != nil {
+			return err
 		}
 		if err := t.send(&api.BackupPart{Part: &api.BackupPart_Cursor{Cursor: saved}}); err != nil {
 			return err
@@ -140,17 +140,36 @@ func (t *taking) cursors(ctx context.Context) error {
 	return nil
 }
 
-// followFork moves a cursor of another history to where a watch from it would go on, after its resync.
-func (t *taking) followFork(ctx context.Context, cursor client.Cursor, saved *api.BackupPart_SavedCursor) error {
+// locate fills in where a cursor goes on, if it is of one shard, or of the streams of all.
+func (t *taking) locate(ctx context.Context, cursor client.Cursor, saved *api.BackupPart_SavedCursor) error {
 	p, err := place.Parse(string(cursor))
-	if err != nil || p.History(0) == t.cluster.History {
-		return err
+	switch {
+	case err != nil || p.Cluster != t.cluster.ID || slices.Contains(p.Next, place.NotBegun):
+		p.Next = nil
+	case len(p.Next) == 1 && p.First < uint32(t.cluster.Shards):
+		saved.Shard, saved.Next = p.First, &p.Next[0]
+	case len(p.Next) == t.cluster.Shards && p.First == 0 && p.Source <= place.LogSource:
+		saved.Nexts = p.Next
+	default:
+		p.Next = nil
 	}
-	other := t.cluster
-	other.History = p.History(0)
-	_, err = t.read(ctx, saved.Shard, client.ReadOptions{After: other.CursorAt(saved.Shard, *saved.Next), Limit: 1, IncludeUnsure: true})
+	for i := range p.Next {
+		if err := t.followFork(ctx, p, i, saved); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// followFork moves p's i-th offset, if it is of another history, to where a watch would go on after its resync.
+func (t *taking) followFork(ctx context.Context, p place.Place, i int, saved *api.BackupPart_SavedCursor) error {
+	other, shard := t.cluster, p.First+uint32(i)
+	if other.History = p.History(i); other.History == t.cluster.History {
+		return nil
+	}
+	_, err := t.read(ctx, shard, client.ReadOptions{After: other.CursorAt(shard, p.Next[i]), Limit: 1, IncludeUnsure: true})
 	if gap, ok := errors.AsType[*client.GapError](err); ok {
-		saved.Next, saved.Overtaken = &gap.Next, true
+		p.Next[i], saved.Overtaken = gap.Next, true
 		return nil
 	}
 	return err

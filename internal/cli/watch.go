@@ -21,11 +21,11 @@ const (
 )
 
 type watchCommand struct {
-	stream, service, prefix string
-	shard                   uint32
-	after, name             string
-	maxBatch                int
-	verbose                 bool
+	stream, streams, service, prefix string
+	shard                            uint32
+	after, name                      string
+	maxBatch                         int
+	verbose                          bool
 	// resumed is set if the watch began with a cursor.
 	resumed bool
 	// warned is set from a note that expiry is on hold until a progress mark says that it isn't.
@@ -35,13 +35,15 @@ type watchCommand struct {
 func newWatchCommand() *cobra.Command {
 	var w watchCommand
 	cmd := clientCommand(&cobra.Command{
-		Use:   "watch (--stream S | --service S | --prefix P | --shard N) [flags] [-- COMMAND...]",
+		Use:   "watch (--stream S | --streams P | --service S | --prefix P | --shard N) [flags] [-- COMMAND...]",
 		Short: "Follow events or registry changes as they happen",
-		Long: `Follow a stream, a service, all services with a prefix, or a whole shard, until
-interrupted. Within a shard, records arrive in order and once each, through any
-failover. If retention has overtaken the cursor, the watch says "resync".
+		Long: `Follow a stream, all streams with a prefix, a service, all services with a prefix, or a
+whole shard, until interrupted. Within a shard, and so within a stream, records arrive in
+order and once each, through any failover.
+If retention has overtaken the cursor, the watch says "resync".
 
---prefix matches the names of services only: it shows no stream's events.
+--streams matches the names of streams, and --prefix those of services. Either has one
+cursor, and needs the right to read only that prefix. -v or --json shows each event's stream.
 
 Without --after the watch starts now, and one of the registry first prints the
 live instances. They are printed again after a resync, and replace all earlier
@@ -57,6 +59,7 @@ next run goes on from there. So a crash may repeat a batch, and skips nothing. A
 name starts now. In place of COMMAND, the output may be a file, which is synced before
 each save. A pipe or a terminal can't say what has been handled, so it is refused.`,
 		Example: `  tideline watch --stream orders
+  tideline watch --streams orders/ -v       # the streams under orders/
   tideline watch --prefix billing/ --json   # the services under billing/
 
   # A consumer that goes on where it stopped, on any machine:
@@ -65,6 +68,7 @@ each save. A pipe or a terminal can't say what has been handled, so it is refuse
 		Args: argumentsBeforeCommand(0),
 	}, w.run)
 	cmd.Flags().StringVar(&w.stream, "stream", "", "watch the events of stream `S`")
+	cmd.Flags().StringVar(&w.streams, "streams", "", "watch the events of every stream whose name starts with `P`")
 	cmd.Flags().StringVar(&w.service, "service", "", "watch the instances of service `S`")
 	cmd.Flags().StringVar(&w.prefix, "prefix", "", "watch the instances of every service (not stream) whose name starts with `P`")
 	cmd.Flags().Uint32Var(&w.shard, "shard", 0, "watch everything in shard `N`")
@@ -75,15 +79,16 @@ each save. A pipe or a terminal can't say what has been handled, so it is refuse
 	addFenceFlag(cmd, "with --name, fail if the cursor has taken a later token of this lock, given as `LOCK=TOKEN`")
 	cmd.Flags().IntVar(&w.maxBatch, "max-batch", 1000, "give COMMAND at most `N` events at a time; a shard's live instances count as one")
 	cmd.Flags().BoolVarP(&w.verbose, "verbose", "v", false, "print each record's shard/epoch/offset and stream")
-	cmd.MarkFlagsOneRequired("stream", "service", "prefix", "shard")
-	cmd.MarkFlagsMutuallyExclusive("stream", "service", "prefix", "shard")
-	withoutEnv(cmd, "stream", "service", "prefix", "shard", "after", "name")
+	cmd.MarkFlagsOneRequired("stream", "streams", "service", "prefix", "shard")
+	cmd.MarkFlagsMutuallyExclusive("stream", "streams", "service", "prefix", "shard")
+	withoutEnv(cmd, "stream", "streams", "service", "prefix", "shard", "after", "name")
 	return cmd
 }
 
 func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	source := feed.Source{
 		Stream:  ifGiven(in.Command, "stream", &w.stream),
+		Streams: ifGiven(in.Command, "streams", &w.streams),
 		Service: ifGiven(in.Command, "service", &w.service),
 		Prefix:  ifGiven(in.Command, "prefix", &w.prefix),
 		Shard:   ifGiven(in.Command, "shard", &w.shard),
@@ -150,17 +155,26 @@ func unlessInterrupted(ctx context.Context, err error) error {
 
 // printAll prints each event as it comes, until the watch ends.
 func (w *watchCommand) printAll(ctx context.Context, f *feed.Feed, out *output) error {
-	for {
-		before := f.Cursor()
+	for after := shownCursor(f, out); ; {
+		before := after
 		e, err := f.Next(ctx)
 		if err != nil {
 			return err
 		}
 		w.warnOfHold(out, e)
-		if err := w.print(out, e, before, f.Cursor()); err != nil {
+		after = shownCursor(f, out)
+		if err := w.print(out, e, before, after); err != nil {
 			return err
 		}
 	}
+}
+
+// shownCursor returns the watch's cursor if the output has any. That of a prefix takes long to make.
+func shownCursor(f *feed.Feed, out *output) client.Cursor {
+	if !out.json {
+		return ""
+	}
+	return f.Cursor()
 }
 
 // consumer returns who acknowledges the watch's lines, or nil if they are only printed.
@@ -217,7 +231,7 @@ func (w *watchCommand) gather(ctx context.Context, f *feed.Feed, out *output, ba
 			ctx, cancel = context.WithTimeout(ctx, gatherFor)
 			defer cancel()
 		}
-		before := f.Cursor()
+		before := shownCursor(f, out)
 		e, err := f.Next(ctx)
 		if err != nil {
 			return nil, unlessInterrupted(ctx, err)
@@ -225,7 +239,7 @@ func (w *watchCommand) gather(ctx context.Context, f *feed.Feed, out *output, ba
 		if w.warnOfHold(out, e); e.Type == client.Progress {
 			return &e, nil
 		}
-		if err := w.print(out, e, before, f.Cursor()); err != nil {
+		if err := w.print(out, e, before, shownCursor(f, out)); err != nil {
 			panic(err) // The cursor has passed the event, and writing to memory can't fail.
 		}
 	}

@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -32,6 +31,7 @@ type WatchConfig struct {
 
 // A Delivery is one answer to a subscription, or its end.
 type Delivery struct {
+	Shard uint32
 	// Response has entries, or is a progress mark or a restart.
 	Response *api.Response
 	// Cost is to be passed to Consumed, once the entries have been.
@@ -55,16 +55,11 @@ type Subscription struct {
 	rotation int
 	deliver  func(Delivery) // nil once it has ended
 
-	started bool // whether next is known
-	next    uint64
-	history uint64         // the one that next is of
-	asOf    time.Duration  // the best of any mark so far, since next only grows
-	warning api.HoldReason // that mark's
-	held    int            // delivered and not yet consumed
-	credit  int            // what the node may still send; negative if it overdrew
-	missed  int            // sweeps since the last answer that showed progress
-	tries   int
-	rest    timer
+	cursor
+	held   int // delivered and not yet consumed
+	credit int // what the node may still send; negative if it overdrew
+	tries  int
+	rest   timer
 }
 
 // Subscribe starts a subscription.
@@ -73,19 +68,14 @@ func (s *Session) Subscribe(config WatchConfig, deliver func(Delivery)) *Subscri
 		config.Window = defaultWindow
 	}
 	config.Window = min(config.Window, maxWindow)
-	u := &Subscription{s: s, shard: &s.shards[config.Shard], config: config, deliver: deliver, asOf: -UnknownStaleness}
+	u := &Subscription{s: s, shard: &s.shards[config.Shard], config: config, deliver: deliver, cursor: s.cursorAt(config.From, config.History)}
 	u.owner, u.rest.fire = u, u.resume
-	if config.From != nil {
-		u.started, u.next, u.history = true, *config.From, *cmp.Or(config.History, new(s.History()))
-	}
 	if config.Follower {
 		u.choice, u.rotation = preferFollower, s.world.Rand.IntN(1<<16)
 	}
 	u.shard.tasks.add(u)
 	s.markActive(u.shard)
-	if !s.sweep.armed {
-		s.timers.set(&s.sweep, s.world.Now()+api.ProgressInterval)
-	}
+	s.armSweep()
 	u.resume()
 	return u
 }
@@ -134,10 +124,7 @@ func (u *Subscription) resume() {
 	}
 	u.credit, u.missed = u.config.Window-u.held, 0
 	subscribe := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(u.credit), CountsHeaders: true}
-	if u.started {
-		subscribe.From = new(u.next)
-		subscribe.History = new(u.history)
-	}
+	subscribe.From, subscribe.History = u.from()
 	l.subscriptions++
 	u.s.send(&u.attempt, n, l, u.shard, &api.Request{Subscribe: subscribe})
 }
@@ -162,46 +149,15 @@ func (u *Subscription) onAnswer(r *api.Response) {
 }
 
 func (u *Subscription) advance(r *api.Response) {
-	// A follower with a stuck disk goes on sending marks, but never catches the subscription up.
-	stuck := u.choice == preferFollower && r.StalenessUs == api.UnknownStaleness && r.Next == u.next
-	if !stuck {
-		u.missed = 0
-	}
-	u.started, u.next, u.history, u.tries = true, r.Next, r.History, 0
-	u.shard.known = max(u.shard.known, r.Next)
-	d := Delivery{Response: r}
-	for _, e := range r.Entries {
-		d.Cost += e.Cost()
-	}
+	d, lags := u.take(u.s, u.shard, u.link, u.choice, r)
+	u.tries = 0
 	u.held += d.Cost
 	u.credit -= d.Cost
 	u.topUp()
-	if len(r.Entries) == 0 {
-		// The node's figure doesn't count the time since it sent this, which is long
-		// if we were paused. So count from a time that is surely earlier.
-		staleness := Staleness(r)
-		u.date(r, u.link.proven-staleness)
-		d.AsOf = u.asOf
-		// A subscription that is still catching up states no staleness. That says
-		// nothing against its node, and would be the same at any other.
-		if r.StalenessUs != api.UnknownStaleness && staleness > missedMarks*api.ProgressInterval {
-			u.s.widen()
-			if u.choice == preferFollower {
-				u.move()
-			}
-		}
+	if lags {
+		u.move()
 	}
 	u.deliver(d)
-}
-
-// date takes the time that a mark vouches for. If an earlier mark's is better, this one
-// borrows it, and so must also repeat any warning that was true then.
-func (u *Subscription) date(mark *api.Response, asOf time.Duration) {
-	if asOf >= u.asOf {
-		u.asOf, u.warning = asOf, api.HoldReason(mark.ExpiryHeldReason)
-	} else if !mark.ExpiryHeld {
-		mark.SetExpiryHeld(u.warning)
-	}
 }
 
 // UnknownStaleness stands for no bound at all. It is a century, so that it is true
@@ -221,12 +177,16 @@ func (u *Subscription) linkLost(l *link) {
 }
 
 func (u *Subscription) redirect() {
-	needlessDetour := u.link != nil && u.link.node != u.node && u.node.link.healthy()
-	if needlessDetour || u.shard.misplaced(&u.attempt, u.choice) {
+	if u.needlessDetour() || u.shard.misplaced(&u.attempt, u.choice) {
 		u.unsubscribe()
 	}
 	u.s.timers.stop(&u.rest)
 	u.resume()
+}
+
+// needlessDetour reports whether the attempt is forwarded, though its node can be reached directly.
+func (a *attempt) needlessDetour() bool {
+	return a.link != nil && a.link.node != a.node && a.node.link.healthy()
 }
 
 func (u *Subscription) waitsFor(n *node) bool { return u.shard.waitsFor(n, &u.attempt, u.choice) }
@@ -263,22 +223,33 @@ func (l *link) backedUp(now time.Duration) bool {
 	return now-l.proven > probeSubscribed+slowAnswer || (l.arrivingAt != 0 && now-l.arrivingAt < api.ProgressInterval)
 }
 
+// A swept task is a subscription, or a part of one, that expects an answer in every progress interval.
+type swept interface{ sweep() }
+
+func (u *Subscription) sweep() {
+	if u.s.expectsMarks(u.link, u.credit) && u.missMark() {
+		u.move()
+		u.s.widen()
+	}
+}
+
+func (s *Session) expectsMarks(l *link, credit int) bool {
+	return l != nil && credit > 0 && !l.backedUp(s.world.Now())
+}
+
+func (s *Session) armSweep() {
+	if !s.sweep.armed {
+		s.timers.set(&s.sweep, s.world.Now()+api.ProgressInterval)
+	}
+}
+
 // sweepSubscriptions moves the subscriptions that have gone quiet on a link that
 // has not. It counts sweeps, not time, so a pause of our own counts only once.
 func (s *Session) sweepSubscriptions() {
-	found := false
 	s.eachTask(func(t task) {
-		u, ok := t.(*Subscription)
-		found = found || ok
-		if !ok || u.link == nil || u.credit <= 0 || u.link.backedUp(s.world.Now()) {
-			return
-		}
-		if u.missed++; u.missed > missedMarks {
-			u.move()
-			s.widen()
+		if u, ok := t.(swept); ok {
+			u.sweep()
+			s.armSweep()
 		}
 	})
-	if found {
-		s.timers.set(&s.sweep, s.world.Now()+api.ProgressInterval)
-	}
 }

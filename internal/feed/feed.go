@@ -18,12 +18,12 @@ import (
 )
 
 // ErrNoSource is returned by Open for a Source with nothing set.
-var ErrNoSource = errors.New("say what to watch: a stream, a service, a prefix or a shard")
+var ErrNoSource = errors.New("say what to watch: a stream, streams, a service, a prefix or a shard")
 
 // A Source is what to watch. It sets one field.
 type Source struct {
-	Stream, Service, Prefix *string
-	Shard                   *uint32
+	Stream, Streams, Service, Prefix *string
+	Shard                            *uint32
 }
 
 // A Feed is a client.Watcher with fewer progress marks. Only one goroutine may use it.
@@ -50,6 +50,9 @@ func Open(ctx context.Context, c *client.Client, s Source, options client.WatchO
 	switch {
 	case s.Stream != nil:
 		f.Watcher, err = c.WatchStream(ctx, *s.Stream, options)
+	case s.Streams != nil:
+		f.shards = cluster.Shards
+		f.Watcher, err = c.WatchStreams(ctx, *s.Streams, options)
 	case s.Service != nil:
 		f.Watcher, err = c.WatchService(ctx, *s.Service, options)
 	case s.Prefix != nil:

@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"strings"
 )
 
 // A Place is what a cursor means. It is encoded in URL-safe base64 as
@@ -23,6 +24,8 @@ import (
 //	next + 1   a uvarint for each shard from first on; 0 is NotBegun. If there
 //	           are several histories, each is followed by the index of its own, as a uvarint
 //	CRC-32     4 bytes, of all the above
+//
+// Steps may follow it: see Trail.
 type Place struct {
 	Cluster uint64
 	Source  Source
@@ -133,6 +136,23 @@ var errGarbled = fmt.Errorf("%w: it is garbled or cut short; pass it exactly as 
 
 // Parse returns what a cursor means.
 func Parse(cursor string) (Place, error) {
+	whole, steps, stepped := strings.Cut(cursor, stepMark)
+	if stepped && whole == "" {
+		return Place{}, fmt.Errorf("%w: one that begins with a dot must be added to the end of the cursor before it", ErrBad)
+	}
+	p, err := parseWhole(whole)
+	if err != nil || !stepped {
+		return p, err
+	}
+	for step := range strings.SplitSeq(steps, stepMark) {
+		if !p.takeStep(step) {
+			return Place{}, errGarbled
+		}
+	}
+	return p, nil
+}
+
+func parseWhole(cursor string) (Place, error) {
 	const head, sourceBytes, sum = 1 + 8, 4, 4
 	b, err := encoding.DecodeString(cursor)
 	if err != nil || len(b) < head+sum {

@@ -20,9 +20,12 @@ type Watch struct {
 
 	client       *Client
 	checker      *check.Watch
-	subscription *clientcore.Subscription
-	stalled      bool
-	unread       int // The cost of what was delivered while it was stalled.
+	subscription interface {
+		Consumed(cost int)
+		Cancel()
+	}
+	stalled bool
+	unread  int // The cost of what was delivered while it was stalled.
 }
 
 // Watch subscribes to a stream or service from now on, and waits until that start is fixed.
@@ -41,6 +44,23 @@ func (cl *Client) Subscribe(config clientcore.WatchConfig) *Watch {
 	w.subscription = cl.session.Subscribe(config, w.deliver)
 	cl.rearm()
 	return w
+}
+
+// SubscribePrefix starts one subscription to every shard, from these offsets, and returns a Watch
+// for each. To stall or cancel one of them is to do so to all. It doesn't wait.
+func (cl *Client) SubscribePrefix(config clientcore.PrefixConfig, from func(record.ShardID) *uint64) (watches []*Watch) {
+	for shard := range record.ShardID(cl.session.Shards()) {
+		w := &Watch{Config: clientcore.WatchConfig{Shard: uint32(shard), Filter: config.Filter, From: from(shard)}, client: cl}
+		w.checker = cl.cluster.checker.Watch(shard, config.Filter, w.Config.From)
+		watches = append(watches, w)
+	}
+	config.Start = func(shard uint32) (from, history *uint64) { return watches[shard].Config.From, nil }
+	subscription := cl.session.SubscribePrefix(config, func(d clientcore.Delivery) { watches[d.Shard].deliver(d) })
+	for _, w := range watches {
+		w.subscription = subscription
+	}
+	cl.rearm()
+	return watches
 }
 
 func (w *Watch) deliver(d clientcore.Delivery) {

@@ -214,7 +214,7 @@ func (e *forwarderEnd) take(c *channel, m *peer.Forwarded) {
 			p.weight = 0
 			s.pending[r.Id] = p
 		}
-		if len(r.Entries) == 0 {
+		if len(r.Entries) == 0 && r.StalenessUs > 0 {
 			r = aged(r, c.channels.host.Now()-m.MadeAfter)
 		}
 	default:
@@ -233,6 +233,7 @@ func (e *forwarderEnd) take(c *channel, m *peer.Forwarded) {
 func aged(r *api.Response, by time.Duration) *api.Response {
 	return &api.Response{
 		Id: r.Id, Next: r.Next, Restart: r.Restart, Snapshot: r.Snapshot, Horizon: r.Horizon,
+		Part: r.Part, Advances: r.Advances,
 		ExpiryHeld: r.ExpiryHeld, ExpiryHeldReason: r.ExpiryHeldReason,
 		StalenessUs: min(r.StalenessUs+api.Micros(host.Padded(by)), api.UnknownStaleness),
 	}

@@ -6,6 +6,8 @@
 // against the state as it will be once everything before that write is committed, so
 // Apply decides nothing, and every replica reaches the same state. Pending and Room
 // keep that view of the future for a machine.
+//
+// A machine may also be watched, run timers and be backed up: see hooks.go.
 package machine
 
 import (

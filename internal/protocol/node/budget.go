@@ -57,6 +57,10 @@ func (s *Session) noteSnapshot(r *api.Response) {
 	}
 }
 
-func (s *Session) takeSubscription() bool { return s.budget.Watches.Take(api.SubscriptionBytes) }
+func (s *Session) takeSubscriptions(shards int) bool {
+	return s.budget.Watches.Take(shards * api.SubscriptionBytes)
+}
 
-func (s *Session) giveSubscription() { s.budget.Watches.Give(api.SubscriptionBytes) }
+func (s *Session) giveSubscriptions(shards int) {
+	s.budget.Watches.Give(shards * api.SubscriptionBytes)
+}

@@ -36,11 +36,12 @@ func (s *Session) forward(r *api.Request) {
 		refuse(api.Code_UNREACHABLE, n.config.Addr+" is cut off from "+r.To)
 		return
 	case r.Subscribe != nil:
-		if !s.takeSubscription() {
+		shards := r.Subscribe.Shards()
+		if !s.takeSubscriptions(shards) {
 			refuse(api.Code_DENIED, tooManyWatches)
 			return
 		}
-		done = s.giveSubscription
+		done = func() { s.giveSubscriptions(shards) }
 	case r.Scan != nil:
 		if !s.takeScan() {
 			refuse(api.Code_BUSY, tooManyScans)

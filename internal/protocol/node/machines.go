@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/fences"
@@ -79,11 +80,57 @@ func (s *shard) forgetProposals() {
 	if s.proposalsEpoch == s.Epoch() {
 		return
 	}
-	s.proposalsEpoch = s.Epoch()
+	s.proposalsEpoch, s.leading = s.Epoch(), nil
 	s.room.ForgetProposals()
 	for _, m := range s.machines {
 		m.ForgetProposals()
 	}
+}
+
+// leadMachines tells the machines that act by themselves, once in an epoch, that this node serves as its writer.
+func (s *shard) leadMachines() {
+	if s.leading != nil || !s.Serving() {
+		return
+	}
+	for _, m := range s.machines {
+		if active, ok := m.Machine.(machine.Active); ok {
+			s.leading = append(s.leading, active)
+			active.Lead(machineLog{s, m.kind, s.Epoch()})
+		}
+	}
+}
+
+func (s *shard) sweepMachines(now time.Duration) {
+	for _, m := range s.leading {
+		m.Sweep(now)
+	}
+}
+
+// A machineLog is the machine.Log of one machine in one epoch.
+type machineLog struct {
+	shard *shard
+	kind  *machine.Definition
+	epoch record.Epoch
+}
+
+func (l machineLog) Append(name string, data []byte) (record.Offset, bool) {
+	s := l.shard
+	if s.Epoch() != l.epoch || !s.Serving() || s.WillEndOnAGuess() || s.Info().SkipTo != 0 {
+		return 0, false
+	}
+	offset, owner := s.Next(), record.Fields(nil).With(record.TagMachine, []byte(l.kind.Name))
+	s.Append([]record.Record{record.Parts{Kind: record.Command, Name: name, Fields: owner, Data: data}.Encode()}, nil)
+	return offset, true
+}
+
+// Snapshot implements watch.Log.
+func (s *shard) Snapshot(f record.Filter) [][]byte {
+	for _, m := range s.machines {
+		if m.kind.Name == f.Machine {
+			return m.Machine.(machine.Watchable).Snapshot(f)
+		}
+	}
+	return s.registry.Table.Snapshot(f)
 }
 
 // Checkpoint implements shardlog.App. It leaves out a machine that is empty, so that

@@ -64,6 +64,8 @@ type Node struct {
 	marking marking
 	routes  routes
 	pushes  pushes
+	// startingBundles has those with parts that have yet to go to their shards.
+	startingBundles []*bundle
 	// onTokens has been told the tokens of the map tokensOf.
 	onTokens    func(cluster uint64, tokens access.Tokens)
 	tokensOf    *shardmap.Map
@@ -211,6 +213,7 @@ func (n *Node) Flush() (next time.Duration) {
 		n.lastTick = now
 	}
 	n.cancelAbandoned()
+	n.startParts()
 	n.answerWaitingReads(now)
 	next = n.lastTick + timing.Tick
 	if n.log != nil && n.detector.Pending() {
@@ -237,6 +240,9 @@ func (n *Node) Flush() (next time.Duration) {
 	n.channels.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
 	clear(n.snapshotBytes)
+	if len(n.startingBundles) > 0 {
+		next = min(next, now+timing.CatchUpStep)
+	}
 	if len(n.congested) > 0 {
 		next = min(next, now+timing.CongestionCheck)
 	}
@@ -306,6 +312,7 @@ func (n *Node) tick(now time.Duration) {
 		n.balance(now)
 		for _, s := range n.shards {
 			s.expireParked(now)
+			s.sweepMachines(now)
 		}
 	}
 }

@@ -15,14 +15,21 @@ import (
 )
 
 var classes = map[api.Filter_Kind]record.Class{
-	api.Filter_SHARD:   record.All,
-	api.Filter_STREAM:  record.Stream,
-	api.Filter_SERVICE: record.Service,
-	api.Filter_PREFIX:  record.Prefix,
+	api.Filter_SHARD:        record.All,
+	api.Filter_STREAM:       record.Stream,
+	api.Filter_SERVICE:      record.Service,
+	api.Filter_PREFIX:       record.Prefix,
+	api.Filter_STREAMS:      record.Streams,
+	api.Filter_STATE:        record.State,
+	api.Filter_STATE_PREFIX: record.StatePrefix,
 }
 
 func filterOf(f *api.Filter) record.Filter {
-	return record.Filter{Class: classes[f.GetKind()], Name: f.GetName()}
+	filter := record.Filter{Class: classes[f.GetKind()], Name: f.GetName()}
+	if filter.Class == record.State || filter.Class == record.StatePrefix {
+		filter.Machine = f.Machine
+	}
+	return filter
 }
 
 // whenFresh runs read once the shard's state here is at most so stale.
@@ -45,7 +52,8 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 	s.whenFreshAndUncongested(session, r, r.Lookup.MaxStalenessUs, func() {
 		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness())}
 		answer.SetExpiryHeld(s.ExpiryHeld())
-		s.machine(operation.Of(r).Machine).Lookup(r.Lookup, answer)
+		op := operation.Of(r)
+		op.Lookup(s.machine(op.Machine), r.Lookup, answer)
 		session.Send(answer)
 	})
 }

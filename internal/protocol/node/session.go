@@ -81,7 +81,7 @@ func (s *Session) isOpen() bool { return !s.closed }
 
 // Send implements watch.Conn.
 func (s *Session) Send(r *api.Response) {
-	s.noteAnswer(r.Code)
+	s.noteAnswer(max(r.Code, r.PartEnded)) // One of them is OK.
 	// An answer with id 0 is shared among sessions, and a forwarded one has its target's history.
 	if history := s.node.host.From.History; history != 0 && r.Id != 0 && r.History == 0 {
 		r.History = history
@@ -99,10 +99,12 @@ func (s *Session) Backlogged() bool { return s.conn.Backlogged() || s.inDoubt() 
 func (s *Session) Congested() bool { return s.conn.Congested() }
 
 func (s *Session) fail(r *api.Request, code api.Code, message string) {
+	answer := &api.Response{Id: r.Id, Code: code, Message: message}
 	if r.Subscribe != nil {
-		s.cancel(r.Id)
+		s.failSubscription(r, answer)
+	} else {
+		s.Send(answer)
 	}
-	s.Send(&api.Response{Id: r.Id, Code: code, Message: message})
 }
 
 // Handle takes a request, which the node may keep.
@@ -138,6 +140,8 @@ func (s *Session) serve(r *api.Request) {
 		s.cancel(r.Id)
 	case r.Credit > 0:
 		s.credit(r.Id, int(r.Credit))
+	case len(r.DropParts) > 0:
+		s.dropParts(r.Id, r.DropParts)
 	case s.routed == 0:
 		s.fail(r, api.Code_RETRY, noHello)
 	case r.Want != nil:
@@ -151,12 +155,8 @@ func (s *Session) serve(r *api.Request) {
 			return
 		}
 		if r.Subscribe != nil {
-			s.cancel(r.Id)
-			if !s.takeSubscription() {
-				s.fail(r, api.Code_DENIED, tooManyWatches)
-				return
-			}
-			s.expectSubscription(r.Id)
+			s.subscribe(r)
+			return
 		}
 		s.node.shards[r.Shard].handle(s, r)
 	}

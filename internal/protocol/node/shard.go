@@ -22,9 +22,11 @@ type shard struct {
 	// machines has every state machine, and proposalsEpoch is the epoch of their proposals. See machines.go.
 	machines       []runningMachine
 	proposalsEpoch record.Epoch
-	registry       *registry.Machine
-	room           *machine.Room
-	fences         *fences.Machine
+	// leading has the machine.Active ones, from when this node serves as the writer of that epoch.
+	leading  []machine.Active
+	registry *registry.Machine
+	room     *machine.Room
+	fences   *fences.Machine
 
 	// The registry's leases, and heads, exist while this node serves as the writer of leasesEpoch.
 	leasesEpoch record.Epoch
@@ -85,6 +87,7 @@ func (s *shard) Changed() {
 	if s.registry.Leases == nil {
 		s.heads = nil
 	}
+	s.leadMachines()
 	if !s.IsReplica() {
 		s.hub.EndAll(api.Code_MOVED)
 	}
@@ -92,9 +95,6 @@ func (s *shard) Changed() {
 		s.handleSince(p.session, p.request, p.arrived)
 	}
 }
-
-// Snapshot implements watch.Log.
-func (s *shard) Snapshot(f record.Filter) [][]byte { return s.registry.Table.Snapshot(f) }
 
 // handle answers a request that has been checked, or parks it.
 func (s *shard) handle(session *Session, r *api.Request) {

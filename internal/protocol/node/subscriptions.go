@@ -19,10 +19,22 @@ const (
 	cancelsPerTurn = 4096
 )
 
-// A subscription is one that a session has asked for. started is nil until it starts.
+// A subscription is one that a session has asked for.
 type subscription struct {
-	id      uint64
-	started *watch.Subscription
+	id uint64
+	// filter is its request's. By that pointer it is told from an earlier one with the same id.
+	filter *api.Filter
+	// started is nil until it starts.
+	started feed
+	// bundle is started again, if it has parts. Those give back their shares of the budget themselves.
+	bundle *bundle
+}
+
+// A feed is a subscription that has started.
+type feed interface {
+	Credit(bytes int)
+	Mark()
+	Cancel()
 }
 
 // subscriptions are those of one session.
@@ -30,6 +42,8 @@ type subscriptions struct {
 	byID map[uint64]*list.Element
 	// line has each *subscription, in the order in which they get their next marks.
 	line list.List
+	// parts counts those of its bundles.
+	parts int
 }
 
 // find returns nil if there is no such subscription.
@@ -38,6 +52,13 @@ func (s *subscriptions) find(id uint64) *subscription {
 		return place.Value.(*subscription)
 	}
 	return nil
+}
+
+// markedTogether is marksTogether, less what the parts of bundles add to the work.
+func (s *subscriptions) markedTogether() int {
+	const partsPerMark = 16
+	count := s.line.Len() + 1
+	return max(marksTogether*count/(count+s.parts/partsPerMark), 1)
 }
 
 // marking is where a node is in its round of progress marks.
@@ -50,20 +71,35 @@ type marking struct {
 	owed  float64
 }
 
+// subscribe takes a subscription that has been checked.
+func (s *Session) subscribe(r *api.Request) {
+	s.cancel(r.Id)
+	if !s.takeSubscriptions(r.Subscribe.Shards()) {
+		s.fail(r, api.Code_DENIED, tooManyWatches)
+		return
+	}
+	sub := &subscription{id: r.Id, filter: r.Subscribe.Filter}
+	s.subscriptions.byID[r.Id] = s.subscriptions.line.PushBack(sub)
+	s.node.marking.stops++
+	if len(r.Subscribe.Parts) == 0 {
+		s.node.shards[r.Shard].handle(s, r)
+		return
+	}
+	sub.bundle = s.startBundle(r)
+	sub.started = sub.bundle
+	s.subscriptions.parts += sub.bundle.Len()
+}
+
 // subscribe first makes sure that the state is current, so that a snapshot is
 // never older than anything the subscriber has seen.
 func (s *shard) subscribe(session *Session, r *api.Request) {
 	m, when := r.Subscribe, s.whenFresh
-	if kind := m.Filter.GetKind(); kind == api.Filter_SERVICE || kind == api.Filter_PREFIX {
+	if m.Filter.HasState() {
 		when = s.whenFreshAndUncongested // It may begin with a snapshot.
 	}
 	when(session, r, 0, func() {
 		next, diverges := s.diverges(m.History, m.From)
-		if session.awaitsSubscription(r.Id) && (diverges || s.withinLog(session, r, m.GetFrom())) {
-			var conn watch.Conn = session
-			if session.hasToken() {
-				conn = tokensWatch{session}
-			}
+		if conn := session.awaiting(r); conn != nil && (diverges || s.withinLog(session, r, m.GetFrom())) {
 			var sub *watch.Subscription
 			if diverges {
 				sub = s.hub.Resync(conn, session.tenant, r.Id, filterOf(m.Filter), next, int(m.Credit))
@@ -78,19 +114,39 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 	})
 }
 
-func (s *Session) expectSubscription(id uint64) {
-	s.subscriptions.byID[id] = s.subscriptions.line.PushBack(&subscription{id: id})
-	s.node.marking.stops++
+func (s *Session) watchConn() watch.Conn {
+	if s.hasToken() {
+		return tokensWatch{s}
+	}
+	return s
 }
 
-// awaitsSubscription reports whether a subscription was asked for, and neither started nor cancelled.
-func (s *Session) awaitsSubscription(id uint64) bool {
-	sub := s.subscriptions.find(id)
-	return !s.closed && sub != nil && sub.started == nil
+// awaiting returns where the answers to a subscription to one shard go, or nil if it has been cancelled.
+func (s *Session) awaiting(r *api.Request) watch.Conn {
+	switch sub := s.subscriptions.find(r.Id); {
+	case s.closed || sub == nil || sub.filter != r.Subscribe.Filter:
+	case sub.started == nil:
+		return s.watchConn()
+	case sub.bundle != nil && !sub.bundle.partFor(r).Ended():
+		return sub.bundle.partFor(r)
+	}
+	return nil
 }
 
-func (s *Session) subscribed(id uint64, sub *watch.Subscription) {
-	s.subscriptions.find(id).started = sub
+func (s *Session) subscribed(id uint64, started *watch.Subscription) {
+	if sub := s.subscriptions.find(id); sub.bundle == nil {
+		sub.started = started
+	}
+}
+
+// failSubscription turns away a subscription that has not started, or only that part of its bundle.
+func (s *Session) failSubscription(r *api.Request, answer *api.Response) {
+	if sub := s.subscriptions.find(r.Id); sub != nil && sub.bundle != nil && sub.filter == r.Subscribe.Filter {
+		sub.bundle.partFor(r).Send(answer)
+		return
+	}
+	s.cancel(r.Id)
+	s.Send(answer)
 }
 
 func (s *Session) credit(id uint64, bytes int) {
@@ -107,7 +163,11 @@ func (s *Session) cancel(id uint64) {
 	if sub.started != nil {
 		sub.started.Cancel()
 	}
-	s.giveSubscription()
+	if sub.bundle == nil {
+		s.giveSubscriptions(1)
+	} else {
+		s.subscriptions.parts -= sub.bundle.Len()
+	}
 	s.subscriptions.line.Remove(s.subscriptions.byID[id])
 	delete(s.subscriptions.byID, id)
 	s.node.marking.dropStop()
@@ -150,7 +210,7 @@ func (n *Node) markProgress(elapsed time.Duration) {
 		}
 		// Its subscriptions may have ended, or it may have, and marks that are charged must be real.
 		m.left = min(m.left, n.sessions[m.session].subscriptions.line.Len())
-		marks := min(m.left, marksTogether)
+		marks := min(m.left, n.sessions[m.session].subscriptions.markedTogether())
 		n.sessions[m.session].mark(marks)
 		m.left -= marks
 		m.owed -= float64(marks)
@@ -167,9 +227,9 @@ func (s *Session) mark(count int) {
 		}
 		sub := line.Front().Value.(*subscription)
 		line.MoveToBack(line.Front())
-		switch {
+		switch single, _ := sub.started.(*watch.Subscription); {
 		case sub.started == nil:
-		case sub.started.Ended():
+		case single != nil && single.Ended():
 			s.cancel(sub.id)
 		default:
 			sub.started.Mark()

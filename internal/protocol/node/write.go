@@ -76,7 +76,7 @@ func (s *shard) newWrite(session *Session, r *api.Request, arrived time.Duration
 
 // propose has a write's machine judge it.
 func (s *shard) propose(w write) (machine.Proposal, verdict) {
-	proposal := w.machine.Propose(w.Write)
+	proposal := w.op.Propose(w.machine, w.Write)
 	if proposal.Refusal == api.Code_OK && proposal.Kind == record.Event {
 		panic(w.op.Name + " has proposed a record without a kind")
 	}

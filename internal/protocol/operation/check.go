@@ -15,6 +15,9 @@ import (
 // they wait, and a watch keeps its filter, at a price that is too low for anything larger.
 const maxPlainBytes = 1 << 10
 
+// maxPartBytes is the same for each part of a subscription.
+const maxPartBytes = 48
+
 // Authorize fails unless rights allow a session's request. Of one that asks for several
 // operations it judges only the first, since Check keeps the node from serving any.
 func Authorize(rights *access.Rights, r *api.Request) error {
@@ -40,10 +43,12 @@ func Check(r *api.Request, m *shardmap.Map) error {
 		return unknown(r)
 	case op.Since > m.ClusterVersion():
 		return fmt.Errorf("to %s needs cluster version %d: upgrade every node, and run `tideline upgrade finish`", op.Name, op.Since)
-	case r.Write == nil && r.SizeVT() > maxPlainBytes:
+	case len(r.Subscribe.GetParts()) > api.MaxParts:
+		return fmt.Errorf("the subscription has %d parts: the limit is %d", len(r.Subscribe.Parts), api.MaxParts)
+	case r.Write == nil && r.SizeVT() > maxPlainBytes+maxPartBytes*len(r.Subscribe.GetParts()):
 		return fmt.Errorf("the request has %d bytes, and only a write may have over %d: a name has at most %d", r.SizeVT(), maxPlainBytes, api.MaxNameBytes)
 	}
-	if err := cmp.Or(op.checkWrite(r.Write, m), op.checkName(r, len(m.Shards))); err != nil || op.Check == nil {
+	if err := cmp.Or(op.checkWrite(r.Write, m), checkParts(r.Subscribe, m), op.checkName(r, len(m.Shards))); err != nil || op.Check == nil {
 		return err
 	}
 	return op.Check(r)
@@ -118,14 +123,23 @@ func (op *Operation) checkWrite(w *api.Write, m *shardmap.Map) error {
 		return op.takesNo("fence")
 	case w.Fence != nil && api.CheckFence(w.Fence) != nil:
 		return api.CheckFence(w.Fence)
-	case len(w.Command.GetArgs()) > api.MaxInstanceBytes:
-		return fmt.Errorf("the command has %d bytes: the limit is %d", len(w.Command.Args), api.MaxInstanceBytes)
+	case len(w.Command.GetArgs()) > max(op.MaxArgs, api.MaxInstanceBytes):
+		return fmt.Errorf("the command has %d bytes: the limit is %d", len(w.Command.Args), max(op.MaxArgs, api.MaxInstanceBytes))
 	}
 	return cmp.Or(api.CheckHeaders(w.Headers), checkEvents(w.Events, len(w.Headers), m.Settings.MaxEventBytes))
 }
 
 func (op *Operation) takesNo(option string) error {
 	return fmt.Errorf("a request to %s takes no %s", op.Name, option)
+}
+
+func checkParts(s *api.Subscribe, m *shardmap.Map) error {
+	for i, p := range s.GetParts() {
+		if !s.Filter.SpansShards() || !m.HasShard(record.ShardID(p.Shard)) || i > 0 && p.Shard <= s.Parts[i-1].Shard {
+			return errors.New("only a subscription to a prefix has parts, and they are different shards of the cluster, in order")
+		}
+	}
+	return nil
 }
 
 func checkOffer(r *api.Request) error {

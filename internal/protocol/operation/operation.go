@@ -15,8 +15,10 @@
 // It then has rights, retries without duplicates, backpressure, failover and checkpoints.
 // counter_test.go is a whole example.
 //
-// It does not get a place in backups (package backup), events in watches, or a call over
-// gRPC, HTTP or the command line. A write's answer has only its position, or a refusal.
+// For more, the machine implements an interface of machine/hooks.go: Watchable, with a row of WatchState;
+// Active, for timers; or Durable, with the rows of Backup.
+//
+// It does not get a call over gRPC, HTTP or the command line. A write's answer has only its position, or a refusal.
 package operation
 
 import (
@@ -53,6 +55,10 @@ type Operation struct {
 	Since api.ClusterVersion
 	// Check, if set, says what else is wrong with a request. Whatever passes must be safe for Machine.
 	Check func(*api.Request) error
+	// MaxArgs bounds the arguments of its command, if that is more than api.MaxInstanceBytes.
+	MaxArgs int
+	// forBackup is set in the rows of Backup.
+	forBackup bool
 }
 
 // The values of About that are no single name.
@@ -114,6 +120,12 @@ func Command(name string) func(*api.Request) bool {
 // Query picks the look-ups whose api.Command has this name.
 func Query(name string) func(*api.Request) bool {
 	return func(r *api.Request) bool { return r.Lookup.GetCommand() != nil && r.Lookup.Command.Operation == name }
+}
+
+// WatchState picks the subscriptions to one name of a machine, or with api.Filter_STATE_PREFIX to a prefix.
+func WatchState(m *machine.Definition, kind api.Filter_Kind) func(*api.Request) bool {
+	is := watch(kind)
+	return func(r *api.Request) bool { return is(r) && r.Subscribe.Filter.Machine == m.Name }
 }
 
 func write(is func(*api.Write) bool) func(*api.Request) bool {

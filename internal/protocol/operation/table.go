@@ -20,6 +20,7 @@ var table = []*Operation{
 	{Name: "read a stream", Is: scan(api.Filter_STREAM), About: "stream", Right: access.Read, Priority: Reads},
 	{Name: "read a shard", Is: scan(api.Filter_SHARD), About: WholeShard, Right: access.Read, Priority: Reads},
 	{Name: "watch a stream", Is: watch(api.Filter_STREAM), About: "stream", Right: access.Read, Priority: Subscriptions},
+	{Name: "watch streams", Is: watch(api.Filter_STREAMS), About: Prefix, Right: access.Read, Priority: Subscriptions},
 	{Name: "watch a service", Is: watch(api.Filter_SERVICE), About: "service", Right: access.Read, Priority: Subscriptions},
 	{Name: "watch a prefix", Is: watch(api.Filter_PREFIX), About: Prefix, Right: access.Read, Priority: Subscriptions},
 	{Name: "watch a shard", Is: watch(api.Filter_SHARD), About: WholeShard, Right: access.Read, Priority: Subscriptions},

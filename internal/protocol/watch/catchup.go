@@ -16,10 +16,10 @@ import (
 const patience = 50
 
 func (w *Watches) schedule(s *Subscription) {
-	if !s.live() && !s.scheduled && !s.over() && s.credit > 0 {
-		s.scheduled = true
-		w.queue = append(w.queue, s)
+	if !s.live() && !s.scheduled && !s.over() {
+		s.scheduled, s.credit.starved = true, append(s.credit.starved, s)
 	}
+	w.feed(s.credit)
 }
 
 // Sweep queues the stalled subscriptions again, and drops the pages that nobody wants.
@@ -52,7 +52,8 @@ func (w *Watches) catchUp(now time.Duration) (due time.Duration) {
 func (w *Watches) serve(s *Subscription) {
 	w.served = true
 	switch p := w.recent.find(s); {
-	case s.over():
+	case s.over(), s.credit.spare() <= 0:
+		w.reschedule(s)
 	case s.conn.Backlogged():
 		if s.passedOver++; s.passedOver < patience {
 			w.blocked = append(w.blocked, s)
@@ -72,18 +73,20 @@ func (w *Watches) serve(s *Subscription) {
 
 // read fetches a page for s, and for any others that come to wait for it.
 func (w *Watches) read(s *Subscription) {
-	limit := min(max(2*s.lastPage, minPageBytes), maxPageBytes, s.credit)
+	limit := min(max(2*s.lastPage, minPageBytes), maxPageBytes, s.credit.spare())
 	q := record.Query{Range: record.Range{From: s.next, To: history.Unbounded}, Filter: s.filter, OnlySure: true, MaxRecords: math.MaxInt, MaxBytes: limit}
 	p := &page{hub: s.hub, filter: s.filter, Range: record.Range{From: s.next, To: s.next}, reading: true}
 	if s.hub.alike[s.filter] > 1 {
 		w.recent.add(p)
 	}
 	w.pace.begin(limit)
+	s.credit.reading += limit
 	wanted := func() bool { return !s.over() } // Those that wait for the page go on from where it ends.
 	s.hub.log.ReadWhile(q, wanted, func(got record.Page, err error) {
 		w.pace.end(limit, got.Bytes)
+		s.credit.reading -= limit
 		if p.reading = false; err == nil {
-			p.To, p.entries = got.Next, Entries(got)
+			p.To, p.entries = got.Next, entriesFor(s.filter, got)
 		}
 		w.queue, p.waiting = slices.Insert(w.queue, 0, p.waiting...), nil
 		switch outcome, lost := history.OutcomeOf(err); {
@@ -98,6 +101,7 @@ func (w *Watches) read(s *Subscription) {
 			s.end(&api.Response{Code: api.Code_LOST, Message: lost.Error(), Next: uint64(lost.Range.To)})
 		default:
 			w.stalled = append(w.stalled, s)
+			w.feed(s.credit)
 			return
 		}
 		w.reschedule(s)
@@ -111,11 +115,11 @@ func (w *Watches) reschedule(s *Subscription) {
 
 func (s *Subscription) deliver(p *page) {
 	entries, next, cost := p.from(s)
-	s.next, s.credit, s.lastPage = next, s.credit-cost, cost
+	s.next, s.credit.left, s.lastPage = next, s.credit.left-cost, cost
 	if len(entries) > 0 {
 		s.conn.Send(&api.Response{Id: s.id, Entries: entries, Next: uint64(s.next)})
 	}
-	if s.credit > 0 && s.next == s.hub.log.Applied() {
+	if s.credit.left > 0 && s.next == s.hub.log.Applied() {
 		s.goLive()
 		s.Mark() // So that the subscriber knows it is current.
 	}

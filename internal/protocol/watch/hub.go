@@ -9,6 +9,8 @@
 // as fast as the node can spare the time (pace.go). Those that want the same
 // page share it (pages.go). So a slow subscriber costs no memory, and a herd of
 // them gives way to other work. No turn visits more than so many (fanout.go, chores.go).
+//
+// A subscription to a prefix is a Bundle, with a part in each of its shards (bundle.go).
 package watch
 
 import (
@@ -26,7 +28,7 @@ type Log interface {
 	ReadWhile(q record.Query, wanted func() bool, done func(record.Page, error))
 	Horizon() record.Offset
 	Diverged(cursor record.Offset) bool
-	// Snapshot returns the registry at Applied.
+	// Snapshot returns the state that a filter picks, at Applied.
 	Snapshot(record.Filter) [][]byte
 	// ExpiryHeld says why that may list instances that are dead, or is empty.
 	ExpiryHeld() api.HoldReason
@@ -57,24 +59,37 @@ func (h *Hub) Publish(e record.Entry) {
 	var entry *api.Entry
 	offer := func(matching []*audience) {
 		for _, a := range slices.Backward(matching) { // The one that is visited may be dropped.
+			if a.filter.Machine != "" && !e.Record.IsCommandOf(a.filter.Machine) {
+				continue
+			}
 			if entry == nil {
 				entry = describe(new(api.Entry), e, string(e.Record.Name()))
 			}
 			h.offer(a, entry)
 		}
 	}
+	var byName, byPrefix record.Class
 	switch kind := e.Record.Kind(); {
 	case x.size == 0:
+		return
 	case kind == record.Event:
-		offer(x.streams[string(e.Record.Name())])
-		offer(x.whole[""])
+		byName, byPrefix = record.Stream, record.Streams
 	case kind.IsChange():
-		name := e.Record.Name()
-		offer(x.services[string(name)])
-		for length := 0; length <= len(name) && len(x.prefixes) > 0; length++ {
-			offer(x.prefixes[string(name[:length])])
+		byName, byPrefix = record.Service, record.Prefix
+	case kind == record.Command:
+		byName, byPrefix = record.State, record.StatePrefix
+	default:
+		return
+	}
+	name := e.Record.Name()
+	offer(x.byClass[byName][string(name)])
+	for _, length := range x.prefixLengths {
+		if length <= len(name) {
+			offer(x.byClass[byPrefix][string(name[:length])])
 		}
-		offer(x.whole[""])
+	}
+	if byName != record.State {
+		offer(x.byClass[record.All][""])
 	}
 }
 
@@ -101,7 +116,10 @@ func describe(out *api.Entry, e record.Entry, name string) *api.Entry {
 }
 
 // Entries returns a page as clients see it, without the log's bookkeeping.
-func Entries(page record.Page) []*api.Entry {
+func Entries(page record.Page) []*api.Entry { return entriesFor(record.Filter{}, page) }
+
+// entriesFor is Entries, with the commands of a state machine if the page was read for those.
+func entriesFor(f record.Filter, page record.Page) []*api.Entry {
 	const perAllocation = 64
 	entries, name := make([]*api.Entry, 0, len(page.Entries)), ""
 	for some := range slices.Chunk(page.Entries, perAllocation) {
@@ -110,7 +128,7 @@ func Entries(page record.Page) []*api.Entry {
 			if name != string(e.Record.Name()) {
 				name = string(e.Record.Name())
 			}
-			if kind := e.Record.Kind(); kind == record.Event || kind.IsChange() {
+			if kind := e.Record.Kind(); kind == record.Event || kind.IsChange() || f.Machine != "" {
 				entries = append(entries, describe(&out[i], e, name))
 			}
 		}

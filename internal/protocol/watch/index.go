@@ -9,8 +9,12 @@ import (
 // An index has a hub's live subscriptions by filter, so that a record wakes only those it matches.
 type index struct {
 	// next is the first record that it has not been given.
-	next                               record.Offset
-	streams, services, prefixes, whole audiences
+	next record.Offset
+	// byClass has the audiences of each class of filter. A class that has never had one has a nil map.
+	byClass [record.StatePrefix + 1]audiences
+	// prefixLengths has the length of every prefix that has had an audience, in order. A record
+	// is looked up under only those of its name's prefixes.
+	prefixLengths []int
 	// size counts its audiences.
 	size int
 }
@@ -30,33 +34,36 @@ type audience struct {
 }
 
 func newIndex() *index {
-	return &index{streams: audiences{}, services: audiences{}, prefixes: audiences{}, whole: audiences{}}
+	return new(index)
 }
 
 // placeOf returns where the audiences of a filter are kept.
 func (x *index) placeOf(f record.Filter) (audiences, string) {
-	switch f.Class {
-	case record.All:
-		return x.whole, ""
-	case record.Prefix:
-		return x.prefixes, f.Name
-	case record.Service:
-		return x.services, f.Name
+	if x.byClass[f.Class] == nil {
+		x.byClass[f.Class] = audiences{}
 	}
-	return x.streams, f.Name
+	if f.Class == record.All {
+		return x.byClass[f.Class], ""
+	}
+	return x.byClass[f.Class], f.Name
 }
 
 // audienceOf returns the audience for a subscription, which it makes if need be.
 func (x *index) audienceOf(s *Subscription) *audience {
 	byName, name := x.placeOf(s.filter)
 	for _, a := range byName[name] {
-		if a.payer == s.payer {
+		if a.payer == s.payer && a.filter.Machine == s.filter.Machine {
 			return a
 		}
 	}
 	a := &audience{index: x, filter: s.filter, payer: s.payer}
 	byName[name] = append(byName[name], a)
 	x.size++
+	if c := s.filter.Class; c == record.Prefix || c == record.Streams || c == record.StatePrefix {
+		if i, found := slices.BinarySearch(x.prefixLengths, len(name)); !found {
+			x.prefixLengths = slices.Insert(x.prefixLengths, i, len(name))
+		}
+	}
 	return a
 }
 

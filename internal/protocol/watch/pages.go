@@ -33,7 +33,7 @@ func (p *page) from(s *Subscription) (entries []*api.Entry, next record.Offset, 
 	first, _ := slices.BinarySearchFunc(p.entries, uint64(s.next), func(e *api.Entry, at uint64) int { return cmp.Compare(e.Offset, at) })
 	entries = p.entries[first:]
 	for i, e := range entries {
-		if cost >= s.credit {
+		if cost >= s.credit.left {
 			return entries[:i], record.Offset(e.Offset), cost
 		}
 		cost += s.cost(e)

@@ -34,7 +34,7 @@ type Subscription struct {
 	payer     *payer
 	id        uint64
 	filter    record.Filter
-	credit    int
+	credit    *allowance
 
 	// audience is nil while the subscription is behind, and next is then its cursor.
 	audience *audience
@@ -49,7 +49,7 @@ type Subscription struct {
 	// offered is set while it is in Watches.offered, and sentAt is when its last batch left there.
 	offered bool
 	sentAt  time.Duration
-	// scheduled is set while it is queued for a read, or being read for.
+	// scheduled is set while it waits for credit or a read, or is being read for.
 	scheduled bool
 	ended     bool
 	// inAll is its position in the hub's list of all subscriptions, and inAudience in its audience.
@@ -58,17 +58,17 @@ type Subscription struct {
 
 // Subscribe starts a subscription at from, or now if from is nil. The shard's
 // staleness must be known, and from must not be ahead of it. tenant is that of the
-// subscriber's token.
+// subscriber's token. A conn that is a Part brings its bundle's credit.
 func (h *Hub) Subscribe(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
 	sub := h.add(conn, tenant, id, filter, credit)
 	switch {
-	case from != nil && sub.isRegistry() && h.log.Diverged(record.Offset(*from)):
+	case from != nil && sub.hasState() && h.log.Diverged(record.Offset(*from)):
 		sub.resync(sub.next)
 	case from != nil && record.Offset(*from) < sub.next:
 		sub.next = record.Offset(*from)
 		sub.Mark()
 		h.watches.schedule(sub)
-	case from == nil && sub.isRegistry():
+	case from == nil && sub.hasState():
 		sub.restart(api.Restart_RESTART_FIRST, sub.next)
 	default:
 		sub.goLive()
@@ -86,7 +86,12 @@ func (h *Hub) Resync(conn Conn, tenant access.Tenant, id uint64, filter record.F
 }
 
 func (h *Hub) add(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, credit int) *Subscription {
-	sub := &Subscription{hub: h, conn: conn, payer: h.watches.join(tenant), id: id, filter: filter, credit: credit, next: h.log.Applied()}
+	sub := &Subscription{hub: h, conn: conn, payer: h.watches.join(tenant), id: id, filter: filter, next: h.log.Applied()}
+	if part, ok := conn.(*Part); ok {
+		part.sub, sub.credit, conn = sub, &part.bundle.credit, part.Conn
+	} else {
+		sub.credit = &allowance{left: credit}
+	}
 	sub.suspender, _ = conn.(Suspender)
 	sub.generation, h.subscribed = h.generation, true
 	h.all.add(sub, &sub.inAll)
@@ -95,8 +100,11 @@ func (h *Hub) add(conn Conn, tenant access.Tenant, id uint64, filter record.Filt
 	return sub
 }
 
-func (s *Subscription) isRegistry() bool {
-	return s.filter.Class == record.Service || s.filter.Class == record.Prefix
+// hasState reports whether the subscriber keeps a copy of some state, which begins with a snapshot.
+func (s *Subscription) hasState() bool { return s.filter.Class != record.All && !s.ofEvents() }
+
+func (s *Subscription) ofEvents() bool {
+	return s.filter.Class == record.Stream || s.filter.Class == record.Streams
 }
 
 // goLive is for a subscription whose cursor is where the shard is applied to.
@@ -145,7 +153,7 @@ func (s *Subscription) fallBehindAt(next record.Offset) {
 }
 
 func (s *Subscription) offer(e *api.Entry) {
-	if !s.offered && s.suspender != nil && s.suspender.Suspended() || !s.payer.spend(s) {
+	if s.credit.left <= 0 || !s.offered && s.suspender != nil && s.suspender.Suspended() || !s.payer.spend(s) {
 		s.fallBehindAt(record.Offset(e.Offset))
 		return
 	}
@@ -154,7 +162,7 @@ func (s *Subscription) offer(e *api.Entry) {
 		s.hub.watches.offered = append(s.hub.watches.offered, s)
 	}
 	s.batch, s.next = append(s.batch, e), record.Offset(e.Offset)+1
-	if s.credit -= s.cost(e); s.credit <= 0 || s.conn.Congested() {
+	if s.credit.left -= s.cost(e); s.credit.left <= 0 || s.conn.Congested() {
 		s.hub.watches.tally(coverage.WatcherPaused)
 		s.fallBehind()
 	}
@@ -185,20 +193,32 @@ func (s *Subscription) Mark() {
 	if s.over() {
 		return
 	}
+	s.settle()
+	s.conn.Send(s.position())
+}
+
+// settle sends what it has been offered, so that its cursor can be told.
+func (s *Subscription) settle() {
 	s.fallBehindIfStranded()
 	s.flush()
-	s.conn.Send(s.position())
+}
+
+// standing returns how stale a view from its cursor is, and why that may list the dead.
+func (s *Subscription) standing() (stalenessUs uint64, held api.HoldReason) {
+	if !s.live() {
+		return api.UnknownStaleness, ""
+	}
+	if !s.ofEvents() {
+		held = s.hub.log.ExpiryHeld()
+	}
+	return api.Micros(s.hub.log.Staleness()), held
 }
 
 // position returns an answer with the cursor, and how stale a view from there is.
 func (s *Subscription) position() *api.Response {
-	if !s.live() {
-		return &api.Response{Id: s.id, Next: uint64(s.next), StalenessUs: api.UnknownStaleness}
-	}
-	answer := &api.Response{Id: s.id, Next: uint64(s.cursor()), StalenessUs: api.Micros(s.hub.log.Staleness())}
-	if s.filter.Class != record.Stream {
-		answer.SetExpiryHeld(s.hub.log.ExpiryHeld())
-	}
+	staleness, held := s.standing()
+	answer := &api.Response{Id: s.id, Next: uint64(s.cursor()), StalenessUs: staleness}
+	answer.SetExpiryHeld(held)
 	return answer
 }
 
@@ -206,7 +226,7 @@ func (s *Subscription) position() *api.Response {
 // state for the registry, and at next for events.
 func (s *Subscription) restart(why api.Restart, next record.Offset) {
 	var snapshot [][]byte
-	if s.next = next; s.isRegistry() {
+	if s.next = next; s.hasState() {
 		s.next, snapshot = s.hub.log.Applied(), s.hub.log.Snapshot(s.filter)
 	}
 	if s.next == s.hub.log.Applied() {
@@ -215,12 +235,6 @@ func (s *Subscription) restart(why api.Restart, next record.Offset) {
 	answer := s.position()
 	answer.Restart, answer.Snapshot, answer.Horizon = why, snapshot, uint64(s.hub.log.Horizon())
 	s.conn.Send(answer)
-}
-
-// Credit lets the subscription send more.
-func (s *Subscription) Credit(bytes int) {
-	s.credit += bytes
-	s.hub.watches.schedule(s)
 }
 
 // Ended reports whether the subscription is over.

@@ -27,6 +27,8 @@ func toSource(r *api.WatchRequest) feed.Source {
 	switch source := r.Source.(type) {
 	case *api.WatchRequest_Stream:
 		return feed.Source{Stream: &source.Stream}
+	case *api.WatchRequest_Streams:
+		return feed.Source{Streams: &source.Streams}
 	case *api.WatchRequest_Service:
 		return feed.Source{Service: &source.Service}
 	case *api.WatchRequest_Prefix:

@@ -118,6 +118,10 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, called time.Ti
 	}
 	defer f.Close()
 	defer func() { r.After = string(f.Cursor()) }()
+	cursor := f.Cursor
+	if r.ShortCursors {
+		cursor = f.ShortCursor
+	}
 	for {
 		e, err := f.Next(ctx)
 		if err != nil {
@@ -126,7 +130,7 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, called time.Ti
 		if misleads(e, r, cluster.Shards, g.reach()) {
 			continue
 		}
-		event := fromEvent(e, f.Cursor())
+		event := fromEvent(e, cursor())
 		if !e.AsOf.IsZero() {
 			event.AsOfMs = asOfMillis(e.AsOf, called)
 		}

@@ -25,8 +25,8 @@ func (c halfDeadConn) Send(r *api.Request) {
 	case r.Hello != nil:
 		routes := []*api.Route{{Epoch: 1, Replicas: []uint32{0}}, {Shard: 1, Epoch: 1, Replicas: []uint32{0}}}
 		c.answers <- &api.Response{Id: r.Id, Routes: &api.Routes{Cluster: 1, Version: 1, ShardCount: 2, Nodes: []string{nodeAddr}, Shards: routes}}
-	case r.Shard == 0 && r.Subscribe != nil:
-		c.answers <- &api.Response{Id: r.Id, Restart: api.Restart_RESTART_FIRST}
+	case r.Subscribe != nil && r.Subscribe.Parts[0].Shard == 0:
+		c.answers <- &api.Response{Id: r.Id, Part: 1, Restart: api.Restart_RESTART_FIRST}
 	case r.Ping:
 		c.fakeConn.Send(r)
 	}
@@ -57,10 +57,15 @@ func (c deposedConn) Send(r *api.Request) {
 		c.halfDeadConn.Send(r)
 		return
 	}
-	c.answers <- &api.Response{Id: r.Id, Restart: api.Restart_RESTART_FIRST, StalenessUs: api.Micros(time.Minute)}
+	answerAll := func(restart api.Restart) {
+		for i := range r.Subscribe.Shards() {
+			c.answers <- &api.Response{Id: r.Id, Part: uint32(min(i+1, len(r.Subscribe.Parts))), Restart: restart, StalenessUs: api.Micros(time.Minute)}
+		}
+	}
+	answerAll(api.Restart_RESTART_FIRST)
 	go func() {
 		for time.Sleep(api.ProgressInterval); c.ctx.Err() == nil; time.Sleep(api.ProgressInterval) {
-			c.answers <- &api.Response{Id: r.Id, StalenessUs: api.Micros(time.Minute)}
+			answerAll(api.Restart_RESTART_NONE)
 		}
 	}()
 }

@@ -47,7 +47,10 @@ func withStrictQuery(next http.Handler) http.Handler {
 // dropStar lets a prefix end in a star, as on the command line. It would otherwise match nothing, in silence.
 func dropStar(u *url.URL) {
 	query := u.Query()
-	if given := query["prefix"]; len(given) == 1 {
+	for _, given := range [][]string{query["prefix"], query["streams"]} {
+		if len(given) != 1 {
+			continue
+		}
 		if prefix, err := input.Prefix(given[0]); err == nil && strings.HasSuffix(given[0], "*") {
 			given[0] = prefix
 			u.RawQuery = query.Encode()

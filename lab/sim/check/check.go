@@ -149,7 +149,7 @@ type Exchange struct {
 	shard    record.ShardID
 	sent     time.Duration
 	answered time.Duration // When it last was.
-	watch    *Watch
+	watches  []*Watch      // One for each of a subscription's shards.
 }
 
 // Sent notes that a client has sent a request.
@@ -159,7 +159,7 @@ func (c *Checker) Sent(r *api.Request) *Exchange {
 	case r.Write != nil:
 		c.saved.attempted(x.shard, r.Write)
 	case r.Subscribe != nil:
-		x.watch = c.Watch(x.shard, r.Subscribe.Filter, r.Subscribe.From)
+		x.subscribed(r.Subscribe)
 	}
 	return x
 }
@@ -171,7 +171,7 @@ func (c *Checker) SentOn(r *api.Request) *Exchange {
 	direct.To = ""
 	x := &Exchange{checker: c, request: direct, shard: record.ShardID(r.Shard), sent: c.ledger.Now()}
 	if r.Subscribe != nil {
-		x.watch = c.Watch(x.shard, r.Subscribe.Filter, r.Subscribe.From)
+		x.subscribed(r.Subscribe)
 	}
 	return x
 }
@@ -219,7 +219,7 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 		asOf = max(asOf, before(x.sent, max(request.Lookup.GetMaxStalenessUs(), request.Scan.GetMaxStalenessUs())))
 	}
 	switch {
-	case r.Code == api.Code_LOST:
+	case r.Code == api.Code_LOST || r.PartEnded == api.Code_LOST:
 		c.ledger.failf("P1", "shard %d is said to have lost the records below %d", x.shard, r.Next)
 	case request.Write != nil:
 		c.saved.answered(x.shard, request.Write, r)
@@ -242,7 +242,7 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 	case request.Scan != nil:
 		c.reads.scan(x.shard, request.Scan, r, asOf)
 	case request.Subscribe != nil && r.Code == api.Code_OK:
-		x.watch.Delivered(r, asOf)
+		x.delivered(r, asOf)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -146,6 +147,10 @@ func (e *entry) matches(f *api.Filter) bool {
 		return kind.IsChange() && string(name) == f.Name
 	case api.Filter_PREFIX:
 		return kind.IsChange() && len(name) >= len(f.Name) && string(name[:len(f.Name)]) == f.Name
+	case api.Filter_STREAMS:
+		return kind == record.Event && strings.HasPrefix(string(name), f.Name)
+	case api.Filter_STATE:
+		return e.Record.IsCommandOf(f.Machine) && string(name) == f.Name
 	case api.Filter_CURSOR:
 		return kind == record.CursorSaved && string(name) == f.Name
 	default:

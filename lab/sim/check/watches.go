@@ -73,3 +73,24 @@ func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 func (w *Watch) Current() bool {
 	return !slices.ContainsFunc(w.from(w.shard, record.Offset(w.cursor)), func(e *entry) bool { return e.matches(w.filter) })
 }
+
+func (x *Exchange) subscribed(s *api.Subscribe) {
+	if len(s.Parts) == 0 {
+		x.watches = []*Watch{x.checker.Watch(x.shard, s.Filter, s.From)}
+	}
+	for _, p := range s.Parts {
+		x.watches = append(x.watches, x.checker.Watch(record.ShardID(p.Shard), s.Filter, p.From))
+	}
+}
+
+// delivered checks a subscription's answer against each shard that it speaks of.
+func (x *Exchange) delivered(r *api.Response, asOf time.Duration) {
+	for i, advance := range r.Advances {
+		if w := x.watches[i]; advance > 0 {
+			w.Delivered(r.MarkFor(w.cursor+advance-1), asOf)
+		}
+	}
+	if len(r.Advances) == 0 && r.PartEnded == api.Code_OK {
+		x.watches[max(r.Part, 1)-1].Delivered(r, asOf)
+	}
+}

@@ -288,7 +288,13 @@ var All = []Mutant{
 		{"protocol/node/machines.go", "}\n\t\ts.hub.Jumped()\n\t}, nil", "}\n\t}, nil"},
 	}},
 	{"18c", "a client that reconnects resumes from where it first began", []Edit{
-		{"clientcore/subscription.go", "subscribe.From = new(u.next)", "subscribe.From = u.config.From"},
+		{"clientcore/subscription.go", "subscribe.From, subscribe.History = u.from()", "subscribe.From = u.config.From"},
+	}},
+	{"18p", "a mark for many shards counts from the last mark, and not from the last answer", []Edit{
+		{"protocol/watch/bundle.go", "r.Part, p.told = p.number, r.Next", "r.Part = p.number"},
+	}},
+	{"18q", "a shard that has left a subscription to many still takes its answers", []Edit{
+		{"clientcore/prefix.go", "p.bundle, b.parts[p.number-1] = nil, nil", "p.bundle = nil"},
 	}},
 	{"19a", "a channel goes on after a lost batch", []Edit{
 		{"protocol/forward/channel.go", "if b.Number > c.nextIn {", "if c.nextIn = b.Number; false {"},

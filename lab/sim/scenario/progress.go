@@ -28,7 +28,7 @@ func (s *story) calmDown() {
 	}
 	for _, u := range s.users {
 		u.Mend()
-		for _, w := range u.watches {
+		for _, w := range u.allWatches() {
 			w.Resume()
 		}
 	}
@@ -154,7 +154,7 @@ func (s *story) requireWrites() {
 func (s *story) requireWatches() {
 	s.Await("watchers", func() error {
 		for _, u := range s.users {
-			for _, w := range u.watches {
+			for _, w := range u.allWatches() {
 				if !w.Current() {
 					return fmt.Errorf("%v is at %d of %v", u, w.Cursor(), w.Config)
 				}

@@ -31,9 +31,11 @@ type user struct {
 	registrations []*sim.Op
 	leases        []*sim.Lease
 	watches       []*sim.Watch
-	pipeline      *sim.Pipeline
-	streamNext    map[string]uint64
-	shardNext     []uint64 // Offsets known to be committed.
+	// byPrefix has a watch of each shard, which share one subscription.
+	byPrefix   []*sim.Watch
+	pipeline   *sim.Pipeline
+	streamNext map[string]uint64
+	shardNext  []uint64 // Offsets known to be committed.
 	// revisions and incarnations are the last that it was told, by name. token is that of its last turn with the locks.
 	revisions, incarnations map[string]uint64
 	token                   uint64
@@ -84,6 +86,7 @@ func (u *user) work() {
 		{2, u.useCursor},
 		{2, u.writeUnderLock},
 		{2, u.watch},
+		{1, u.watchPrefix},
 		{1, u.stallWatch},
 	})
 	longestGap := pick(s.Rand, 40*time.Millisecond, 150*time.Millisecond, 400*time.Millisecond)
@@ -316,9 +319,23 @@ func (u *user) watch() {
 	u.watches = append(u.watches, u.Subscribe(config))
 }
 
+func (u *user) watchPrefix() {
+	s := u.s
+	if u.byPrefix != nil {
+		if s.Chance(0.8) {
+			return
+		}
+		u.byPrefix[0].Cancel()
+	}
+	filter := pick(s.Rand, &api.Filter{Kind: api.Filter_PREFIX, Name: "port/"}, &api.Filter{Kind: api.Filter_STREAMS}, &api.Filter{Kind: api.Filter_STREAMS, Name: "p"})
+	u.byPrefix = u.SubscribePrefix(clientcore.PrefixConfig{Filter: filter, Window: pick(s.Rand, 100, 1<<20), Follower: s.Chance(0.3)}, u.offset)
+}
+
+func (u *user) allWatches() []*sim.Watch { return slices.Concat(u.watches, u.byPrefix) }
+
 func (u *user) stallWatch() {
-	if len(u.watches) > 0 {
-		w := pick(u.s.Rand, u.watches...)
+	if all := u.allWatches(); len(all) > 0 {
+		w := pick(u.s.Rand, all...)
 		w.Stall()
 		u.s.forAWhile(w.Resume)
 	}

@@ -1,0 +1,91 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+func (s *story) watchAllStreams(window int) []*sim.Watch {
+	config := clientcore.PrefixConfig{Filter: &api.Filter{Kind: api.Filter_STREAMS}, Window: window}
+	watches := s.NewClient().SubscribePrefix(config, func(record.ShardID) *uint64 { return nil })
+	s.untilCurrent(watches)
+	return watches
+}
+
+func (s *story) untilCurrent(watches []*sim.Watch) {
+	s.until(func() bool { return !slices.ContainsFunc(watches, func(w *sim.Watch) bool { return !w.Current() }) })
+}
+
+func TestAnIdlePrefixGetsOneMarkForAllItsShardsAtANode(t *testing.T) {
+	const shards = 32
+	s := begin(t, sim.Config{Nodes: 3, Shards: shards})
+	subscribe := &api.Subscribe{Filter: &api.Filter{Kind: api.Filter_STREAMS}, Credit: 1 << 20}
+	for shard := range uint32(shards) {
+		subscribe.Parts = append(subscribe.Parts, &api.Subscribe_Part{Shard: shard})
+	}
+	call := s.Dial(s.Nodes[0]).Send(&api.Request{Subscribe: subscribe})
+	s.Run(time.Second)
+	begun := len(call.Answers)
+	s.Run(5 * api.ProgressInterval)
+
+	marks := call.Answers[begun:]
+	s.expect(len(marks) >= 4 && len(marks) <= 6, "five intervals brought %d messages", len(marks))
+	for _, mark := range marks {
+		s.expect(len(mark.Advances) == shards && !slices.Contains(mark.Advances, 0), "a mark has the advances %v", mark.Advances)
+	}
+}
+
+func TestAPrefixThatIsNotReadHoldsOneWindowForAllItsShards(t *testing.T) {
+	const shards, each = 32, 10
+	s := begin(t, sim.Config{Nodes: 3, Shards: shards})
+	watches, writer := s.watchAllStreams(100), s.NewClient()
+	for shard, w := range watches {
+		w.Stall()
+		for range each {
+			writer.Append(s.NameIn(record.ShardID(shard)), writer.Unique())
+		}
+	}
+	s.Run(5 * time.Second)
+	held := 0
+	for _, w := range watches {
+		held += len(w.Entries)
+	}
+	s.expect(held > 0 && held < shards/2, "a window of three events was sent %d", held)
+
+	for _, w := range watches {
+		w.Resume()
+	}
+	s.untilCurrent(watches)
+	for shard, w := range watches {
+		s.expect(len(w.Entries) == each, "shard %d delivered %d events", shard, len(w.Entries))
+	}
+}
+
+func TestAPrefixFollowsEachShardOnceThroughManyFailovers(t *testing.T) {
+	const shards = 32
+	s := begin(t, sim.Config{Nodes: 5, Shards: shards})
+	watches, writer := s.watchAllStreams(1<<20), s.NewClient()
+	for round, n := range s.Nodes {
+		n.Crash()
+		for shard := range record.ShardID(shards) {
+			writer.Append(s.NameIn(shard), writer.Unique()).Must()
+		}
+		s.RunUntil(100*time.Millisecond, func() bool {
+			return !slices.ContainsFunc(watches, func(w *sim.Watch) bool { return len(w.Entries) <= round })
+		})
+		n.Start()
+		s.SettleAfterProbation()
+	}
+	s.Run(2 * api.ProgressInterval)
+	served := uint64(0)
+	for _, n := range s.Nodes {
+		served += n.Status().Subscriptions
+	}
+	s.expect(served == shards, "the nodes follow %d shards for it", served)
+}
