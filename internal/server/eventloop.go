@@ -38,15 +38,13 @@ func now() time.Duration { return time.Since(started) + time.Hour }
 
 // An eventLoop runs the node, one turn (an iteration of the loop) at a time. A turn is whatever has arrived
 // and then one Flush, so batches grow with the load, and a lone request waits for
-// nothing. Most turns are taken by the poller's rounds (afterReading), and run takes
-// those that a timer or the disk calls for in between.
+// nothing. The poller's protocol thread takes them all.
 type eventLoop struct {
 	inbox *inbox
 	log   *slog.Logger
 	// poller has the connections of clients and peers.
 	poller *poller.Poller
 	guard  *guard.Guard
-	timer  *time.Timer
 	// handshakeLag is the port's. It is set before the first turn.
 	handshakeLag func() time.Duration
 	// ended takes the first reason to stop, which is nil after a handover.
@@ -58,8 +56,8 @@ type eventLoop struct {
 	lastReach atomic.Pointer[timedReach]
 	// tokensGoodUntil is the node's TokensGoodUntil, as of the last turn.
 	tokensGoodUntil atomic.Int64
-	// nextInLine is held by the one round that waits for a turn.
-	nextInLine sync.Mutex
+	// arrivals has, for each of the poller's sets, the requests that its thread has read and not yet offered to the inbox.
+	arrivals [poller.MaxSets]arrivals
 
 	turn    sync.Mutex // is held for a turn, and guards the rest
 	node    *node.Node
@@ -70,66 +68,42 @@ type eventLoop struct {
 }
 
 func newEventLoop(log *slog.Logger) (l *eventLoop, err error) {
-	l = &eventLoop{log: log, timer: time.NewTimer(0), ended: make(chan error, 1), stopped: make(chan struct{})}
+	l = &eventLoop{log: log, ended: make(chan error, 1), stopped: make(chan struct{})}
 	l.lastReach.Store(new(timedReach))
 	l.handshakeLag = func() time.Duration { return 0 }
-	l.inbox = newInbox(func() bool { return l.poller.Paced() })
-	l.poller, err = poller.New(l.afterReading)
+	l.inbox = newInbox(func() { l.poller.Wake() })
+	l.poller, err = poller.New(poller.Config{CPUs: cpus(), Turn: l.takeTurn, Read: l.offerArrivals})
 	return l, err
 }
 
-// run takes the turns that no round does, until ctx has ended and the node has
+// run lets the node have turns, until ctx has ended and the node has
 // handed over, or until the node or its disk fails.
 func (l *eventLoop) run(ctx context.Context) error {
 	defer close(l.stopped)
-	for stop := ctx.Done(); ; {
-		select {
-		case <-l.inbox.ready:
-		case <-l.timer.C:
-		case <-stop:
-			stop = nil
-			l.inbox.post(l.leave)
-		case err := <-l.ended:
-			l.turn.Lock() // A turn may still be under way.
-			defer l.turn.Unlock()
-			return err
-		}
-		l.turn.Lock()
-		l.running = true
-		l.takeTurn()
-	}
-}
-
-// afterReading takes a turn for what a round has read. If one is under way, the round
-// waits for it, or its inputs would lose a whole gap. It does so only if a third
-// runner is left to read on, and to tell clients that the node is busy.
-func (l *eventLoop) afterReading() {
-	if l.turn.TryLock() {
-		l.takeTurn()
-		return
-	}
-	mayWait := l.poller.Runners() >= 3 && l.nextInLine.TryLock()
-	if !mayWait {
-		l.inbox.wake()
-		return
-	}
+	defer context.AfterFunc(ctx, func() { l.inbox.post(l.leave) })()
 	l.turn.Lock()
-	l.nextInLine.Unlock()
-	l.takeTurn()
-}
-
-// takeTurn unlocks l.turn, and then writes what the turn has sent.
-func (l *eventLoop) takeTurn() {
-	if l.running && !l.ending.Load() {
-		l.step()
-	}
-	sent := l.poller.Sent()
+	l.running = true
 	l.turn.Unlock()
-	l.poller.Write(sent)
+	l.poller.Wake()
+
+	err := <-l.ended
+	l.turn.Lock() // A turn may still be under way.
+	defer l.turn.Unlock()
+	return err
 }
 
-// step is the turn itself.
-func (l *eventLoop) step() {
+// takeTurn is poller.Config.Turn.
+func (l *eventLoop) takeTurn() (next time.Duration) {
+	l.turn.Lock()
+	defer l.turn.Unlock()
+	if !l.running || l.ending.Load() {
+		return timing.Tick
+	}
+	return l.step() - now()
+}
+
+// step is the turn itself. It returns when the next is due.
+func (l *eventLoop) step() (next time.Duration) {
 	began := now()
 	l.inbox.release(began)
 	l.batch = l.inbox.take(l.batch[:0])
@@ -137,9 +111,8 @@ func (l *eventLoop) step() {
 		l.handle(&l.batch[i])
 	}
 	clear(l.batch)
-	// While rounds are paced the next comes soon anyway, and moving a timer can cost a wake-up.
-	if next := l.node.Flush(); !l.poller.Paced() {
-		l.timer.Reset(next - now())
+	if next = l.node.Flush(); l.inbox.hasMore() {
+		next = began
 	}
 	at := now()
 	l.inTurns += at - began
@@ -156,6 +129,7 @@ func (l *eventLoop) step() {
 		l.log.Warn("stopping without a complete handover: other nodes will take over as after a crash")
 		l.end(nil)
 	}
+	return next
 }
 
 // A timedReach was found at a time. The other two are when the last such was found.

@@ -101,11 +101,10 @@ func tenantOf(payer access.Tenant) access.Tenant {
 
 // The inbox is the only way into the node's turns.
 type inbox struct {
-	// ready holds a token whenever a queue may have something.
-	ready chan struct{}
-	// paced is true while the poller's rounds are. Other inputs then wait for the
-	// next round's turn, which spares them a wake-up.
-	paced func() bool
+	// wake sees to it that a turn comes soon.
+	wake func()
+	// more is set when a turn leaves something that is due. It belongs to the turns.
+	more bool
 
 	mu     sync.Mutex
 	queues [classes][]input
@@ -118,8 +117,8 @@ type inbox struct {
 	refusedAt map[access.Tenant]time.Duration
 }
 
-func newInbox(paced func() bool) *inbox {
-	return &inbox{ready: make(chan struct{}, 1), paced: paced, lines: map[access.Tenant]*line{}, refusedAt: map[access.Tenant]time.Duration{}}
+func newInbox(wake func()) *inbox {
+	return &inbox{wake: wake, lines: map[access.Tenant]*line{}, refusedAt: map[access.Tenant]time.Duration{}}
 }
 
 // post queues a call. It never blocks.
@@ -139,12 +138,31 @@ func (b *inbox) push(c class, in input) {
 // Callers share a class by the rule of package fairshare. So those who flood the node are
 // refused first, and leave room for those who send little.
 func (b *inbox) offer(c class, in input, size int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.offerLocked(c, in, size)
+}
+
+// An arrival is an input on its way to the inbox.
+type arrival struct {
+	input
+	class class
+	size  int
+}
+
+// offerAll is offer for all that a socket thread has read, so that the threads seldom
+// meet at the lock. It returns those that were refused, at the front of the same array.
+func (b *inbox) offerAll(all []arrival) (refused []arrival) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(all, func(a arrival) bool { return b.offerLocked(a.class, a.input, a.size) })
+}
+
+func (b *inbox) offerLocked(c class, in input, size int) bool {
 	in.weight = min(size+inputOverhead, limits[c].queued/2)
 	if c == forwardedReads {
 		in.surcharge = subscriptionsIn(in.envelope) * (limits[c].turn / subscriptionsPerTurn)
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	account, room := b.roomFor(c, &in)
 	if !account.Fits(in.payer, in.weight, room) || (c == subscriptions && !in.request.Cancel && !b.sessionFits(in)) {
 		if c == renewals {
@@ -220,11 +238,10 @@ func (b *inbox) writeLag(at time.Duration) (lag time.Duration) {
 	return lag
 }
 
-// wake sees to it that a turn comes soon.
-func (b *inbox) wake() {
-	if !b.paced() {
-		signal(b.ready)
-	}
+// hasMore reports whether a turn has left something that is due, since the last call.
+func (b *inbox) hasMore() (more bool) {
+	more, b.more = b.more, false
+	return more
 }
 
 // take appends one turn's inputs to batch, in the order of their classes.
@@ -244,7 +261,7 @@ func (b *inbox) take(batch []input) []input {
 			b.queues[c] = queue[:0]
 		} else {
 			b.queues[c] = queue[n:]
-			signal(b.ready)
+			b.more = true
 		}
 	}
 	return batch

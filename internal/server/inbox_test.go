@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 )
 
-func unpaced() bool { return false }
+func noWake() {}
 
 // fill puts as many requests in the inbox as fit, and checks that one more is refused.
 func fill(t *testing.T, b *inbox) uint64 {
@@ -26,12 +26,11 @@ func fill(t *testing.T, b *inbox) uint64 {
 	if b.offer(appends, input{}, size) {
 		t.Fatal("a full inbox took more")
 	}
-	b.wake()
 	return fit
 }
 
 func TestARenewalOvertakesAFullBacklog(t *testing.T) {
-	b := newInbox(unpaced)
+	b := newInbox(noWake)
 	backlog := fill(t, b)
 	renewal := &api.Request{Renew: &api.Renew{}}
 	if !b.offer(renewals, input{request: renewal}, 10) {
@@ -47,11 +46,10 @@ func TestARenewalOvertakesAFullBacklog(t *testing.T) {
 }
 
 func TestABacklogDrainsInOrderAndFreesItsRoom(t *testing.T) {
-	b := newInbox(unpaced)
+	b := newInbox(noWake)
 	backlog := fill(t, b)
 	var next uint64
-	for len(b.ready) > 0 {
-		<-b.ready
+	for more := true; more; more = b.hasMore() {
 		for _, in := range b.take(nil) {
 			if in.request.Id != next {
 				t.Fatalf("got request %d, want %d", in.request.Id, next)
@@ -68,7 +66,7 @@ func TestABacklogDrainsInOrderAndFreesItsRoom(t *testing.T) {
 }
 
 func TestRenewalsThatWaitCountAsLag(t *testing.T) {
-	b := newInbox(unpaced)
+	b := newInbox(noWake)
 	fill(t, b)
 	if lag := b.renewalLag(now() + time.Minute); lag != 0 {
 		t.Errorf("a backlog of appends, which renewals overtake, is a lag of %v", lag)
@@ -90,7 +88,7 @@ func TestARenewalThatIsTurnedAwayCountsForItsOwnTenantOnly(t *testing.T) {
 	const direct, forwarded, pinger = 1, 2, 3
 	renewal, ping := &api.Request{Renew: &api.Renew{}}, &api.Request{Ping: true}
 	batch := peer.Batch{Messages: []peer.Forwarded{{Request: renewal, Tenant: forwarded}, {Request: ping, Tenant: pinger}}}
-	b, began := newInbox(unpaced), now()
+	b, began := newInbox(noWake), now()
 	for _, in := range []input{
 		{request: renewal, payer: direct}, {request: ping, payer: pinger}, {envelope: &peer.Envelope{ForwardMessages: peer.ForwardMessages{Batches: []peer.Batch{batch}}}},
 	} {
@@ -125,7 +123,7 @@ func TestARenewalThatIsTurnedAwayIsLagWithoutBound(t *testing.T) {
 }
 
 func TestFloodsOfPingsLeaveRoomForAnotherCallersRenewals(t *testing.T) {
-	b := newInbox(unpaced)
+	b := newInbox(noWake)
 	ping, renewal := &api.Request{Ping: true}, &api.Request{Renew: &api.Renew{}}
 	flooders := []access.Tenant{1, 2, 3}
 	const holder = 4
@@ -149,7 +147,7 @@ func TestFloodsOfPingsLeaveRoomForAnotherCallersRenewals(t *testing.T) {
 }
 
 func TestATurnTakesOnlyAFewListsOfTokens(t *testing.T) {
-	b := newInbox(unpaced)
+	b := newInbox(noWake)
 	r := &api.Request{Tokens: &api.Tokens{}}
 	for range 100 {
 		b.offer(classOf(r), input{request: r}, weightOf(r, r.SizeVT()))

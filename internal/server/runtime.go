@@ -27,3 +27,6 @@ func TuneRuntime() (release func()) {
 	}
 	return memory.Tune(garbageBytes, collectEvery)
 }
+
+// cpus returns how many CPUs the node may use.
+func cpus() int { return runtime.GOMAXPROCS(0) }

@@ -69,8 +69,7 @@ func (l *eventLoop) serveSession(_ context.Context, conn *transport.Conn) {
 	})
 }
 
-// Frame implements poller.Handler. The poller reads for every client, so a
-// request that finds its queue full is turned away instead of waited for.
+// Frame implements poller.Handler.
 func (s *session) Frame(payload []byte) error {
 	if s.receiving {
 		s.receiving = false
@@ -90,17 +89,40 @@ func (s *session) Frame(payload []byte) error {
 		return access.ErrWrong
 	case denial != nil:
 		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
-	case s.loop.inbox.offer(classOf(r), input{session: s, request: r, payer: payerOf(s.pass)}, weightOf(r, len(payload))):
-	case r.IsFlowControl():
-		return errFlooding // These have no answer, so they can't be refused.
 	default:
-		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_BUSY, Message: "the node has too many requests"})
+		waiting := &s.loop.arrivals[s.Set()]
+		waiting.list = append(waiting.list, arrival{input{session: s, request: r, payer: payerOf(s.pass)}, classOf(r), weightOf(r, len(payload))})
 	}
 	return nil
 }
 
-// decode counts a large request's fields first. It runs under the lock with which the
-// poller also reads peers, so one slow frame could make them seem dead.
+// arrivals is padded, so that no two socket threads write to one cache line.
+type arrivals struct {
+	list []arrival
+	_    [64]byte
+}
+
+// offerArrivals is poller.Config.Read. A socket thread reads for many clients, so a
+// request that finds its queue full is turned away instead of waited for.
+func (l *eventLoop) offerArrivals(set int) {
+	waiting := &l.arrivals[set]
+	if len(waiting.list) == 0 {
+		return
+	}
+	refused := l.inbox.offerAll(waiting.list)
+	for _, a := range refused {
+		if a.request.IsFlowControl() {
+			a.session.Close(errFlooding) // These have no answer, so they can't be refused.
+		} else {
+			a.session.sendNow(&api.Response{Id: a.request.Id, Code: api.Code_BUSY, Message: "the node has too many requests"})
+		}
+	}
+	clear(refused)
+	waiting.list = refused[:0]
+}
+
+// decode counts a large request's fields first. It may run on the thread that
+// also reads peers, so one slow frame could make them seem dead.
 func (s *session) decode(payload []byte, r *api.Request) error {
 	if len(payload) > api.MaxRequestFields {
 		limit := api.MaxRequestFields

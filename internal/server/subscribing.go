@@ -87,7 +87,7 @@ func (b *inbox) release(at time.Duration) {
 		}
 	}
 	if len(due) > 0 {
-		signal(b.ready)
+		b.more = true
 	}
 }
 

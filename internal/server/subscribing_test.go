@@ -43,7 +43,7 @@ func takeAll(t *testing.T, b *inbox, at time.Duration) (requests []*api.Request)
 
 func TestATokensSubscriptionsBeginAtAPaceAndItsCancellationsFollowThem(t *testing.T) {
 	const crowd = 25_000
-	b, began := newInbox(unpaced), now()
+	b, began := newInbox(noWake), now()
 	offerMany(t, b, 1, aSubscription, crowd)
 	offerMany(t, b, 1, aCancellation, crowd)
 	taken := takeAll(t, b, began)
@@ -66,7 +66,7 @@ func TestATokensSubscriptionsBeginAtAPaceAndItsCancellationsFollowThem(t *testin
 }
 
 func TestOtherWorkPassesATokensWaitingSubscriptions(t *testing.T) {
-	b, at := newInbox(unpaced), now()
+	b, at := newInbox(noWake), now()
 	offerMany(t, b, 1, aSubscription, 25_000)
 	takeAll(t, b, at)
 	offerMany(t, b, 1, &api.Request{Lookup: &api.Lookup{}}, 1)
@@ -80,7 +80,7 @@ func TestOtherWorkPassesATokensWaitingSubscriptions(t *testing.T) {
 func TestATurnTakesOnlySoManyForwardedSubscriptions(t *testing.T) {
 	const each = 32
 	for _, r := range []*api.Request{aSubscription, aCancellation} {
-		b := newInbox(unpaced)
+		b := newInbox(noWake)
 		e := &peer.Envelope{ForwardMessages: peer.ForwardMessages{Batches: []peer.Batch{{Messages: slices.Repeat([]peer.Forwarded{{Request: r}}, each)}}}}
 		for range 1000 {
 			if !b.offer(forwardedReads, input{envelope: e}, e.Weight()) {
@@ -96,7 +96,7 @@ func TestATurnTakesOnlySoManyForwardedSubscriptions(t *testing.T) {
 // A cancellation that finds no room ends its session, whose watches would then all begin again.
 // And a client moves a subscription that has had no answer for three intervals.
 func TestAFullLineHasRoomForCancellationsAndEmptiesBeforeItsClientGivesUp(t *testing.T) {
-	b, at, waiting := newInbox(unpaced), now(), 0
+	b, at, waiting := newInbox(noWake), now(), 0
 	for b.offer(subscriptions, input{request: aSubscription, payer: 1}, 0) {
 		waiting++
 	}
@@ -117,7 +117,7 @@ func offerWithoutToken(b *inbox, s *session, r *api.Request) bool {
 
 // flooded returns an inbox that has been offered more of one session's subscriptions than it has room for.
 func flooded(flooder *session) *inbox {
-	b := newInbox(unpaced)
+	b := newInbox(noWake)
 	for offerWithoutToken(b, flooder, aSubscription) {
 	}
 	return b
@@ -154,7 +154,7 @@ func TestAClientCanCancelACrowdOfWatchesBehindAFullLine(t *testing.T) {
 // The crowd is as many watches as a token may have.
 func TestAClientCanCancelAllItsWatchesAtOnceAndHoldsUpNoOthers(t *testing.T) {
 	const crowd = 1 << 18
-	b, at, leaving := newInbox(unpaced), now(), new(session)
+	b, at, leaving := newInbox(noWake), now(), new(session)
 	cancellation := &api.Request{Id: 1 << 20, Shard: 100, To: "192.168.100.100:7400", Cancel: true}
 	for i := range crowd {
 		if !offerWithoutToken(b, leaving, cancellation) {
@@ -177,7 +177,7 @@ func TestAClientCanCancelAllItsWatchesAtOnceAndHoldsUpNoOthers(t *testing.T) {
 
 func TestATokensSessionsShareItsPaceAndEachKeepsItsOrder(t *testing.T) {
 	const sessions, each = 10, 1000
-	b, at := newInbox(unpaced), now()
+	b, at := newInbox(noWake), now()
 	for shard := range uint32(sessions) {
 		s := new(session)
 		for id := range uint64(each) {
@@ -202,11 +202,11 @@ func TestATokensSessionsShareItsPaceAndEachKeepsItsOrder(t *testing.T) {
 
 // Otherwise the rest would go at one turn's worth in each tick.
 func TestALineThatIsDueAsksForAnotherTurn(t *testing.T) {
-	b := newInbox(unpaced)
+	b := newInbox(noWake)
 	offerMany(t, b, 1, aCancellation, 1000)
 	turns := 0
-	for b.wake(); len(b.ready) > 0; turns++ {
-		<-b.ready
+	for more := true; more; more = b.hasMore() {
+		turns++
 		b.release(now())
 		b.take(nil)
 	}
@@ -220,7 +220,7 @@ func TestASessionWithManySubscriptionsIsNotOvertakenForLong(t *testing.T) {
 	if knownbug.Expect(t, "new-watch-silent-behind-a-crowd", `a subscription was still in line after 5 s`) {
 		return
 	}
-	b, at, deep := newInbox(unpaced), now(), new(session)
+	b, at, deep := newInbox(noWake), now(), new(session)
 	for range 30_000 {
 		offerWithoutToken(b, deep, aSubscription)
 	}

@@ -1,6 +1,7 @@
 package poller
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"net"
@@ -23,8 +24,12 @@ const (
 	messageOverhead = 256
 	writeBatchBytes = 256 << 10
 	// A round reads only so much from one connection, so that it can't starve the others.
-	readBytes       = 256 << 10
-	urgentReadBytes = 2 << 20
+	readBytes     = 256 << 10
+	peerReadBytes = 2 << 20
+	// inputBytes is the most that one read takes.
+	inputBytes = 64 << 10
+	// freezeBytes is the size below which a message that must wait is encoded at once.
+	freezeBytes = 64 << 10
 )
 
 var errAbandoned = errors.New("too much is unsent")
@@ -32,33 +37,39 @@ var errAbandoned = errors.New("too much is unsent")
 // A Message appends itself to dst, as the payload of a frame.
 type Message interface{ Encode(dst []byte) []byte }
 
+// A frozen message has been encoded already.
+type frozen []byte
+
+func (f frozen) Encode(dst []byte) []byte { return append(dst, f...) }
+
 // A Conn is an adopted connection.
 type Conn struct {
-	poller  *Poller
+	set *set
+	// unsent is the size of all that has been sent and not yet given to the socket.
+	unsent atomic.Int64
+	// abandoned is set once a message has been dropped. None may follow it.
+	abandoned atomic.Bool
+
 	handler Handler
 	options Options
-	// frames and countedIn belong to the round that is reading. countedIn is the
-	// last window of the pace in which the connection was counted.
-	frames    frame.Splitter
+
+	// These belong to the thread that serves the set.
+	frames frame.Splitter
+	// countedIn is the last window of the pace in which the connection was counted.
 	countedIn uint64
-	// behind belongs to that round too, and is set while the connection is in poller.behindSince.
-	// listedAt is that of the last listing that had it.
+	// behind is set while the connection is in set.behindSince. listedAt is that of the last listing that had it.
 	behind   bool
 	listedAt time.Duration
-	// unsent is the size of the outbox.
-	unsent atomic.Int64
-
-	mu        sync.Mutex // guards outbox, scheduled and abandoned
-	outbox    []outgoing
-	scheduled bool
-	// abandoned is why a message has been dropped. None may follow it.
-	abandoned error
+	// outbox waits to be encoded. Its first settled messages have been through freeze.
+	outbox  []outgoing
+	settled int
+	// listed is set while the connection is in set.writable.
+	listed bool
 
 	// io guards the rest, and keeps the descriptor from being closed while in use.
-	io      sync.Mutex
-	socket  *Socket
-	stream  net.Conn
-	writing []outgoing
+	io     sync.Mutex
+	socket *Socket
+	stream net.Conn
 	// unread is the sum of what Options.Unread has been told.
 	unread int
 	// blocked is set while the connection waits for room in the socket.
@@ -70,40 +81,27 @@ type outgoing struct {
 	size    int64
 }
 
-// Send queues a message of about size bytes, which must not change afterwards,
-// and puts the connection in the next Batch. It is for the owner's turns.
-func (c *Conn) Send(m Message, size int) {
-	switch b := c.poller.sent; {
-	case !c.queue(m, size):
-	case c.options.Urgent:
-		b.urgent = append(b.urgent, c)
-	default:
-		b.others = append(b.others, c)
-	}
-}
+// Set returns the number of an ordinary connection's set, which is less than MaxSets. The
+// handlers of one set, and Config.Read for it, are never called at once, except for Closed.
+func (c *Conn) Set() int { return c.set.number }
 
-// SendNow is Send for any goroutine, and needs no Batch.
-func (c *Conn) SendNow(m Message, size int) {
-	if c.queue(m, size) {
-		c.poller.schedule(c)
-	}
-}
+// Send queues a message of about size bytes, which must not change afterwards.
+// It is for the owner's turns, and the message leaves when the turn has ended.
+func (c *Conn) Send(m Message, size int) { c.set.sent = append(c.set.sent, c.letter(m, size)) }
 
-// queue reports whether the caller must have the connection written.
-func (c *Conn) queue(m Message, bytes int) (schedule bool) {
-	size := int64(bytes) + messageOverhead
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// SendNow is Send for any goroutine.
+func (c *Conn) SendNow(m Message, size int) { c.set.postNow(c.letter(m, size)) }
+
+// letter counts a message as unsent, or drops it if too much is. The empty letter then closes the connection.
+func (c *Conn) letter(m Message, bytes int) letter {
 	// Only the backlog counts, so that one answer of any size gets through.
-	if c.abandoned == nil && c.unsent.Load() > abandonBytes {
-		c.abandoned = errAbandoned
+	if c.abandoned.Load() || c.unsent.Load() > abandonBytes {
+		c.abandoned.Store(true)
+		return letter{to: c}
 	}
-	if c.abandoned == nil {
-		c.unsent.Add(size)
-		c.outbox = append(c.outbox, outgoing{m, size})
-	}
-	schedule, c.scheduled = !c.scheduled, true
-	return schedule
+	size := int64(bytes) + messageOverhead
+	c.unsent.Add(size)
+	return letter{c, outgoing{m, size}}
 }
 
 // Backlogged reports whether so much is unsent that a page of history would only stand in the way.
@@ -134,21 +132,34 @@ func (c *Conn) Control(f func(fd int)) {
 // Partial returns how much of an unfinished frame is held. It is for Handler.Receiving.
 func (c *Conn) Partial() int { return c.frames.Partial() }
 
-func (c *Conn) write(buffer *[]byte) {
+// write writes the outbox, as far as the socket has room and the thread has time.
+func (c *Conn) write(t *thread) (done bool) {
 	c.io.Lock()
-	c.mu.Lock()
-	c.writing = append(c.writing, c.outbox...)
-	clear(c.outbox)
-	c.outbox, c.scheduled = c.outbox[:0], false
-	err := c.abandoned
-	c.mu.Unlock()
-	if err == nil {
-		err = c.writeOut(buffer)
+	err := errAbandoned
+	if !c.abandoned.Load() {
+		err = c.writeOut(t)
 		c.reportUnread()
 	}
+	full := c.socket.full()
 	c.io.Unlock()
-	if err != nil {
+	switch {
+	case err != nil:
+		c.outbox, c.settled = nil, 0
 		c.Close(err)
+	case full && c.options.Class == Ordinary:
+		c.freeze(t)
+	}
+	return full || len(c.outbox) == 0
+}
+
+// freeze encodes the small messages that must wait for room. Each may point into a
+// large buffer, so a client that doesn't read would hold far more than it is charged for.
+func (c *Conn) freeze(t *thread) {
+	for ; c.settled < len(c.outbox); c.settled++ {
+		if o := &c.outbox[c.settled]; o.size < freezeBytes {
+			t.encoded = o.message.Encode(t.encoded[:0])
+			o.message = frozen(bytes.Clone(t.encoded))
+		}
 	}
 }
 
@@ -164,26 +175,28 @@ func (c *Conn) reportUnread() {
 	}
 }
 
-// writeOut writes until nothing is left or the socket is full.
-func (c *Conn) writeOut(buffer *[]byte) error {
+// writeOut needs c.io.
+func (c *Conn) writeOut(t *thread) error {
 	done := 0
 	err := c.socket.drain()
-	for err == nil && !c.socket.full() && done < len(c.writing) {
-		batch, size := (*buffer)[:0], int64(0)
-		for ; done < len(c.writing) && len(batch) < writeBatchBytes; done++ {
-			batch, size = frame.Append(batch, c.writing[done].message.Encode), size+c.writing[done].size
+	for late := false; err == nil && !late && !c.socket.full() && done < len(c.outbox); {
+		batch, size := t.encoded[:0], int64(0)
+		for ; done < len(c.outbox) && len(batch) < writeBatchBytes; done++ {
+			batch, size = frame.Append(batch, c.outbox[done].message.Encode), size+c.outbox[done].size
 		}
 		_, err = c.stream.Write(batch)
 		c.unsent.Add(-size)
 		if cap(batch) <= 16*writeBatchBytes {
-			*buffer = batch
+			t.encoded = batch
 		}
+		late = c.count(t, len(batch))
 	}
-	clear(c.writing[:done])
-	if done == len(c.writing) {
-		c.writing = c.writing[:0]
+	clear(c.outbox[:done])
+	c.settled = max(c.settled-done, 0)
+	if done == len(c.outbox) {
+		c.outbox = c.outbox[:0]
 	} else {
-		c.writing = c.writing[done:]
+		c.outbox = c.outbox[done:]
 	}
 	if err != nil {
 		return err
@@ -191,36 +204,29 @@ func (c *Conn) writeOut(buffer *[]byte) error {
 	return c.awaitRoom(c.socket.full())
 }
 
-// awaitRoom says whether the poller is to report room in the socket. It needs c.io.
+// count charges a read or a write to the thread's slice, and reports whether that is over. Only ordinary connections have one.
+func (c *Conn) count(t *thread, bytes int) (late bool) {
+	if c.options.Class != Ordinary {
+		return false
+	}
+	t.slice.count(bytes)
+	return t.slice.over
+}
+
+// awaitRoom says whether the set is to report room in the socket. It needs c.io.
 func (c *Conn) awaitRoom(blocked bool) error {
 	if c.closed || c.blocked == blocked {
 		return nil
 	}
 	c.blocked = blocked
-	return c.poller.ready.awaitRoom(c.socket.fd, c.options.Urgent, blocked)
+	return c.set.ready.awaitRoom(c.socket.fd, blocked)
 }
 
-// onRoom leaves the connection to a courier. Until that has run, the same news
-// would keep the rounds spinning, and on one core they would keep it from running.
-func (c *Conn) onRoom() {
-	c.io.Lock()
-	err := c.awaitRoom(false)
-	c.io.Unlock()
-	if err != nil {
-		c.Close(err)
-		return
-	}
-	c.poller.schedule(c)
-}
-
-// onReady reads the connection until it has nothing more, or has had its allowance.
-func (c *Conn) onReady(e event, buffer []byte) {
-	if e.writable {
-		c.onRoom()
-	}
+// readFrames reads the connection until it has nothing more, or has had its allowance.
+func (c *Conn) readFrames(t *thread) {
 	allowance := readBytes
-	if c.options.Urgent {
-		allowance = urgentReadBytes
+	if c.options.Class != Ordinary {
+		allowance = peerReadBytes
 	}
 	for fresh, late := true, false; ; fresh = false {
 		c.io.Lock()
@@ -233,12 +239,12 @@ func (c *Conn) onReady(e event, buffer []byte) {
 				// The loop goes on, because TLS may have buffered bytes that no event would announce.
 				c.socket.allowance = 0
 			}
-			n, err = c.read(buffer)
+			n, err = c.read(t.input)
 		}
 		c.io.Unlock()
 		if n > 0 {
-			err = cmp.Or(c.cutFrames(buffer[:n]), err)
-			late = !c.options.Urgent && c.poller.countRead(n)
+			err = cmp.Or(c.cutFrames(t.input[:n]), err)
+			late = c.count(t, n)
 		}
 		if err != nil {
 			if !errors.Is(err, errLater) {
@@ -264,10 +270,10 @@ func (c *Conn) read(buffer []byte) (int, error) {
 
 // cutFrames hands the frames that b completes to the handler, and counts them for the pace.
 func (c *Conn) cutFrames(b []byte) error {
-	if !c.options.Urgent {
-		c.poller.pace.countClient(c)
+	if c.options.Class == Ordinary {
+		c.set.load.countClient(c, c.set.poller.pace.window.Load())
 	}
-	frames := &c.poller.pace.frames
+	frames := &c.set.load.frames
 	before, continued := *frames, c.Partial() > 0
 	err := c.frames.Feed(b, c.options.MaxFrame, func(payload []byte, _ bool) error {
 		*frames++
@@ -281,27 +287,20 @@ func (c *Conn) cutFrames(b []byte) error {
 
 // Close drops what is unsent and closes the connection. The first reason counts.
 func (c *Conn) Close(why error) {
-	c.mu.Lock()
-	why = cmp.Or(c.abandoned, why, net.ErrClosed)
-	c.abandoned, c.outbox = why, nil
-	c.mu.Unlock()
-
 	c.io.Lock()
 	already := c.closed
 	if !already {
-		// The bytes are dropped now, since queues may point to a closed Conn for a while.
-		c.closed, c.writing, c.socket.unwritten = true, nil, nil
-		p := c.poller
-		p.mu.Lock()
-		if p.conns != nil {
-			p.conns[c.socket.fd] = nil
+		if c.abandoned.Swap(true) {
+			why = errAbandoned
 		}
-		p.ready.remove(c.socket.fd, c.options.Urgent)
-		p.mu.Unlock()
+		// The bytes are dropped now, since queues may point to a closed Conn for a while.
+		c.closed, c.socket.unwritten = true, nil
+		c.set.remove(c)
 		unix.Close(c.socket.fd)
 	}
 	c.io.Unlock()
 	if !already {
-		c.handler.Closed(why)
+		c.set.postNow(letter{to: c}) // Its thread drops the outbox.
+		c.handler.Closed(cmp.Or(why, net.ErrClosed))
 	}
 }

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"io"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/internal/frame"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // hooks is a Handler made of functions.
@@ -25,11 +25,41 @@ func (h hooks) Closed(why error)   { h.closed <- why }
 
 func newHooks(frame func()) hooks { return hooks{frame, make(chan error, 1)} }
 
-func start(t *testing.T) *Poller {
-	p, err := New(func() {})
+func start(t *testing.T) *Poller { return startWith(t, func() {}) }
+
+// startWith returns a poller that has a turn at least as often as a node.
+func startWith(t *testing.T, turn func()) *Poller {
+	p, err := New(Config{CPUs: 4, Turn: func() time.Duration { turn(); return timing.Tick }})
 	check(t, err)
 	t.Cleanup(func() { p.Close(0) })
 	return p
+}
+
+// startHeld returns a poller that is held in its first turn, and so does nothing, until resume is called.
+// Meanwhile the test may act for that turn. onTurn is called in each of the later ones.
+func startHeld(t *testing.T, onTurn func()) (p *Poller, resume func()) {
+	entered, release := make(chan struct{}), make(chan struct{})
+	turn := func() { close(entered); <-release }
+	p = startWith(t, func() { turn(); turn = onTurn })
+	<-entered
+	resume = sync.OnceFunc(func() { close(release) })
+	t.Cleanup(resume)
+	return p, resume
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for end := time.Now().Add(30 * time.Second); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("it never happened that " + what)
+		}
+	}
+}
+
+func sendFrame(t *testing.T, client net.Conn, payload []byte) {
+	t.Helper()
+	_, err := client.Write(frame.Append(nil, message(payload).Encode))
+	check(t, err)
 }
 
 func socketPair(t *testing.T) (client, accepted net.Conn) {
@@ -50,62 +80,47 @@ func adopt(t *testing.T, p *Poller, conn net.Conn, o Options, h Handler) (adopte
 	return adopted
 }
 
-func TestAnUrgentConnectionIsReadInTheFirstRoundOfACrowd(t *testing.T) {
-	const crowd = 600 // More than a round takes.
-	p := start(t)
-	p.reading.Lock()
-	resume := sync.OnceFunc(p.reading.Unlock)
-	defer resume()
-
-	var others int
-	ahead := make(chan int, 1)
-	for i := range crowd + 1 {
-		client, accepted := socketPair(t)
-		h := newHooks(func() { others++ })
-		if i == crowd {
-			h.frame = func() { ahead <- others }
-		}
-		_, err := client.Write(frame.Append(nil, message(nil).Encode))
-		check(t, err)
-		adopt(t, p, accepted, Options{Urgent: i == crowd}, h)
-	}
-	resume()
-	if n := <-ahead; n == crowd && runtime.GOOS == "linux" {
-		t.Error("it waited for the whole crowd")
-	}
-}
-
 // A noted message says when it is encoded.
 type noted func()
 
 func (n noted) Encode(dst []byte) []byte { n(); return dst }
 
-func TestUrgentConnectionsAreWrittenFirst(t *testing.T) {
-	p := start(t)
+func TestControlIsWrittenFirstAndReplicationSecond(t *testing.T) {
+	p, err := newPoller(Config{CPUs: 4})
+	check(t, err)
+	defer p.Close(0)
 	var conns []*Conn
-	for _, urgent := range []bool{false, true} {
+	for _, class := range []Class{Ordinary, Replication, Control} {
 		_, accepted := socketPair(t)
-		conns = append(conns, adopt(t, p, accepted, Options{Urgent: urgent}, newHooks(nil)))
+		conns = append(conns, adopt(t, p, accepted, Options{Class: class}, newHooks(nil)))
 	}
-	// A new connection is given to a courier once, which must be over.
-	for settled := false; !settled; time.Sleep(time.Millisecond) {
-		p.reading.Lock()
-		p.mu.Lock()
-		settled = p.couriers == 0
-		p.mu.Unlock()
+	written := make(chan Class, len(conns))
+	p.config.Turn = sync.OnceValue(func() time.Duration {
 		for _, c := range conns {
-			c.io.Lock()
-			settled = settled && !c.blocked
-			c.io.Unlock()
+			c.Send(noted(func() { written <- c.options.Class }), 0)
 		}
-		p.reading.Unlock()
+		return timing.Tick
+	})
+	p.start()
+	if order := []Class{<-written, <-written, <-written}; !slices.Equal(order, []Class{Control, Replication, Ordinary}) {
+		t.Errorf("the classes were written in the order %v", order)
 	}
-	var order []bool
-	for _, c := range conns {
-		c.Send(noted(func() { order = append(order, c.options.Urgent) }), 0)
-	}
-	if p.Write(p.Sent()); !slices.Equal(order, []bool{true, false}) {
-		t.Errorf("in order of writing, they were urgent: %v", order)
+}
+
+func TestSmallMessagesThatWaitForRoomAreEncodedAndKeepTheirOrder(t *testing.T) {
+	const size = 32 << 20 // More than a socket takes.
+	client, accepted := socketPair(t)
+	c := adopt(t, start(t), accepted, Options{}, newHooks(nil))
+	encoded := make(chan struct{})
+	c.SendNow(message(make([]byte, size)), size)
+	c.SendNow(message("second"), 6)
+	c.SendNow(noted(func() { close(encoded) }), 0)
+	<-encoded
+	for _, want := range []int{size, len("second"), 0} {
+		payload, err := frame.Read(client, size)
+		if check(t, err); len(payload) != want {
+			t.Fatalf("got a frame of %d bytes, want %d", len(payload), want)
+		}
 	}
 }
 
@@ -115,11 +130,11 @@ func TestAWriterDoesNotReplaceTheReasonForClosing(t *testing.T) {
 	for range 300 {
 		client, accepted := socketPair(t)
 		h := newHooks(nil)
-		c := adopt(t, p, accepted, Options{Urgent: true}, h)
+		c := adopt(t, p, accepted, Options{Class: Control}, h)
 		var closing sync.WaitGroup
 		closing.Go(func() { c.Close(io.EOF) })
-		for buffer := new([]byte); len(h.closed) == 0; {
-			c.write(buffer)
+		for sent := 0; len(h.closed) == 0 && sent < 1000; sent++ {
+			c.SendNow(message(nil), 0)
 		}
 		closing.Wait()
 		client.Close()

@@ -48,21 +48,20 @@ func TestAConnectionThatNeverRunsDryIsLagOnlyForItsPayer(t *testing.T) {
 // A read that fills its buffer looks like one that has left something, and no further read comes.
 func TestAConnectionThatFallsSilentAfterAFullReadIsNoLag(t *testing.T) {
 	const payer = 7
-	p := start(t)
+	p, resume := startHeld(t, func() {})
 	client, accepted := socketPair(t)
 	reader := stuck{make(chan struct{}), make(chan struct{})}
-	p.reading.Lock()
 	c := adopt(t, p, accepted, Options{MaxFrame: 1 << 20, Renewals: true, Payer: payer}, reader)
 	c.Control(func(fd int) { check(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 1<<20)) })
-	header := len(frame.Append(nil, message(p.reading.buffer[100:]).Encode)) - len(p.reading.buffer[100:])
-	go client.Write(frame.Append(nil, message(p.reading.buffer[header:]).Encode))
-	time.Sleep(idleWait) // So that one read gets all of it.
-	p.reading.Unlock()
+	header := len(frame.Append(nil, message(nil).Encode))
+	go client.Write(frame.Append(nil, message(make([]byte, inputBytes-header)).Encode))
+	time.Sleep(moment) // So that one read gets all of it.
+	resume()
 
 	<-reader.entered
-	time.Sleep(longestRead) // So that it is the round's last.
+	time.Sleep(socketSlice) // So that it is the round's last.
 	close(reader.release)
-	time.Sleep(idleWait)
+	time.Sleep(moment)
 	for end := time.Now().Add(10 * time.Second); p.RenewalLags()[payer] > 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatalf("the lags are %v", p.RenewalLags())

@@ -7,7 +7,7 @@ import (
 
 // A round has a cost of its own, whatever it reads: a wake-up on cold caches, a packet
 // to each peer, and a sync on each of them. This file decides from the recent load how
-// far apart rounds begin, and how many goroutines run them. See journal/cost-of-a-round.md.
+// far apart rounds begin. See journal/cost-of-a-round.md.
 
 const (
 	// The load is measured anew in each countWindow.
@@ -28,55 +28,63 @@ const (
 	quietWindows    = 4
 	roundFrames     = 24
 	crowdGap        = 2 * time.Millisecond
-	// maxRunners is how many rounds may overlap, given the threads. Another goroutine
-	// joins when the rounds take more than runnerShare of the time of those that run them.
-	// Until then one runs them all, and keeps the node's state in one core's cache.
-	maxRunners  = 3
-	runnerShare = 0.8
+	// While socket threads are at work, there are turnsPerRound turns for each of their
+	// rounds. An append waits for four turns on its way, and for only two rounds.
+	turnsPerRound = 2
 )
 
-// A pace measures the load. Its atomic fields are for any goroutine, and the others
-// belong to the round that is reading.
+// A load is what has been read. clients counts the ordinary connections that have
+// sent something, each once in a window. Of those, occasional had been quiet before.
+type load struct{ frames, clients, occasional int64 }
+
+func (l *load) countClient(c *Conn, window uint64) {
+	since := window - c.countedIn
+	c.countedIn = window
+	if since > 0 {
+		l.clients++
+	}
+	if since > quietWindows {
+		l.occasional++
+	}
+}
+
+// A pace measures the load. Any thread adds to it, and the protocol thread updates it.
 type pace struct {
 	// gap is the time between rounds, or 0 while they are not paced.
 	gap atomic.Int64
-	// spares is how many goroutines the load needs besides the first.
-	spares atomic.Int64
-	// worked is the total length of the rounds that have ended in this window.
-	worked atomic.Int64
-
-	// The window is the number-th, and began at began. frames have come in it, and
-	// clients counts the ordinary connections that have sent something. Of those,
-	// occasional had been quiet before.
-	number                      uint64
-	began                       time.Time
-	frames, clients, occasional int
+	// window counts the windows. This one began at began, and has had the load that follows.
+	window                      atomic.Uint64
+	began                       time.Duration
+	frames, clients, occasional atomic.Int64
 }
 
-// countClient counts a connection once in each window.
-func (p *pace) countClient(c *Conn) {
-	since := p.number - c.countedIn
-	c.countedIn = p.number
-	if since > 0 {
-		p.clients++
-	}
-	if since > quietWindows {
-		p.occasional++
-	}
+func (p *pace) add(l load) {
+	p.frames.Add(l.frames)
+	p.clients.Add(l.clients)
+	p.occasional.Add(l.occasional)
 }
 
-// update ends the window if it is over, and sets the pace for the next.
-func (p *pace) update(now time.Time) {
-	elapsed := now.Sub(p.began)
-	if elapsed <= countWindow {
-		return
+// update ends the window if it is over, sets the pace for the next, and returns its length. Otherwise it returns 0.
+func (p *pace) update(now time.Duration) (elapsed time.Duration) {
+	if elapsed = now - p.began; elapsed <= countWindow {
+		return 0
 	}
 	windows := float64(elapsed) / float64(countWindow)
-	crowded := float64(p.clients)/windows >= crowdClients && float64(p.occasional) >= occasionalShare*float64(p.clients)
-	p.gap.Store(int64(gapFor(float64(p.frames)/windows, crowded)))
-	p.spares.Store(int64(float64(p.worked.Swap(0)) / float64(elapsed) / runnerShare))
-	p.number++
-	p.began, p.frames, p.clients, p.occasional = now, 0, 0, 0
+	clients, occasional := float64(p.clients.Swap(0)), float64(p.occasional.Swap(0))
+	crowded := clients/windows >= crowdClients && occasional >= occasionalShare*clients
+	p.gap.Store(int64(gapFor(float64(p.frames.Swap(0))/windows, crowded)))
+	p.window.Add(1)
+	p.began = now
+	return elapsed
+}
+
+// turnGap returns the time between the protocol thread's rounds.
+func (p *Poller) turnGap() time.Duration {
+	gap := time.Duration(p.pace.gap.Load())
+	if p.crew.working.Load() > 0 {
+		return gap / turnsPerRound
+	}
+	return gap
 }
 
 // gapFor returns the time between rounds, given the frames of a countWindow.

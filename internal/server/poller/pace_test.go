@@ -7,7 +7,7 @@ import (
 
 func TestOnlyClientsThatSendNowAndThenAreACrowd(t *testing.T) {
 	const framesPerWindow = 12
-	for name, load := range map[string]struct {
+	for name, crowd := range map[string]struct {
 		clients int
 		want    time.Duration
 	}{
@@ -15,16 +15,16 @@ func TestOnlyClientsThatSendNowAndThenAreACrowd(t *testing.T) {
 		"each comes back at once":          {framesPerWindow, 0},
 		"each also calls other nodes":      {3 * framesPerWindow, 0},
 	} {
-		p, conns := pace{began: time.Now()}, make([]Conn, load.clients)
+		p, conns := new(pace), make([]Conn, crowd.clients)
 		for frame := range 100 * framesPerWindow {
-			p.countClient(&conns[frame%load.clients])
-			p.frames++
-			if p.frames == framesPerWindow {
-				p.update(p.began.Add(countWindow + time.Microsecond))
+			read := load{frames: 1}
+			read.countClient(&conns[frame%crowd.clients], p.window.Load())
+			if p.add(read); p.frames.Load() == framesPerWindow {
+				p.update(p.began + countWindow + time.Microsecond)
 			}
 		}
-		if got := time.Duration(p.gap.Load()); got != load.want {
-			t.Errorf("%s: rounds are %v apart, want %v", name, got, load.want)
+		if got := time.Duration(p.gap.Load()); got != crowd.want {
+			t.Errorf("%s: rounds are %v apart, want %v", name, got, crowd.want)
 		}
 	}
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/harborline/tideline/internal/frame"
 )
 
+// moment is long enough for an idle poller to have done whatever it would.
+const moment = 100 * time.Millisecond
+
 type message []byte
 
 func (m message) Encode(dst []byte) []byte { return append(dst, m...) }
@@ -94,9 +97,7 @@ func TestAConnectionThatIsNotReadIsCongestedAndThenClosed(t *testing.T) {
 
 // Descriptors are closed from both ends and used again, while answers are on their way.
 func TestAnAnswerNeverReachesTheNextOwnerOfItsDescriptor(t *testing.T) {
-	p, err := New(func() {})
-	check(t, err)
-	defer p.Close(0)
+	p := start(t)
 	visit := func(listener net.Listener, name []byte) error {
 		client, err := net.Dial("tcp", listener.Addr().String())
 		if err != nil {
@@ -157,7 +158,7 @@ func (stuck) Receiving() {}
 func (stuck) Closed(error) {}
 
 func TestTheLagGrowsUntilTheSocketsAreRead(t *testing.T) {
-	const delay = 3 * idleWait
+	const delay = 3 * moment
 	p := start(t)
 	client, accepted := socketPair(t)
 	s := stuck{make(chan struct{}), make(chan struct{})}

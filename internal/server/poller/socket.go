@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -81,12 +80,12 @@ func (s *Socket) detach(least int) error {
 	return nil
 }
 
-// leastDescriptor puts urgent connections above the others. Linux closes a killed
+// leastDescriptor puts peers' connections above the others. Linux closes a killed
 // process's sockets from the top down, and a peer shouldn't hear of it only after
 // thousands of clients have.
 func leastDescriptor(o Options) int {
 	var files unix.Rlimit
-	if !o.Urgent || unix.Getrlimit(unix.RLIMIT_NOFILE, &files) != nil {
+	if o.Class == Ordinary || unix.Getrlimit(unix.RLIMIT_NOFILE, &files) != nil {
 		return 0
 	}
 	return int(min(files.Cur/2, 8000))
@@ -144,5 +143,3 @@ type event struct {
 	writable bool
 	conn     *Conn
 }
-
-func milliseconds(d time.Duration) int { return int(d / time.Millisecond) }

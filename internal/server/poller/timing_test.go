@@ -9,7 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// Bytes that wake a round may have come at any time since the round before. A node whose
+// Bytes that wake a thread may have come at any time since its round before. A node whose
 // lag passes timing.LongestLag takes itself to be overloaded, and stops expiring leases.
 func TestAnIdlePollerDoesNotLookOverloaded(t *testing.T) {
 	if 2*idleWait >= timing.LongestLag {
@@ -31,12 +31,13 @@ func TestSleepWithNothingToReadIsNoLag(t *testing.T) {
 
 // A round that is paused or starved in its sleep doesn't wake for what arrives.
 func TestBytesThatFailToWakeARoundAreLag(t *testing.T) {
-	const pause = idleWait / 5
-	ready, err := newReadiness()
+	const pause = moment / 5
+	p, err := newPoller(Config{CPUs: 4})
 	check(t, err)
-	p := &Poller{ready: ready, born: time.Now()}
 	defer p.Close(0)
-	p.asleep.Store(true)
+	for _, s := range p.ordinary {
+		s.asleep.Store(true)
+	}
 	client, accepted := socketPair(t)
 	adopt(t, p, accepted, Options{MaxFrame: 1 << 10}, stuck{})
 	_, err = client.Write(frame.Append(nil, message("renew").Encode))

@@ -18,9 +18,12 @@ type end struct {
 
 func newEnd() *end { return &end{closed: make(chan error, 1)} }
 
-// adopt gives conn to the poller. Commits and heartbeats never wait behind clients, and the other lanes do.
+// classOfLane keeps commits and heartbeats from waiting behind clients. Forwarded requests are ordinary.
+var classOfLane = [peer.Lanes]poller.Class{peer.Control: poller.Control, peer.Replication: poller.Replication, peer.Bulk: poller.Bulk}
+
+// adopt gives conn to the poller.
 func (e *end) adopt(p *poller.Poller, conn net.Conn, lane peer.Lane, handler poller.Handler) error {
-	options := poller.Options{MaxFrame: peer.MaxEnvelopeBytes, Urgent: lane == peer.Control || lane == peer.Replication}
+	options := poller.Options{MaxFrame: peer.MaxEnvelopeBytes, Class: classOfLane[lane]}
 	options.Renewals = lane == peer.ForwardedRenewals
 	return p.Adopt(conn, options, func(c *poller.Conn) poller.Handler { e.conn = c; return handler })
 }

@@ -23,7 +23,7 @@ type PeersConfig struct {
 	// Addr is this node's advertised address.
 	Addr   string
 	Dialer net.Dialer
-	// Poller reads and writes the links. What Send is given leaves with its next Batch.
+	// Poller reads and writes the links. What Send is given leaves at the end of the turn.
 	Poller *poller.Poller
 	// TLS, if set, is asked for the configuration of each link that this node dials.
 	TLS func() *tls.Config
@@ -203,8 +203,7 @@ func (in *inbound) readInRounds(ctx context.Context, conn *Conn) error {
 }
 
 // readAlone reads the link on the caller's goroutine, and returns why it ended. A checkpoint
-// takes longer to gather and decode than a node may be silent, and only one round reads at
-// a time, so in a round it would hold up every heartbeat.
+// takes long to gather and decode, and in a round it would hold up the thread's other links.
 func (in *inbound) readAlone(ctx context.Context, conn *Conn) error {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	for {

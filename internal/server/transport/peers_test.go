@@ -23,6 +23,7 @@ const patience = 30 * time.Second
 
 // An endpoint is a node's port and links, without the node.
 type endpoint struct {
+	turns chan func()
 	*Peers
 	addr         string
 	listener     net.Listener
@@ -52,7 +53,8 @@ func startEndpoint(t *testing.T, addr string, routes ...func(*Mux)) *endpoint {
 		received: make(chan *peer.Envelope, queuedEnvelopes), disconnected: make(chan string, 1000),
 		bulk: make(chan *peer.Envelope), bulkArrived: make(chan struct{}, 1),
 	}
-	polling, err := poller.New(func() {})
+	e.turns = make(chan func(), 1)
+	polling, err := poller.New(poller.Config{CPUs: 4, Turn: e.takeTurn})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -97,10 +99,19 @@ func startEndpoint(t *testing.T, addr string, routes ...func(*Mux)) *endpoint {
 	return e
 }
 
-// Send sends as a turn would.
+func (e *endpoint) takeTurn() time.Duration {
+	for len(e.turns) > 0 {
+		(<-e.turns)()
+	}
+	return time.Second
+}
+
+// Send sends in a turn.
 func (e *endpoint) Send(addr string, lane peer.Lane, envelope *peer.Envelope) {
-	e.Peers.Send(addr, lane, envelope)
-	e.config.Poller.Write(e.config.Poller.Sent())
+	sent := make(chan struct{})
+	e.turns <- func() { e.Peers.Send(addr, lane, envelope); close(sent) }
+	e.config.Poller.Wake()
+	<-sent
 }
 
 func numbered(n uint64) *peer.Envelope {
