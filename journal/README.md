@@ -73,6 +73,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [gRPC streams against framed TCP, for the Go client](sessions-over-framed-tcp.md)
 - [Shortening rule 8's waits](shortening-rule-8.md)
 - [The simulator](simulator.md)
+- [Socket threads around a protocol thread](socket-threads.md)
 - [State machines plug in, behind one table and one list of checks](state-machines.md)
 - [Stopping a lock's command in time](stopping-a-locks-command.md)
 - [Storage: one log, an index beside each file, one cure for damage](storage.md)
