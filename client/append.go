@@ -217,7 +217,7 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 	if err := cmp.Or(c.checkHeaders(headers), c.checkEvents(events, len(headers))); err != nil {
 		return nil, err
 	}
-	a := appends.Get().(*admitted)
+	a := appends.Get()
 	a.client, a.called, a.deadline, a.weight = c, called, deadline, int64(min(weigh(events, headers), c.config.MaxPendingBytes))
 	if a.write.KeyMark, err = c.keyMark(stream, o.IdempotencyKey, o.Mark); err != nil {
 		return nil, err

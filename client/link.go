@@ -98,7 +98,7 @@ func (l *link) receive(b []byte) error {
 		if !own {
 			payload = bytes.Clone(payload) // The response's fields point into it.
 		}
-		r := responses.Get().(*api.Response)
+		r := responses.Get()
 		if err := r.Decode(payload); err != nil {
 			return err
 		}
@@ -129,7 +129,7 @@ func (l *link) send(r *api.Request) {
 		lane = &l.writes
 	}
 	if lone && weigh(r.Write.GetEvents(), r.Write.GetHeaders()) < writeBatchBytes {
-		b := batches.Get().(*batch)
+		b := batches.Get()
 		*b = frame.AppendMessage(*b, r)
 		sent := l.conn.Send(*b)
 		if b.recycle(); sent {
@@ -147,7 +147,7 @@ func (l *link) send(r *api.Request) {
 func (l *link) enqueue(lane *queue[*batch], r *api.Request) {
 	b, ok := lane.last()
 	if !ok || len(*b) >= writeBatchBytes {
-		b = batches.Get().(*batch)
+		b = batches.Get()
 		lane.push(b)
 	}
 	before := len(*b)

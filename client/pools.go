@@ -1,20 +1,19 @@
 package client
 
 import (
-	"sync"
-
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/reuse"
 )
 
-// What each append and delivery needs is used again. A collection holds up every call of a
-// busy process for tens of milliseconds, so its tail latency follows the rate of its garbage.
+// What each append and delivery needs is used again. That halves the garbage that
+// the client leaves to its program's collector.
 //
 // An object goes back only from the one place that is known to have it last. Any other is left
 // to the collector. The bytes that an answer points into are never reused: the caller owns them.
 var (
-	responses = sync.Pool{New: func() any { return new(api.Response) }}
-	appends   = sync.Pool{New: func() any { return new(admitted) }}
-	batches   = sync.Pool{New: func() any { return new(batch) }}
+	responses reuse.Pool[api.Response]
+	appends   reuse.Pool[admitted]
+	batches   reuse.Pool[batch]
 )
 
 const (
