@@ -138,7 +138,9 @@ func (r *Request) IsOrderedWithWrites() bool {
 }
 
 // IsFlowControl reports whether r is a subscription's credit or cancellation, which gets no answer.
-func (r *Request) IsFlowControl() bool { return r.Cancel || r.Credit > 0 || len(r.DropParts) > 0 }
+func (r *Request) IsFlowControl() bool {
+	return r.Cancel || r.Credit > 0 || len(r.DropParts) > 0 || len(r.Acks) > 0
+}
 
 // These follow a state machine's name, in the operations by which a backup reads it and a restore writes it.
 const (

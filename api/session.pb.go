@@ -253,6 +253,8 @@ const (
 	// The changes that a state machine makes to name, or to every name that starts with it. For Subscribe only.
 	Filter_STATE        Filter_Kind = 7
 	Filter_STATE_PREFIX Filter_Kind = 8
+	// A member's share of the consumer group with this name. For Subscribe only, which then has group and is about no shard.
+	Filter_GROUP Filter_Kind = 9
 )
 
 // Enum value maps for Filter_Kind.
@@ -268,6 +270,7 @@ var (
 		6:  "STREAMS",
 		7:  "STATE",
 		8:  "STATE_PREFIX",
+		9:  "GROUP",
 	}
 	Filter_Kind_value = map[string]int32{
 		"SHARD":        0,
@@ -280,6 +283,7 @@ var (
 		"STREAMS":      6,
 		"STATE":        7,
 		"STATE_PREFIX": 8,
+		"GROUP":        9,
 	}
 )
 
@@ -441,6 +445,8 @@ type Request struct {
 	Cancel bool `protobuf:"varint,11,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// Ends these parts of the subscription with this id. No answer. It counts only when credit does.
 	DropParts []uint32 `protobuf:"varint,110,rep,packed,name=drop_parts,json=dropParts,proto3" json:"drop_parts,omitempty"`
+	// For a group member's subscription with this id. No answer. It may come with credit.
+	Acks []*RunAck `protobuf:"bytes,111,rep,name=acks,proto3" json:"acks,omitempty"`
 	// Answered with OK at once. With an epoch, the answer has a next of the shard, and its staleness_us.
 	Ping   bool    `protobuf:"varint,12,opt,name=ping,proto3" json:"ping,omitempty"`
 	Admin  *Admin  `protobuf:"bytes,13,opt,name=admin,proto3" json:"admin,omitempty"`
@@ -578,6 +584,13 @@ func (x *Request) GetCancel() bool {
 func (x *Request) GetDropParts() []uint32 {
 	if x != nil {
 		return x.DropParts
+	}
+	return nil
+}
+
+func (x *Request) GetAcks() []*RunAck {
+	if x != nil {
+		return x.Acks
 	}
 	return nil
 }
@@ -1754,7 +1767,10 @@ type Subscribe struct {
 	//
 	// The parts share the credit. Each is answered as a subscription of its own would be, with
 	// Response.part, but most of their progress marks come together, in Response.advances.
-	Parts         []*Subscribe_Part `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*Subscribe_Part `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
+	// With the filter GROUP. Answers then have run, or are mere signs of life. NO_LEASE ends a member whose
+	// registration has ended, and CONFLICT one whose generation has.
+	Group         *GroupRef `protobuf:"bytes,110,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1827,6 +1843,13 @@ func (x *Subscribe) GetCountsHeaders() bool {
 func (x *Subscribe) GetParts() []*Subscribe_Part {
 	if x != nil {
 		return x.Parts
+	}
+	return nil
+}
+
+func (x *Subscribe) GetGroup() *GroupRef {
+	if x != nil {
+		return x.Group
 	}
 	return nil
 }
@@ -2370,6 +2393,7 @@ type Response struct {
 	// A progress mark for many parts, with a number for each. 0 says nothing of that part. Any other
 	// is 1 more than its next has grown by since its last answer or mark.
 	Advances []uint64 `protobuf:"varint,112,rep,packed,name=advances,proto3" json:"advances,omitempty"`
+	Run      *Run     `protobuf:"bytes,113,opt,name=run,proto3" json:"run,omitempty"`
 	// With cursor, and with the CONFLICT of an instance or a cursor: its revision, or 0 if it is absent.
 	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	// With an instance's CONFLICT: the live incarnation, or the fence's token with FENCED.
@@ -2577,6 +2601,13 @@ func (x *Response) GetPartEnded() Code {
 func (x *Response) GetAdvances() []uint64 {
 	if x != nil {
 		return x.Advances
+	}
+	return nil
+}
+
+func (x *Response) GetRun() *Run {
+	if x != nil {
+		return x.Run
 	}
 	return nil
 }
@@ -4139,7 +4170,7 @@ var File_api_session_proto protoreflect.FileDescriptor
 
 const file_api_session_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/session.proto\x12\vtideline.v1\"\x97\x06\n" +
+	"\x11api/session.proto\x12\vtideline.v1\x1a\x10api/groups.proto\"\xc0\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -4154,7 +4185,8 @@ const file_api_session_proto_rawDesc = "" +
 	" \x01(\rR\x06credit\x12\x16\n" +
 	"\x06cancel\x18\v \x01(\bR\x06cancel\x12\x1d\n" +
 	"\n" +
-	"drop_parts\x18n \x03(\rR\tdropParts\x12\x12\n" +
+	"drop_parts\x18n \x03(\rR\tdropParts\x12'\n" +
+	"\x04acks\x18o \x03(\v2\x13.tideline.v1.RunAckR\x04acks\x12\x12\n" +
 	"\x04ping\x18\f \x01(\bR\x04ping\x12(\n" +
 	"\x05admin\x18\r \x01(\v2\x12.tideline.v1.AdminR\x05admin\x12+\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x13.tideline.v1.TokensR\x06tokens\x12%\n" +
@@ -4243,11 +4275,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Renew\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xec\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xf7\x01\n" +
 	"\x06Filter\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tideline.v1.Filter.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
-	"\amachine\x18\x03 \x01(\tR\amachine\"\x85\x01\n" +
+	"\amachine\x18\x03 \x01(\tR\amachine\"\x90\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05SHARD\x10\x00\x12\n" +
 	"\n" +
@@ -4262,7 +4294,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06FENCES\x10\x14\x12\v\n" +
 	"\aSTREAMS\x10\x06\x12\t\n" +
 	"\x05STATE\x10\a\x12\x10\n" +
-	"\fSTATE_PREFIX\x10\b\"\xb8\x01\n" +
+	"\fSTATE_PREFIX\x10\b\x12\t\n" +
+	"\x05GROUP\x10\t\"\xb8\x01\n" +
 	"\x06Lookup\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12(\n" +
 	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\x12'\n" +
@@ -4281,14 +4314,15 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +
 	"\n" +
-	"\b_history\"\xf9\x02\n" +
+	"\b_history\"\xa6\x03\n" +
 	"\tSubscribe\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\rR\x06credit\x12\x1e\n" +
 	"\ahistory\x18\xc8\x01 \x01(\x06H\x01R\ahistory\x88\x01\x01\x12%\n" +
 	"\x0ecounts_headers\x18\b \x01(\bR\rcountsHeaders\x121\n" +
-	"\x05parts\x18\t \x03(\v2\x1b.tideline.v1.Subscribe.PartR\x05parts\x1a\x7f\n" +
+	"\x05parts\x18\t \x03(\v2\x1b.tideline.v1.Subscribe.PartR\x05parts\x12+\n" +
+	"\x05group\x18n \x01(\v2\x15.tideline.v1.GroupRefR\x05group\x1a\x7f\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -4352,7 +4386,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05admin\x18\x06 \x03(\tR\x05admin\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xfe\t\n" +
+	"\x06_maker\"\xa2\n" +
+	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -4377,7 +4412,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04part\x18n \x01(\rR\x04part\x120\n" +
 	"\n" +
 	"part_ended\x18o \x01(\x0e2\x11.tideline.v1.CodeR\tpartEnded\x12\x1a\n" +
-	"\badvances\x18p \x03(\x04R\badvances\x12\x1a\n" +
+	"\badvances\x18p \x03(\x04R\badvances\x12\"\n" +
+	"\x03run\x18q \x01(\v2\x10.tideline.v1.RunR\x03run\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12 \n" +
 	"\vincarnation\x18\x15 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\binstance\x18\x16 \x01(\fR\binstance\x12\x1f\n" +
@@ -4641,6 +4677,9 @@ var file_api_session_proto_goTypes = []any{
 	nil,                     // 39: tideline.v1.Response.CursorsEntry
 	nil,                     // 40: tideline.v1.Instance.MetaEntry
 	nil,                     // 41: tideline.v1.NodeStatus.CountersEntry
+	(*RunAck)(nil),          // 42: tideline.v1.RunAck
+	(*GroupRef)(nil),        // 43: tideline.v1.GroupRef
+	(*Run)(nil),             // 44: tideline.v1.Run
 }
 var file_api_session_proto_depIdxs = []int32{
 	7,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
@@ -4649,55 +4688,58 @@ var file_api_session_proto_depIdxs = []int32{
 	17, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
 	18, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
 	19, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	20, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	22, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
-	13, // 8: tideline.v1.Request.want:type_name -> tideline.v1.Want
-	14, // 9: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
-	6,  // 10: tideline.v1.Request.informants:type_name -> tideline.v1.Informants
-	27, // 11: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	27, // 12: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	27, // 13: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
-	10, // 14: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
-	11, // 15: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
-	9,  // 16: tideline.v1.Write.command:type_name -> tideline.v1.Command
-	10, // 17: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
-	2,  // 18: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
-	16, // 19: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
-	9,  // 20: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
-	16, // 21: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
-	16, // 22: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	37, // 23: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
-	36, // 24: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	21, // 25: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	21, // 26: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	38, // 27: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	24, // 28: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	3,  // 29: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	24, // 30: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 31: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	26, // 32: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 33: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	39, // 34: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	12, // 35: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	0,  // 36: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	29, // 37: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	32, // 38: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	23, // 39: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 40: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	40, // 41: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	27, // 42: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	31, // 43: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	30, // 44: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	33, // 45: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	34, // 46: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	36, // 47: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	41, // 48: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	35, // 49: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	42, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
+	20, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	22, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	13, // 9: tideline.v1.Request.want:type_name -> tideline.v1.Want
+	14, // 10: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
+	6,  // 11: tideline.v1.Request.informants:type_name -> tideline.v1.Informants
+	27, // 12: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	27, // 13: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	27, // 14: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	10, // 15: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
+	11, // 16: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
+	9,  // 17: tideline.v1.Write.command:type_name -> tideline.v1.Command
+	10, // 18: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
+	2,  // 19: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
+	16, // 20: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
+	9,  // 21: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
+	16, // 22: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
+	16, // 23: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
+	37, // 24: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
+	43, // 25: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
+	36, // 26: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	21, // 27: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	21, // 28: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	38, // 29: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	24, // 30: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	3,  // 31: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
+	24, // 32: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 33: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	26, // 34: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 35: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	39, // 36: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	12, // 37: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	0,  // 38: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
+	44, // 39: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	29, // 40: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	32, // 41: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	23, // 42: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 43: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	40, // 44: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	27, // 45: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	31, // 46: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	30, // 47: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	33, // 48: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	34, // 49: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	36, // 50: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	41, // 51: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	35, // 52: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -4705,6 +4747,7 @@ func file_api_session_proto_init() {
 	if File_api_session_proto != nil {
 		return
 	}
+	file_api_groups_proto_init()
 	file_api_session_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[13].OneofWrappers = []any{}

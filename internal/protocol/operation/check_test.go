@@ -13,7 +13,7 @@ import (
 
 // A kind of request that is added to the protocol must be given a right, or be listed here.
 func TestEveryKindOfRequestNeedsARight(t *testing.T) {
-	harmless := []protoreflect.Name{"id", "shard", "epoch", "hello", "credit", "cancel", "informants", "hedge", "drop_parts", "ping", "want", "routes_version", "to"}
+	harmless := []protoreflect.Name{"id", "shard", "epoch", "hello", "credit", "cancel", "informants", "hedge", "drop_parts", "acks", "ping", "want", "routes_version", "to"}
 	fields := new(api.Request).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		if field := fields.Get(i); !slices.Contains(harmless, field.Name()) {

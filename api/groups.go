@@ -1,0 +1,61 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+)
+
+// The commands and queries of consumer groups. See groups.proto.
+const (
+	OpCreateGroup   = "group.create"
+	OpResetGroup    = "group.reset"
+	OpDeleteGroup   = "group.delete"
+	OpGetGroup      = "group.get"
+	OpListGroups    = "group.list"
+	OpGroupLag      = "group.lag"
+	OpListParked    = "group.parked"
+	OpRetryParked   = "group.retry"
+	OpDiscardParked = "group.discard"
+)
+
+// Limits on a consumer group.
+const (
+	// GroupWindow is how many streams of one shard may have unacknowledged events. The shard's other streams wait while so many do.
+	GroupWindow = 4096
+	// MaxParked bounds its parked events in one shard. Beyond that, failing events go on being retried.
+	MaxParked = 1024
+	// MaxFailureBytes is how much of a failure's text is kept.
+	MaxFailureBytes = 256
+)
+
+const membersSuffix = "#members"
+
+// MembersOf returns the service whose instances are a group's members.
+func MembersOf(group string) string { return group + membersSuffix }
+
+// CheckGroupName explains what is wrong with the name of a group.
+func CheckGroupName(name string) error {
+	if most := MaxNameBytes - len(membersSuffix); len(name) > most {
+		return fmt.Errorf("group name has %d bytes: use 1 to %d", len(name), most)
+	}
+	return CheckName("group", name)
+}
+
+// FailureText returns what is kept of a failure's text.
+func FailureText(text string) string {
+	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), MaxFailureBytes)], ""))
+}
+
+// Add adds another shard's lag to l.
+func (l *GroupLag) Add(other *GroupLag) {
+	l.Events += other.Events
+	l.Streams += other.Streams
+	l.UnreadRecords += other.UnreadRecords
+	l.FailingStreams += other.FailingStreams
+	l.Parked += other.Parked
+	l.Gaps += other.Gaps
+	l.FullWindows += other.FullWindows
+	l.FullShards += other.FullShards
+	l.OldestMs = min(cmp.Or(l.OldestMs, other.OldestMs), cmp.Or(other.OldestMs, l.OldestMs))
+}
