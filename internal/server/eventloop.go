@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/server/poller"
+	"github.com/harborline/tideline/internal/server/stall"
 )
 
 // outOfTouchAfter is long enough that one slow turn doesn't send gRPC callers to other
@@ -40,8 +41,9 @@ func now() time.Duration { return time.Since(started) + time.Hour }
 // and then one Flush, so batches grow with the load, and a lone request waits for
 // nothing. The poller's protocol thread takes them all.
 type eventLoop struct {
-	inbox *inbox
-	log   *slog.Logger
+	inbox  *inbox
+	log    *slog.Logger
+	stalls *stall.Log
 	// poller has the connections of clients and peers.
 	poller *poller.Poller
 	guard  *guard.Guard
@@ -62,17 +64,17 @@ type eventLoop struct {
 	turn    sync.Mutex // is held for a turn, and guards the rest
 	node    *node.Node
 	running bool // False until run has begun.
-	batch   []input
+	inputs  turnInputs
 	inTurns time.Duration // The total time that they have taken.
 	leaveBy time.Duration // 0 until the node is told to leave.
 }
 
 func newEventLoop(log *slog.Logger) (l *eventLoop, err error) {
-	l = &eventLoop{log: log, ended: make(chan error, 1), stopped: make(chan struct{})}
+	l = &eventLoop{log: log, stalls: stall.NewLog(log), ended: make(chan error, 1), stopped: make(chan struct{})}
 	l.lastReach.Store(new(timedReach))
 	l.handshakeLag = func() time.Duration { return 0 }
 	l.inbox = newInbox(func() { l.poller.Wake() })
-	l.poller, err = poller.New(poller.Config{CPUs: cpus(), Turn: l.takeTurn, Read: l.offerArrivals})
+	l.poller, err = poller.New(poller.Config{CPUs: cpus(), Turn: l.takeTurn, Read: l.offerArrivals, Stalls: l.stalls, DescribeTurn: l.inputs.describe})
 	return l, err
 }
 
@@ -105,16 +107,12 @@ func (l *eventLoop) takeTurn() (next time.Duration) {
 // step is the turn itself. It returns when the next is due.
 func (l *eventLoop) step() (next time.Duration) {
 	began := now()
-	l.inbox.release(began)
-	l.batch = l.inbox.take(l.batch[:0])
-	for i := range l.batch {
-		l.handle(&l.batch[i])
-	}
-	clear(l.batch)
-	if next = l.node.Flush(); l.inbox.hasMore() {
+	handled := l.inputs.handle(l.inbox, began, l.handle)
+	if next = l.node.Flush(); l.inbox.hasMore() || len(l.inputs.deferred) > 0 {
 		next = began
 	}
 	at := now()
+	l.inputs.flushing = at - handled
 	l.inTurns += at - began
 	l.noteReach(at)
 	l.tokensGoodUntil.Store(int64(l.node.TokensGoodUntil()))

@@ -43,6 +43,14 @@ const (
 	classes
 )
 
+// firstDeferrable is the first class whose inputs a turn leaves to the next once it has run out of time.
+const firstDeferrable = reads
+
+var classNames = [classes]string{
+	local: "callbacks", control: "control", renewals: "renewals", replication: "replication", reads: "reads", subscriptions: "subscriptions",
+	forwardedReads: "forwarded reads", forwardedWrites: "forwarded writes", changes: "changes", appends: "appends", bulk: "bulk",
+}
+
 // limits has, for each class, the bytes at which it is full, and the bytes
 // after which a turn moves on to the next class. One caller can fill at most half
 // of a class: see offer.
@@ -77,6 +85,7 @@ type input struct {
 	envelope *peer.Envelope
 	session  *session
 	request  *api.Request
+	class    class
 	// payer is whose share of the queue it takes. A peer's is access.NoTenant.
 	payer  access.Tenant
 	weight int
@@ -126,6 +135,7 @@ func (b *inbox) post(call func()) { b.push(local, input{call: call}) }
 
 // push queues in, however full its class is.
 func (b *inbox) push(c class, in input) {
+	in.class = c
 	b.mu.Lock()
 	b.queues[c] = append(b.queues[c], in)
 	b.mu.Unlock()
@@ -159,6 +169,7 @@ func (b *inbox) offerAll(all []arrival) (refused []arrival) {
 }
 
 func (b *inbox) offerLocked(c class, in input, size int) bool {
+	in.class = c
 	in.weight = min(size+inputOverhead, limits[c].queued/2)
 	if c == forwardedReads {
 		in.surcharge = subscriptionsIn(in.envelope) * (limits[c].turn / subscriptionsPerTurn)
@@ -245,10 +256,13 @@ func (b *inbox) hasMore() (more bool) {
 }
 
 // take appends one turn's inputs to batch, in the order of their classes.
-func (b *inbox) take(batch []input) []input {
+func (b *inbox) take(batch []input) []input { return b.takeBefore(classes, batch) }
+
+// takeBefore is take for the classes that come before end.
+func (b *inbox) takeBefore(end class, batch []input) []input {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for c, queue := range b.queues {
+	for c, queue := range b.queues[:end] {
 		n, taken := 0, 0
 		for ; n < len(queue) && taken < limits[c].turn; n++ {
 			taken += queue[n].weight + queue[n].surcharge

@@ -36,7 +36,7 @@ type port struct {
 
 func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Peers, store *storage.Store) (*port, error) {
 	status := &statusCache{build: l.status}
-	others, err := newTranslators(c, l.guard, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits})
+	others, err := newTranslators(c, l.guard, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits, Stalls: l.stalls, SocketThreads: l.poller.SocketThreads})
 	if err != nil {
 		listener.Close()
 		peers.Close(0)

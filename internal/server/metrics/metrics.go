@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/server/stall"
 	"github.com/harborline/tideline/internal/server/storage"
 )
 
@@ -31,6 +32,9 @@ type Source struct {
 	Disk   func() storage.Stats
 	// LimitHits is guard.Guard.Hits.
 	LimitHits func() map[string]uint64
+	Stalls    *stall.Log
+	// SocketThreads is poller.Poller.SocketThreads.
+	SocketThreads func() int
 }
 
 // Handler serves the node's metrics, with those of its process and of Go.
@@ -63,6 +67,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.commitWaits(status)
 	s.disk(status, c.Disk())
 	s.limits(c.LimitHits())
+	s.stalls(c.Stalls)
+	s.gauge("socket_threads", "Threads that serve clients' connections, besides the protocol's own.", float64(c.SocketThreads()))
 }
 
 type scrape chan<- prometheus.Metric
@@ -128,6 +134,16 @@ func (s scrape) limits(hits map[string]uint64) {
 	desc := describe("limit_hits_total", "Times that a caller was refused or evicted because a budget was used up.", "resource")
 	for resource, count := range hits {
 		s <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(count), resource)
+	}
+}
+
+func (s scrape) stalls(log *stall.Log) {
+	count := describe("stalls_total", "Times that a sync or one of the node's threads kept others waiting for "+stall.Shortest.String()+" or more.", "cause")
+	seconds := describe("stall_seconds_total", "How long those stalls lasted.", "cause")
+	for _, cause := range stall.Causes {
+		total := log.Total(cause)
+		s <- prometheus.MustNewConstMetric(count, prometheus.CounterValue, float64(total.Count), string(cause))
+		s <- prometheus.MustNewConstMetric(seconds, prometheus.CounterValue, total.Time.Seconds(), string(cause))
 	}
 }
 

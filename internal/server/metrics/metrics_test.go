@@ -29,9 +29,10 @@ func TestAWriterCountsWhatItsShardsLack(t *testing.T) {
 	}
 	page := httptest.NewRecorder()
 	Handler(Source{
-		Status:    func(context.Context) (*api.NodeStatus, error) { return status, nil },
-		Disk:      func() storage.Stats { return storage.Stats{} },
-		LimitHits: func() map[string]uint64 { return nil },
+		SocketThreads: func() int { return 2 },
+		Status:        func(context.Context) (*api.NodeStatus, error) { return status, nil },
+		Disk:          func() storage.Stats { return storage.Stats{} },
+		LimitHits:     func() map[string]uint64 { return nil },
 	}).ServeHTTP(page, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 
 	for _, want := range []string{

@@ -55,7 +55,14 @@ func (p *Poller) ownerOf(s *set) *thread {
 // SocketThreads returns how many socket threads are at work.
 func (p *Poller) SocketThreads() int { return int(p.crew.working.Load()) }
 
-// hire adds a thread, because a round has run out of time.
+// countRound notes the time that a round has given to ordinary connections, and whether that was enough.
+func (p *Poller) countRound(work time.Duration, done bool) {
+	p.crew.socketWork.Add(int64(work))
+	if !done {
+		p.hire()
+	}
+}
+
 func (p *Poller) hire() {
 	working := p.crew.working.Load()
 	p.employ(working, min(working+1, int64(p.crew.most)))

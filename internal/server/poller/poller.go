@@ -34,6 +34,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/server/stall"
 )
 
 // A Handler takes what happens to one connection. Its methods must not block.
@@ -83,6 +84,10 @@ type Config struct {
 	// Read, if set, follows a run of Frames on the ordinary connections of one set, on the same
 	// thread. It lets handlers gather what they have read, and hand it over at once. See Conn.Set.
 	Read func(set int)
+	// Stalls, if set, is told of rounds that are late or long. DescribeTurn, if set, says what
+	// the last turn did. It is called on the protocol thread.
+	Stalls       *stall.Log
+	DescribeTurn func() string
 }
 
 // A Poller serves the connections that it has adopted.
@@ -116,10 +121,15 @@ func New(config Config) (*Poller, error) {
 }
 
 func (p *Poller) start() {
-	p.running.Go(p.runProtocol)
-	for _, t := range p.threads[1:] {
-		p.running.Go(func() { p.runSockets(t) })
+	p.running.Go(func() { p.protocol.run("protocol thread", (*thread).protocolRound) })
+	for _, t := range p.sockets {
+		p.running.Go(func() { t.run("socket thread", (*thread).socketRound) })
 	}
+	p.running.Go(func() {
+		for !p.closed.Load() {
+			p.bulkThread.bulkRound() // Nothing urgent waits for it, so it has no stalls.
+		}
+	})
 }
 
 func newPoller(config Config) (*Poller, error) {

@@ -10,6 +10,8 @@ const (
 	// starves the other. The protocol thread has only protocolSlice for each, since peers wait for it.
 	socketSlice   = 2 * time.Millisecond
 	protocolSlice = time.Millisecond
+	// staleLook is how old a look at the peers' sockets may be when a turn begins.
+	staleLook = 20 * time.Microsecond
 	// idleWait is the longest time between a socket thread's rounds, and so the lag that it may seem to have as it wakes.
 	idleWait = 10 * time.Millisecond
 	// forever is how long a thread waits if it has no deadline.
@@ -31,6 +33,10 @@ type thread struct {
 	slice   slice
 	input   []byte
 	encoded []byte
+	spent   spent
+	lapAt   time.Duration
+	// turnDue is when the protocol thread must give the next turn.
+	turnDue time.Duration
 }
 
 func newThread(p *Poller) (t *thread, err error) {
@@ -39,83 +45,126 @@ func newThread(p *Poller) (t *thread, err error) {
 	return t, err
 }
 
-// runProtocol is the protocol thread.
-func (p *Poller) runProtocol() {
-	t := p.protocol
-	var began, due time.Duration
+// run runs a thread's rounds until the poller is closed.
+func (t *thread) run(name string, round func(*thread)) {
+	p := t.poller
+	runtime.LockOSThread() // The watch asks the kernel about the calling thread.
+	defer runtime.UnlockOSThread()
+	watch := p.config.Stalls.Watch(name, p.now())
 	for !p.closed.Load() {
-		t.nap(min(began+p.turnGap(), due), p.sets[:1])
-		began = t.await(due)
-		done := t.read(protocolSlice)
-		read := p.now()
-		// Peers come last, so that no silence is judged while their bytes wait unread.
-		for i, s := range t.sets {
-			if !s.isOrdinary() && (t.ready[i] || read-began > staleLook) {
-				t.readSet(s)
-			}
-		}
-		due = p.config.Turn()
-		due += p.now()
-		for _, s := range p.sets {
-			s.post(t)
-		}
-		for _, s := range t.sets {
-			if !s.isOrdinary() {
-				t.writeSet(s)
-			}
-		}
-		turned := p.now()
-		if done = t.write(protocolSlice) && done; !done {
-			p.hire()
-		}
-		ended := p.now()
-		p.crew.socketWork.Add(int64(read - began + ended - turned))
-		p.crew.protocolWork += turned - read
-		if elapsed := p.pace.update(ended); elapsed > 0 {
-			p.resize(elapsed)
-		}
+		t.spent = spent{}
+		round(t)
+		now := p.now()
+		watch.End(now, t.spent.sleeping, t.describeRound)
+		watch.Begin(now)
 	}
 }
 
-// staleLook is how old a look at the peers' sockets may be when a turn begins.
-const staleLook = 20 * time.Microsecond
+// spent is where a round's time went. Sleeping is as far as it was meant, and oversleeping the rest.
+type spent struct{ sleeping, oversleeping, reading, turn, peers, writing time.Duration }
 
-// runSockets is a socket thread, or that of bulk connections. One that has no sets only waits for its bell.
-func (p *Poller) runSockets(t *thread) {
-	var began time.Duration
-	for !p.closed.Load() {
-		if t == p.bulkThread {
-			t.await(p.now() + forever)
-			t.read(forever)
-			t.write(forever)
-			continue
-		}
-		t.nap(began+time.Duration(p.pace.gap.Load()), nil)
-		patience := idleWait
-		if len(t.sets) == 0 {
-			patience = forever
-		}
-		began = t.await(p.now() + patience)
-		done := t.read(socketSlice)
-		done = t.write(socketSlice) && done
-		p.crew.socketWork.Add(int64(p.now() - began))
-		if !done {
-			p.hire()
-			runtime.Gosched() // Go would take 10 ms to let a waiting goroutine have this thread.
+func (t *thread) describeRound() (details []any) {
+	add := func(name string, d time.Duration) {
+		if d >= time.Millisecond {
+			details = append(details, name, d.Round(time.Millisecond))
 		}
 	}
+	add("waking", t.spent.oversleeping)
+	add("reading", t.spent.reading)
+	add("peers", t.spent.peers)
+	add("turn", t.spent.turn)
+	add("writing", t.spent.writing)
+	if describe := t.poller.config.DescribeTurn; describe != nil && t.spent.turn >= time.Millisecond {
+		details = append(details, "in_turn", describe())
+	}
+	return details
+}
+
+// lap returns the time since its last call, or since await.
+func (t *thread) lap() time.Duration {
+	before := t.lapAt
+	t.lapAt = t.poller.now()
+	return t.lapAt - before
+}
+
+// protocolRound is a round of the protocol thread.
+func (t *thread) protocolRound() {
+	p := t.poller
+	t.nap(min(t.lookedAt+p.turnGap(), t.turnDue), p.sets[:1])
+	t.await(t.turnDue)
+	done := t.read(protocolSlice)
+	t.spent.reading = t.lap()
+	// Peers come last, so that no silence is judged while their bytes wait unread.
+	for i, s := range t.sets {
+		if !s.isOrdinary() && (t.ready[i] || t.spent.reading > staleLook) {
+			t.readSet(s)
+		}
+	}
+	t.spent.peers = t.lap()
+
+	next := p.config.Turn()
+	t.spent.turn = t.lap()
+	t.turnDue = t.lapAt + next
+
+	for _, s := range p.sets {
+		s.post(t)
+	}
+	for _, s := range t.sets {
+		if !s.isOrdinary() {
+			t.writeSet(s)
+		}
+	}
+	t.spent.peers += t.lap()
+	done = t.write(protocolSlice) && done
+	t.spent.writing = t.lap()
+
+	p.crew.protocolWork += t.spent.peers + t.spent.turn
+	p.countRound(t.spent.reading+t.spent.writing, done)
+	if elapsed := p.pace.update(t.lapAt); elapsed > 0 {
+		p.resize(elapsed)
+	}
+}
+
+// socketRound is a round of a socket thread. One that has no sets only waits for its bell.
+func (t *thread) socketRound() {
+	p := t.poller
+	t.nap(t.lookedAt+time.Duration(p.pace.gap.Load()), nil)
+	patience := idleWait
+	if len(t.sets) == 0 {
+		patience = forever
+	}
+	t.await(p.now() + patience)
+	done := t.read(socketSlice)
+	t.spent.reading = t.lap()
+	done = t.write(socketSlice) && done
+	t.spent.writing = t.lap()
+	p.countRound(t.spent.reading+t.spent.writing, done)
+}
+
+// bulkRound is a round of the thread of bulk connections.
+func (t *thread) bulkRound() {
+	t.await(t.poller.now() + forever)
+	t.read(forever)
+	t.write(forever)
 }
 
 // nap sleeps until the given time, deaf to the bell, unless one of the sets becomes ready.
-func (t *thread) nap(until time.Duration, sets []*set) {
-	if d := until - t.poller.now(); d > 0 {
-		t.waiter.wait(sets, noBell, d, t.ready)
+func (t *thread) nap(until time.Duration, sets []*set) { t.sleep(until, sets, noBell) }
+
+func (t *thread) sleep(until time.Duration, sets []*set, bell int) {
+	began := t.poller.now()
+	if began >= until {
+		return
 	}
+	t.waiter.wait(sets, bell, until-began, t.ready)
+	woke := t.poller.now()
+	t.spent.sleeping += min(woke, until) - began
+	t.spent.oversleeping += max(woke-until, 0)
 }
 
 // await begins a round: it waits for work or for the deadline, and finds the thread's sets
-// and which of them are ready. It returns the time just before it found that.
-func (t *thread) await(deadline time.Duration) (looked time.Duration) {
+// and which of them are ready.
+func (t *thread) await(deadline time.Duration) {
 	p := t.poller
 	for mayWait := t.bell.state.Load() != rung; ; mayWait = false {
 		if !mayWait {
@@ -128,15 +177,15 @@ func (t *thread) await(deadline time.Duration) (looked time.Duration) {
 				mayWait = mayWait && !s.unwritten.Load() && !s.unread.Load()
 			}
 		}
-		looked = p.now()
+		looked := p.now()
 		if t.waiter.wait(t.sets, noBell, 0, t.ready) || !mayWait || looked >= deadline {
 			t.rounds++
-			t.lookedAt = looked
-			return looked
+			t.lookedAt, t.lapAt = looked, looked
+			return
 		}
 		if t.bell.await() {
 			t.markAsleep(true)
-			t.waiter.wait(t.sets, t.bell.heard, deadline-looked, t.ready)
+			t.sleep(deadline, t.sets, t.bell.heard)
 			t.markAsleep(false)
 		}
 	}
@@ -154,7 +203,7 @@ func (t *thread) markAsleep(asleep bool) {
 }
 
 // read reads the thread's sets for about as long as given, and reports whether that was enough.
-// It leaves the protocol thread's peers to runProtocol, as write does.
+// It leaves the protocol thread's peers to protocolRound, as write does.
 func (t *thread) read(limit time.Duration) (done bool) {
 	t.slice.begin(limit)
 	done = true
