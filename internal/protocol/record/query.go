@@ -93,11 +93,38 @@ func (q Query) End() Offset {
 	return q.Range.To
 }
 
+// First returns the offset that is read first. For an empty range, it is outside it.
+func (q Query) First() Offset {
+	if q.Backward {
+		return q.Range.To - 1
+	}
+	return q.Range.From
+}
+
+// Rest returns the same query about what is left once reading has reached next.
+func (q Query) Rest(next Offset) Query {
+	if q.Backward {
+		q.Range.To = next
+	} else {
+		q.Range.From = next
+	}
+	return q
+}
+
 // A Stretch is a range of one epoch, in which a search may go on.
 type Stretch struct {
 	_     struct{} `cbor:",toarray"`
 	Epoch Epoch
 	Range Range
+}
+
+// AppendStretch appends s to stretches, as part of the last if it goes on from that.
+func AppendStretch(stretches []Stretch, s Stretch) []Stretch {
+	if n := len(stretches) - 1; n >= 0 && stretches[n].Epoch == s.Epoch && stretches[n].Range.To == s.Range.From {
+		stretches[n].Range.To = s.Range.To
+		return stretches
+	}
+	return append(stretches, s)
 }
 
 // In returns the same query about a stretch.
@@ -134,7 +161,7 @@ func (p *Page) Full(q Query) bool {
 	if n > 0 && q.Filter.Class == All && !q.Backward && p.Entries[n-1].Record.More() {
 		return false
 	}
-	if n > 0 && q.Backward && q.WholeWrites && !p.Entries[n-1].Record.beginsWrite() {
+	if n > 0 && q.Backward && q.WholeWrites && !p.Entries[n-1].Record.BeginsWrite() {
 		return false
 	}
 	return n >= q.MaxRecords || p.Bytes >= q.MaxBytes

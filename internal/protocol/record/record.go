@@ -213,9 +213,9 @@ func (r Record) body() []byte {
 // is stored, copied or committed ever ends at such a record.
 func (r Record) More() bool { return r[0]&flagMore != 0 }
 
-// beginsWrite reports whether r is the first record of its write. Only a client's
+// BeginsWrite reports whether r is the first record of its write. Only a client's
 // events share a write, and the first of those has an origin.
-func (r Record) beginsWrite() bool { return r.Kind() != Event || r[0]&flagOrigin != 0 }
+func (r Record) BeginsWrite() bool { return r.Kind() != Event || r[0]&flagOrigin != 0 }
 
 // Name returns the record's stream, service or cursor name.
 func (r Record) Name() []byte { return r[2 : 2+int(r[1])] }
