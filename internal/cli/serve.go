@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server"
 	"github.com/harborline/tideline/internal/server/guard"
+	"github.com/harborline/tideline/internal/server/storage"
 )
 
 type serveCommand struct {
@@ -113,6 +114,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	// early. Off, since history then falls short of the retention: set it if new events matter more
 	// than old ones. The gain wasn't measured (journal/limit-and-tenants.md).
 	f.Var(&s.maxBytes, "max-bytes", "keep this node's log under a size, like 500GiB: by shortening retention, or by refusing events if several tenants have history (default: no limit)")
+	f.DurationVar(&c.PackAfter, "pack-after", storage.DefaultPackAfter, "the longest that a record waits to be packed; a busy node packs sooner")
 	f.DurationVar(&c.Node.Tuning.ScrubPeriod, "scrub-period", 0, "check all data on the disk for damage this often (default: half the retention, from 6h to 7d)")
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 60ms)")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
@@ -157,6 +159,8 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 		return c, usagef("--http-host is for a node without --certs: with them, the certificate says which names it has")
 	case c.Node.Tuning.ScrubPeriod != 0 && c.Node.Tuning.ScrubPeriod < time.Second:
 		return c, usagef("--scrub-period must be at least 1s, like 12h")
+	case c.PackAfter <= 0:
+		return c, usagef("--pack-after must be positive, like 10m")
 	case c.Limits.Connections < 1:
 		return c, usagef("--max-connections must be positive")
 	case c.Limits.Bytes < guard.MinBytes:

@@ -49,6 +49,8 @@ type Config struct {
 	Node node.Config
 	// MaxBytes limits the retained log. 0 is no limit.
 	MaxBytes uint64
+	// PackAfter is the longest that a record waits to be packed. 0 is the default.
+	PackAfter time.Duration
 	// DNS is served only if its Listen is set.
 	DNS nameserver.Config
 	// Certs is the node's directory of certificates. With it the port speaks only TLS,
@@ -139,7 +141,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	l.guard = guard.New(c.Certs == "", c.Limits)
 	l.guard.InDoubt = l.tokensInDoubt
 	store, err := storage.Open(storage.Options{
-		Dir: c.Dir, NoteDir: storage.DefaultNoteDir(), FS: c.FS, MaxBytes: c.MaxBytes, Log: c.Log,
+		Dir: c.Dir, NoteDir: storage.DefaultNoteDir(), FS: c.FS, MaxBytes: c.MaxBytes, PackAfter: c.PackAfter, Log: c.Log,
 		Post: l.inbox.post,
 		Fail: func(err error) { l.end(fmt.Errorf("the disk under %s failed: %w", c.Dir, err)) },
 	})

@@ -12,12 +12,8 @@ import (
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
-const (
-	// spansPerHold take some tens of microseconds to visit.
-	spansPerHold = 256
-	// leastRemembered is how many spans a group's stretch must have to be worth its memory.
-	leastRemembered = 16
-)
+// spansPerHold take some tens of microseconds to visit.
+const spansPerHold = 256
 
 // A catalog knows which file holds which records. It has an entry for each span
 // of each file, whatever the number of records or streams in them (spanlist.go).
@@ -32,8 +28,6 @@ type catalog struct {
 	lastID   contentsID
 	// files is sorted by number, so those with the oldest records come first.
 	files []*file
-	// spansPassed counts the spans that searches have visited only to pass over them.
-	spansPassed int
 }
 
 // A span is a snapshot of a logfile.Span, with its place in the log.
@@ -42,7 +36,6 @@ type span struct {
 	file *file
 	// generation is the file's when the span was found.
 	generation int
-	group      *group
 }
 
 type contentsID uint32
@@ -66,11 +59,7 @@ type contents struct {
 	// unsaved has the spans until there is a sidecar, and then seed is that of its checksums.
 	unsaved []logfile.Span
 	seed    uint32
-	// group has a filter of these contents' names, or is nil.
-	group *group
 }
-
-func (in *contents) hasSidecar() bool { return in.spans > 0 && in.unsaved == nil }
 
 // A part is the stretch of a shard's list in which a file's entries lie, perhaps among others.
 type part struct {
@@ -90,17 +79,10 @@ func (c *catalog) held(shard record.ShardID, epoch record.Epoch) record.Ranges {
 	return c.shard(shard).held(epoch)
 }
 
-func (c *catalog) heldFrom(shard record.ShardID, epoch record.Epoch) (held []record.Stretch) {
+func (c *catalog) heldFrom(shard record.ShardID, epoch record.Epoch) []record.Stretch {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	list := c.shard(shard)
-	for i := list.from(position{epoch, 0}); i < list.entries.len(); i = list.afterEpoch(epoch) {
-		epoch = list.entries.at(i).epoch
-		for _, r := range list.held(epoch) {
-			held = append(held, record.Stretch{Epoch: epoch, Range: r})
-		}
-	}
-	return held
+	return c.shard(shard).heldFrom(epoch)
 }
 
 // shard returns a shard's list, which it makes if need be, and brings up to date.
@@ -126,43 +108,7 @@ func (c *catalog) find(key logfile.Segment, offset record.Offset) (span, bool) {
 	if in.unsaved != nil {
 		found = in.unsaved[e.place]
 	}
-	return span{found, in.file, in.generation, in.group}, true
-}
-
-// pass returns how far q gets through s and the spans around it that are in the same group.
-// The group remembers that stretch. Otherwise a search that every filter rules out would still visit each
-// span of its shard, under the lock that appends share, and a day's log would take 40 searches a second.
-func (c *catalog) pass(s span, q record.Query) record.Offset {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	reach, known := s.group.reaches[s.Segment]
-	if !known || s.From < reach.From || s.To > reach.To {
-		var spans int
-		if reach, spans = c.reachOf(s); spans >= leastRemembered {
-			s.group.reaches[s.Segment] = reach
-		}
-	}
-	if q.Backward {
-		return max(reach.From, q.Range.From)
-	}
-	return min(reach.To, q.Range.To)
-}
-
-// reachOf returns offsets around s that are all held in its group, and how many spans it has visited.
-func (c *catalog) reachOf(s span) (reach record.Range, spans int) {
-	list, reach := c.shard(s.Shard), s.Range
-	for _, step := range [...]int{1, -1} {
-		i := list.after(position{s.Epoch, s.From}) - 1
-		for n := 0; n < spansPerHold && 0 <= i && i < list.entries.len(); n, i = n+1, i+step {
-			e := list.entries.at(i)
-			if e.epoch != s.Epoch || e.offset > reach.To || e.end() < reach.From || c.contents[e.contents].group != s.group {
-				break
-			}
-			reach, spans = record.Range{From: min(reach.From, e.offset), To: max(reach.To, e.end())}, spans+1
-		}
-	}
-	c.spansPassed += spans
-	return reach, spans
+	return span{found, in.file, in.generation}, true
 }
 
 // fileBefore returns the file with the shard's nearest records before run, or nil.
@@ -222,14 +168,17 @@ func (in *contents) history(weights []float64) int64 {
 }
 
 // weights returns, by shard, the share of its records that is history: none unless it is kept,
-// and less than all if the log has some twice, as when a file proves readable after its repair.
-func (c *catalog) weights(kept keptShards) (weights []float64) {
+// and less than all if the log has some twice, as when a file proves readable after its repair, or
+// if packs have them too.
+func (c *catalog) weights(kept keptShards, packed *packs) (weights []float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for id, list := range c.shards {
-		if list.records > 0 && kept.has(id) {
+	for id := range c.shards {
+		if list := c.shard(id); list.records > 0 && kept.has(id) {
+			unpacked := list.distinct
+			packed.inspect(id, func(s *shardPacks) { unpacked -= list.countIn(&s.stretches) })
 			weights = append(weights, make([]float64, max(int(id)+1-len(weights), 0))...)
-			weights[id] = float64(list.distinct) / float64(list.records)
+			weights[id] = float64(unpacked) / float64(list.records)
 		}
 	}
 	return weights
@@ -329,6 +278,11 @@ func (c *catalog) list() []*file {
 	return slices.Clone(c.files)
 }
 
+func (c *catalog) sizeOf(f *file) (size int64) {
+	c.inspect(f, func(in *contents) { size = in.size })
+	return size
+}
+
 // inspect calls look with a file's contents, under the lock.
 func (c *catalog) inspect(f *file, look func(*contents)) {
 	c.mu.Lock()
@@ -390,9 +344,6 @@ func (c *catalog) replace(f *file, sum logfile.Summary, logBytes int64) {
 	}
 	c.mu.Lock()
 	delete(c.contents, old.id)
-	if old.group != nil {
-		clear(old.group.reaches) // They may have records that are no longer held.
-	}
 	c.mu.Unlock()
 }
 

@@ -45,11 +45,8 @@ func (l *recordLog) compact(limit uint64, floors []disk.Floor) bool {
 
 // wasteful returns the files to rewrite next, as one.
 func (l *recordLog) wasteful(limit uint64, floors []disk.Floor) []*file {
-	files, size := l.catalog.list(), uint64(0)
-	for _, f := range files {
-		l.catalog.inspect(f, func(c *contents) { size += uint64(c.size) })
-	}
-	if size <= limit {
+	files := l.catalog.list()
+	if l.sizeWith(files) <= limit {
 		return nil
 	}
 	files = slices.DeleteFunc(files, l.isActive)

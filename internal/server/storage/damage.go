@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -83,7 +84,8 @@ func (e *env) cureDamage(path string, why error, cure func() error) error {
 	// Until the cure has shown what is lost, the node may think that nothing is, and ask
 	// for the damage to be cleared. A second finding makes that request out of date.
 	defer e.sound.note()
-	if strings.HasPrefix(path, e.dir.join(logDir)) && !strings.HasSuffix(path, sidecarSuffix) {
+	holdsRecords := func(name string) bool { return strings.HasPrefix(path, e.dir.join(name)) }
+	if slices.ContainsFunc([]string{logDir, packsDir, manifestName}, holdsRecords) && !strings.HasSuffix(path, sidecarSuffix) {
 		e.sound.inLog.Store(true)
 		if err := e.dir.remove(soundLogName); err != nil {
 			return err

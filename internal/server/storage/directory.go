@@ -237,8 +237,18 @@ func (d directory) replace(name string, contents []byte) error {
 	if _, err = f.Write(contents); err == nil {
 		err = f.SyncData()
 	}
-	if err = errors.Join(err, f.Close()); err == nil {
-		err = d.fs.Rename(temp, d.join(name))
+	return d.finishReplacing(name, errors.Join(err, f.Close()))
+}
+
+// replaceLarge is replace for a file that would delay the log's syncs if it went to the device all at once.
+func (d directory) replaceLarge(name string, contents []byte, pace *throttle) error {
+	return d.finishReplacing(name, d.writeLarge(name+tempSuffix, contents, pace))
+}
+
+// finishReplacing gives a temporary file its name, unless writing it has failed.
+func (d directory) finishReplacing(name string, err error) error {
+	if err == nil {
+		err = d.fs.Rename(d.join(name+tempSuffix), d.join(name))
 	}
 	if err != nil {
 		// On a full disk, the part that was written holds room that others need.
@@ -250,6 +260,14 @@ func (d directory) replace(name string, contents []byte) error {
 		return fmt.Errorf("sync %s: %v", d.path, err)
 	}
 	return err
+}
+
+// uncache makes later reads see what the device has, in case damage is only in memory.
+func (d directory) uncache(name string) {
+	if opened, _, err := d.open(name); err == nil {
+		uncache(opened)
+		opened.Close()
+	}
 }
 
 // remove deletes a file, if it is there and not broken.

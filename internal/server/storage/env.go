@@ -34,6 +34,7 @@ type env struct {
 	failed   error
 
 	syncs, syncNanos, writtenBytes, damage, scrubbedBytes, walks atomic.Uint64
+	packedBytes, unpackedBytes                                   atomic.Uint64
 }
 
 // attempt runs a write, unless one has failed. If this one does, it is the last.

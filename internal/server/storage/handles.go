@@ -11,7 +11,6 @@ import (
 
 // handles keeps files open between reads, and maps those that are read a lot.
 type handles struct {
-	dir directory
 	// mapAfter is the number of reads that gets a file mapped, or 0 for never.
 	mapAfter int64
 
@@ -30,7 +29,7 @@ type handle struct {
 	mapped atomic.Pointer[mapping]
 }
 
-func (h *handles) acquire(name string) (*handle, error) {
+func (h *handles) acquire(dir directory, name string) (*handle, error) {
 	h.mu.Lock()
 	f, forgets := h.open[name], h.forgets
 	if f != nil {
@@ -40,7 +39,7 @@ func (h *handles) acquire(name string) (*handle, error) {
 	}
 	h.mu.Unlock()
 
-	opened, err := h.dir.fs.Open(h.dir.join(name), vfs.RandomReadsOption)
+	opened, err := dir.fs.Open(dir.join(name), vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
@@ -113,20 +112,21 @@ func (h *handles) close() {
 // the sidecars of many files, but few of their logs.
 type lazyFile struct {
 	handles *handles
+	dir     directory
 	name    string
-	handle  *handle
+	// unmapped keeps these reads from getting the file mapped.
+	unmapped bool
+	handle   *handle
 }
-
-func (h *handles) lazy(name string) *lazyFile { return &lazyFile{handles: h, name: name} }
 
 // prepare opens the file for some reads, and returns its mapping if it has one.
 func (f *lazyFile) prepare(reads int64) (m *mapping, err error) {
 	if f.handle == nil {
-		if f.handle, err = f.handles.acquire(f.name); err != nil {
+		if f.handle, err = f.handles.acquire(f.dir, f.name); err != nil {
 			return nil, err
 		}
 	}
-	if m = f.handle.mapped.Load(); m != nil {
+	if m = f.handle.mapped.Load(); m != nil || f.unmapped {
 		return m, nil
 	}
 	if n, enough := f.handle.reads.Add(reads), f.handles.mapAfter; n-reads < enough && enough <= n {

@@ -9,7 +9,8 @@ import (
 )
 
 func TestHandlesAreBoundedAndOutliveEviction(t *testing.T) {
-	h := &handles{dir: directory{vfs.NewMem(), "/"}, open: make(map[string]*handle)}
+	h := &handles{open: make(map[string]*handle)}
+	dir := directory{vfs.NewMem(), "/"}
 	var files []*lazyFile
 	read := func(i int) {
 		var b [1]byte
@@ -18,10 +19,10 @@ func TestHandlesAreBoundedAndOutliveEviction(t *testing.T) {
 		}
 	}
 	for i := range maxHandles + 100 {
-		if err := h.dir.replace(fmt.Sprint(i), []byte{byte(i)}); err != nil {
+		if err := dir.replace(fmt.Sprint(i), []byte{byte(i)}); err != nil {
 			t.Fatal(err)
 		}
-		files = append(files, h.lazy(fmt.Sprint(i)))
+		files = append(files, &lazyFile{handles: h, dir: dir, name: fmt.Sprint(i)})
 		read(i)
 	}
 	var descriptors unix.Rlimit

@@ -10,12 +10,19 @@ import (
 
 // Held implements disk.History.
 func (s *Store) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
-	return s.records.catalog.held(shard, epoch)
+	// Records move from the log to packs, so in this order none is missed on its way.
+	held := s.records.catalog.held(shard, epoch)
+	for _, r := range s.records.packs.held(shard, epoch) {
+		held = held.Add(r)
+	}
+	return held
 }
 
 // HeldFrom implements disk.History.
 func (s *Store) HeldFrom(shard record.ShardID, epoch record.Epoch) []record.Stretch {
-	return s.records.catalog.heldFrom(shard, epoch)
+	held := s.records.catalog.heldFrom(shard, epoch)
+	s.records.packs.inspect(shard, func(packed *shardPacks) { held = append(held, packed.stretches.heldFrom(epoch)...) })
+	return unionOf(held)
 }
 
 // Read implements disk.History.

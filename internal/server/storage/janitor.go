@@ -26,40 +26,42 @@ func (s *Store) runJanitor() {
 	ticker := time.NewTicker(s.tick)
 	defer ticker.Stop()
 	var walkAt time.Time
-	for cooled, compacting := time.Now(), false; ; {
+	for cooled, busy := time.Now(), false; ; {
 		select {
 		case <-s.janitorWake:
 		case <-ticker.C:
 		case <-s.closing:
 			return
 		}
-		// A walk over a day's files takes a third of a tick, so a long log is walked less often.
-		if began := time.Now(); compacting || s.space.isFull() || !began.Before(walkAt) {
-			compacting = s.walk()
+		// A log that has yet to be packed may have a day's files. A walk over those takes a third of a tick, so it is made less often.
+		if began := time.Now(); busy || s.space.isFull() || !began.Before(walkAt) {
+			busy = s.walk()
 			walkAt = began.Add(time.Duration(s.records.catalog.fileCount()/cmp.Or(s.filesPerTick, math.MaxInt)) * s.tick)
 		} else {
 			s.space.poll()
 		}
 		if time.Since(cooled) >= s.mapFor {
 			s.records.handles.cool()
+			s.records.packs.cache.cool()
 			cooled = time.Now()
 		}
 	}
 }
 
-// walk does the chores that look at every file, and reports whether it has rewritten one.
-func (s *Store) walk() (compacted bool) {
+// walk does the chores that look at every file, and reports whether it has more to do.
+func (s *Store) walk() (busy bool) {
 	s.walks.Add(1)
 	if floors := s.records.floors.Load(); floors != nil {
-		s.records.drop(*floors)
-		if compacted = s.records.compact(s.maxBytes, *floors); compacted {
+		s.records.packs.drop(*floors)
+		more := s.records.drop(*floors)
+		if busy = more || s.records.compact(s.maxBytes, *floors); busy {
 			// One file a tick would not keep up with the appends.
 			time.AfterFunc(time.Until(s.records.compactAt), s.janitorWake.notify)
 		}
 	}
 	s.records.saveSidecars()
 	s.measure()
-	return compacted
+	return busy
 }
 
 // measure brings Usage up to date.
@@ -82,9 +84,11 @@ func floorOf(floors []disk.Floor, shard record.ShardID) disk.Floor {
 	return disk.Floor{}
 }
 
-// drop deletes the files that have only records below their shards' floors.
-func (l *recordLog) drop(floors []disk.Floor) {
-	needed := func(shard record.ShardID, e entry) bool { return !floorOf(floors, shard).Above(e.epoch, e.end()) }
+// drop deletes the files whose records are all packed or below their shards' floors. A pass leaves
+// many at once, so it takes only a few of those, gently, and reports whether there are more.
+func (l *recordLog) drop(floors []disk.Floor) (more bool) {
+	needed := l.needs(floors)
+	retained := func(shard record.ShardID, e entry) bool { return !floorOf(floors, shard).Above(e.epoch, e.end()) }
 	expiring := func(shard record.ShardID, e entry) bool { return floorOf(floors, shard).Above(e.epoch, e.offset+1) }
 
 	// On a quiet node an active file would never fill, and so never go.
@@ -118,11 +122,17 @@ func (l *recordLog) drop(floors []disk.Floor) {
 		})
 		mayGo := readable || f.endsBelow(floors) || aged && !awaitsRepair
 		if mayGo && !l.catalog.anySpan(f, needed) && !l.isClosing() {
-			went, aged = went+1, aged || isHistory
-			l.attempt(func() error { return l.delete(f, went <= gentleFiles) })
+			packed, usage := l.catalog.anySpan(f, retained), l.space.usage()
+			if packed && went >= gentleFiles && !usage.Low && !usage.NearLimit {
+				more = true
+			} else {
+				went, aged = went+1, aged || isHistory
+				l.attempt(func() error { return l.delete(f, went <= gentleFiles) })
+			}
 		}
 		f.work.Unlock()
 	}
+	return more && l.failure() == nil
 }
 
 // delete removes a closed file. It needn't be synced: a file that comes back

@@ -21,6 +21,8 @@ import (
 const (
 	logSuffix     = ".log"
 	sidecarSuffix = ".idx"
+	// Before there were packs, groups of log files had filters of their names.
+	formerFilterSuffix = ".names"
 )
 
 // A fileID is a log file's place in the log, and the salt of its checksums. The
@@ -88,13 +90,15 @@ type head struct {
 }
 
 // recordLog is the files of the log. Its locks are taken in this order:
-// file.work, soundness.changing, head.writing, env.failedMu, catalog.mu.
+// file.work, soundness.changing, head.writing, env.failedMu, catalog.mu, packs.mu.
 type recordLog struct {
 	*env
 	dir     directory
 	catalog catalog
 	handles handles
 	doubted doubted
+	// packs has the older records, which have been moved out of the files.
+	packs *packs
 	// floors is what Drop was last given.
 	floors atomic.Pointer[[]disk.Floor]
 	kept   atomic.Pointer[keptShards]
@@ -121,7 +125,7 @@ func openLog(e *env) (*recordLog, error) {
 	l := &recordLog{env: e, dir: dir}
 	l.catalog.init()
 	l.doubted.wake = newSignal()
-	l.handles = handles{dir: l.dir, mapAfter: l.mapAfter, open: make(map[string]*handle)}
+	l.handles = handles{mapAfter: l.mapAfter, open: make(map[string]*handle)}
 	// Backfilled records are only roughly in order of age, so smaller files keep
 	// them from outstaying their copies on the peers.
 	l.live.fileBytes, l.backfill.fileBytes = l.fileBytes, l.fileBytes/2
@@ -136,9 +140,19 @@ func openLog(e *env) (*recordLog, error) {
 			if err := l.removeOrphanSidecar(name); err != nil {
 				return nil, err
 			}
+		} else if strings.HasSuffix(name, formerFilterSuffix) {
+			if err := l.dir.remove(name); err != nil {
+				return nil, err
+			}
 		}
 	}
-	l.clock.start(l.catalog.newest())
+	if l.packs, err = openPacks(e, &l.handles); err != nil {
+		return nil, err
+	}
+	if err := e.emptySpare(l.packs.dir, l.packs.reclaimFrom); err != nil {
+		return nil, err
+	}
+	l.clock.start(max(l.catalog.newest(), l.packs.newest()))
 	if err := inParallel(l.catalog.list(), l.load); err != nil {
 		return nil, err
 	}
@@ -274,7 +288,8 @@ func (l *recordLog) reindex(f *file, generation int, why error) {
 		return
 	}
 	l.closeIfActive(f)
-	l.uncacheLog(f)
+	l.handles.forget(f.logName)
+	l.dir.uncache(f.logName)
 	index, size, err := l.scan(f)
 	if err != nil && !isUnreadable(err) {
 		l.logger.Warn("cannot check a log file", "error", err)
@@ -324,20 +339,12 @@ func (f *file) endsBelow(floors []disk.Floor) bool {
 	return f.ends != nil
 }
 
-// uncacheLog makes later reads see what a scan does, in case the damage is only in memory.
-func (l *recordLog) uncacheLog(f *file) {
-	l.handles.forget(f.logName)
-	if opened, _, err := l.dir.open(f.logName); err == nil {
-		uncache(opened)
-		opened.Close()
-	}
-}
-
 // close leaves every file with a sidecar, room permitting, so that the next Open scans nothing.
 func (l *recordLog) close() {
 	for _, h := range l.heads() {
 		l.closeIfActive(h.active.Load())
 	}
 	l.saveSidecars()
+	l.packs.close()
 	l.handles.close()
 }

@@ -84,6 +84,9 @@ func (m *machine) open() (*Store, error) {
 	s, err := open(o, m.tuning)
 	if err == nil {
 		m.store, m.posted, m.failures = s, posted, failures
+		if m.tuning.packAfter == 1 {
+			s.Drop(nil) // Packing begins with the first floors.
+		}
 	}
 	return s, err
 }
@@ -191,7 +194,7 @@ func TestContract(t *testing.T) {
 		"small files":    withScrub,
 		"large files":    func(m *machine) { m.tuning = defaultTuning },
 		"narrow reads":   func(m *machine) { m.tuning.slowSpan = time.Hour },
-		"small groups":   func(m *machine) { m.tuning.fileBytes, m.tuning.groupFiles = 1<<10, 2 },
+		"small packs":    func(m *machine) { withPacks(m); m.tuning.packAfter = 1 },
 		"brief searches": func(m *machine) { m.tuning.longestSearch = 0 },
 		"real disk":      onRealDisk,
 	} {

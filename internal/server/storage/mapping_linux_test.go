@@ -26,7 +26,7 @@ func TestDamageUnderAMapping(t *testing.T) {
 				if n := read(); n != len(victim.Records) {
 					t.Fatalf("read %d records", n)
 				}
-				log := m.store.records.handles.lazy(m.fs.PathBase(victim.path))
+				log := &lazyFile{handles: &m.store.records.handles, dir: m.store.records.dir, name: m.fs.PathBase(victim.path)}
 				defer log.release()
 				mapped, err := log.prepare(0)
 				return err == nil && mapped != nil

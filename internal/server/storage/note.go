@@ -35,6 +35,8 @@ const (
 	fileSlot
 	// checkpointSlot has a shard, and the offset that its checkpoint has reached.
 	checkpointSlot
+	// packSlot has the id that the next pack will get.
+	packSlot
 )
 
 type noteKey struct {

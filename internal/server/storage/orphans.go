@@ -24,7 +24,10 @@ const (
 	orphanMark   = ".orphaned-"
 )
 
-var dataDirs = []string{raftDir, nextRaftDir, checkpointsDir, logDir, checkpointsDir + spareSuffix, logDir + spareSuffix}
+var dataDirs = []string{
+	raftDir, nextRaftDir, checkpointsDir, logDir, packsDir, manifestName,
+	checkpointsDir + spareSuffix, logDir + spareSuffix, packsDir + spareSuffix,
+}
 
 func labelName(cluster uint64) string { return fmt.Sprintf("%s%016x", labelPrefix, cluster) }
 
@@ -103,13 +106,21 @@ func (l *recordLog) reclaimIn(root directory, cluster uint64) error {
 	names, err := root.fs.List(root.path)
 	for _, name := range names {
 		suffix, ok := strings.CutPrefix(name, labelName(cluster)+orphanMark)
-		for _, dir := range []string{logDir, logDir + spareSuffix} {
-			if ok && err == nil {
-				err = l.reclaimFrom(root.sub(dir + orphanMark + suffix))
-			}
+		if ok && err == nil {
+			err = l.reclaimSetAside(root, orphanMark+suffix)
 		}
 	}
 	return err
+}
+
+func (l *recordLog) reclaimSetAside(root directory, suffix string) error {
+	for _, spare := range []string{"", spareSuffix} {
+		if err := errors.Join(l.reclaimFrom(root.sub(logDir+spare+suffix)), l.packs.reclaimFrom(root.sub(packsDir+spare+suffix))); err != nil {
+			return err
+		}
+	}
+	l.clock.advance(l.packs.newest() + 1)
+	return root.remove(manifestName + suffix)
 }
 
 func (l *recordLog) reclaimFrom(orphans directory) error {

@@ -17,7 +17,7 @@ import (
 
 // After a crash of the process, the note (note.go) proves that the directory is current. It has
 //
-//   - how far each log file, each checkpoint and the Raft log are synced. A number is raised after
+//   - how far each log file, the packs, each checkpoint and the Raft log are synced. A number is raised after
 //     the sync and before anyone is told, and is lowered or deleted before the disk loses anything.
 //     So the directory always has at least what the note lists, and an old copy, whole or in part, has less;
 //   - the directory's place: this run of the kernel, this mount of the file system, and the lock file's
@@ -39,6 +39,7 @@ const (
 
 var (
 	termKey        = noteKey{kind: termSlot}
+	nextPackKey    = noteKey{kind: packSlot}
 	syncedRaftKey  = noteKey{kind: raftSlot}
 	pendingRaftKey = noteKey{kind: raftSlot, a: 1}
 )
@@ -107,7 +108,7 @@ func (s *Store) openNote(noteDir string, before noteKey) {
 
 // syncedValues returns what a note should say of the directory as Open has found it.
 func (s *Store) syncedValues() noteValues {
-	values := noteValues{syncedRaftKey: s.raft.state()}
+	values := noteValues{syncedRaftKey: s.raft.state(), nextPackKey: uint64(s.records.packs.nextID)}
 	for _, f := range s.records.catalog.list() {
 		s.records.catalog.inspect(f, func(c *contents) { values[fileKey(f.fileID)] = uint64(c.End) })
 	}
@@ -121,7 +122,7 @@ func (s *Store) syncedValues() noteValues {
 // the process may have died between a sync and the change of its note.
 func (found noteValues) cover(earlier noteValues) bool {
 	for key, value := range earlier {
-		if (key.kind == fileSlot || key.kind == checkpointSlot) && found[key] < value {
+		if (key.kind == fileSlot || key.kind == checkpointSlot || key.kind == packSlot) && found[key] < value {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -13,7 +14,7 @@ const (
 	// damage at once, so more than this means a disk that can't be read at all.
 	readAttempts = 3
 
-	// A search for a rare name asks in turn each file that no group speaks for, and waits
+	// A search for a rare name asks in turn each file of the log, and waits
 	// for the disk each time unless the file is cached. So while spans are slow to give no
 	// more than fewMatches, the search takes more and more of them at a time.
 	fewMatches = 16
@@ -25,42 +26,51 @@ const (
 
 var spanReaders = sync.Pool{New: func() any { return new(logfile.Reader) }}
 
-// A readFailure is a span that couldn't be read.
+// A readFailure is a file that couldn't be read. cure finds out what it has lost.
 type readFailure struct {
-	span
-	err error
+	path string
+	err  error
+	cure func()
 }
 
-// read answers q. On meeting damage it has the file reindexed, and then starts
-// again, so that the page agrees with Held and never ends inside a write.
-func (l *recordLog) read(q record.Query) record.Page {
-	attempts := make(map[*file]int)
+// read answers q from the log and the packs. On meeting damage it has the file checked, and
+// then starts again, so that the page agrees with Held and never ends inside a write.
+func (l *recordLog) read(q record.Query) record.Page { return l.readFor(q, search{}) }
+
+func (l *recordLog) readFor(q record.Query, how search) record.Page {
+	attempts := make(map[string]int)
 	for {
-		page := record.Page{Next: q.Start()}
-		bad := l.readSpans(q, &page, &search{start: time.Now()})
+		page, job := record.Page{Next: q.Start()}, how
+		job.start, job.bounds = time.Now(), q.Range
+		bad := l.readSpans(q, &page, &job)
 		if bad == nil {
 			return page
 		}
-		if attempts[bad.file]++; attempts[bad.file] > readAttempts {
-			l.logger.Warn("cannot read a log file", "file", l.dir.join(bad.file.logName), "error", bad.err)
+		if attempts[bad.path]++; attempts[bad.path] > readAttempts {
+			l.logger.Warn("cannot read a file", "file", bad.path, "error", bad.err)
 			return record.Page{Next: q.Start()}
 		}
-		l.reindex(bad.file, bad.generation, bad.err)
+		bad.cure()
 	}
 }
 
 // A search is one job's reading with one filter.
 type search struct {
 	start time.Time
-	// asked is the group that was last asked for the name, and lacked is its answer.
-	asked  *group
-	lacked bool
+	// bounds has all the offsets that it may ask about.
+	bounds record.Range
+	// unmapped is for the packer, which reads every file a lot, and would keep the whole log in the node's memory.
+	unmapped bool
+	lookUp   lookUp
 }
 
 // skim implements disk.History's Skim. Damage stops it, and is left for the read that follows.
 func (l *recordLog) skim(q record.Query, stretches []record.Stretch) (passed int) {
 	q.MaxRecords = 1
-	job := &search{start: time.Now()}
+	job := &search{start: time.Now(), bounds: record.Range{From: math.MaxUint64}}
+	for _, s := range stretches {
+		job.bounds = record.Range{From: min(job.bounds.From, s.Range.From), To: max(job.bounds.To, s.Range.To)}
+	}
 	for _, stretch := range stretches {
 		q = q.In(stretch)
 		page := record.Page{Next: q.Start()}
@@ -76,20 +86,19 @@ func (l *recordLog) skim(q record.Query, stretches []record.Stretch) (passed int
 
 func (l *recordLog) readSpans(q record.Query, page *record.Page, job *search) *readFailure {
 	for width, slow := 1, 0; !page.Full(q) && !l.hasSearchedEnough(q, page, job.start); {
-		s, ok := l.spanAt(q, page.Next)
-		if !ok {
-			break
-		}
-		if q.Filter.Class != record.All && s.group != job.asked {
-			job.asked, job.lacked = s.group, l.lacks(s.group, q.Filter)
-		}
-		if job.lacked {
-			page.Next = l.catalog.pass(s, q)
+		from := page.Next
+		spans, ranges := l.spansFrom(q.Rest(from), width)
+		if len(spans) == 0 {
+			if bad := l.packs.read(q, page, job); bad != nil || page.Next == from {
+				return bad
+			}
 			continue
 		}
-		spans := l.spansFrom(q, s, width)
 		began, had := time.Now(), len(page.Entries)
-		if bad := l.readTogether(spans, q, page); bad != nil {
+		_, bad := readTogether(ranges, q, page, func(i int, q record.Query, part *record.Page) *readFailure {
+			return l.readSpan(spans[i], q, part, job.unmapped)
+		})
+		if bad != nil {
 			return bad
 		}
 		if q.Filter.Class == record.All || len(page.Entries)-had > fewMatches*width || time.Since(began) < l.slowSpan {
@@ -110,74 +119,61 @@ func (l *recordLog) hasSearchedEnough(q record.Query, page *record.Page, start t
 // widest returns how many spans a search may take at a time. Each may need two descriptors.
 func widest() int { return max(min(handleLimit()/(2*maxReaders), maxWidth), 1) }
 
-// readTogether reads consecutive spans at the same time.
-func (l *recordLog) readTogether(spans []span, q record.Query, page *record.Page) *readFailure {
-	if len(spans) == 1 {
-		return l.readSpan(spans[0], q, page)
+// readTogether reads some ranges at the same time, and reports whether the page has got through them all.
+// They must be in q's order, and nothing before or between them may match.
+func readTogether(ranges []record.Range, q record.Query, page *record.Page, read func(i int, q record.Query, part *record.Page) *readFailure) (whole bool, _ *readFailure) {
+	in := func(i int) record.Query { return q.In(record.Stretch{Epoch: q.Epoch, Range: ranges[i]}) }
+	if len(ranges) == 1 {
+		page.Next = in(0).Start()
+		bad := read(0, in(0), page)
+		return page.Next == in(0).End(), bad
 	}
-	parts, bad := make([]record.Page, len(spans)), make([]*readFailure, len(spans))
+	parts, bad := make([]record.Page, len(ranges)), make([]*readFailure, len(ranges))
 	var reading sync.WaitGroup
-	next := page.Next
-	for i, s := range spans {
-		parts[i].Next, next = next, s.farEdge(q)
-		reading.Go(func() { bad[i] = l.readSpan(s, q, &parts[i]) })
+	for i := range ranges {
+		parts[i].Next = in(i).Start()
+		reading.Go(func() { bad[i] = read(i, in(i), &parts[i]) })
 	}
 	reading.Wait()
 	for i, part := range parts {
 		if bad[i] != nil {
-			return bad[i]
+			return false, bad[i]
 		}
 		for _, e := range part.Entries {
 			if logfile.Fill(page, q, e) {
-				return nil
+				return false, nil
 			}
 		}
-		if page.Next = part.Next; part.Next != spans[i].farEdge(q) {
-			break // It stopped short, so the next part doesn't follow it.
+		if page.Next = part.Next; part.Next != in(i).End() {
+			return false, nil // It stopped short, so the next part doesn't follow it.
 		}
 	}
-	return nil
+	return true, nil
 }
 
-// spansFrom returns up to n spans of one group that q reads, in order, from first on.
-func (l *recordLog) spansFrom(q record.Query, first span, n int) []span {
-	spans := []span{first}
-	for len(spans) < n {
-		s, ok := l.spanAt(q, spans[len(spans)-1].farEdge(q))
-		if !ok || s.group != first.group {
+// spansFrom returns the first spans that q reads, up to n and as far as the log has them, and the offsets to read from each.
+func (l *recordLog) spansFrom(q record.Query, n int) (spans []span, ranges []record.Range) {
+	for len(spans) < n && q.Range.From < q.Range.To {
+		s, ok := l.catalog.find(logfile.Segment{Shard: q.Shard, Epoch: q.Epoch}, q.First())
+		if !ok {
 			break
 		}
-		spans = append(spans, s)
+		in := q.In(record.Stretch{Epoch: q.Epoch, Range: s.Within(q.Range)})
+		spans, ranges, q = append(spans, s), append(ranges, in.Range), q.Rest(in.End())
 	}
-	return spans
+	return spans, ranges
 }
 
-func (s span) farEdge(q record.Query) record.Offset {
-	if q.Backward {
-		return s.From
-	}
-	return s.To
-}
-
-// spanAt returns the span with the record that q reads after reaching next.
-func (l *recordLog) spanAt(q record.Query, next record.Offset) (span, bool) {
-	if q.Backward {
-		next-- // From 0, this wraps to beyond any range.
-	}
-	if next < q.Range.From || next >= q.Range.To {
-		return span{}, false
-	}
-	return l.catalog.find(logfile.Segment{Shard: q.Shard, Epoch: q.Epoch}, next)
-}
-
-func (l *recordLog) readSpan(s span, q record.Query, page *record.Page) *readFailure {
+func (l *recordLog) readSpan(s span, q record.Query, page *record.Page, unmapped bool) *readFailure {
 	reader := spanReaders.Get().(*logfile.Reader)
 	defer spanReaders.Put(reader)
-	log, sidecar := l.handles.lazy(s.file.logName), l.handles.lazy(s.file.sidecarName)
+	log := &lazyFile{handles: &l.handles, dir: l.dir, name: s.file.logName, unmapped: unmapped}
+	sidecar := &lazyFile{handles: &l.handles, dir: l.dir, name: s.file.sidecarName, unmapped: unmapped}
 	defer log.release()
 	defer sidecar.release()
 	if err := reader.Read(s.Span, log, sidecar, q, page); err != nil {
-		return &readFailure{s, err}
+		f, generation := s.file, s.generation
+		return &readFailure{l.dir.join(f.logName), err, func() { l.reindex(f, generation, err) }}
 	}
 	return nil
 }

@@ -50,6 +50,7 @@ func (s *Store) runRereader() {
 		began := time.Now()
 		if s.Damage() != 0 {
 			s.checkpoints.reread()
+			s.records.packs.reread()
 			for _, f := range s.records.catalog.list() {
 				s.records.reread(f)
 			}

@@ -51,9 +51,10 @@ func (s *Store) Checks() disk.Checks {
 	}
 }
 
-// A scrubJob is a log file to check or, if file is nil, all that is not the log.
+// A scrubJob is a log file to check, or the folder with a pack in it, or if it has neither, all that holds no records.
 type scrubJob struct {
 	file      *file
+	inFolder  packID
 	bytes     int64
 	checkedAt time.Time
 	// awaitsRepair marks a file whose records may only seem to be lost.
@@ -101,10 +102,14 @@ func (c *scrubber) run() {
 // plan lists all that there is to check, beginning with what has waited longest.
 func (c *scrubber) plan() []scrubJob {
 	_, checkpointBytes := c.checkpoints.list()
-	jobs := []scrubJob{{bytes: int64(checkpointBytes), checkedAt: c.othersCheckedAt}}
+	others := scrubJob{bytes: int64(checkpointBytes), checkedAt: c.othersCheckedAt}
+	for _, shard := range c.records.packs.shardIDs() {
+		c.records.packs.inspect(shard, func(s *shardPacks) { others.bytes += s.tableBytes() })
+	}
+	jobs := append([]scrubJob{others}, c.records.packs.scrubJobs()...)
 	for _, f := range c.records.catalog.list() {
 		c.records.catalog.inspect(f, func(in *contents) {
-			jobs = append(jobs, scrubJob{f, in.size, *f.checkedAt.Load(), c.records.awaitsRepair(in)})
+			jobs = append(jobs, scrubJob{file: f, bytes: in.size, checkedAt: *f.checkedAt.Load(), awaitsRepair: c.records.awaitsRepair(in)})
 		})
 	}
 	slices.SortStableFunc(jobs, func(a, b scrubJob) int { return a.checkedAt.Compare(b.checkedAt) })
@@ -122,7 +127,7 @@ func (c *scrubber) round(period, gap time.Duration) (rest time.Duration) {
 	// The cluster may be reporting the records of a damaged file as lost, so those go first.
 	for _, j := range jobs {
 		if j.awaitsRepair && !c.isClosing() {
-			c.do(j)
+			c.do(j, gap)
 		}
 	}
 	defer c.plan()
@@ -131,20 +136,24 @@ func (c *scrubber) round(period, gap time.Duration) (rest time.Duration) {
 		if c.isClosing() || time.Since(sound) > gap {
 			return 0
 		}
-		c.do(j)
+		c.do(j, gap)
 	}
 	return gap / 4
 }
 
-func (c *scrubber) do(j scrubJob) {
-	if j.file == nil {
+func (c *scrubber) do(j scrubJob, gap time.Duration) {
+	switch {
+	case j.inFolder != 0:
+		c.records.packs.scrubFolder(j.inFolder, gap, &c.reader, c.pacer.pace)
+		c.unsaved = true
+	case j.file == nil:
 		c.checkOthers()
-	} else if c.records.check(j.file, &c.reader, c.pacer.pace) {
+	case c.records.check(j.file, &c.reader, c.pacer.pace):
 		c.unsaved = true
 	}
 }
 
-// checkOthers checks all that is not a log file or its sidecar.
+// checkOthers checks all that is not a log file, its sidecar or a pack.
 func (c *scrubber) checkOthers() {
 	began := time.Now()
 	c.identity.scrub()
@@ -157,13 +166,16 @@ func (c *scrubber) checkOthers() {
 			return
 		}
 	}
-	c.records.scrubGroups(&c.reader, c.pacer.pace)
+	for _, shard := range c.records.packs.shardIDs() {
+		c.records.packs.checkTables(shard, c.pacer.pace)
+	}
 	c.othersCheckedAt = began
 }
 
 func (c *scrubber) save() {
 	if c.unsaved {
 		c.attempt(c.records.saveScrubTimes)
+		c.records.packs.keeperWake.notify() // The manifest has the packs' times. It is thereby never old enough to need a check itself.
 	}
 	c.savedAt, c.unsaved = time.Now(), false
 }

@@ -80,6 +80,34 @@ func (l *spanList) held(epoch record.Epoch) record.Ranges {
 	return nil
 }
 
+// heldFrom is held for an epoch and all later ones, in order.
+func (l *spanList) heldFrom(epoch record.Epoch) (held []record.Stretch) {
+	for i := l.from(position{epoch, 0}); i < l.entries.len(); i = l.afterEpoch(epoch) {
+		epoch = l.entries.at(i).epoch
+		for _, r := range l.held(epoch) {
+			held = append(held, record.Stretch{Epoch: epoch, Range: r})
+		}
+	}
+	return held
+}
+
+// countIn counts the records that another list has too. It passes quickly over the epochs that either lacks.
+func (l *spanList) countIn(other *spanList) (count uint64) {
+	for i := 0; i < l.entries.len(); {
+		j := other.from(position{epoch: l.entries.at(i).epoch})
+		if j == other.entries.len() {
+			break
+		}
+		epoch := other.entries.at(j).epoch
+		theirs := other.held(epoch)
+		for _, r := range l.held(epoch) {
+			count += uint64(r.To-r.From) - theirs.Gaps(r).Count()
+		}
+		i = l.afterEpoch(epoch)
+	}
+	return count
+}
+
 // find returns an entry that covers p.
 func (l *spanList) find(p position) (entry, bool) {
 	if union, several := l.unions[p.epoch]; several && union.Reach(p.offset) == p.offset {

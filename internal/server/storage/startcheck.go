@@ -95,6 +95,19 @@ func (l *recordLog) doubtNewest() {
 	}
 }
 
+// doubtPacks counts the packs as one more file, until they have all been looked at.
+func (s *Store) doubtPacks() {
+	if l := s.records; !l.packs.dir.isMissing() {
+		l.doubted.left++
+		end := l.packs.nextID
+		s.background.Go(func() {
+			if l.packs.checkAfterStart(end) {
+				l.deliver(l.doubted.done)
+			}
+		})
+	}
+}
+
 func (s *Store) runStartCheck() {
 	for {
 		select {

@@ -15,6 +15,10 @@ type Stats struct {
 	// Damage counts the times that a file was found damaged.
 	Damage        uint64
 	ScrubbedBytes uint64
+	// PackedBytes counts the records that were moved from the log into packs.
+	PackedBytes uint64
+	// UnpackedBytes is the size of the closed log files that now wait for that.
+	UnpackedBytes uint64
 }
 
 // Stats returns the Store's counters.
@@ -25,5 +29,7 @@ func (s *Store) Stats() Stats {
 		WrittenBytes:  s.writtenBytes.Load(),
 		Damage:        s.damage.Load(),
 		ScrubbedBytes: s.scrubbedBytes.Load(),
+		PackedBytes:   s.packedBytes.Load(),
+		UnpackedBytes: s.unpackedBytes.Load(),
 	}
 }

@@ -11,12 +11,14 @@
 //	sound                   absent while the disk has damage that is not mended
 //	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
-//	log/N-SALT.names        a filter of the names in a group of log files (groups.go)
 //	log/marker, log-has-marker
 //	                        show that log/ has not been emptied (marker.go)
+//	packs/N/ID-SHARD-T.pack older records of one shard, sorted by stream (packs.go)
+//	packs/tables/           for each shard, which packs may have each stream (packindex.go)
+//	manifest                the list of packs and tables (manifest.go)
 //	checkpoints/SHARD.ckpt  each shard's checkpoint, and perhaps a spare (checkpoint.go)
 //	raft/                   the epoch store's Raft items, in Pebble
-//	log.spare/, checkpoints.spare/
+//	log.spare/, packs.spare/, checkpoints.spare/
 //	                        in use while the usual one can't be listed (sparedir.go)
 //	successor/              the data directory of a new member, if the old one's files
 //	                        could not be set aside (orphans.go)
@@ -30,9 +32,9 @@
 // Another writes the old records that repair copies, to files of their own (age.go).
 // A pool of readers finds records in the catalog (read.go), and copies them out of a
 // mapping if the file is in demand (mapping.go). A janitor saves sidecars, deletes
-// files and watches free space (janitor.go, excess.go, space.go). Checkpoints and Raft
-// items have goroutines of their own, so neither waits for the log. Package logfile has
-// the formats.
+// files and watches free space (janitor.go, excess.go, space.go). A packer moves older records
+// out of the log (packs.go). Checkpoints and Raft items have goroutines of their own, so
+// neither waits for the log. Packages logfile and pack have the formats.
 //
 // Damage to the log has one cure, whether Open, a read, the scrub or the check
 // after a start (startcheck.go) finds it:
@@ -71,9 +73,11 @@ type Options struct {
 	FS vfs.FS
 	// NoteDir is a tmpfs for the note that proves the directory current after a crash, or "" for none.
 	NoteDir string
-	// MaxBytes is the size of the log above which Usage has an Excess, or 0.
+	// MaxBytes is the size of the log and the packs above which Usage has an Excess, or 0.
 	MaxBytes uint64
-	Log      *slog.Logger
+	// PackAfter is the longest that a record waits to be packed, or 0 for DefaultPackAfter.
+	PackAfter time.Duration
+	Log       *slog.Logger
 	// Post runs a callback in a turn of the node, in order of call. It is called
 	// from any goroutine, and must not wait for a caller that is in Close or
 	// RenewIdentity.
@@ -102,8 +106,15 @@ type tuning struct {
 	slowSpan time.Duration
 	// A search says how far it has got after longestSearch.
 	longestSearch time.Duration
-	// groupFiles is the size of a group, or 0 for none.
-	groupFiles int
+	// A record is packed within packAfter, or never if that is 0. It is packed sooner if packAtBytes are waiting.
+	packAfter   time.Duration
+	packAtBytes int64
+	// A closed file stays in the log for keepInLog first.
+	keepInLog time.Duration
+	// The packer takes about passBytes of the log at a time, and ends a pack at packBytes.
+	passBytes, packBytes int64
+	// A table below smallTableBytes is always merged with the next.
+	smallTableBytes int64
 	// A file that has had mapAfter reads is mapped, for up to mapFor.
 	mapAfter int64
 	mapFor   time.Duration
@@ -120,11 +131,17 @@ var defaultTuning = tuning{
 	mapFor:     4 * time.Second,
 
 	longestSearch: 20 * time.Millisecond,
-	groupFiles:    256,
 	filesPerTick:  1000,
 	gatherBytes:   256 << 20,
 
 	startCheckBytes: 256 << 20,
+
+	packAfter:       DefaultPackAfter,
+	packAtBytes:     1 << 30,
+	keepInLog:       5 * time.Second,
+	passBytes:       1 << 30,
+	packBytes:       16 << 20,
+	smallTableBytes: 64 << 10,
 }
 
 // A Store is an open data directory. Besides the methods of disk.Disk, which
@@ -159,7 +176,9 @@ func open(o Options, t tuning) (*Store, error) {
 	if o.MaxBytes > 0 {
 		// The log shrinks by whole files, so the limit must hold many.
 		t.fileBytes = int64(min(uint64(t.fileBytes), max(o.MaxBytes/16, 64<<10)))
+		t.passBytes = int64(min(uint64(t.passBytes), max(o.MaxBytes/16, 64<<10)))
 	}
+	t.packAfter = cmp.Or(o.PackAfter, t.packAfter)
 	s := &Store{lockedDir: o.Dir, maxBytes: o.MaxBytes, janitorWake: newSignal(), env: &env{
 		dir:     directory{privateFS{cmp.Or(o.FS, vfs.Default)}, o.Dir},
 		logger:  cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
@@ -193,11 +212,16 @@ func open(o Options, t tuning) (*Store, error) {
 	s.checkpointers = startPool(4)
 	s.metadata = startPool(1)
 	s.backfiller = startPool(1)
+	s.doubtPacks()
 	s.background.Go(s.runJanitor)
 	s.background.Go(s.runStartCheck)
 	s.background.Go(scrubber.run)
 	s.background.Go(s.runRereader)
-	s.background.Go(s.records.runGrouper)
+	s.background.Go(s.records.packs.runIndexer)
+	s.background.Go(s.records.packs.runKeeper)
+	if s.packAfter > 0 {
+		s.background.Go(s.runPacker)
+	}
 	return s, nil
 }
 

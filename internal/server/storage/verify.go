@@ -24,11 +24,11 @@ func (d Damage) String() string { return fmt.Sprintf("%s: %v", d.Path, d.Err) }
 // Verify reads the data directory of a stopped node, and changes nothing in it.
 // fsys is nil for the real file system.
 //
-// It calls visit with every good record, in the order in which they were
-// appended, so twice with one that was appended twice. The record's bytes are
+// It calls visit with every good record, first the log's and then the packs',
+// so twice with one that is there twice. The record's bytes are
 // valid only during the call.
 //
-// It returns the damage to records, sidecars, checkpoints and the identity that
+// It returns the damage to records, their indexes, checkpoints and the identity that
 // the node had yet to find. Records that the node knew it had lost are absent,
 // but are not damage; nor is the torn batch that a crash leaves.
 func Verify(path string, fsys vfs.FS, visit func(record.ShardID, record.Entry)) ([]Damage, error) {
@@ -76,7 +76,58 @@ func Verify(path string, fsys vfs.FS, visit func(record.ShardID, record.Entry)) 
 			}
 		}
 	}
-	return found, nil
+	return found, verifyPacks(dir, visit, check)
+}
+
+// verifyPacks visits the packs that the manifest lists, and those that a start would adopt.
+func verifyPacks(root directory, visit func(record.ShardID, record.Entry), check func(directory, string, error)) error {
+	p := &packs{env: &env{dir: root}, dir: root.sub(packsDir), shards: make(map[record.ShardID]*shardPacks)}
+	folders, err := p.dir.fs.List(p.dir.path)
+	if ignoreMissing(err) != nil {
+		return err
+	}
+	folders = slices.DeleteFunc(folders, func(name string) bool { return !isFolder(name) })
+	if err := p.loadManifest(); len(folders) > 0 || !errors.Is(err, fs.ErrNotExist) {
+		check(root, manifestName, err)
+	}
+	infos := slices.Collect(p.all)
+	for _, name := range folders {
+		files, err := packsIn(p.dir.sub(name))
+		check(p.dir, name, err)
+		for _, f := range files {
+			if _, listed := p.info(f); !listed {
+				infos = append(infos, packInfo{packFile: f})
+			}
+		}
+	}
+	for _, info := range infos {
+		check(p.dir, info.name(), p.verify(info, visit))
+	}
+	for _, shard := range p.shardIDs() {
+		for _, t := range p.tablesOf(shard) {
+			check(p.dir, t.name, p.checkTable(t, p.countScrubbed))
+		}
+	}
+	return nil
+}
+
+func (p *packs) verify(info packInfo, visit func(record.ShardID, record.Entry)) error {
+	salvaged, why := info.salvage(p.dir)
+	if salvaged != nil {
+		entries, err := salvaged.Entries()
+		if err = cmp.Or(err, salvaged.Check()); err != nil {
+			return err
+		}
+		for _, e := range entries {
+			visit(info.shard, e)
+		}
+	}
+	if listed := p.stretchesOf(info); countOf(commonTo(listed, salvaged)) < countOf(listed) {
+		return cmp.Or(why, errNotAsListed)
+	} else if info.damaged {
+		return nil
+	}
+	return why
 }
 
 func verifyFile(dir directory, f *file, visit func(record.ShardID, record.Entry)) error {

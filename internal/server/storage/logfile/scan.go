@@ -91,19 +91,19 @@ func (w *window) from(pos, n int64) []byte {
 	if pos < w.start || pos+n > w.start+int64(len(w.buf)) {
 		want := int(min(max(n, windowBytes), w.size-pos))
 		w.start, w.buf = pos, slices.Grow(w.buf[:0], want)[:want]
-		w.fill()
+		ReadAround(w.r, w.buf, w.start)
 	}
 	return w.buf[pos-w.start:]
 }
 
-// fill reads the window. After an error it goes a page at a time, leaving zeros
+// ReadAround fills buf from a position. After an error it goes a page at a time, leaving zeros
 // for those that fail, so that a bad sector costs no more than a flipped bit.
-func (w *window) fill() {
-	done, _ := w.r.ReadAt(w.buf, w.start)
-	for done < len(w.buf) {
-		pos := w.start + int64(done)
-		page := w.buf[done:min(done+int(pageBytes-pos%pageBytes), len(w.buf))]
-		n, _ := w.r.ReadAt(page, pos)
+func ReadAround(r io.ReaderAt, buf []byte, start int64) {
+	done, _ := r.ReadAt(buf, start)
+	for done < len(buf) {
+		pos := start + int64(done)
+		page := buf[done:min(done+int(pageBytes-pos%pageBytes), len(buf))]
+		n, _ := r.ReadAt(page, pos)
 		clear(page[n:])
 		done += len(page)
 	}

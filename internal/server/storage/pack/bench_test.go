@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -24,7 +25,6 @@ type workload struct {
 	*rand.Rand
 	live  []string
 	begun int
-	cuts  uint64
 	next  record.Offset
 }
 
@@ -71,17 +71,15 @@ func busyCut(w *workload, payload func(*workload, []byte) []byte) *Cut {
 }
 
 func (w *workload) cutOf(entries []record.Entry) *Cut {
-	w.cuts, w.next = w.cuts+1, w.next+recordsPerCut
-	return must(NewCut(0, w.cuts-1, []record.Stretch{{Epoch: 1, Range: record.Range{From: w.next - recordsPerCut, To: w.next}}}, entries))
+	w.next += recordsPerCut
+	return must(NewCut(0, []record.Stretch{{Epoch: 1, Range: record.Range{From: w.next - recordsPerCut, To: w.next}}}, entries))
 }
 
 // busyDirectory has the streams of so many busy cuts, with only the first and last event of each.
 func busyDirectory(w *workload, cuts int, reads *int) (d Directory) {
-	add := func(write func(io.Writer) error) {
-		s := &source{bytes: written(func(to io.Writer, _ layout) error { return write(to) }, tableLayout), reads: reads}
-		d = must(d.With(must(OpenTable(s, s.size()))))
-	}
-	for range cuts {
+	const fanOut = 8 // There is a table for each digit of the count in this base.
+	var counts []int
+	for cut := 1; cut <= cuts; cut++ {
 		streams := append([]string{}, w.live...)
 		for range newStreamsPerCut {
 			streams = append(streams, w.beginStream())
@@ -91,9 +89,14 @@ func busyDirectory(w *workload, cuts int, reads *int) (d Directory) {
 			offset := w.next + record.Offset(i*(recordsPerCut/len(entries)))
 			entries[i] = record.Entry{Epoch: 1, Offset: offset, Record: record.New(record.Event, streams[i%len(streams)], record.Origin{}, false, make([]byte, w.IntN(256)))}
 		}
-		if add(w.cutOf(entries).WriteTable); d.MergeDue() {
-			add(func(to io.Writer) error { return d.Merge(to, Expiry{}) })
+		d, counts = withCut(d, w.cutOf(entries), tableLayout), append(counts, cut-1)
+		unit := fanOut
+		for cut%unit == 0 {
+			unit *= fanOut
 		}
+		kept := slices.Index(counts, cut-cut%unit)
+		s := &source{bytes: written(func(to io.Writer, l layout) error { return d[kept:].merge(to, 0, 0, l) }, tableLayout), reads: reads}
+		d, counts = append(d[:kept], must(OpenTable(s, s.size()))), counts[:kept+1]
 	}
 	return d
 }
@@ -112,9 +115,9 @@ func BenchmarkSortAndWriteACut(b *testing.B) {
 			var out bytes.Buffer
 			for b.Loop() {
 				out.Reset()
-				sorted := must(NewCut(0, 0, c.Stretches, c.entries))
+				sorted := must(NewCut(0, c.Stretches, c.entries))
 				must(0, sorted.WritePack(&out))
-				must(0, sorted.WriteTable(&out))
+				must(0, sorted.Verify(must(OpenPack(Bytes(out.Bytes()), int64(out.Len())))))
 			}
 			b.ReportMetric(b.Elapsed().Seconds()/float64(b.N)/recordsPerCut*recordsPerSecond, "cores/node")
 			b.ReportMetric(float64(out.Len())/float64(c.Bytes), "bytes/byte")
@@ -130,7 +133,7 @@ func BenchmarkOpenAndReadAStream(b *testing.B) {
 			s, events := &source{bytes: written(c.writePack, packLayout), reads: new(int)}, 0
 			for b.Loop() {
 				q := streamQuery(c, c.entries[w.IntN(len(c.entries))])
-				events += len(must(must(OpenPack(s, s.size())).Read(q)).Entries)
+				events += len(must(must(OpenPack(s, s.size())).page(q)).Entries)
 			}
 			b.ReportMetric(float64(events)/float64(b.N), "events/op")
 			b.ReportMetric(float64(*s.reads)/float64(b.N), "reads/op")
@@ -147,7 +150,7 @@ func BenchmarkReadAPackInOrder(b *testing.B) {
 			for b.Loop() {
 				p := must(openPack(file))
 				for q := (record.Query{Epoch: 1, Range: c.Range(), MaxRecords: 2048, MaxBytes: 256 << 10}); q.Range.From < q.Range.To; {
-					q.Range.From = must(p.Read(q)).Next
+					q.Range.From = must(p.page(q)).Next
 				}
 			}
 		})
@@ -162,12 +165,12 @@ func BenchmarkHeadOfANewStream(b *testing.B) {
 			d := busyDirectory(w, cuts, reads)
 			*reads = 0
 			for b.Loop() {
-				if must(d.Head("wf/"+strconv.FormatUint(w.Uint64(), 36))) != 0 {
+				if must(d.head("wf/"+strconv.FormatUint(w.Uint64(), 36))) != 0 {
 					b.Fatal("a new stream has a head")
 				}
 			}
 			var size int64
-			for _, t := range d.Tables() {
+			for _, t := range d {
 				size += t.file.source.(*source).size()
 			}
 			b.ReportMetric(float64(*reads)/float64(b.N), "reads/op")

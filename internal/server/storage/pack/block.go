@@ -96,8 +96,8 @@ func sealBlock(out, plain []byte, seed uint32) []byte {
 	return logfile.Seal(out, start, seed)
 }
 
-// unsealBlock checks a block, and returns the bytes of its entries.
-func unsealBlock(sealed []byte, seed uint32) ([]byte, error) {
+// unseal checks a block, and returns the bytes of its entries.
+func (r *blockReader) unseal(sealed []byte, seed uint32) ([]byte, error) {
 	b, ok := logfile.Unseal(sealed, seed)
 	if !ok || len(b) == 0 {
 		return nil, damaged("a block has a wrong checksum")
@@ -107,7 +107,8 @@ func unsealBlock(sealed []byte, seed uint32) ([]byte, error) {
 		return b, nil
 	}
 	if size, err := s2.DecodedLen(b); compression == compressedS2 && err == nil && size <= maxBlockBytes {
-		if plain, err := s2.Decode(nil, b); err == nil {
+		if plain, err := s2.Decode(r.plain[:cap(r.plain)], b); err == nil {
+			r.plain = plain
 			return plain, nil
 		}
 	}
@@ -116,8 +117,8 @@ func unsealBlock(sealed []byte, seed uint32) ([]byte, error) {
 
 // A blockReader decodes blocks. What it returns is valid until its next call.
 type blockReader struct {
-	entries []entry
-	names   []byte
+	entries      []entry
+	names, plain []byte
 }
 
 // decode returns a block's entries, of which there is at least one. Their values are parts of b.

@@ -1,14 +1,12 @@
-// Package pack has the two file formats of long history. Nothing in the server uses them yet:
-// journal/packs.md says how it will.
+// Package pack has the two file formats of long history. Package storage keeps the files.
 //
-// A shard's committed records are divided into cuts, of about 16 MiB each. A Cut is written as two files:
+// A Cut is some megabytes of one shard's consecutive records. It is written as two files:
 //
 //   - A Pack has its records, sorted by name, so that one stream's lie together.
 //   - A Table has one Extent for each name: where that name's records begin and end in the cut.
 //
-// A shard's tables together are its Directory. It finds a stream's last event, or the packs
-// that have its events, in a few reads however long the history is, since tables are merged
-// as they age. It outlives the packs, so a stream's version outlives its events.
+// A shard's tables together are its Directory. It finds the offsets that may have a stream's
+// events in a few reads however long the history is, since tables are merged as they age.
 //
 // Both are immutable sorted files (write.go) of checksummed blocks (block.go), read through an
 // io.ReaderAt with as few calls as possible, so that the source may be a bucket. Damage
@@ -17,7 +15,6 @@ package pack
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +31,8 @@ const (
 	classChanges
 	// classOthers is the records that no filter picks, such as saved cursors and refusals.
 	classOthers
+	// classAnyChange is only in tables, as a name by itself. Its extent has all of a cut's changes, for searches by a prefix of services.
+	classAnyChange
 )
 
 func classOf(r record.Record) byte {
@@ -46,21 +45,30 @@ func classOf(r record.Record) byte {
 	return classOthers
 }
 
-// storedName returns the name, or for a Prefix the start of the names, that a filter other than All picks.
-func storedName(f record.Filter) []byte {
-	if f.Class == record.Stream {
-		return append([]byte{classEvents}, f.Name...)
+// scanFor returns the scan that finds all that a filter picks in a range, and perhaps more. oneName says
+// that it finds them in order of offset. ok is false for a filter that needs the whole pack.
+func scanFor(f record.Filter, within record.Range) (s scan, oneName, ok bool) {
+	class := byte(classOthers)
+	switch f.Class {
+	case record.Stream, record.Streams:
+		class = classEvents
+	case record.Service, record.Prefix:
+		class = classChanges
+	case record.State, record.StatePrefix:
+	default:
+		return scan{}, false, false
 	}
-	return append([]byte{classChanges}, f.Name...)
+	name := append([]byte{class}, f.Name...)
+	if f.Class == record.Stream || f.Class == record.Service || f.Class == record.State {
+		return ofName(name, within), true, true
+	}
+	return withPrefix(name), false, true
 }
 
-// Contents says what a pack holds. Homes that pack the same records agree on it, however they compress them.
+// Contents says what a pack holds.
 type Contents struct {
 	Shard record.ShardID `cbor:"1,keyasint"`
-	// Cut numbers the shard's cuts, from 0.
-	Cut uint64 `cbor:"2,keyasint"`
-	// Stretches are the committed offsets that the cut covers, in order, with their epochs. An
-	// accepted loss leaves a gap. A pack may have only some of their records, such as one namespace's.
+	// Stretches are the offsets that the cut covers, in order, with their epochs. There may be gaps between them.
 	Stretches []record.Stretch `cbor:"3,keyasint"`
 	// Records and Bytes count what it has.
 	Records int `cbor:"4,keyasint"`
@@ -111,7 +119,7 @@ func digest(entries []record.Entry) uint64 {
 	return h.Sum64()
 }
 
-// A Cut is some of a shard's committed records, sorted and ready to be written.
+// A Cut is some of a shard's records, sorted and ready to be written.
 type Cut struct {
 	Contents
 	entries []record.Entry
@@ -129,18 +137,18 @@ type group struct {
 }
 
 // NewCut sorts entries, which must be in order of offset and within the stretches. It keeps them, and doesn't modify them.
-func NewCut(shard record.ShardID, number uint64, stretches []record.Stretch, entries []record.Entry) (*Cut, error) {
+func NewCut(shard record.ShardID, stretches []record.Stretch, entries []record.Entry) (*Cut, error) {
 	if err := checkStretches(stretches); err != nil {
-		return nil, fmt.Errorf("cut %d of shard %d: %w", number, shard, err)
+		return nil, fmt.Errorf("a cut of shard %d: %w", shard, err)
 	}
 	c := &Cut{entries: entries, next: make([]int32, len(entries))}
-	c.Contents = Contents{Shard: shard, Cut: number, Stretches: stretches, Records: len(entries), Digest: digest(entries)}
+	c.Contents = Contents{Shard: shard, Stretches: stretches, Records: len(entries), Digest: digest(entries)}
 	// A cut has far fewer names than records, so only the names are sorted.
 	byName := map[string]int{}
 	var name []byte
 	for i, e := range entries {
 		if s, ok := c.stretchAt(e.Offset); !ok || s.Epoch != e.Epoch || i > 0 && e.Offset <= entries[i-1].Offset {
-			return nil, fmt.Errorf("cut %d of shard %d: offset %d of epoch %d is out of order, or in none of its stretches", number, shard, e.Offset, e.Epoch)
+			return nil, fmt.Errorf("a cut of shard %d: offset %d of epoch %d is out of order, or in none of its stretches", shard, e.Offset, e.Epoch)
 		}
 		c.Bytes += len(e.Record)
 		name = append(append(name[:0], classOf(e.Record)), e.Record.Name()...)
@@ -156,10 +164,14 @@ func NewCut(shard record.ShardID, number uint64, stretches []record.Stretch, ent
 	return c, nil
 }
 
-// each calls visit with a group's entries, in order.
-func (c *Cut) each(g group, visit func(record.Entry)) {
-	for n, i := 0, g.first; n < g.count; n, i = n+1, c.next[i] {
-		visit(c.entries[i])
+// sorted yields the entries with their stored names, in the order of the pack.
+func (c *Cut) sorted(yield func([]byte, record.Entry) bool) {
+	for _, g := range c.groups {
+		for n, i := 0, g.first; n < g.count; n, i = n+1, c.next[i] {
+			if !yield(g.name, c.entries[i]) {
+				return
+			}
+		}
 	}
 }
 
@@ -168,25 +180,38 @@ func (c *Cut) WritePack(to io.Writer) error { return c.writePack(to, packLayout)
 
 func (c *Cut) writePack(to io.Writer, l layout) error {
 	w := fileWriter{layout: l, to: to, salt: c.Digest}
-	for _, g := range c.groups {
-		c.each(g, func(e record.Entry) { w.add(key{g.name, e.Offset}, e.Record[:1], e.Record[1+len(g.name):]) })
+	for name, e := range c.sorted {
+		w.add(key{name, e.Offset}, e.Record[:1], e.Record[1+len(name):])
 	}
 	return w.finish(packMagic, &c.Contents)
 }
 
-// WriteTable writes the cut's part of the directory. The cut must have all the records of its stretches.
-func (c *Cut) WriteTable(to io.Writer) error { return c.writeTable(to, tableLayout) }
-
-func (c *Cut) writeTable(to io.Writer, l layout) error {
-	w := fileWriter{layout: l, to: to, salt: c.Digest}
-	var value [3 * binary.MaxVarintLen64]byte
-	for _, g := range c.groups {
-		if g.name[0] == classOthers {
-			break
-		}
-		x := Extent{Range: record.Range{From: c.entries[g.first].Offset, To: c.entries[g.last].Offset + 1}, Records: uint64(g.count)}
-		c.each(g, func(e record.Entry) { x.Bytes += uint64(len(e.Record)) })
-		w.add(key{g.name, x.To - 1}, x.append(value[:0]), nil)
+// Verify reads all of a pack, and fails unless it has just the cut's records, byte for byte.
+func (c *Cut) Verify(p *Pack) error {
+	differs := damaged("it differs from the records that were packed")
+	if p.Shard != c.Shard || !slices.Equal(p.Stretches, c.Stretches) {
+		return differs
 	}
-	return w.finish(tableMagic, &Span{Shard: c.Shard, FirstCut: c.Cut, EndCut: c.Cut + 1, Range: c.Range()})
+	groups, left := c.groups, group{}
+	for stored, err := range p.file.entries(wholeFile(wholeReadBytes)) {
+		if err != nil {
+			return err
+		}
+		if left.count == 0 && len(groups) > 0 {
+			left, groups = groups[0], groups[1:]
+		}
+		if left.count == 0 {
+			return differs
+		}
+		e := c.entries[left.first]
+		rest, ok := bytes.CutPrefix(stored.value, e.Record[:1])
+		if !ok || stored.compare(key{left.name, e.Offset}) != 0 || !bytes.Equal(rest, e.Record[1+len(left.name):]) {
+			return differs
+		}
+		left.first, left.count = c.next[left.first], left.count-1
+	}
+	if left.count > 0 || len(groups) > 0 {
+		return differs
+	}
+	return nil
 }

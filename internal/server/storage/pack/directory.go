@@ -1,74 +1,65 @@
 package pack
 
 import (
-	"bytes"
-	"fmt"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// scanBytes is how much is read at a time for a listing or a merge.
+// scanBytes is how much is read at a time for a merge.
 const scanBytes = 64 << 10
 
-// A Directory is a shard's tables, oldest first, with no cut left out between them. The zero
-// Directory is empty. It is never modified, so its methods may be called from any goroutine.
+// A Directory is a shard's tables. They may overlap, leave gaps and be in any order, though
+// look-ups are quickest if the newest come last. Its methods may be called from any goroutine.
 //
-// A directory that lacked a table would say that a stream has no events, so a method fails if any table that it needs does.
-type Directory struct{ tables []*Table }
+// It knows nothing of epochs, so an extent may be of records that a close has dropped. It
+// proves only where a name's records are not, and so fails if any table that it needs does.
+type Directory []*Table
 
-// Tables returns the directory's tables, which the caller must not modify.
-func (d Directory) Tables() []*Table { return d.tables }
-
-// With returns the directory with one more table: that of the next cut, or a merge that replaces the newest tables.
-func (d Directory) With(t *Table) (Directory, error) {
-	if len(d.tables) == 0 {
-		return Directory{[]*Table{t}}, nil
-	}
-	newest := d.tables[len(d.tables)-1]
-	follows := t.FirstCut == newest.EndCut && t.Range.From >= newest.Range.To
-	kept := slices.IndexFunc(d.tables, func(old *Table) bool { return old.FirstCut == t.FirstCut && old.Range.From == t.Range.From })
-	switch {
-	case t.Shard == newest.Shard && follows:
-		kept = len(d.tables)
-	case t.Shard != newest.Shard || kept < 0 || t.EndCut != newest.EndCut || t.Range.To != newest.Range.To:
-		return d, fmt.Errorf("the table of %+v doesn't fit a directory that ends with %+v", t.Span, newest.Span)
-	}
-	return Directory{append(slices.Clone(d.tables[:kept]), t)}, nil
+// IsInDirectory reports whether a Directory can find what a filter picks.
+func IsInDirectory(f record.Filter) bool {
+	return f.Class == record.Stream || f.Class == record.Service || f.Class == record.Prefix
 }
 
-// Head returns the offset after a stream's last event, retained or not, or 0 if the directory knows of none.
-func (d Directory) Head(stream string) (record.Offset, error) {
-	for x, err := range d.Extents(record.Filter{Class: record.Stream, Name: stream}, record.Range{To: math.MaxUint64}, true) {
-		return x.To, err
+// Find searches a range, from its start or backward from its end, until it has found about so many extents of
+// a filter. In the part that it has searched, the tables' packs have none of its records outside found.
+func (d Directory) Find(f record.Filter, within record.Range, backward bool, extents int) (found record.Ranges, searched record.Range, err error) {
+	if !IsInDirectory(f) {
+		panic("pack: the directory has no extents of such a filter")
 	}
-	return 0, nil
-}
-
-// Extents yields the extents of one stream or service that overlap a range, in order or backward, or ends with an error.
-func (d Directory) Extents(f record.Filter, within record.Range, backward bool) iter.Seq2[Extent, error] {
-	if f.Class != record.Stream && f.Class != record.Service {
-		panic("pack: extents are of one stream or service")
+	s, _, _ := scanFor(f, within)
+	if f.Class == record.Prefix {
+		s.from.name = []byte{classAnyChange}
 	}
-	name := storedName(f)
-	return func(yield func(Extent, error) bool) {
-		for i := range d.tables {
+	var all record.Ranges
+	for i := range d {
+		if backward {
+			i = len(d) - 1 - i
+		}
+		left := extents
+		d[i].extents(s.from.name, within, backward, func(x Extent, failure error) bool {
+			if all, left, err = all.Add(x.Range), left-1, failure; left > 0 || err != nil {
+				return true
+			}
 			if backward {
-				i = len(d.tables) - 1 - i
+				within.From = max(within.From, x.From)
+			} else {
+				within.To = min(within.To, x.To)
 			}
-			if !d.tables[i].extents(name, within, backward, yield) {
-				return
-			}
+			return false
+		})
+		if err != nil {
+			return nil, record.Range{}, err
 		}
 	}
+	return all.Gaps(within).Gaps(within), within, nil
 }
 
-// extents is Directory.Extents for one table, and reports whether to go on to the next.
-func (t *Table) extents(name []byte, within record.Range, backward bool, yield func(Extent, error) bool) bool {
+// extents yields those of a stored name that overlap a range, in order or backward, or ends with an error.
+func (t *Table) extents(name []byte, within record.Range, backward bool, yield func(Extent, error) bool) {
 	if max(t.Range.From, within.From) >= min(t.Range.To, within.To) {
-		return true
+		return
 	}
 	s := ofName(name, record.Range{From: within.From, To: t.Range.To})
 	s.backward = backward
@@ -77,51 +68,15 @@ func (t *Table) extents(name []byte, within record.Range, backward bool, yield f
 		for r, err := range t.rows(ofName(name, record.Range{From: within.To - 1, To: t.Range.To})) {
 			if err != nil {
 				yield(Extent{}, err)
-				return false
+				return
 			}
 			s.to.offset = r.To
 			break
 		}
 	}
 	for r, err := range t.rows(s) {
-		if (err != nil || r.From < within.To) && (!yield(r.Extent, err) || err != nil) {
-			return false
-		}
-	}
-	return true
-}
-
-// A Stream is a stream's name, and all its extents as one.
-type Stream struct {
-	Name string
-	Extent
-}
-
-// Streams yields the streams with a prefix whose names come after a name, in order of their
-// bytes, or ends with an error. That includes those whose events have all aged out.
-func (d Directory) Streams(prefix, after string) iter.Seq2[Stream, error] {
-	s := withPrefix(storedName(record.Filter{Class: record.Stream, Name: prefix}))
-	if beyond := (key{storedName(record.Filter{Class: record.Stream, Name: after}), math.MaxUint64}); after != "" && beyond.compare(s.from) > 0 {
-		s.from = beyond
-	}
-	s.ahead = scanBytes
-	return func(yield func(Stream, error) bool) {
-		var stream Stream
-		for r, err := range mergedRows(d.tables, s) {
-			if err != nil {
-				yield(Stream{}, err)
-				return
-			}
-			if stream.Records == 0 || stream.Name != string(r.name[1:]) {
-				if stream.Records > 0 && !yield(stream, nil) {
-					return
-				}
-				stream = Stream{Name: string(r.name[1:])}
-			}
-			stream.Extent = stream.join(r.Extent)
-		}
-		if stream.Records > 0 {
-			yield(stream, nil)
+		if (err != nil || r.From < within.To) && !yield(r.Extent, err) {
+			return
 		}
 	}
 }
@@ -145,10 +100,9 @@ func mergedRows(tables []*Table, s scan) iter.Seq2[row, error] {
 			}
 		}
 		for len(sources) > 0 {
-			// There are only a few. Of those with one name, the oldest table's row comes first.
-			least := 0
+			least := 0 // There are too few for a heap.
 			for i := range sources {
-				if bytes.Compare(sources[i].row.name, sources[least].row.name) < 0 {
+				if a, b := sources[i].row, sources[least].row; (key{a.name, a.To}).compare(key{b.name, b.To}) < 0 {
 					least = i
 				}
 			}

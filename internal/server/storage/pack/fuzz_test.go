@@ -18,7 +18,7 @@ func FuzzBlock(f *testing.F) {
 	}
 	f.Add(seed.bytes)
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if _, err := unsealBlock(logfile.Seal(slices.Clone(b), 0, 7), 7); err != nil && !errors.Is(err, ErrDamaged) {
+		if _, err := new(blockReader).unseal(logfile.Seal(slices.Clone(b), 0, 7), 7); err != nil && !errors.Is(err, ErrDamaged) {
 			t.Fatal(err)
 		}
 		entries, err := new(blockReader).decode(b)
@@ -29,7 +29,7 @@ func FuzzBlock(f *testing.F) {
 		for _, e := range entries {
 			rebuilt.add(e.key, e.value, nil)
 		}
-		again := must(new(blockReader).decode(must(unsealBlock(sealBlock(nil, rebuilt.bytes, 7), 7))))
+		again := must(new(blockReader).decode(must(new(blockReader).unseal(sealBlock(nil, rebuilt.bytes, 7), 7))))
 		if !slices.EqualFunc(entries, again, func(a, b entry) bool { return a.compare(b.key) == 0 && bytes.Equal(a.value, b.value) }) {
 			t.Fatalf("%v came back as %v", entries, again)
 		}
@@ -67,21 +67,21 @@ func FuzzFile(f *testing.F) {
 		}
 		logfile.Seal(b[:len(b)-4], from, 0)
 
-		errs := []error{checks[kind](b)}
+		_, salvage := Salvage(b)
+		errs := []error{checks[kind](b), salvage}
 		if p, err := openPack(b); err == nil {
 			for h := newHistory(uint64(at)); len(errs) < 20; {
 				q, _ := h.query(c)
-				page, err := p.Read(q)
+				page, err := p.page(q)
 				if errs = append(errs, err); slices.ContainsFunc(page.Entries, func(e record.Entry) bool { return !q.Filter.Matches(e.Record) }) {
 					t.Fatalf("%+v gave %v", q, page)
 				}
 			}
 		}
 		if table, err := openTable(b); err == nil {
-			d := must(Directory{}.With(table))
-			_, head := d.Head("a")
-			_, list := collect(d.Streams("", ""))
-			errs = append(errs, head, list, d.Merge(io.Discard, Expiry{Floor: func([]byte) record.Offset { return c.Range().To }}))
+			d := Directory{table}
+			_, head := d.head("a")
+			errs = append(errs, head, d.Merge(io.Discard, 0, 0))
 		}
 		for _, err := range errs {
 			if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrFormat) {

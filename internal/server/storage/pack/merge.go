@@ -2,111 +2,71 @@ package pack
 
 import (
 	"bytes"
-	"encoding/binary"
 	"io"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// A directory has one table for each digit, other than 0, of its count of cuts in base fanOut. So a
-// month's 35,000 cuts are in at most six tables, and each extent is rewritten about 20 times. The
-// rule needs only the cuts' numbers, so all homes of a shard have tables with the same spans.
-const fanOut = 8
+// A ReadError is a merge's failure to read one of its tables, and not to write the new one.
+type ReadError struct{ error }
 
-// MergeDue reports whether the newest tables should be merged. A merge that is put off is made up for by a later one.
-func (d Directory) MergeDue() bool { return len(d.toMerge()) > 1 }
+func (e *ReadError) Unwrap() error { return e.error }
 
-func (d Directory) toMerge() []*Table {
-	if len(d.tables) == 0 {
-		return nil
-	}
-	cuts, unit := d.tables[len(d.tables)-1].EndCut, uint64(fanOut)
-	for cuts%unit == 0 && unit <= cuts/fanOut {
-		unit *= fanOut
-	}
-	first := cuts - cuts%unit
-	if first == cuts {
-		first = 0
-	}
-	i := slices.IndexFunc(d.tables, func(t *Table) bool { return t.EndCut > first })
-	return d.tables[i:]
+// Merge writes one table that can replace all of a shard's directory. It leaves out the extents that are wholly below floor.
+func (d Directory) Merge(to io.Writer, shard record.ShardID, floor record.Offset) error {
+	return d.merge(to, shard, floor, tableLayout)
 }
 
-// An Expiry says what a merge may leave out. The zero Expiry keeps everything.
-type Expiry struct {
-	// Floor returns where the retained records of a stream or a service begin. Its
-	// extents below that are folded into one, which still gives its head and its totals.
-	Floor func(name []byte) record.Offset
-	// A name whose records are all below its floor, and below Forget, is left out, and is from then
-	// on a new one. Only a merge of the whole directory does that, or an older extent would become its head.
-	Forget record.Offset
-}
-
-// Merge writes the table that replaces the newest ones when MergeDue. Open it, and give it to With.
-func (d Directory) Merge(to io.Writer, expiry Expiry) error { return d.merge(to, expiry, tableLayout) }
-
-func (d Directory) merge(to io.Writer, expiry Expiry, l layout) error {
-	tables := d.toMerge()
-	if len(tables) < len(d.tables) {
-		expiry.Forget = 0
-	}
+func (d Directory) merge(to io.Writer, shard record.ShardID, floor record.Offset, l layout) error {
 	var salts []byte
-	for _, t := range tables {
-		salts = le.AppendUint64(salts, t.file.salt)
+	span := Span{Shard: shard, Range: record.Range{To: 1}}
+	if len(d) > 0 {
+		span.Range = d[0].Range
 	}
-	m := merger{Expiry: expiry, fileWriter: fileWriter{layout: l, to: to, salt: xxhash.Sum64(salts)}}
-	for r, err := range mergedRows(tables, wholeFile(scanBytes)) {
+	for _, t := range d {
+		salts = le.AppendUint64(salts, t.file.salt)
+		span.Range = record.Range{From: min(span.Range.From, t.Range.From), To: max(span.Range.To, t.Range.To)}
+	}
+	m := merger{tableWriter: tableWriter{fileWriter: fileWriter{layout: l, to: to, salt: xxhash.Sum64(salts)}}}
+	for r, err := range mergedRows(d, wholeFile(scanBytes)) {
 		if err != nil {
-			return err
+			return &ReadError{err}
 		}
-		if m.take(r); m.err != nil {
+		if r.To > floor {
+			m.take(r)
+		}
+		if m.err != nil {
 			return m.err
 		}
 	}
 	m.endName()
-	span, newest := tables[0].Span, tables[len(tables)-1]
-	span.EndCut, span.Range.To = newest.EndCut, newest.Range.To
 	return m.finish(tableMagic, &span)
 }
 
+// A merger holds a name's extents back until it has them all, since the last may overlap any before it.
 type merger struct {
-	Expiry
-	fileWriter
-	// name is the one whose rows are coming, and expired has those of them that are below its floor.
+	tableWriter
 	name    []byte
-	floor   record.Offset
-	expired Extent
+	extents []Extent
 }
 
+// take joins extents that overlap, because a look-up relies on a table's being apart.
 func (m *merger) take(r row) {
 	if !bytes.Equal(r.name, m.name) {
 		m.endName()
-		if m.name = append(m.name[:0], r.name...); m.Floor != nil {
-			m.floor = m.Floor(m.name[1:])
-		}
+		m.name = append(m.name[:0], r.name...)
 	}
-	if r.To <= m.floor {
-		m.expired = m.expired.join(r.Extent)
-		return
+	for n := len(m.extents) - 1; n >= 0 && m.extents[n].To > r.From; n-- {
+		r.Extent, m.extents = r.join(m.extents[n]), m.extents[:n]
 	}
-	m.write(m.expired)
-	m.write(r.Extent)
-	m.expired = Extent{}
+	m.extents = append(m.extents, r.Extent)
 }
 
 func (m *merger) endName() {
-	if m.expired.To > m.Forget {
-		m.write(m.expired)
+	for _, x := range m.extents {
+		m.write(row{m.name, x})
 	}
-	m.expired = Extent{}
-}
-
-func (m *merger) write(x Extent) {
-	if x.Records > 0 {
-		var value [3 * binary.MaxVarintLen64]byte
-		m.add(key{m.name, x.To - 1}, x.append(value[:0]), nil)
-	}
+	m.extents = m.extents[:0]
 }

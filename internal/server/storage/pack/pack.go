@@ -1,10 +1,12 @@
 package pack
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
@@ -18,9 +20,9 @@ type Pack struct {
 	Contents
 	file *file
 
-	mu sync.Mutex
-	// loaded has all entries in order of offset, once an unfiltered read has needed them.
-	loaded []record.Entry
+	// loaded has all entries in order of offset, once a read has needed them.
+	loaded  atomic.Pointer[[]record.Entry]
+	loading sync.Mutex
 }
 
 // OpenPack reads the end of a pack. The source must stay readable while the Pack is in use.
@@ -35,48 +37,113 @@ func OpenPack(source io.ReaderAt, size int64) (p *Pack, err error) {
 	return p, nil
 }
 
-// Read answers q as disk.History does. The page gets nowhere unless q starts in one of the pack's
-// stretches, and ends with that stretch at the latest.
+// Salvage opens a pack, and checks all its blocks. If some are damaged, it returns that error together with a pack in
+// memory that has the whole writes in the others. That is nil if there are none, or if the pack's end is damaged,
+// since nothing else says where its blocks are.
+func Salvage(source Bytes) (*Pack, error) {
+	p, err := OpenPack(source, int64(len(source)))
+	if err != nil {
+		return nil, err
+	}
+	damage := p.CheckBlocks()
+	if damage == nil {
+		return p, nil
+	}
+	p.file.salvaging = true
+	entries, err := p.readAll()
+	if err != nil {
+		return nil, damage
+	}
+	entries = p.wholeWrites(entries)
+	var stretches []record.Stretch
+	for _, e := range entries {
+		stretches = record.AppendStretch(stretches, record.Stretch{Epoch: e.Epoch, Range: record.Range{From: e.Offset, To: e.Offset + 1}})
+	}
+	var file bytes.Buffer
+	if rest, err := NewCut(p.Shard, stretches, entries); err != nil || rest.WritePack(&file) != nil {
+		return nil, damage
+	}
+	p, _ = OpenPack(Bytes(file.Bytes()), int64(file.Len())) // It has just been written.
+	return p, damage
+}
+
+// wholeWrites leaves out each write of which a record may be missing.
+func (p *Pack) wholeWrites(entries []record.Entry) []record.Entry {
+	kept, whole, broken := entries[:0], 0, false
+	var next record.Offset
+	for _, e := range entries {
+		if e.Offset != next {
+			s, _ := p.stretchAt(e.Offset)
+			kept, broken = kept[:whole], e.Offset != s.Range.From && !e.Record.BeginsWrite()
+		}
+		if next = e.Offset + 1; !broken {
+			kept = append(kept, e)
+		}
+		if !e.Record.More() {
+			whole, broken = len(kept), false
+		}
+	}
+	return kept[:whole]
+}
+
+// Footprint returns about how much memory the Pack holds.
+func (p *Pack) Footprint() int {
+	const entryBytes, rootEntryBytes = 40, 100
+	size := 1<<10 + len(p.file.root)*rootEntryBytes
+	if all, ok := p.file.source.(Bytes); ok {
+		size += len(all)
+	}
+	if p.loaded.Load() != nil {
+		size += p.Bytes + p.Records*entryBytes
+	}
+	return size
+}
+
+// Read adds to a page, which must not be full, the records that match q from page.Next on. It gets
+// nowhere unless that is in one of the pack's stretches, and ends with that stretch at the latest.
+// After an error the page must be thrown away.
 //
-// A read of one stream or service takes only its own blocks. An unfiltered read loads the
-// whole pack, and keeps it in memory for the pages that follow, for as long as the Pack is kept.
-func (p *Pack) Read(q record.Query) (record.Page, error) {
-	page, first := record.Page{Next: q.Start()}, q.Start()
-	if q.Backward {
-		first--
-	}
-	s, ok := p.stretchAt(first)
+// A read of one name or a narrow prefix takes only its own blocks. Any other loads the whole
+// pack, and keeps it in memory for the pages that follow, for as long as the Pack is kept.
+func (p *Pack) Read(q record.Query, page *record.Page) error {
+	q = q.Rest(page.Next)
+	s, ok := p.stretchAt(q.First())
 	if !ok || s.Epoch != q.Epoch || q.Shard != p.Shard || q.Range.From >= q.Range.To {
-		return page, nil
+		return nil
 	}
-	q.Range = record.Range{From: max(q.Range.From, s.Range.From), To: min(q.Range.To, s.Range.To)}
+	q.Range = q.Range.Within(s.Range)
 
 	var entries []record.Entry
 	var err error
-	switch q.Filter.Class {
-	case record.Stream, record.Service:
-		return p.readName(q)
-	case record.Prefix:
-		matching := withPrefix(storedName(q.Filter))
+	switch matching, oneName, filtered := scanFor(q.Filter, q.Range); {
+	case oneName:
+		return p.readName(matching, q, page)
+	case filtered && p.file.isNarrow(matching):
 		matching.ahead = wholeReadBytes
 		entries, err = p.collect(matching, nil)
 	default:
-		entries, err = p.load()
+		entries, err = p.Entries()
 	}
 	if err != nil {
-		return page, err
+		return err
 	}
 	entries = entries[indexFrom(entries, q.Range.From):indexFrom(entries, q.Range.To)]
 	for i := range entries {
 		if q.Backward {
 			i = len(entries) - 1 - i
 		}
-		if logfile.Fill(&page, q, entries[i]) {
-			return page, nil
+		if q.Filter.Matches(entries[i].Record) && logfile.Fill(page, q, entries[i]) {
+			return nil
 		}
 	}
 	page.Next = q.End()
-	return page, nil
+	return nil
+}
+
+// isNarrow reports whether a scan takes so little of the file that each page can repeat it.
+func (f *file) isNarrow(s scan) bool {
+	const share = 16
+	return firstFrom(f.root, s.to)-firstFrom(f.root, s.from) <= len(f.root)/share
 }
 
 func indexFrom(entries []record.Entry, offset record.Offset) int {
@@ -84,8 +151,7 @@ func indexFrom(entries []record.Entry, offset record.Offset) int {
 	return i
 }
 
-func (p *Pack) readName(q record.Query) (page record.Page, err error) {
-	s := ofName(storedName(q.Filter), q.Range)
+func (p *Pack) readName(s scan, q record.Query, page *record.Page) error {
 	if s.backward = q.Backward; q.MaxRecords > 1 {
 		s.ahead = int64(min(q.MaxBytes, wholeReadBytes))
 	}
@@ -95,32 +161,31 @@ func (p *Pack) readName(q record.Query) (page record.Page, err error) {
 		if err == nil {
 			e, err = p.restore(stored, &records)
 		}
-		if err != nil {
-			return record.Page{Next: q.Start()}, err
-		}
-		if logfile.Fill(&page, q, e) {
-			return page, nil
+		if err != nil || q.Filter.Matches(e.Record) && logfile.Fill(page, q, e) {
+			return err
 		}
 	}
 	page.Next = q.End()
-	return page, nil
+	return nil
 }
 
-// load returns all entries in order of offset.
-func (p *Pack) load() ([]record.Entry, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.loaded != nil {
-		return p.loaded, nil
+// Entries returns all of the pack's, in order of offset. The caller must not modify them.
+func (p *Pack) Entries() ([]record.Entry, error) {
+	p.loading.Lock()
+	defer p.loading.Unlock()
+	if loaded := p.loaded.Load(); loaded != nil {
+		return *loaded, nil
 	}
 	entries, err := p.readAll()
-	p.loaded = entries
+	if err == nil {
+		p.loaded.Store(&entries)
+	}
 	return entries, err
 }
 
 func (p *Pack) readAll() ([]record.Entry, error) {
 	// The count is not to be trusted with more memory than a usual pack needs.
-	return p.collect(wholeFile(wholeReadBytes), make([]record.Entry, 0, min(max(p.Records, 0), maxBlockEntries)))
+	return p.collect(wholeFile(wholeReadBytes), make([]record.Entry, 0, min(max(p.Records, 0), 1<<18)))
 }
 
 // Check reads all of the pack's blocks from the source, and compares its records with its digest.
@@ -132,6 +197,9 @@ func (p *Pack) Check() error {
 	}
 	return err
 }
+
+// CheckBlocks reads all of the pack's blocks from the source, and keeps none of them.
+func (p *Pack) CheckBlocks() error { return p.WriteTable(io.Discard) }
 
 // collect appends the entries that a scan finds, and puts them in order of offset.
 func (p *Pack) collect(s scan, entries []record.Entry) ([]record.Entry, error) {
@@ -146,8 +214,26 @@ func (p *Pack) collect(s scan, entries []record.Entry) ([]record.Entry, error) {
 		}
 		entries = append(entries, e)
 	}
-	slices.SortFunc(entries, func(a, b record.Entry) int { return cmp.Compare(a.Offset, b.Offset) })
+	if !placeByOffset(entries, p.Range()) {
+		slices.SortFunc(entries, func(a, b record.Entry) int { return cmp.Compare(a.Offset, b.Offset) })
+	}
 	return entries, nil
+}
+
+// placeByOffset sorts without comparing, if the entries have each offset of a range once. They must all be in it.
+func placeByOffset(entries []record.Entry, all record.Range) bool {
+	if all.To-all.From != record.Offset(len(entries)) {
+		return false
+	}
+	for i := range entries {
+		for place := entries[i].Offset - all.From; int(place) != i; place = entries[i].Offset - all.From {
+			if entries[place].Offset == entries[i].Offset {
+				return false
+			}
+			entries[i], entries[place] = entries[place], entries[i]
+		}
+	}
+	return true
 }
 
 // restore puts a record's name back.

@@ -37,7 +37,6 @@ func must[T any](v T, err error) T {
 // A history makes up one shard's cuts, with several epochs, gaps, and writes of several events.
 type history struct {
 	*rand.Rand
-	cuts  uint64
 	epoch record.Epoch
 	next  record.Offset
 }
@@ -54,7 +53,7 @@ func (h *history) name() string {
 }
 
 func (h *history) write() (records []record.Record) {
-	kinds := []record.Kind{record.Event, record.Event, record.Event, record.Registered, record.Expired, record.CursorSaved}
+	kinds := []record.Kind{record.Event, record.Event, record.Event, record.Registered, record.Expired, record.CursorSaved, record.Command}
 	p := record.Parts{Kind: kinds[h.IntN(len(kinds))], Name: h.name(), Origin: record.Origin{Producer: 1, Sequence: uint64(h.next)}}
 	if h.IntN(4) == 0 {
 		p.Fields = p.Fields.With(record.TagHeaders, api.EncodeHeaders(map[string]string{"k": "v"}))
@@ -81,8 +80,7 @@ func (h *history) cut(writes int) *Cut {
 		}
 		stretches[len(stretches)-1].Range.To = h.next
 	}
-	h.cuts++
-	return must(NewCut(3, h.cuts-1, stretches, entries))
+	return must(NewCut(3, stretches, entries))
 }
 
 func written(write func(io.Writer, layout) error, l layout) []byte {
@@ -94,12 +92,22 @@ func written(write func(io.Writer, layout) error, l layout) []byte {
 func openPack(b []byte) (*Pack, error)   { return OpenPack(bytes.NewReader(b), int64(len(b))) }
 func openTable(b []byte) (*Table, error) { return OpenTable(bytes.NewReader(b), int64(len(b))) }
 
+func (c *Cut) writeTable(to io.Writer, l layout) error {
+	return must(openPack(written(c.writePack, l))).writeTable(to, l)
+}
+
+func (p *Pack) page(q record.Query) (record.Page, error) {
+	page := record.Page{Next: q.Start()}
+	err := p.Read(q, &page)
+	return page, err
+}
+
 // query begins in one of a cut's stretches, and may reach beyond it.
 func (h *history) query(c *Cut) (record.Query, record.Stretch) {
 	s := c.Stretches[h.IntN(len(c.Stretches))]
 	at, far := s.Range.From+record.Offset(h.Uint64N(uint64(s.Range.To-s.Range.From))), record.Offset(h.IntN(200))
 	q := record.Query{
-		Shard: c.Shard, Epoch: s.Epoch, Range: record.Range{From: at, To: at + 1 + far}, Filter: record.Filter{Class: record.Class(h.IntN(4))},
+		Shard: c.Shard, Epoch: s.Epoch, Range: record.Range{From: at, To: at + 1 + far}, Filter: record.Filter{Class: record.Class(h.IntN(7))},
 		Backward: h.IntN(2) == 0, MaxRecords: 1 << h.IntN(8), MaxBytes: 1 << h.IntN(16),
 	}
 	if q.Backward {
@@ -132,7 +140,7 @@ func TestAPackAnswersAsItsRecordsWould(t *testing.T) {
 		c := h.cut(1 + h.IntN(600))
 		if seed%5 == 0 { // Only some of the records, perhaps none, as in one namespace's pack.
 			kept := slices.DeleteFunc(slices.Clone(c.entries), func(e record.Entry) bool { return seed == 0 || len(e.Record.Name()) > 2 })
-			c = must(NewCut(c.Shard, c.Cut, c.Stretches, kept))
+			c = must(NewCut(c.Shard, c.Stretches, kept))
 		}
 		for _, l := range []layout{tinyLayout, packLayout} {
 			p := must(openPack(written(c.writePack, l)))
@@ -141,7 +149,7 @@ func TestAPackAnswersAsItsRecordsWould(t *testing.T) {
 			}
 			for range 100 {
 				q, s := h.query(c)
-				if got, want := must(p.Read(q)), plainRead(c.entries, q, s); !reflect.DeepEqual(got, want) {
+				if got, want := must(p.page(q)), plainRead(c.entries, q, s); !reflect.DeepEqual(got, want) {
 					t.Fatalf("seed %d: %+v gave\n%v, not\n%v", seed, q, got, want)
 				}
 			}
@@ -160,7 +168,7 @@ func TestAPackHasNothingOfAnotherEpochShardOrRange(t *testing.T) {
 		"from beyond its end": func(q *record.Query) { q.Range.To, q.Backward = c.Range().To+1, true },
 	} {
 		q := record.Query{Shard: c.Shard, Epoch: s.Epoch, Range: s.Range, MaxRecords: 1, MaxBytes: 1}
-		if change(&q); !reflect.DeepEqual(must(p.Read(q)), record.Page{Next: q.Start()}) {
+		if change(&q); !reflect.DeepEqual(must(p.page(q)), record.Page{Next: q.Start()}) {
 			t.Errorf("a read of another %s got somewhere", name)
 		}
 	}
@@ -174,11 +182,11 @@ func TestACutRefusesRecordsThatAreNotOfItsStretches(t *testing.T) {
 	for name, entries := range map[string][]record.Entry{
 		"past a closed end": {at(1, 9)}, "in a gap": {at(1, 7)}, "before": {at(1, 4)}, "twice": {at(1, 5), at(1, 5)}, "out of order": {at(2, 9), at(1, 5)},
 	} {
-		if _, err := NewCut(0, 0, stretches, entries); err == nil {
+		if _, err := NewCut(0, stretches, entries); err == nil {
 			t.Errorf("a record %s was taken", name)
 		}
 	}
-	if _, err := NewCut(0, 0, []record.Stretch{stretches[1], stretches[0]}, nil); err == nil {
+	if _, err := NewCut(0, []record.Stretch{stretches[1], stretches[0]}, nil); err == nil {
 		t.Error("stretches out of order were taken")
 	}
 }
@@ -187,8 +195,8 @@ func TestTheLargestRecordFitsAPack(t *testing.T) {
 	data := make([]byte, 4<<20)
 	rand.NewChaCha8([32]byte{}).Read(data)
 	entries := []record.Entry{{Epoch: 1, Record: record.New(record.Event, strings.Repeat("n", 255), record.Origin{}, false, data)}}
-	c := must(NewCut(0, 0, []record.Stretch{{Epoch: 1, Range: record.Range{To: 1}}}, entries))
-	if got := must(must(openPack(written(c.writePack, packLayout))).load()); !reflect.DeepEqual(got, entries) {
+	c := must(NewCut(0, []record.Stretch{{Epoch: 1, Range: record.Range{To: 1}}}, entries))
+	if got := must(must(openPack(written(c.writePack, packLayout))).Entries()); !reflect.DeepEqual(got, entries) {
 		t.Fatal("the record has changed")
 	}
 }
@@ -201,7 +209,7 @@ func TestAPackWithALongDescriptionOpens(t *testing.T) {
 		from := record.Offset(i)<<32 + record.Offset(h.Uint32()>>1)
 		stretches[i] = record.Stretch{Epoch: record.Epoch(i), Range: record.Range{From: from, To: from + 1}}
 	}
-	b := written(must(NewCut(0, 0, stretches, nil)).writePack, packLayout)
+	b := written(must(NewCut(0, stretches, nil)).writePack, packLayout)
 	if len(b) < tailBytes || !slices.Equal(must(openPack(b)).Stretches, stretches) {
 		t.Fatalf("a pack of %d bytes has other stretches", len(b))
 	}
@@ -256,13 +264,13 @@ func TestACheckFindsRecordsThatChangedWhileTheyWerePacked(t *testing.T) {
 func TestABlockOfAnotherPackIsDamage(t *testing.T) {
 	packWith := func(data string) []byte {
 		entries := []record.Entry{{Epoch: 1, Record: record.New(record.Event, "s", record.Origin{}, false, []byte(data))}}
-		return written(must(NewCut(0, 0, []record.Stretch{{Epoch: 1, Range: record.Range{To: 1}}}, entries)).writePack, packLayout)
+		return written(must(NewCut(0, []record.Stretch{{Epoch: 1, Range: record.Range{To: 1}}}, entries)).writePack, packLayout)
 	}
 	ours, theirs := packWith("ours"), packWith("evil")
 	p := must(openPack(ours))
 	copy(ours[:p.file.rootAt], theirs)
 	q := record.Query{Epoch: 1, Range: record.Range{To: 1}, Filter: record.Filter{Class: record.Stream, Name: "s"}, MaxRecords: 1, MaxBytes: 1}
-	if page, err := p.Read(q); !errors.Is(err, ErrDamaged) {
+	if page, err := p.page(q); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("the read gave %v and %v", page, err)
 	}
 }
@@ -304,19 +312,18 @@ func (s *source) size() int64 { return int64(len(s.bytes)) }
 func TestASourceThatFailsIsNeitherDamageNorAnEmptyAnswer(t *testing.T) {
 	c := newHistory(3).cut(100)
 	packed, table := &source{bytes: written(c.writePack, tinyLayout), reads: new(int)}, &source{bytes: written(c.writeTable, tinyLayout), reads: new(int)}
-	p, d := must(OpenPack(packed, packed.size())), must(Directory{}.With(must(OpenTable(table, table.size()))))
+	p, d := must(OpenPack(packed, packed.size())), Directory{must(OpenTable(table, table.size()))}
 	read := func(f record.Filter) func() error {
 		return func() error {
-			_, err := p.Read(record.Query{Shard: c.Shard, Epoch: c.Stretches[0].Epoch, Range: c.Range(), Filter: f, MaxRecords: 9, MaxBytes: 999})
+			_, err := p.page(record.Query{Shard: c.Shard, Epoch: c.Stretches[0].Epoch, Range: c.Range(), Filter: f, MaxRecords: 9, MaxBytes: 999})
 			return err
 		}
 	}
 	for name, try := range map[string]func() error{
 		"open":   func() error { _, err := OpenPack(packed, packed.size()); return err },
 		"stream": read(record.Filter{Class: record.Stream, Name: "a"}), "prefix": read(record.Filter{Class: record.Prefix}), "all": read(record.Filter{}),
-		"head":  func() error { _, err := d.Head("a"); return err },
-		"list":  func() error { _, err := collect(d.Streams("", "")); return err },
-		"merge": func() error { return d.Merge(io.Discard, Expiry{}) },
+		"head":  func() error { _, err := d.head("a"); return err },
+		"merge": func() error { return d.Merge(io.Discard, 0, 0) },
 	} {
 		packed.failing, table.failing = true, true
 		if err := try(); !errors.Is(err, errTimeout) || errors.Is(err, ErrDamaged) {
@@ -335,8 +342,8 @@ func (failingWriter) Write([]byte) (int, error) { return 0, errTimeout }
 
 func TestAFailedWriteIsReported(t *testing.T) {
 	c := newHistory(1).cut(5)
-	d := must(Directory{}.With(must(openTable(written(c.writeTable, tableLayout)))))
-	for _, err := range []error{c.WritePack(failingWriter{}), c.WriteTable(failingWriter{}), d.Merge(failingWriter{}, Expiry{})} {
+	d := withCut(nil, c, tableLayout)
+	for _, err := range []error{c.WritePack(failingWriter{}), c.writeTable(failingWriter{}, tableLayout), d.Merge(failingWriter{}, 0, 0)} {
 		if !errors.Is(err, errTimeout) {
 			t.Errorf("the write gave %v", err)
 		}
@@ -347,7 +354,7 @@ func TestAFailedWriteIsReported(t *testing.T) {
 func TestAStreamTakesOneReadAfterTheOpening(t *testing.T) {
 	c := busyCut(newWorkload(), randomPayloads)
 	s := &source{bytes: written(c.writePack, packLayout), reads: new(int)}
-	page := must(must(OpenPack(s, s.size())).Read(streamQuery(c, c.entries[0])))
+	page := must(must(OpenPack(s, s.size())).page(streamQuery(c, c.entries[0])))
 	if *s.reads != 2 || page.Next != c.Range().To || s.read > tailBytes+page.Bytes+3*packLayout.dataBytes {
 		t.Fatalf("%d events of %d bytes took %d reads of %d bytes", len(page.Entries), page.Bytes, *s.reads, s.read)
 	}
@@ -361,12 +368,61 @@ func TestTheFilesOfFormat1StayReadable(t *testing.T) {
 		}
 	}
 	p, table := must(openPack(must(os.ReadFile("testdata/format1.pack")))), must(openTable(must(os.ReadFile("testdata/format1.table"))))
-	entries := must(p.load())
+	entries := must(p.Entries())
 	if got := fmt.Sprintf("%d records, digest %x", len(entries), digest(entries)); got != "81 records, digest 60bd40d12b77e13c" {
 		t.Errorf("the pack has %s", got)
 	}
-	want := model{must(NewCut(p.Shard, p.Cut, p.Stretches, entries))}.streams("", "")
-	if got := must(collect(must(Directory{}.With(table)).Streams("", ""))); !reflect.DeepEqual(got, want) {
-		t.Errorf("the table has %v, not %v", got, want)
+	for _, name := range awkwardNames {
+		f := record.Filter{Class: record.Stream, Name: name}
+		got, _, err := Directory{table}.Find(f, everywhere, false, 9)
+		if want := (model{must(NewCut(p.Shard, p.Stretches, entries))}).extents(f, everywhere); err != nil || !slices.Equal(got, want) {
+			t.Errorf("the table has %q in %v, not %v", name, got, want)
+		}
+	}
+}
+
+func TestVerifyFindsAnyDifferenceFromTheCut(t *testing.T) {
+	c := newHistory(7).cut(50)
+	if err := c.Verify(must(openPack(written(c.writePack, tinyLayout)))); err != nil {
+		t.Fatal(err)
+	}
+	for i, e := range c.entries {
+		changed := slices.Clone(c.entries)
+		changed[i].Record = append(slices.Clone(e.Record), 0)
+		for _, entries := range [][]record.Entry{changed, slices.Delete(slices.Clone(c.entries), i, i+1)} {
+			other := must(NewCut(c.Shard, c.Stretches, entries))
+			if c.Verify(must(openPack(written(other.writePack, tinyLayout)))) == nil || other.Verify(must(openPack(written(c.writePack, tinyLayout)))) == nil {
+				t.Fatalf("a difference in record %d was not found", i)
+			}
+		}
+	}
+}
+
+func TestSalvageKeepsOnlyTrueAndWholeWrites(t *testing.T) {
+	c := newHistory(8).cut(60)
+	file, kept := written(c.writePack, tinyLayout), 0
+	for at := range file {
+		b := slices.Clone(file)
+		b[at] ^= 1
+		p, err := Salvage(b)
+		if err == nil {
+			t.Fatalf("damage to byte %d was not reported", at)
+		} else if p == nil {
+			continue
+		}
+		kept += p.Records
+		var want []record.Entry
+		for _, s := range p.Stretches {
+			from, to := indexFrom(c.entries, s.Range.From), indexFrom(c.entries, s.Range.To)
+			if want = append(want, c.entries[from:to]...); from > 0 && c.entries[from-1].Record.More() || c.entries[to-1].Record.More() {
+				t.Fatalf("damage to byte %d left %v, which has part of a write", at, s)
+			}
+		}
+		if !reflect.DeepEqual(must(p.Entries()), want) {
+			t.Fatalf("damage to byte %d changed records", at)
+		}
+	}
+	if kept < len(file)*c.Records*8/10 {
+		t.Errorf("a damaged byte left %d of %d records on average", kept/len(file), c.Records)
 	}
 }

@@ -26,6 +26,8 @@ type file struct {
 	root   []entry
 	// rootAt is where the blocks below the root end.
 	rootAt int64
+	// salvaging has scans pass over damaged blocks.
+	salvaging bool
 }
 
 // openFile reads the end of a file, and decodes its description. As a rule that takes one read.
@@ -57,7 +59,7 @@ func openFile(source io.ReaderAt, size int64, magic string, description any) (*f
 	}
 	tail = tail[int64(len(tail))-(size-f.rootAt):]
 
-	plain, err := unsealBlock(tail[rootBytes:][:descriptionBytes], seedAt(f.salt, f.rootAt+rootBytes))
+	plain, err := new(blockReader).unseal(tail[rootBytes:][:descriptionBytes], seedAt(f.salt, f.rootAt+rootBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +73,16 @@ func openFile(source io.ReaderAt, size int64, magic string, description any) (*f
 	return f, err
 }
 
+// Bytes is a source in memory, which is read without copying.
+type Bytes []byte
+
+// ReadAt implements io.ReaderAt.
+func (b Bytes) ReadAt(p []byte, at int64) (int, error) { return bytes.NewReader(b).ReadAt(p, at) }
+
 func (f *file) readAt(from, to int64) ([]byte, error) {
+	if all, ok := f.source.(Bytes); ok && to <= int64(len(all)) {
+		return all[from:to:to], nil
+	}
 	b := make([]byte, to-from)
 	n, err := f.source.ReadAt(b, from)
 	switch {
@@ -84,7 +95,7 @@ func (f *file) readAt(from, to int64) ([]byte, error) {
 }
 
 func (f *file) decode(r *blockReader, sealed []byte, position int64) ([]entry, error) {
-	plain, err := unsealBlock(sealed, seedAt(f.salt, position))
+	plain, err := r.unseal(sealed, seedAt(f.salt, position))
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +124,7 @@ func withPrefix(prefix []byte) scan {
 	return scan{from: key{name: prefix}, to: key{beyond, math.MaxUint64}}
 }
 
-// entries yields what s asks for, or ends with an error. An entry's name is valid until the next is yielded.
+// entries yields what s asks for, or ends with an error. An entry is valid until the next is yielded.
 func (f *file) entries(s scan) iter.Seq2[entry, error] {
 	return func(yield func(entry, error) bool) {
 		if f.levels == 0 || s.from.compare(s.to) >= 0 {
@@ -154,7 +165,9 @@ func (w walk) below(index []entry, level int, after *key) (more bool, err error)
 			return false, err
 		}
 		entries, err := w.decode(reader, run.bytes[at.from-run.from:at.to-run.from], at.from)
-		if err != nil {
+		if err != nil && w.salvaging {
+			continue
+		} else if err != nil {
 			return false, err
 		}
 		before := after

@@ -19,12 +19,10 @@ import (
 func asSSTable(c *Cut, to *objstorage.MemObj) {
 	w := sstable.NewWriter(to, sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev2, BlockSize: packLayout.dataBytes, IndexBlockSize: 1 << 20, Compression: sstable.SnappyCompression})
 	var k, value []byte
-	for _, g := range c.groups {
-		c.each(g, func(e record.Entry) {
-			k = binary.BigEndian.AppendUint64(append(append(k[:0], g.name...), 0), uint64(e.Offset))
-			value = append(append(value[:0], e.Record[0]), e.Record[1+len(g.name):]...)
-			must(0, w.Set(k, value))
-		})
+	for name, e := range c.sorted {
+		k = binary.BigEndian.AppendUint64(append(append(k[:0], name...), 0), uint64(e.Offset))
+		value = append(append(value[:0], e.Record[0]), e.Record[1+len(name):]...)
+		must(0, w.Set(k, value))
 	}
 	must(0, w.Close())
 }
@@ -54,7 +52,7 @@ func BenchmarkSSTable(b *testing.B) {
 			b.SetBytes(int64(c.Bytes))
 			for b.Loop() {
 				file.Abort() // This empties it, and keeps its memory.
-				asSSTable(must(NewCut(0, 0, c.Stretches, c.entries)), file)
+				asSSTable(must(NewCut(0, c.Stretches, c.entries)), file)
 			}
 			b.ReportMetric(float64(file.Size())/float64(c.Bytes), "bytes/byte")
 		})

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"iter"
@@ -8,8 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// An Extent says where one name's records are in one cut. Once retention has passed
-// them, a merge folds that name's extents into one.
+// An Extent says where one name's records are in one cut, or in several that overlap.
 //
 // In a table, its key is the name and the offset of its last record, and its value is
 // the length of its range, Records and Bytes, as uvarints.
@@ -23,21 +23,60 @@ func (x Extent) append(b []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(x.To-x.From)), x.Records), x.Bytes)
 }
 
-// join returns the extent that has x, which may be zero, and then later.
-func (x Extent) join(later Extent) Extent {
-	if x.Records > 0 {
-		later.From, later.Records, later.Bytes = x.From, x.Records+later.Records, x.Bytes+later.Bytes
+// join returns the extent that has x, which may be zero, and another. If they overlap, the same
+// records may be in both, so the counts are then the least that they can be.
+func (x Extent) join(other Extent) Extent {
+	if x.Records == 0 {
+		return other
 	}
-	return later
+	both := record.Range{From: min(x.From, other.From), To: max(x.To, other.To)}
+	if x.From < other.To && other.From < x.To {
+		return Extent{both, max(x.Records, other.Records), max(x.Bytes, other.Bytes)}
+	}
+	return Extent{both, x.Records + other.Records, x.Bytes + other.Bytes}
+}
+
+// WriteTable reads all of the pack, and writes its part of the directory.
+func (p *Pack) WriteTable(to io.Writer) error { return p.writeTable(to, tableLayout) }
+
+func (p *Pack) writeTable(to io.Writer, l layout) error {
+	w := tableWriter{fileWriter: fileWriter{layout: l, to: to, salt: p.Digest}}
+	last, changes := row{}, row{name: []byte{classAnyChange}}
+	for e, err := range p.file.entries(wholeFile(wholeReadBytes)) {
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(e.name, last.name) {
+			w.write(last)
+			last = row{name: append(last.name[:0], e.name...)}
+		}
+		x := Extent{record.Range{From: e.offset, To: e.offset + 1}, 1, uint64(len(e.name) + len(e.value))}
+		if last.Extent = last.join(x); bytes.HasPrefix(e.name, []byte{classChanges}) {
+			changes.Extent = changes.join(x)
+		}
+	}
+	w.write(last)
+	w.write(changes)
+	return w.finish(tableMagic, &Span{Shard: p.Shard, Range: p.Range()})
+}
+
+type tableWriter struct {
+	fileWriter
+	value []byte
+}
+
+// write leaves out an empty row, and one of a class that the directory doesn't have.
+func (w *tableWriter) write(r row) {
+	if r.Records > 0 && len(r.name) > 0 && r.name[0] != classOthers {
+		w.value = r.append(w.value[:0])
+		w.add(key{r.name, r.To - 1}, w.value, nil)
+	}
 }
 
 // A Span says which part of a shard's history a table covers.
 type Span struct {
 	Shard record.ShardID `cbor:"1,keyasint"`
-	// The table has the cuts from FirstCut up to, but not including, EndCut.
-	FirstCut uint64       `cbor:"2,keyasint"`
-	EndCut   uint64       `cbor:"3,keyasint"`
-	Range    record.Range `cbor:"4,keyasint"`
+	Range record.Range   `cbor:"4,keyasint"`
 }
 
 // A Table is an open part of a Directory. Its methods may be called from any goroutine.
@@ -52,7 +91,7 @@ func OpenTable(source io.ReaderAt, size int64) (t *Table, err error) {
 	if t.file, err = openFile(source, size, tableMagic, &t.Span); err != nil {
 		return nil, err
 	}
-	if t.FirstCut >= t.EndCut || t.Range.From >= t.Range.To {
+	if t.Range.From >= t.Range.To {
 		return nil, damaged("it covers nothing")
 	}
 	return t, nil

@@ -1,0 +1,307 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage/pack"
+)
+
+// The packer works in passes. A pass takes some closed log files, and moves all their records into packs, one shard after
+// another. The janitor then finds that those files are no longer needed. So the log's length is bounded however quiet a shard is.
+//
+// A log from before there were packs is only a long backlog, and a crash in the middle of a pass only repeats the rest of it.
+
+// DefaultPackAfter is the longest that a record waits to be packed, unless Options says otherwise.
+const DefaultPackAfter = 10 * time.Minute
+
+const (
+	// A pack with less than a smallShare of a pass is small, and may be written again with the records that follow it.
+	// That bounds the number of packs by their bytes, and not by the time for which they are retained.
+	smallShare = 512
+	// gatherPageBytes is how much is read from the log between rests.
+	gatherPageBytes = 128 << 10
+	// entryOverhead is what a record takes in memory beside its bytes, which matters if it is tiny.
+	entryOverhead = 40
+	// A pass that fails is tried again after retryTicks.
+	retryTicks = 25
+)
+
+// A packer belongs to its goroutine.
+type packer struct {
+	*Store
+	pace throttle
+	// closedAt has when each log file was first seen to be closed.
+	closedAt map[*file]time.Time
+}
+
+func (s *Store) runPacker() {
+	p := &packer{Store: s, pace: throttle{env: s.env}}
+	for rest := s.tick; s.sleep(rest) && s.failure() == nil; {
+		rest = s.tick
+		if floors := s.records.floors.Load(); floors != nil { // Until then, the janitor would delete no file.
+			p.closeOldFiles()
+			if files := p.choose(*floors); len(files) > 0 && !p.pass(files, *floors) {
+				rest *= retryTicks
+			}
+		}
+	}
+}
+
+// waited returns how long a file's first record has been on this disk.
+func (p *packer) waited(f *file) time.Duration {
+	if !f.created.IsZero() {
+		return time.Since(f.created)
+	}
+	return p.records.clock.since(f.number)
+}
+
+// isDue leaves half of the time for the pass itself.
+func (p *packer) isDue(f *file) bool { return p.waited(f) >= p.packAfter/2 }
+
+func (p *packer) closeOldFiles() {
+	for _, h := range p.records.heads() {
+		if f := h.active.Load(); f != nil && p.isDue(f) && !p.space.isFull() {
+			p.records.closeIfActive(f)
+		}
+	}
+}
+
+// room returns how much a pass may take, since its records are on the disk twice until it ends.
+func (p *packer) room() int64 {
+	free, err := p.dir.fs.GetDiskUsage(p.dir.path)
+	switch {
+	case p.space.isFull():
+		return 0
+	case err != nil:
+		return math.MaxInt64
+	}
+	return (int64(free.AvailBytes) - int64(reserveOf(free)*3/2)) / 2
+}
+
+// choose returns the files for a pass, if one is due. It takes the newest first: those are still
+// in the page cache, are searched most, and would stay longest. Retention works on the other end.
+func (p *packer) choose(floors []disk.Floor) (chosen []*file) {
+	l, closedAt := p.records, make(map[*file]time.Time)
+	var waiting []*file
+	var backlog int64
+	due := false
+	for _, f := range l.catalog.list() {
+		if l.isActive(f) {
+			continue
+		}
+		// Followers and watchers that are a little behind read the log more cheaply than a pack.
+		if closedAt[f] = cmp.Or(p.closedAt[f], time.Now()); time.Since(closedAt[f]) >= min(p.keepInLog, p.packAfter/8) && l.catalog.anySpan(f, l.needs(floors)) {
+			waiting, backlog, due = append(waiting, f), backlog+l.catalog.sizeOf(f), due || p.isDue(f)
+		}
+	}
+	p.closedAt, p.pace.hurried = closedAt, backlog > 2*p.passBytes
+	p.unpackedBytes.Store(uint64(backlog))
+	if !due && backlog < p.packAtBytes {
+		return nil
+	}
+	room, size := p.room(), int64(0)
+	for _, f := range slices.Backward(waiting) {
+		// A pack has one age, and goes only when all its records may.
+		if size += l.catalog.sizeOf(f); size > room || len(chosen) > 0 && chosen[0].number-f.number > micros(max(p.packAfter, DefaultPackAfter)) {
+			break
+		}
+		if chosen = append(chosen, f); size >= p.passBytes && backlog-size >= p.passBytes/4 {
+			break
+		}
+	}
+	return chosen
+}
+
+// needs returns whether a span of the log has records that are neither below their floor nor packed.
+func (l *recordLog) needs(floors []disk.Floor) func(record.ShardID, entry) bool {
+	return func(shard record.ShardID, e entry) bool {
+		return !floorOf(floors, shard).Above(e.epoch, e.end()) && !l.packs.hold(shard, e)
+	}
+}
+
+// pass packs some files, of which the first is the newest, and reports whether it has packed all of them.
+func (p *packer) pass(files []*file, floors []disk.Floor) (whole bool) {
+	l, needed := p.records, p.records.needs(floors)
+	spans := make(map[record.ShardID][]record.Stretch)
+	for _, f := range files {
+		if f.created.IsZero() || p.pace.hurried {
+			p.readIntoCache(f)
+		}
+		for shard, e := range l.catalog.spansOf(f) {
+			if needed(shard, e) {
+				spans[shard] = append(spans[shard], record.Stretch{Epoch: e.epoch, Range: e.offsets()})
+			}
+		}
+	}
+	written, ok := l.catalog.numberAfter(files[0].number)
+	if !ok {
+		written = l.clock.now()
+	}
+	if files[0].backfilled {
+		written = files[0].number // Repair goes backwards, so a file of its own begins with its newest records.
+	}
+	defer p.janitorWake.notify()
+	c, whole := cutter{packer: p, written: written}, true
+	for _, shard := range slices.Sorted(maps.Keys(spans)) {
+		whole = !p.space.isFull() && p.pace.rest() == nil && c.packShard(shard, spans[shard], floorOf(floors, shard)) && whole
+	}
+	return whole
+}
+
+// readIntoCache reads a file in order. Otherwise a cold one would be read a record at a time.
+func (p *packer) readIntoCache(f *file) {
+	r, size, err := p.records.dir.open(f.logName)
+	if err == nil { // Gathering meets any error again.
+		_, _ = io.CopyBuffer(&pacedWriter{to: io.Discard, pace: &p.pace}, io.NewSectionReader(r, 0, size), make([]byte, min(size+1, flushBytes)))
+		r.Close()
+	}
+}
+
+// A cutter makes the packs of one pass, and keeps its buffers for that long.
+type cutter struct {
+	*packer
+	written uint64
+	file    bytes.Buffer
+
+	// The cut that is being gathered.
+	stretches []record.Stretch
+	entries   []record.Entry
+	bytes     int64
+}
+
+func (c *cutter) packShard(shard record.ShardID, spans []record.Stretch, floor disk.Floor) (whole bool) {
+	packs := c.records.packs
+	var unpacked []record.Stretch
+	for _, s := range unionOf(spans) {
+		for _, r := range packs.held(shard, s.Epoch).Gaps(s.Range) {
+			unpacked = append(unpacked, record.Stretch{Epoch: s.Epoch, Range: r})
+		}
+	}
+	defer c.reset()
+	for _, s := range unpacked {
+		// A pack has each offset once, and a closed epoch's last records may have the next one's offsets.
+		if n := len(c.stretches); n > 0 && s.Range.From < c.stretches[n-1].Range.To && !c.finish(shard, floor) {
+			return false
+		}
+		q := record.Query{Shard: shard, MaxRecords: gatherPageBytes / entryOverhead, MaxBytes: int(min(gatherPageBytes, c.packBytes))}.In(s)
+		for q.Range.From < q.Range.To {
+			page := c.records.readFor(q, search{unmapped: true})
+			if page.Next == q.Start() || c.pace.rest() != nil {
+				return false // The records were dropped or found damaged. The next pass sees what is left.
+			}
+			c.stretches = record.AppendStretch(c.stretches, record.Stretch{Epoch: s.Epoch, Range: record.Range{From: q.Start(), To: page.Next}})
+			c.entries, c.bytes = append(c.entries, page.Entries...), c.bytes+int64(page.Bytes+entryOverhead*len(page.Entries))
+			if q = q.Rest(page.Next); c.bytes >= c.packBytes && !c.finish(shard, floor) {
+				return false
+			}
+		}
+	}
+	return len(c.entries) == 0 || c.finish(shard, floor)
+}
+
+// unionOf returns what any of some stretches has, in order.
+func unionOf(stretches []record.Stretch) (union []record.Stretch) {
+	slices.SortFunc(stretches, func(a, b record.Stretch) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Range.From, b.Range.From))
+	})
+	for _, s := range stretches {
+		if n := len(union) - 1; n >= 0 && union[n].Epoch == s.Epoch && s.Range.From <= union[n].Range.To {
+			union[n].Range.To = max(union[n].Range.To, s.Range.To)
+		} else {
+			union = append(union, s)
+		}
+	}
+	return union
+}
+
+func (c *cutter) reset() {
+	clear(c.entries)
+	c.stretches, c.entries, c.bytes = nil, c.entries[:0], 0
+	c.file.Reset()
+}
+
+// finish makes a pack of what has been gathered, and reports whether it has.
+func (c *cutter) finish(shard record.ShardID, floor disk.Floor) bool {
+	defer c.reset()
+	packs, fresh := c.records.packs, c.bytes-int64(entryOverhead*len(c.entries))
+	absorbed := c.absorb(shard, floor)
+	contents, err := c.encode(shard)
+	if err == nil {
+		err = packs.store(contents, c.file.Bytes(), c.written, &c.pace)
+	}
+	if !packs.tolerate(err) {
+		return false
+	}
+	c.packedBytes.Add(uint64(fresh))
+	packs.retire(absorbed)
+	return true
+}
+
+// absorb adds to the cut the small packs just before it, and returns them. It takes one only if the cut has
+// at least half as much, or if it is tiny, so that a record is written again only a few times. One that
+// retention has reached is left alone, or a quiet shard's oldest records would never leave the disk.
+func (c *cutter) absorb(shard record.ShardID, floor disk.Floor) (absorbed []packInfo) {
+	packs, small := c.records.packs, c.passBytes/smallShare
+	for c.bytes < c.packBytes {
+		start := position{c.stretches[0].Epoch, c.stretches[0].Range.From}
+		before, ok := packs.before(shard, start)
+		size := int64(before.recordBytes)
+		if !ok || before.damaged || before.end.offset != start.offset || before.end.epoch > start.epoch ||
+			size >= small || size > max(2*c.bytes, small/32) || floor.Above(before.first.epoch, before.first.offset+1) {
+			break
+		}
+		opened, err := packs.openFile(before)
+		if err != nil {
+			break // The scrub or a read will see to it.
+		}
+		entries, err := opened.Entries()
+		if err != nil {
+			break
+		}
+		c.stretches = unionOf(slices.Concat(opened.Stretches, c.stretches))
+		c.entries, c.bytes = slices.Insert(c.entries, 0, entries...), c.bytes+size+int64(entryOverhead*len(entries))
+		absorbed = append(absorbed, before)
+	}
+	return absorbed
+}
+
+// before returns the pack with the last stretch that begins before a position.
+func (p *packs) before(shard record.ShardID, at position) (info packInfo, ok bool) {
+	p.inspect(shard, func(s *shardPacks) {
+		if i := s.stretches.from(at); i > 0 {
+			info, ok = *s.info(s.stretches.entries.at(i - 1).pack()), true
+		}
+	})
+	return info, ok
+}
+
+// encode puts the cut's pack in c.file. The log's copy is about to go, so it decodes every record again and compares it.
+func (c *cutter) encode(shard record.ShardID) (pack.Contents, error) {
+	cut, err := pack.NewCut(shard, c.stretches, c.entries)
+	if err != nil {
+		return pack.Contents{}, err
+	}
+	if uint64(len(c.entries)) != countOf(c.stretches) {
+		panic("storage: a cut lacks some records of its stretches")
+	}
+	if err := cut.WritePack(&pacedWriter{to: &c.file, pace: &c.pace}); err != nil {
+		return pack.Contents{}, err
+	}
+	opened, err := pack.OpenPack(pack.Bytes(c.file.Bytes()), int64(c.file.Len()))
+	if err == nil {
+		err = cut.Verify(opened)
+	}
+	if err != nil {
+		return pack.Contents{}, fmt.Errorf("%w: %v", errReadBack, err)
+	}
+	return cut.Contents, nil
+}

@@ -1,0 +1,112 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/tideline/internal/server/storage/logfile"
+)
+
+const (
+	// Background work rests after each workSlice, so that it never keeps a core from the node's turns for longer.
+	workSlice = time.Millisecond
+	// flushBytes is how much a large file may have that is not on its way to the device. The
+	// log's syncs wait behind whatever is flushed, so megabytes at once would delay appends.
+	flushBytes = 512 << 10
+)
+
+var errClosing = errors.New("the store is closing")
+
+// A throttle holds one goroutine's background work to about half of its time.
+type throttle struct {
+	env *env
+	// hurried has it only yield, for work that is falling behind.
+	hurried bool
+	// finishes has it go on while the Store is closing.
+	finishes bool
+	wokeAt   time.Time
+}
+
+// rest is called between small steps. It fails once the Store is closing or has failed.
+func (t *throttle) rest() error {
+	if time.Since(t.wokeAt) >= workSlice {
+		if t.hurried {
+			runtime.Gosched()
+		} else {
+			time.Sleep(workSlice)
+		}
+		t.wokeAt = time.Now()
+	}
+	if t.env.isClosing() && !t.finishes {
+		return errClosing
+	}
+	return t.env.failure()
+}
+
+// A pacedWriter rests between pieces. If it has a file, it sends each piece on to the device.
+type pacedWriter struct {
+	to               io.Writer
+	file             vfs.File
+	pace             *throttle
+	written, flushed int64
+}
+
+func (w *pacedWriter) Write(b []byte) (int, error) {
+	for piece := range slices.Chunk(b, flushBytes) {
+		if err := w.pace.rest(); err != nil {
+			return 0, err
+		}
+		if _, err := w.to.Write(piece); err != nil {
+			return 0, err
+		}
+		if w.written += int64(len(piece)); w.file != nil && w.written-w.flushed >= flushBytes {
+			if _, err := w.file.SyncTo(w.written); err != nil {
+				return 0, err
+			}
+			w.flushed = w.written
+		}
+	}
+	return len(b), nil
+}
+
+// writePaced makes a file and syncs its contents, but not its name. After a failure there is no such file.
+func (d directory) writePaced(name string, pace *throttle, write func(io.Writer) error) (size int64, err error) {
+	f, err := d.fs.Create(d.join(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	w := &pacedWriter{to: f, file: f, pace: pace}
+	if err = write(w); err == nil {
+		err = f.SyncData()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return 0, errors.Join(err, d.remove(name))
+	}
+	return w.written, nil
+}
+
+// writeLarge is writePaced for contents that are in memory.
+func (d directory) writeLarge(name string, contents []byte, pace *throttle) error {
+	_, err := d.writePaced(name, pace, func(to io.Writer) error {
+		_, err := to.Write(contents)
+		return err
+	})
+	return err
+}
+
+// compare fails unless a file has just these bytes.
+func (d directory) compare(name string, want []byte) error {
+	reader := fileReaders.Get().(*fileReader)
+	defer fileReaders.Put(reader)
+	got, err := reader.readWhole(d, name)
+	if err == nil && !bytes.Equal(got, want) {
+		return logfile.ErrDamaged
+	}
+	return err
+}
