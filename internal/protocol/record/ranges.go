@@ -9,7 +9,9 @@ import (
 type Range struct{ From, To Offset }
 
 // Within returns the part of r that is in bounds. If there is none, its From is at or above its To.
-func (r Range) Within(bounds Range) Range { return Range{max(r.From, bounds.From), min(r.To, bounds.To)} }
+func (r Range) Within(bounds Range) Range {
+	return Range{max(r.From, bounds.From), min(r.To, bounds.To)}
+}
 
 // Ranges is a set of offsets: sorted, non-empty ranges that don't touch.
 type Ranges []Range
