@@ -49,12 +49,17 @@ type Detector struct {
 	partnersIn *shardmap.Map
 
 	clock, lastBeat, lossesAt time.Duration
-	// lastTick and awakeSince are on the host's clock.
-	lastTick, awakeSince time.Duration
+	// lastTick, watchedAt and awakeSince are on the host's clock.
+	lastTick, watchedAt, awakeSince time.Duration
 	// timeout is how late a near node may be, and allowed how long it may be silent, as of the last tick.
 	timeout, allowed time.Duration
-	load             health.Load
-	queueing         Queueing
+	// cautious is set while a false alarm is too likely or too dear for a gap in a stream to raise one.
+	cautious bool
+	gaps     health.Gaps
+	// This node streams until streamUntil. The rush after the last change in a member's health ends at steadyAt.
+	streamUntil, steadyAt time.Duration
+	load                  health.Load
+	queueing              Queueing
 	// queuedAtBeat is set if the last heartbeat may have told of a queue, so that the next must soon say how it has fared.
 	queuedAtBeat bool
 	// inTurns is what InTurns returned at the last tick.
@@ -97,8 +102,9 @@ type state struct {
 	// owed is set if the node should get the next heartbeat, even though it is far.
 	owed bool
 
-	work  work
-	lanes lanes
+	stream stream
+	work   work
+	lanes  lanes
 	// outflow is as of the last look for losses.
 	outflow peer.Outflow
 	// These are as in the view of the last tick.
@@ -139,6 +145,7 @@ func (d *Detector) Tick() {
 	step := min(elapsed, timing.LongestTick)
 	d.clock, d.lastTick = d.clock+step, now
 	d.noteLate(d.state(d.host.ID()), elapsed-timing.Tick)
+	d.gaps.Fade(step)
 	d.measureLoad(elapsed)
 	d.testDisk(now)
 
@@ -161,13 +168,14 @@ func (d *Detector) Tick() {
 	if patience := d.longestPatience(); patience > allowed && !d.View().HasRoom() {
 		allowed = patience
 	}
+	d.cautious = d.longestPatience() > d.Suspicion && !d.View().HasRoom()
 	if d.deaf() {
 		allowed = max(allowed, health.OneLate*d.Suspicion)
 	}
 	d.allowed = allowed
 	for _, member := range d.host.Map.Members {
 		if member.ID != d.host.ID() && d.overdue(member.ID, allowed) {
-			d.suspect(member, "silent")
+			d.suspect(member, "silent", allowed)
 		}
 	}
 	d.outdated = true
@@ -305,15 +313,15 @@ func (d *Detector) AwakeSince() time.Duration { return d.awakeSince }
 // Disconnected suspects the member at addr without waiting.
 func (d *Detector) Disconnected(addr string) {
 	if member, ok := d.host.Map.MemberAt(addr); ok && member.ID != d.host.ID() {
-		d.suspect(member, "disconnected")
+		d.suspect(member, "disconnected", 0)
 	}
 }
 
-func (d *Detector) suspect(member shardmap.Member, why string) {
+func (d *Detector) suspect(member shardmap.Member, why string, timeout time.Duration) {
 	if s := d.state(member.ID); !s.suspected {
 		s.suspected, d.news = true, true
 		d.noteChange()
-		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why, "silence", d.clock-s.heard, "timeout", d.allowed)
+		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why, "silence", s.stream.gap, "timeout", timeout)
 	}
 }
 

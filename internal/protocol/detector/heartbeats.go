@@ -30,12 +30,13 @@ func (d *Detector) Beat(health peer.Health) {
 		period = min(period, timing.QueueSample) // A long Suspicion must not slow flow control down.
 	}
 	if !d.news && d.clock-d.lastBeat < period {
+		d.fillGaps()
 		return
 	}
 	d.news, d.lastBeat, d.queuedAtBeat = false, d.clock, d.queueing.Longest >= timing.BackgroundDelay/2
 	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: health, DiskClock: d.host.Disk.Clock()}
 	beat.Syncing, beat.Paused = d.load.Syncing(), time.Duration(d.state(d.host.ID()).jitter)
-	beat.Use = float32(d.load.Use())
+	beat.Use, beat.Streaming = float32(d.load.Use()), d.clock < d.streamUntil
 	beat.Unheard, beat.Slow = d.suspects(), d.latePartners()
 	beat.Stopped = slices.DeleteFunc(d.suspects(), func(id shardmap.NodeID) bool { return !d.state(id).stopped })
 	// Far nodes must hear of a stop too, or they would hold the leases that fall silent with it.
@@ -49,7 +50,7 @@ func (d *Detector) Beat(health peer.Health) {
 		}
 		personal := beat
 		personal.Echo, personal.Far = peer.Echo{Boot: s.boot, Sequence: s.beat.Sequence}, s.far
-		personal.DeadLanes = s.lanes.dead
+		personal.DeadLanes, personal.Streaming = s.lanes.dead, beat.Streaming && d.isPartner(member.ID)
 		if d.isPartner(member.ID) {
 			personal.Queueing, personal.Ping = s.queueing().Truncate(timing.BackgroundDelay/2), d.ping(s)
 			personal.Packets = s.packets()
@@ -87,7 +88,7 @@ func (d *Detector) hear(s *state) {
 	if d.beatsFast(s) {
 		s.patience.Learn(d.clock-s.heard, d.Suspicion)
 	}
-	s.heard = d.clock
+	s.heard, s.stream.arrived = d.clock, true
 }
 
 func sameNodes(a, b []peer.Lateness) bool {
@@ -121,7 +122,7 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 		d.host.Log.Info("heard a suspected node", "peer", from.Addr, "restarted", restarted, "silence", d.clock-s.heard)
 	}
 	if restarted {
-		s.heard = d.clock // The time that it was down for was no stall.
+		s.heard, s.stream = d.clock, stream{} // The time that it was down for was no stall.
 	}
 	if s.suspected || restarted {
 		s.owed, d.news = true, true

@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // This file publishes the observations as a health.View, and logs what changes in it.
@@ -68,7 +69,7 @@ func (d *Detector) record(step time.Duration) {
 		m := &view.Members[i]
 		s := d.state(m.ID)
 		if m.Fault != s.fault || m.Relieved != s.relieved {
-			d.changed = true
+			d.changed, d.steadyAt = true, d.clock+timing.Rush
 			d.logChange(m, s)
 		}
 		s.fault, s.relieved, s.wellFor, s.faultFor = m.Fault, m.Relieved, m.WellFor+step, s.faultFor+step

@@ -207,6 +207,10 @@ func (n *Node) Disconnected(addr string) {
 // batched. It ends a turn, and returns when the next is due, inputs or not.
 func (n *Node) Flush() (next time.Duration) {
 	now := n.host.Now()
+	var watchAt time.Duration
+	if n.log != nil {
+		watchAt = n.detector.Watch(now)
+	}
 	// A failover is several steps of news, and none should wait for the next tick.
 	if since := now - n.lastTick; since >= timing.Tick || (n.log != nil && n.detector.Pending() && since >= timing.NewsTick) {
 		n.tick(now)
@@ -219,6 +223,7 @@ func (n *Node) Flush() (next time.Duration) {
 	if n.log != nil && n.detector.Pending() {
 		next = n.lastTick + timing.NewsTick
 	}
+	next = min(next, cmp.Or(watchAt, next))
 	next = min(next, cmp.Or(n.grantCredit(now), next))
 	next = min(next, cmp.Or(n.watches.Flush(now, n.waited.lately), next))
 	for {

@@ -113,6 +113,7 @@ func (n *Node) grantCredit(now time.Duration) time.Duration {
 func (s *Session) noteAppend(cost int) {
 	n, c := s.node, &s.credits
 	gate := &n.rationing.gate
+	n.detector.NoteAppend()
 	if c.appendedAt = n.lastTick; !gate.Rationing() {
 		gate.Took(cost, false)
 		return

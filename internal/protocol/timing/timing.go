@@ -39,10 +39,18 @@ const (
 	Suspicion = 60 * time.Millisecond
 	// JitterMemory is how long a delay takes to fade to about a third.
 	JitterMemory = 10 * time.Second
+	// GapMemory is the same for a gap in a partner's stream of envelopes.
+	GapMemory = time.Minute
 	// StallMemory is the same for a stall that was long enough to raise a false alarm.
 	StallMemory = 20 * time.Minute
 	// TypicalMemory is the same for the mean delay of a node's work.
 	TypicalMemory = time.Second
+	// StreamFor is how long after its last append a node keeps up that stream. See detector/streams.go.
+	StreamFor = time.Second
+	// LearnGaps is how much of such streams a node must have watched before it judges by their gaps.
+	LearnGaps = 5 * time.Second
+	// Rush is how long after a change in some member's health it doesn't judge by them.
+	Rush = time.Second
 	// SlowAfter is how long a node's work must be late before the node counts as slow.
 	SlowAfter = 300 * time.Millisecond
 	// SilentLane is how far beyond the timeout a node that is heard may send no heartbeat. It

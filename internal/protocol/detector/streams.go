@@ -1,0 +1,78 @@
+package detector
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// Heartbeats are too far apart to show a failure within a few tens of milliseconds, and more of
+// them would make an idle cluster expensive. But a node that takes appends sends its partners records
+// all the time. Such a node says in its heartbeats that it is streaming, and fills each gap with an
+// empty envelope. Its partners suspect it as soon as a gap is clearly longer than those that they have seen.
+
+// stream is what has lately arrived from one node, on any lane.
+type stream struct {
+	// arrived is set if an envelope has come since the last call of Watch.
+	arrived bool
+	// gap is how long this node has listened since the last one.
+	gap time.Duration
+	// timed is set if that gap began while the node was streaming and the cluster was steady.
+	timed bool
+}
+
+// NoteAppend says that a client has sent an append, which makes this node stream for a while.
+func (d *Detector) NoteAppend() { d.streamUntil = d.clock + timing.StreamFor }
+
+// fillGaps sends an empty envelope to each partner, in a tick that has no heartbeat.
+func (d *Detector) fillGaps() {
+	if !d.own.Streaming {
+		return
+	}
+	for _, member := range d.host.Map.Members {
+		if member.ID != d.host.ID() && d.isPartner(member.ID) {
+			d.host.To(member.Addr, peer.Control)
+		}
+	}
+}
+
+// Watch times the gaps in the partners' streams. It is called in every turn, after the
+// inputs, and returns when a gap will be too long if nothing arrives, or 0.
+func (d *Detector) Watch(now time.Duration) (next time.Duration) {
+	// While this node was late it wasn't listening, and that is no fault of the others.
+	step := min(now-d.watchedAt, timing.Tick)
+	d.watchedAt = now
+	shortest := timing.Forever
+	for _, member := range d.host.Map.Members {
+		if member.ID == d.host.ID() {
+			continue
+		}
+		s := d.state(member.ID)
+		s.stream.gap += step
+		if s.stream.arrived {
+			if s.stream.timed {
+				d.gaps.Note(s.stream.gap, d.Suspicion)
+			}
+			// The rush after a failover makes long turns. An alarm then would only add to them.
+			s.stream = stream{timed: s.beat.Streaming && d.clock >= d.steadyAt}
+		}
+		shortest = min(shortest, s.stream.gap)
+	}
+
+	timeout := d.gaps.Timeout(d.Suspicion)
+	for _, member := range d.host.Map.Members {
+		s := d.state(member.ID)
+		if !s.stream.timed || s.suspected || d.cautious || timeout >= d.Suspicion || s.patience.WithRoom() > d.Suspicion {
+			continue
+		}
+		if left := timeout - s.stream.gap; left > 0 {
+			if next == 0 || now+left < next {
+				next = now + left
+			}
+		} else if s.stream.gap-shortest >= timeout/2 { // If nobody is heard, this node's own reading may have stalled.
+			d.suspect(member, "its stream has stopped", timeout)
+		}
+	}
+	return next
+}
