@@ -39,6 +39,16 @@ func (b *Balancer) restart(now time.Duration, shards int) {
 	b.since, b.requests, b.measured = now, make([]uint64, shards), make([]time.Duration, shards)
 }
 
+// carryOver begins another window in which the loads so far count half. If each window
+// were judged alone, chance would sooner or later make an even load look uneven.
+func (b *Balancer) carryOver(now time.Duration) {
+	b.since = now
+	for shard := range b.requests {
+		b.requests[shard] /= 2
+		b.measured[shard] /= 2
+	}
+}
+
 // Add takes a writer's report.
 func (b *Balancer) Add(report peer.LoadReport) {
 	for _, load := range report.Shards {
@@ -63,8 +73,8 @@ func (b *Balancer) Plan(now time.Duration, m *shardmap.Map, overloaded bool) []s
 	if now-b.since < window {
 		return nil
 	}
-	defer b.restart(now, len(m.Shards))
 	if slices.Min(b.measured) == 0 {
+		b.restart(now, len(m.Shards))
 		return nil // Some shard had no writer, so its load is not known.
 	}
 	loads := make([]float64, len(m.Shards))
@@ -72,12 +82,15 @@ func (b *Balancer) Plan(now time.Duration, m *shardmap.Map, overloaded bool) []s
 		loads[shard] = float64(b.requests[shard]) / b.measured[shard].Seconds()
 	}
 	plan := Balance(m, loads)
-	switch {
-	case !movesWriter(m, plan):
+	if !movesWriter(m, plan) {
 		b.doublings = max(b.doublings-1, 0)
-	case window < timing.LongestLoadWindow:
+		b.carryOver(now)
+		return plan
+	}
+	if window < timing.LongestLoadWindow {
 		b.doublings++
 	}
+	b.restart(now, len(m.Shards))
 	return plan
 }
 
