@@ -2,6 +2,7 @@ package flow
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/harborline/tideline/internal/access"
@@ -45,17 +46,22 @@ type Want struct {
 	Grant func(cost int)
 
 	line *line
+	// due is the line's round in which it would be served if all wants were granted a byte at a time.
+	due int
 }
 
 // Waiting reports whether the want is in line.
 func (w *Want) Waiting() bool { return w.line != nil }
 
-// A line has a tenant's wants, oldest first. The tenant that has been granted least goes next, so
+// A line has a tenant's wants, in the order of fair queueing by bytes: a small append doesn't wait
+// for a whole batch of every other session. The tenant that has been granted least goes next, so
 // one with many sessions gets no more than another.
 type line struct {
 	tenant  access.Tenant
 	wants   []*Want
 	granted int
+	// round is how much each want would have been granted, had they shared every grant equally.
+	round int
 }
 
 // Rationing reports whether clients need credit.
@@ -153,7 +159,9 @@ func (g *Gate) Join(tenant access.Tenant, w *Want) {
 		i, g.lines = len(g.lines), append(g.lines, l)
 	}
 	w.line = g.lines[i]
-	w.line.wants = append(w.line.wants, w)
+	w.due = w.line.round + max(w.Least, leastGrant)
+	place := sort.Search(len(w.line.wants), func(i int) bool { return w.line.wants[i].due > w.due })
+	w.line.wants = slices.Insert(w.line.wants, place, w)
 	g.waiting++
 }
 
@@ -193,6 +201,7 @@ func (g *Gate) Serve(now time.Duration) {
 		w := l.wants[0]
 		share := min(max(int(rate*timing.GrantSpan.Seconds())/g.waiting, leastGrant), mostGrant)
 		cost := max(min(share, w.Most), w.Least)
+		l.round += cost / len(l.wants)
 		g.Withdraw(w)
 		g.saved, l.granted = g.saved-float64(cost), l.granted+cost
 		w.Grant(cost)

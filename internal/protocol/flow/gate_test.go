@@ -130,6 +130,20 @@ func TestSessionsAndTenantsGetEqualShares(t *testing.T) {
 	}
 }
 
+func TestASmallWantPassesLargeOnesAndStarvesNone(t *testing.T) {
+	const batch, batches = 1 << 20, 20
+	b := overloaded(t, 1e7)
+	var served, servedBeforeSmall int
+	for range batches {
+		b.Join(access.NoTenant, &Want{Least: batch, Most: batch, Grant: func(cost int) { served++; b.take(cost) }})
+	}
+	b.Join(access.NoTenant, &Want{Least: 1, Most: 1, Grant: func(int) { servedBeforeSmall = served }})
+	b.join(access.NoTenant)
+	if b.run(10 * time.Second); servedBeforeSmall > 1 || served < batches {
+		t.Errorf("the small want waited for %d large ones, and %d of %d were served in the end", servedBeforeSmall, served, batches)
+	}
+}
+
 func TestAWindowFollowsWhatIsAcknowledged(t *testing.T) {
 	const rate = 20e6
 	var w Window
