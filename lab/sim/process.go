@@ -31,6 +31,8 @@ type process struct {
 	// sealedFull has each shard's latest epoch that it was asked to seal while its disk was full.
 	sealedFull map[record.ShardID]record.Epoch
 
+	keepalives peer.Keepalives
+
 	leaving bool
 	paused  bool
 	waiting []func() // Inputs that came during a pause.
@@ -134,6 +136,21 @@ func (p *process) send(addr string, lane peer.Lane, e *peer.Envelope) {
 	}
 	p.noteAssurances(addr, e)
 	p.cluster.send(p.machine, addr, lane, e)
+	if p.keepalives.Note(p.cluster.Now(), addr, e) {
+		p.keepAlive()
+	}
+}
+
+// keepAlive stands for the server's goroutine that sends keepalives. It runs during a long turn, but not in a pause.
+func (p *process) keepAlive() {
+	next := p.keepalives.Send(p.cluster.Now(), func(addr string, e *peer.Envelope) {
+		if p.alive() && !p.paused {
+			p.cluster.send(p.machine, addr, peer.Control, e)
+		}
+	})
+	if next != 0 {
+		p.cluster.time.At(next, p.keepAlive)
+	}
 }
 
 // inflow returns the count of what has come on a lane from a machine.

@@ -28,6 +28,8 @@ import (
 type Config struct {
 	// Suspicion is the shortest silence after which a node is suspected.
 	Suspicion time.Duration
+	// Streams lets a node that takes appends be suspected sooner than that. See streams.go.
+	Streams bool
 	// ClientLag returns how long clients' requests are waiting to be read.
 	ClientLag func() time.Duration
 	// InTurns returns the total time that the node's turns have taken.

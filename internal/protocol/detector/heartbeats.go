@@ -30,7 +30,6 @@ func (d *Detector) Beat(health peer.Health) {
 		period = min(period, timing.QueueSample) // A long Suspicion must not slow flow control down.
 	}
 	if !d.news && d.clock-d.lastBeat < period {
-		d.fillGaps()
 		return
 	}
 	d.news, d.lastBeat, d.queuedAtBeat = false, d.clock, d.queueing.Longest >= timing.BackgroundDelay/2

@@ -3,14 +3,13 @@ package detector
 import (
 	"time"
 
-	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Heartbeats are too far apart to show a failure within a few tens of milliseconds, and more of
 // them would make an idle cluster expensive. But a node that takes appends sends its partners records
-// all the time. Such a node says in its heartbeats that it is streaming, and fills each gap with an
-// empty envelope. Its partners suspect it as soon as a gap is clearly longer than those that they have seen.
+// all the time. Such a node says in its heartbeats that it is streaming, and fills the gaps with keepalives
+// (peer/keepalive.go). Its partners suspect it as soon as a gap is clearly longer than those that they have seen.
 
 // stream is what has lately arrived from one node, on any lane.
 type stream struct {
@@ -23,17 +22,9 @@ type stream struct {
 }
 
 // NoteAppend says that a client has sent an append, which makes this node stream for a while.
-func (d *Detector) NoteAppend() { d.streamUntil = d.clock + timing.StreamFor }
-
-// fillGaps sends an empty envelope to each partner, in a tick that has no heartbeat.
-func (d *Detector) fillGaps() {
-	if !d.own.Streaming {
-		return
-	}
-	for _, member := range d.host.Map.Members {
-		if member.ID != d.host.ID() && d.isPartner(member.ID) {
-			d.host.To(member.Addr, peer.Control)
-		}
+func (d *Detector) NoteAppend() {
+	if d.Streams {
+		d.streamUntil = d.clock + timing.StreamFor
 	}
 }
 
@@ -52,7 +43,7 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 		s.stream.gap += step
 		if s.stream.arrived {
 			if s.stream.timed {
-				d.gaps.Note(s.stream.gap, d.Suspicion)
+				d.gaps.Note(s.stream.gap)
 			}
 			// The rush after a failover makes long turns. An alarm then would only add to them.
 			s.stream = stream{timed: s.beat.Streaming && d.clock >= d.steadyAt}
@@ -60,10 +51,13 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 		shortest = min(shortest, s.stream.gap)
 	}
 
-	timeout := d.gaps.Timeout(d.Suspicion)
+	timeout, known := d.gaps.Timeout()
+	if !known || !d.Streams || d.cautious {
+		return 0
+	}
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)
-		if !s.stream.timed || s.suspected || d.cautious || timeout >= d.Suspicion || s.patience.WithRoom() > d.Suspicion {
+		if !s.stream.timed || s.suspected || s.patience.WithRoom() > d.Suspicion {
 			continue
 		}
 		if left := timeout - s.stream.gap; left > 0 {

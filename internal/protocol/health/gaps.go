@@ -15,9 +15,9 @@ type Gaps struct {
 	watched time.Duration
 }
 
-// Note takes a gap that has ended. One beyond suspicion is a stall, for which see Patience.
-func (g *Gaps) Note(gap, suspicion time.Duration) {
-	if gap <= suspicion {
+// Note takes a gap that has ended. One beyond timing.Suspicion is a stall, for which see Patience.
+func (g *Gaps) Note(gap time.Duration) {
+	if gap <= timing.Suspicion {
 		g.longest, g.watched = max(g.longest, gap), min(g.watched+gap, timing.LearnGaps)
 	}
 }
@@ -25,10 +25,9 @@ func (g *Gaps) Note(gap, suspicion time.Duration) {
 // Fade lets time pass.
 func (g *Gaps) Fade(step time.Duration) { g.longest = follow(g.longest, 0, step, timing.GapMemory) }
 
-// Timeout returns the gap after which a node is suspected: between a third of suspicion and all of it.
-func (g *Gaps) Timeout(suspicion time.Duration) time.Duration {
-	if g.watched < timing.LearnGaps {
-		return suspicion
-	}
-	return min(max(g.longest+suspicion/4, suspicion/3), suspicion)
+// Timeout returns the gap after which a node is suspected. There is none until enough has been
+// seen, nor where gaps are so long that the heartbeats' timeout does as well.
+func (g *Gaps) Timeout() (timeout time.Duration, ok bool) {
+	timeout = max(g.longest, timing.KeepaliveGap) + timing.GapMargin
+	return timeout, g.watched == timing.LearnGaps && timeout < timing.Suspicion
 }

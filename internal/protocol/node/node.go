@@ -124,7 +124,7 @@ func New(given Config, w World) *Node {
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	w.Disk.NoteBoot(uint64(n.host.From.Boot))
-	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
+	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, Streams: given.Tuning.Suspicion == 0, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
 	n.doubts.roll = silence.NewRoll(n.host, n.detector, c.Tuning.AwayAfter, c.Tuning.Suspicion)
 	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
 	n.watches = watch.New(n.host.Count)

@@ -28,7 +28,7 @@ type Heartbeat struct {
 	Stopped []shardmap.NodeID `cbor:"56,keyasint,omitempty"`
 	// Far means that the sender can do with few heartbeats from the receiver.
 	Far bool `cbor:"6,keyasint,omitempty"`
-	// Streaming promises the receiver an envelope in every tick, until a heartbeat says otherwise.
+	// Streaming promises the receiver a steady stream of envelopes, until a heartbeat says otherwise. See Keepalives.
 	Streaming bool `cbor:"20,keyasint,omitempty"`
 	// Slow is the partners whose work the sender finds slow.
 	Slow []Lateness `cbor:"7,keyasint,omitempty"`

@@ -47,6 +47,11 @@ const (
 	TypicalMemory = time.Second
 	// StreamFor is how long after its last append a node keeps up that stream. See detector/streams.go.
 	StreamFor = time.Second
+	// KeepaliveGap is the longest gap that it leaves in the stream. Keepalives go on for KeepaliveFor after its last heartbeat.
+	KeepaliveGap = 8 * time.Millisecond
+	KeepaliveFor = 100 * time.Millisecond
+	// GapMargin is how much longer than any recent gap one must be to raise an alarm.
+	GapMargin = 12 * time.Millisecond
 	// LearnGaps is how much of such streams a node must have watched before it judges by their gaps.
 	LearnGaps = 5 * time.Second
 	// Rush is how long after a change in some member's health it doesn't judge by them.

@@ -92,6 +92,22 @@ func (c *Conn) Send(m Message, size int) { c.set.sent = append(c.set.sent, c.let
 // SendNow is Send for any goroutine.
 func (c *Conn) SendNow(m Message, size int) { c.set.postNow(c.letter(m, size)) }
 
+// Interject writes a small message from the caller's goroutine, ahead of any that are queued.
+// It drops the message if the socket has no room.
+func (c *Conn) Interject(m Message) {
+	var err error
+	c.io.Lock()
+	if !c.closed && !c.socket.full() {
+		if _, err = c.stream.Write(frame.Append(nil, m.Encode)); err == nil && c.socket.full() {
+			err = c.awaitRoom(true)
+		}
+	}
+	c.io.Unlock()
+	if err != nil {
+		c.Close(err)
+	}
+}
+
 // letter counts a message as unsent, or drops it if too much is. The empty letter then closes the connection.
 func (c *Conn) letter(m Message, bytes int) letter {
 	// Only the backlog counts, so that one answer of any size gets through.

@@ -43,6 +43,8 @@ type Peers struct {
 	closing chan struct{}
 	running sync.WaitGroup
 
+	keepalives keepalives
+
 	mu    sync.Mutex
 	links map[linkID]*link
 	// inflows has each lane from each address, while it has a connection.
@@ -53,12 +55,17 @@ type Peers struct {
 func NewPeers(config PeersConfig) *Peers {
 	p := &Peers{config: config, closing: make(chan struct{}), links: make(map[linkID]*link), inflows: make(map[linkID]*inflow)}
 	p.ctx, p.abort = context.WithCancel(context.Background())
+	p.keepalives.born, p.keepalives.wanted = time.Now(), make(chan struct{}, 1)
+	p.running.Go(p.keepAlive)
 	return p
 }
 
 // Send queues e for addr, or drops it if the queue is full. It never blocks. It is
 // for the node's turns, and must not be called once Close has been.
 func (p *Peers) Send(addr string, lane peer.Lane, e *peer.Envelope) {
+	if e.Heartbeat != nil {
+		p.keepalives.note(addr, e)
+	}
 	id := linkID{addr, lane}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -3,6 +3,8 @@ package sweep
 import (
 	"testing"
 	"time"
+
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // "make sweep" and "make sim-noisy" judge the rule. These only keep the harness working.
@@ -20,7 +22,7 @@ func TestTheRuleAndTheControlGetTheSameLoad(t *testing.T) {
 
 func TestANoisyRunEndsWithACrashAndALostZone(t *testing.T) {
 	a := shape{nodes: 3, zones: 3}.play(1, 5*time.Second, 1)
-	if len(a.waits) == 0 || a.mapBytes == 0 || a.crashWaits[0] < slowAppend {
+	if len(a.waits) == 0 || a.mapBytes == 0 || a.crashWaits[0] < timing.GapMargin {
 		t.Errorf("it saw %d appends, a map of %.0f bytes, and a crash that cost %v", len(a.waits), a.mapBytes, a.crashWaits[0])
 	}
 }

@@ -1,0 +1,53 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// Keepalives keeps the promise of Heartbeat.Streaming, by filling gaps on the control lane with empty
+// envelopes. The driver runs it outside the node's turns, so that a long turn isn't taken for a
+// failure. A node whose turns have stopped for good falls silent after timing.KeepaliveFor.
+type Keepalives struct{ promises []promise }
+
+type promise struct {
+	addr          string
+	empty         *Envelope
+	sentAt, until time.Duration
+}
+
+// Note takes an envelope that the node has sent. It reports whether Send, which had nothing more to do, must be called again.
+func (k *Keepalives) Note(now time.Duration, addr string, e *Envelope) (wake bool) {
+	if e.Heartbeat == nil || !e.Heartbeat.Streaming {
+		return false
+	}
+	wake = len(k.promises) == 0
+	i := slices.IndexFunc(k.promises, func(p promise) bool { return p.addr == addr })
+	if i < 0 {
+		i, k.promises = len(k.promises), append(k.promises, promise{addr: addr})
+	}
+	p := &k.promises[i]
+	if p.empty == nil || p.empty.From != e.From {
+		p.empty = &Envelope{From: e.From}
+	}
+	p.sentAt, p.until = now, now+timing.KeepaliveFor
+	return wake
+}
+
+// Send sends the keepalives that are due. It returns when to call it again, or 0.
+func (k *Keepalives) Send(now time.Duration, send func(addr string, e *Envelope)) (next time.Duration) {
+	k.promises = slices.DeleteFunc(k.promises, func(p promise) bool { return now > p.until })
+	for i := range k.promises {
+		p := &k.promises[i]
+		if now-p.sentAt > timing.KeepaliveGap/2 { // Those that are nearly due share the wake-up.
+			p.sentAt = now
+			send(p.addr, p.empty)
+		}
+		if due := p.sentAt + timing.KeepaliveGap; next == 0 || due < next {
+			next = due
+		}
+	}
+	return next
+}
