@@ -34,6 +34,10 @@ func filterOf(f *api.Filter) record.Filter {
 
 // whenFresh runs read once the shard's state here is at most so stale.
 func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint64, read func()) {
+	if session.revoked() { // The request was queued before the node heard of that, and closed the session.
+		session.fail(r, api.Code_DENIED, tokenRevoked)
+		return
+	}
 	if staleness := api.Micros(s.Staleness()); staleness <= maxStalenessUs && staleness != api.UnknownStaleness {
 		read()
 		return
