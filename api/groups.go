@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -33,6 +34,15 @@ const membersSuffix = "#members"
 
 // MembersOf returns the service whose instances are a group's members.
 func MembersOf(group string) string { return group + membersSuffix }
+
+// GenerationKey is the item of a member's metadata that has its group's generation, in decimal.
+const GenerationKey = "generation"
+
+// GenerationOf returns that generation, or 0.
+func GenerationOf(meta map[string]string) uint64 {
+	generation, _ := strconv.ParseUint(meta[GenerationKey], 10, 64)
+	return generation
+}
 
 // CheckGroupName explains what is wrong with the name of a group.
 func CheckGroupName(name string) error {

@@ -188,7 +188,7 @@ func (b *bundle) subscribe() {
 }
 
 // steerable reports whether the node has the subscription. Until then it would ignore credit.
-func (b *bundle) steerable() bool { return b.link != nil && !b.awaited }
+func (a *attempt) steerable() bool { return a.link != nil && !a.awaited }
 
 func (b *bundle) topUp() {
 	window := b.u.bundleWindow()

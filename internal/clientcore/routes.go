@@ -139,6 +139,9 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 			s.reroute(sh, route.Epoch, replicas)
 		}
 	}
+	for _, m := range s.groupMembers.items {
+		m.findNodes()
+	}
 	s.keepSpares()
 }
 

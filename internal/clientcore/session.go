@@ -130,10 +130,11 @@ type Session struct {
 	vigil    vigil
 	hedges   hedgeBudget
 
-	admin  roster[task]
-	leases roster[*Lease]
-	sweep  timer // armed while there are subscriptions
-	stalls stalls
+	admin        roster[task]
+	leases       roster[*Lease]
+	groupMembers roster[*Member]
+	sweep        timer // armed while there are subscriptions
+	stalls       stalls
 
 	leasePhase uint64 // when in an interval the first batch of leases renews; see lease.go
 }

@@ -45,6 +45,9 @@ func (s *Session) eachTask(visit func(task)) {
 	for _, t := range s.admin.items {
 		visit(t)
 	}
+	for _, m := range s.groupMembers.items {
+		visit(m)
+	}
 }
 
 func (s *Session) allTasks() (all []task) {

@@ -34,6 +34,10 @@ type Client struct {
 	leases   []*Lease
 	serial   int
 	gateway  bool
+	// While it is frozen, overdue has what it would have done. thawedAt is when that last ended.
+	frozen   bool
+	overdue  []func()
+	thawedAt time.Duration
 }
 
 // NewClient starts a client that knows the founders' addresses, and waits until it has routes.
@@ -95,7 +99,7 @@ func (cl *Client) dial(id clientcore.LinkID, addr string) {
 	cl.links[id] = c.connect(&link{
 		name:    cl.String(),
 		local:   cl.gateway,
-		blocked: func() bool { return len(cl.cut) > 0 && cl.cut[n] || c.Unplugged(n) },
+		blocked: func() bool { return cl.frozen || len(cl.cut) > 0 && cl.cut[n] || c.Unplugged(n) },
 		receive: func(r *api.Response) {
 			if r.Id == 0 {
 				cl.RoutesPushed += len(r.Routes.GetShards())
@@ -119,7 +123,7 @@ func (cl *Client) rearm() {
 	if at := max(cl.clock.when(next), c.Now()+time.Microsecond); at < cl.alarmAt {
 		cl.alarmAt = at
 		c.time.At(at, func() {
-			if cl.alarmAt == at {
+			if cl.alarmAt == at && !cl.frozen {
 				cl.alarmAt = never
 				cl.session.Tick()
 				cl.rearm()
@@ -148,6 +152,41 @@ func (cl *Client) Mend() {
 	cl.cluster.Tracef("%v can reach every node", cl)
 	clear(cl.cut)
 	cl.cluster.pumpLinks()
+}
+
+// Freeze stops the client's process, and returns Thaw.
+func (cl *Client) Freeze() (thaw func()) {
+	cl.cluster.Tracef("%v is frozen", cl)
+	cl.trouble()
+	cl.frozen = true
+	return cl.Thaw
+}
+
+// Thaw ends a Freeze. The client goes on with its own work before it reads anything.
+func (cl *Client) Thaw() {
+	if !cl.frozen {
+		return
+	}
+	cl.cluster.Tracef("%v thaws", cl)
+	overdue := cl.overdue
+	cl.frozen, cl.overdue, cl.alarmAt, cl.thawedAt = false, nil, never, cl.cluster.Now()
+	for _, f := range overdue {
+		f()
+	}
+	cl.rearm()
+	cl.cluster.pumpLinks()
+}
+
+// after runs f in the client's process.
+func (cl *Client) after(d time.Duration, f func()) {
+	cl.cluster.After(d, func() {
+		if cl.frozen {
+			cl.overdue = append(cl.overdue, f)
+			return
+		}
+		f()
+		cl.rearm()
+	})
 }
 
 // Disconnect resets the client's connections, and loses what is in them.

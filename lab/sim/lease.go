@@ -17,6 +17,8 @@ type Lease struct {
 
 	client *Client
 	lease  *clientcore.Lease
+	// onChange, if set, is called after each new Status.
+	onChange func()
 }
 
 // Keep starts to renew an acknowledged registration.
@@ -28,6 +30,9 @@ func (cl *Client) Keep(registration *Op) *Lease {
 	}, func(status clientcore.LeaseStatus) {
 		l.Status = status
 		cl.cluster.checker.Promised(l.shard(), renewal, cl.clock.when(status.Renewed))
+		if l.onChange != nil {
+			l.onChange()
+		}
 	})
 	cl.rearm()
 	cl.leases = append(cl.leases, l)

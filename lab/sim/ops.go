@@ -62,7 +62,7 @@ func (cl *Client) start(begin func(time.Duration, func(clientcore.Result)) clien
 	})
 	cl.rearm()
 	c.After(cl.Timeout+overdue, func() {
-		if !op.Done {
+		if !op.Done && !cl.frozen && c.Now() > cl.thawedAt+overdue {
 			c.Failf("P4: an operation of %v hangs past its deadline", cl)
 		}
 	})

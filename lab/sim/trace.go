@@ -72,8 +72,11 @@ func (c *Cluster) traceMessage(fate string, m Message) {
 	}
 	var parts []string
 	for owner, messages := range reflect.ValueOf(*m.Envelope).Fields() {
+		if !owner.Anonymous {
+			continue
+		}
 		for field, value := range messages.Fields() {
-			if owner.Anonymous && !value.IsZero() && field.Name != "Heartbeat" {
+			if !value.IsZero() && field.Name != "Heartbeat" {
 				parts = append(parts, field.Name+describePart(reflect.Indirect(value).Interface()))
 			}
 		}

@@ -100,3 +100,13 @@ var (
 	Resync        = branch("watch_resync")
 	WatcherPaused = branch("watcher_paused")
 )
+
+// Consumer groups.
+var (
+	GroupRecall     = branch("group_stream_recalled")
+	GroupBarrier    = branch("group_barrier")
+	GroupReread     = branch("group_stream_reread")
+	GroupWindowFull = branch("group_window_full")
+	GroupParked     = branch("group_event_parked")
+	GroupGap        = branch("group_gap")
+)

@@ -29,9 +29,11 @@ type Active interface {
 
 // A Log is a shard's, during one lead of one machine.
 type Log interface {
-	// Append numbers a command of the machine, which must then treat it as a proposal. It fails
-	// while the shard takes no records, as once it is sealed. Propose and Apply must not call it.
-	Append(name string, data []byte) (offset record.Offset, ok bool)
+	// Open reports whether the shard takes records now. It doesn't once it is sealed.
+	Open() bool
+	// Append numbers a command of the machine, which must then treat it as a proposal.
+	// The log must be Open. Propose and Apply must not call it.
+	Append(name string, data []byte) record.Offset
 }
 
 // A Durable machine's state is in backups.

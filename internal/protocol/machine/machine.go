@@ -30,6 +30,7 @@ type Definition struct {
 
 // Shard is what a shard gives its machines.
 type Shard struct {
+	ID record.ShardID
 	// Room is the api.MaxShardStateBytes that they share. A machine whose state callers can grow must be charged to a Room.
 	Room *Room
 	// Now is the node's clock. Apply must not let it change the state, which every replica has to reach alike.

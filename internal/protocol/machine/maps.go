@@ -2,9 +2,11 @@ package machine
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/codec"
 )
 
@@ -34,4 +36,19 @@ func DecodeMap[Key cmp.Ordered, Value any](section []byte) (m map[Key]Value, err
 		m[e.Key] = e.Value
 	}
 	return m, err
+}
+
+// ExportMap is Durable's Export for a machine whose state is one map. fill sets an entry's Data and Places.
+func ExportMap[Value any](m map[string]Value, after string, fill func(Value, *api.BackupPart_State)) iter.Seq[*api.BackupPart_State] {
+	return func(yield func(*api.BackupPart_State) bool) {
+		for _, name := range slices.Sorted(maps.Keys(m)) {
+			if name <= after {
+				continue
+			}
+			entry := &api.BackupPart_State{Name: name}
+			if fill(m[name], entry); !yield(entry) {
+				return
+			}
+		}
+	}
 }

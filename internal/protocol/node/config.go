@@ -49,6 +49,8 @@ type Config struct {
 // change answers: AwayAfter decides when leases expire in a doubt, DedupEntries and
 // KeyLifetime which retries are recognized, and MaxKeys and PendingBytes which writes are refused.
 type Tuning struct {
+	// GroupWindow is in place of api.GroupWindow.
+	GroupWindow int
 	// Suspicion is the shortest silence after which a node is suspected. The timeout
 	// grows from there while nodes are late.
 	Suspicion time.Duration

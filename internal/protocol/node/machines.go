@@ -28,7 +28,7 @@ type runningMachine struct {
 // startMachines starts every machine in the table of operations. The node itself knows two:
 // it runs the registry's timers, and any write may have to pass a fence.
 func (s *shard) startMachines() {
-	shared := machine.Shard{Room: machine.NewRoom(api.MaxShardStateBytes), Now: s.node.host.Now}
+	shared := machine.Shard{ID: s.ID, Room: machine.NewRoom(api.MaxShardStateBytes), Now: s.node.host.Now}
 	s.room = shared.Room
 	for _, kind := range operation.Machines() {
 		m := kind.New(shared)
@@ -113,14 +113,16 @@ type machineLog struct {
 	epoch record.Epoch
 }
 
-func (l machineLog) Append(name string, data []byte) (record.Offset, bool) {
+func (l machineLog) Open() bool {
 	s := l.shard
-	if s.Epoch() != l.epoch || !s.Serving() || s.WillEndOnAGuess() || s.Info().SkipTo != 0 {
-		return 0, false
-	}
+	return s.Epoch() == l.epoch && s.Serving() && !s.WillEndOnAGuess() && s.Info().SkipTo == 0
+}
+
+func (l machineLog) Append(name string, data []byte) record.Offset {
+	s := l.shard
 	offset, owner := s.Next(), record.Fields(nil).With(record.TagMachine, []byte(l.kind.Name))
 	s.Append([]record.Record{record.Parts{Kind: record.Command, Name: name, Fields: owner, Data: data}.Encode()}, nil)
-	return offset, true
+	return offset
 }
 
 // Snapshot implements watch.Log.

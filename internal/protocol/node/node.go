@@ -24,6 +24,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/detector"
+	"github.com/harborline/tideline/internal/protocol/dispatch"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/forward"
@@ -55,6 +56,7 @@ type Node struct {
 	log     *shardlog.Log
 	shards  []*shard
 	watches *watch.Watches
+	groups  *dispatch.Groups
 	doubts  doubts
 	reach   Reach
 
@@ -128,6 +130,7 @@ func New(given Config, w World) *Node {
 	n.doubts.roll = silence.NewRoll(n.host, n.detector, c.Tuning.AwayAfter, c.Tuning.Suspicion)
 	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
 	n.watches = watch.New(n.host.Count)
+	n.groups = dispatch.New(dispatch.World{Now: w.Now, Count: n.host.Count, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself})
 	n.store = epochstore.New(epochstore.Config{
 		Zone: c.Zone, Join: c.Join, Shards: c.Shards,
 		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes, Version: c.Tuning.NewestVersion},
@@ -151,6 +154,7 @@ func (n *Node) onMap() {
 	}
 	n.noteRoutes()
 	n.log.MapChanged()
+	n.groups.MapChanged()
 }
 
 // Err returns why the node must stop, or nil.
@@ -226,6 +230,7 @@ func (n *Node) Flush() (next time.Duration) {
 	next = min(next, cmp.Or(watchAt, next))
 	next = min(next, cmp.Or(n.grantCredit(now), next))
 	next = min(next, cmp.Or(n.watches.Flush(now, n.waited.lately), next))
+	next = min(next, cmp.Or(n.groups.Flush(now), next))
 	for {
 		if n.log != nil {
 			next = min(next, cmp.Or(n.log.Flush(), next))
@@ -309,6 +314,7 @@ func (n *Node) tick(now time.Duration) {
 	if sweep {
 		n.lastSweep = now
 		n.watches.Sweep()
+		n.groups.Sweep(now)
 		n.renewFullDiskAllowance()
 		n.sweepLimits()
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.

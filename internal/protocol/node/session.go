@@ -138,6 +138,8 @@ func (s *Session) serve(r *api.Request) {
 		s.admin(r)
 	case r.Cancel:
 		s.cancel(r.Id)
+	case len(r.Acks) > 0:
+		s.acknowledge(r)
 	case r.Credit > 0:
 		s.credit(r.Id, int(r.Credit))
 	case len(r.DropParts) > 0:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/fences"
+	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -63,6 +64,7 @@ func (n *Node) newShard(log *shardlog.Shard) shardlog.App {
 	s := &shard{Shard: log, node: n}
 	s.startMachines()
 	s.hub = n.watches.NewHub(s)
+	n.groups.Drive(s.ID, s, s.hub, s.machine(groups.Ledgers).(*groups.Ledger))
 	n.shards = append(n.shards, s)
 	return s
 }

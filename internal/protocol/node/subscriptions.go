@@ -81,6 +81,10 @@ func (s *Session) subscribe(r *api.Request) {
 	sub := &subscription{id: r.Id, filter: r.Subscribe.Filter}
 	s.subscriptions.byID[r.Id] = s.subscriptions.line.PushBack(sub)
 	s.node.marking.stops++
+	if r.Subscribe.Filter.GetKind() == api.Filter_GROUP {
+		s.seat(r, sub)
+		return
+	}
 	if len(r.Subscribe.Parts) == 0 {
 		s.node.shards[r.Shard].handle(s, r)
 		return
@@ -227,7 +231,7 @@ func (s *Session) mark(count int) {
 		}
 		sub := line.Front().Value.(*subscription)
 		line.MoveToBack(line.Front())
-		switch single, _ := sub.started.(*watch.Subscription); {
+		switch single, _ := sub.started.(interface{ Ended() bool }); {
 		case sub.started == nil:
 		case single != nil && single.Ended():
 			s.cancel(sub.id)

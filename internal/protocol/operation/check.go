@@ -22,6 +22,11 @@ const maxPartBytes = 48
 // operations it judges only the first, since Check keeps the node from serving any.
 func Authorize(rights *access.Rights, r *api.Request) error {
 	if op := Of(r); op != nil {
+		if op.Reads != nil {
+			if err := rights.Need(access.Read, op.Reads(r)); err != nil {
+				return err
+			}
+		}
 		return cmp.Or(rights.Need(op.Right, op.nameOf(r)), rights.Order(r))
 	}
 	if parts(r) > 0 && !rights.RunsCluster() {

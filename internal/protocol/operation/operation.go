@@ -41,7 +41,9 @@ type Operation struct {
 	// shard, unless this is Prefix or WholeShard.
 	About string
 	// Right is what the caller needs over that name.
-	Right    access.Right
+	Right access.Right
+	// Reads, if set, returns a prefix that the caller must also be able to read.
+	Reads    func(*api.Request) string
 	Priority Priority
 	// Cost is the least that it weighs in a node's queue, in bytes. It is for a small request that takes long to serve.
 	Cost int

@@ -9,7 +9,7 @@ import (
 )
 
 // table has every request that a shard serves. Of tries the rows in order, so the most frequent come first.
-var table = []*Operation{
+var table = append([]*Operation{
 	{Name: "append", Is: write(func(w *api.Write) bool { return len(w.Events) > 0 }),
 		About: "stream", Right: access.Write, Priority: Appends, Takes: Key | Fence},
 	{Name: "renew", Is: func(r *api.Request) bool { return r.Renew != nil },
@@ -42,4 +42,4 @@ var table = []*Operation{
 	{Name: "change a fence", Is: write(func(w *api.Write) bool { return w.FenceChange != nil }), Machine: fences.Definition,
 		About: "stream or cursor", Right: access.Write, Priority: Changes, Takes: Fence, Restores: true, Check: fences.CheckChange},
 	{Name: "list fences", Is: lookup(api.Filter_FENCES), Machine: fences.Definition, About: Prefix, Right: access.Read, Priority: Reads, Cost: Walk},
-}
+}, groupRows...)

@@ -29,6 +29,8 @@ type Subscription struct {
 	conn Conn
 	// freeHeaders is set by ChargeNoHeaders.
 	freeHeaders bool
+	// unbatched is set by Unbatch.
+	unbatched bool
 	// suspender is conn, if that is one.
 	suspender Suspender
 	payer     *payer
@@ -171,6 +173,9 @@ func (s *Subscription) offer(e *api.Entry) {
 // ChargeNoHeaders is for a client from before there were headers. It gives no credit back
 // for them, so the subscription would otherwise run out of credit for good.
 func (s *Subscription) ChargeNoHeaders() { s.freeHeaders = true }
+
+// Unbatch has each turn's records sent in that turn. It is for a subscriber inside the node, whose messages cost nothing.
+func (s *Subscription) Unbatch() { s.unbatched = true }
 
 func (s *Subscription) cost(e *api.Entry) int {
 	if s.freeHeaders {

@@ -55,7 +55,7 @@ func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
 		w.offered, w.held, w.heldUntil = append(w.offered, w.held...), w.held[:0], now+gap/4
 	}
 	for _, s := range w.offered {
-		if now-s.sentAt < gap {
+		if now-s.sentAt < gap && !s.unbatched {
 			w.held = append(w.held, s)
 			continue
 		}

@@ -16,6 +16,7 @@
 //	P4      reads.go    a read is right for its position, and no staler than it says
 //	P5      leases.go   no lease ends early
 //	L1, L2  expiry.go   silent leases end, and renewed ones don't
+//	G1-G4   groups.go   a group skips nothing, keeps each stream's order, and gives it to one member
 //
 // Each is checked twice where it can be: on the wire, which tests the nodes, and
 // where the client library reports to its caller, which tests the session too.
@@ -62,15 +63,16 @@ func (w World) failf(promise, format string, args ...any) {
 
 // A Checker passes what happens in a simulation to the checker of each property.
 type Checker struct {
-	ledger  *ledger
-	saved   *saved
-	sealed  *sealed
-	store   *store
-	watches *watches
-	history *history
-	reads   *reads
-	leases  *leases
-	expiry  *expiry
+	ledger      *ledger
+	saved       *saved
+	sealed      *sealed
+	store       *store
+	watches     *watches
+	history     *history
+	reads       *reads
+	leases      *leases
+	expiry      *expiry
+	consumption *consumption
 }
 
 // New returns a Checker for a cluster that has not been founded yet.
@@ -81,10 +83,12 @@ func New(w World) *Checker {
 	c.watches = &watches{l, c.reads}
 	c.history = &history{l, map[uint64][]*storedRun{}, map[uint64][]spell{}}
 	c.expiry = &expiry{leases: c.leases, takeovers: make([]epochStart, w.Shards), tenures: make([]tenure, w.Shards)}
+	c.consumption = &consumption{c.leases, map[generationName]*generation{}, map[groupShard]*generation{}}
 	l.onCommit = func(e *entry) {
 		c.saved.committed(e)
 		c.leases.committed(e)
 		c.expiry.committed(e)
+		c.consumption.committed(e)
 	}
 	return c
 }

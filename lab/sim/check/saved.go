@@ -136,7 +136,8 @@ func (c *saved) committed(e *entry) {
 	if kind == record.Event {
 		c.lastEvent[string(e.Record.Name())] = e.Offset
 	}
-	if kind != record.Expired && kind != record.Refused && kind != record.KeyTick && !e.isFlip() {
+	unasked := kind == record.Command && e.Record.Origin().Producer == 0 // Its machine's checker judges it.
+	if !unasked && kind != record.Expired && kind != record.Refused && kind != record.KeyTick && !e.isFlip() {
 		c.spend(e.content())
 	}
 }

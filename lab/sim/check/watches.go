@@ -57,6 +57,7 @@ func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 		w.failf("P3", "a watch of shard %d began without its snapshot or mark", w.shard)
 	case r.Restart == api.Restart_RESTART_NONE && w.started:
 		w.reads.exact("P3", w.shard, w.filter, w.cursor, r.Next, r.Entries)
+	case w.filter.Kind == api.Filter_STATE: // Only its machine knows what the snapshot means.
 	case registry:
 		w.reads.snapshot("P3", w.shard, w.filter, true, r)
 	case r.Restart == api.Restart_RESTART_RESYNC && r.Next > uint64(w.shards[w.shard].horizon):
@@ -85,6 +86,9 @@ func (x *Exchange) subscribed(s *api.Subscribe) {
 
 // delivered checks a subscription's answer against each shard that it speaks of.
 func (x *Exchange) delivered(r *api.Response, asOf time.Duration) {
+	if x.request.Subscribe.Filter.GetKind() == api.Filter_GROUP {
+		return // See groups.go.
+	}
 	for i, advance := range r.Advances {
 		if w := x.watches[i]; advance > 0 {
 			w.Delivered(r.MarkFor(w.cursor+advance-1), asOf)

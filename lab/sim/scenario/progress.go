@@ -32,6 +32,9 @@ func (s *story) calmDown() {
 			w.Resume()
 		}
 	}
+	for _, t := range s.teams {
+		t.calmDown()
+	}
 	// Nodes that are still handing over come back too.
 	restart := func() {
 		for _, n := range s.Nodes {
@@ -152,6 +155,9 @@ func (s *story) requireWrites() {
 }
 
 func (s *story) requireWatches() {
+	for _, t := range s.teams {
+		s.AwaitConsumed(t.group)
+	}
 	s.Await("watchers", func() error {
 		for _, u := range s.users {
 			for _, w := range u.allWatches() {

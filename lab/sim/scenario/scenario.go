@@ -102,6 +102,7 @@ type story struct {
 	*sim.Cluster
 	config sim.Config
 	users  []*user
+	teams  []*team
 	// keyed has the latest writes with an idempotency key, which any user may repeat.
 	keyed []*api.Write
 	// lastToken is the latest fencing token that any user has.
@@ -132,8 +133,14 @@ func (s *story) tell() {
 	if s.Chance(0.02) {
 		s.silenceCrowd()
 	}
+	for len(s.teams) < 2 && s.Chance(0.3) {
+		s.teams = append(s.teams, s.newTeam())
+	}
 	for _, u := range s.users {
 		u.work()
+	}
+	for _, t := range s.teams {
+		t.work()
 	}
 	if planned {
 		s.After(s.Between(0, time.Second), s.rollingRestart)

@@ -1,0 +1,181 @@
+package clientcore
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// MemberConfig describes a member of a consumer group that has been registered.
+type MemberConfig struct {
+	Group string
+	// Ref has the group's generation and streams, and the member's incarnation.
+	Ref   *api.GroupRef
+	Lease *Lease
+	// Window bounds the Cost of what each node sends ahead of the handling.
+	Window int
+}
+
+// A Member gets its share of a group's events. It has a seat at every node (seat.go), and
+// lets its driver take one batch of each stream at a time (runs.go).
+type Member struct {
+	slot
+	s       *Session
+	config  MemberConfig
+	history uint64
+	// notify says that Take or Err may have something new.
+	notify func()
+	err    error
+
+	seats []*seat
+	// epochs has the latest epoch of each shard that it has heard from. It ignores the writers of earlier ones.
+	epochs  map[uint32]uint64
+	streams map[string]*memberStream
+	// ready has the streams whose next events can be taken, and inHand those that have been.
+	ready  []*memberStream
+	inHand roster[*Batch]
+	// barriers have yet to be answered.
+	barriers []barrier
+	acking   timer
+
+	// left is set once it is leaving, and is called when it has.
+	left    func()
+	leaveBy timer
+}
+
+// Join starts a member. The driver must call End when the lease ends, and Take again when that is no longer at risk.
+func (s *Session) Join(config MemberConfig, notify func()) *Member {
+	m := &Member{s: s, config: config, history: s.History(), notify: notify, epochs: map[uint32]uint64{}, streams: map[string]*memberStream{}}
+	m.acking.fire, m.leaveBy.fire = m.sendAcks, func() { m.End(ErrClosed) }
+	s.groupMembers.add(m)
+	s.armSweep()
+	m.findNodes()
+	return m
+}
+
+// Err returns why the member has ended, or nil. ErrConflict means that its generation of the group has.
+func (m *Member) Err() error { return m.err }
+
+// End ends the member at once. What it has handled and not yet acknowledged will be delivered again.
+func (m *Member) End(cause error) {
+	if m.err != nil {
+		return
+	}
+	m.err = cause
+	for _, seat := range m.seats {
+		seat.close()
+	}
+	m.s.timers.stop(&m.acking)
+	m.s.timers.stop(&m.leaveBy)
+	m.s.groupMembers.remove(m)
+	if m.notify(); m.left != nil {
+		m.left()
+	}
+}
+
+// Leave starts no more batches. Once those in hand are done and the nodes have saved the
+// acknowledgements, it ends the member and calls left. The driver should then deregister it.
+func (m *Member) Leave(left func()) {
+	if m.left = left; m.err != nil {
+		left()
+		return
+	}
+	m.continueLeaving()
+}
+
+func (m *Member) continueLeaving() {
+	if m.left == nil || m.err != nil || len(m.inHand.items) > 0 {
+		return
+	}
+	if !m.leaveBy.armed {
+		m.s.timers.set(&m.leaveBy, m.s.world.Now()+timing.LongestLeave)
+		for _, seat := range m.seats {
+			if seat.saving = seat.steerable(); seat.saving {
+				seat.say(&api.RunAck{Kind: api.RunAck_LEAVING})
+			}
+		}
+	}
+	if !slices.ContainsFunc(m.seats, func(seat *seat) bool { return seat.saving }) {
+		m.s.timers.set(&m.leaveBy, m.s.world.Now())
+	}
+}
+
+// findNodes gives the member a seat at each node that has a replica, so that it is there before any failover.
+func (m *Member) findNodes() {
+	for _, seat := range m.seats {
+		seat.needed, seat.writes = false, false
+	}
+	for i := range m.s.shards {
+		for place, n := range m.s.shards[i].replicas {
+			seat := m.seatAt(n)
+			seat.needed, seat.writes = true, seat.writes || place == 0
+		}
+	}
+	m.seats = slices.DeleteFunc(m.seats, func(seat *seat) bool {
+		if !seat.needed {
+			seat.close()
+		}
+		return !seat.needed
+	})
+	m.resume()
+}
+
+func (m *Member) seatAt(n *node) *seat {
+	for _, seat := range m.seats {
+		if seat.at == n {
+			return seat
+		}
+	}
+	seat := &seat{m: m, at: n}
+	seat.owner, seat.rest.fire, m.seats = seat, seat.resume, append(m.seats, seat)
+	return seat
+}
+
+func (m *Member) ackSoon() {
+	if !m.acking.armed {
+		m.s.timers.set(&m.acking, m.s.world.Now()+timing.AckDelay)
+	}
+}
+
+func (m *Member) sendAcks() {
+	for _, seat := range m.seats {
+		seat.flush()
+	}
+}
+
+func (m *Member) resume() {
+	for _, seat := range m.seats {
+		seat.resume()
+	}
+}
+
+func (m *Member) linkLost(l *link) {
+	for _, seat := range m.seats {
+		if seat.link == l {
+			seat.detach()
+		}
+	}
+}
+
+func (m *Member) redirect() {
+	for _, seat := range m.seats {
+		if seat.stuck() || seat.needlessDetour() {
+			seat.close()
+		}
+	}
+	m.resume()
+}
+
+func (m *Member) waitsFor(n *node) bool {
+	return slices.ContainsFunc(m.seats, func(seat *seat) bool { return seat.at == n && seat.writes && !seat.link.healthy() })
+}
+
+func (m *Member) end(cause error) { m.End(cause) }
+
+func (m *Member) sweep() {
+	for _, seat := range m.seats {
+		seat.sweep()
+	}
+	m.forgetIdleStreams()
+}

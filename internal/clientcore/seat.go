@@ -1,0 +1,121 @@
+package clientcore
+
+import (
+	"github.com/harborline/tideline/api"
+)
+
+// maxUnsentAcks is how many runs' acknowledgements may wait for timing.AckDelay.
+const maxUnsentAcks = 256
+
+// A seat is a Member's subscription at one node.
+type seat struct {
+	attempt
+	m  *Member
+	at *node
+	// needed is set if the node has a replica, and writes if it is a writer.
+	needed, writes bool
+	// unreported has the runs with handled events that the node has not been told of, and freed is the credit to give back.
+	unreported []*run
+	freed      int
+	// saving is set while a member that leaves waits for this node.
+	saving bool
+	missed int // sweeps since the last answer
+	tries  int
+	rest   timer
+}
+
+func (t *seat) resume() {
+	m := t.m
+	if t.link != nil || t.rest.armed || m.err != nil || m.leaveBy.armed {
+		return
+	}
+	l := t.at.link
+	if t.writes {
+		l = m.s.reach(t.at)
+	} else if m.s.dial(t.at); !l.healthy() {
+		return // A follower is not worth a detour.
+	}
+	if l == nil {
+		return
+	}
+	t.missed = 0
+	l.subscriptions++
+	m.s.send(&t.attempt, t.at, l, nil, &api.Request{Subscribe: &api.Subscribe{
+		Filter: &api.Filter{Kind: api.Filter_GROUP, Name: m.config.Group}, Group: m.config.Ref, Credit: uint32(m.config.Window), CountsHeaders: true,
+	}})
+}
+
+func (t *seat) onAnswer(r *api.Response) {
+	switch m := t.m; {
+	case m.history != m.s.History():
+		m.End(ErrNoLease) // The epochs that it knows may be ahead of the new history's.
+	case r.Code == api.Code_OK:
+		if t.missed, t.tries = 0, 0; r.Run != nil {
+			m.receive(t, r.Run, r.Entries)
+		}
+	case retryable(r.Code):
+		t.detach()
+		t.tries++
+		m.s.backOff(&t.rest, r.Code, t.tries)
+	default:
+		t.detach()
+		m.End(answerError(r))
+	}
+}
+
+// free gives back the credit of entries that have been handled or dropped.
+func (t *seat) free(entries []*api.Entry) {
+	for _, e := range entries {
+		t.freed += e.Cost()
+	}
+	// A stream may have a quarter of the window, and must not run dry while it waits for the timer.
+	if t.freed >= t.m.config.Window/16 || len(t.unreported) >= maxUnsentAcks {
+		t.flush()
+	} else {
+		t.m.ackSoon()
+	}
+}
+
+// say sends something that the node is waiting for, after what it has yet to be told.
+func (t *seat) say(acks ...*api.RunAck) {
+	all := make([]*api.RunAck, 0, len(t.unreported)+len(acks))
+	for _, r := range t.unreported {
+		if r.unreported = false; !r.ended {
+			all = append(all, &api.RunAck{Run: r.id, Next: r.next})
+		}
+	}
+	if all = append(all, acks...); len(all) > 0 || t.freed > 0 {
+		t.m.s.steer(&t.attempt, &api.Request{Acks: all, Credit: uint32(t.freed)})
+	}
+	clear(t.unreported)
+	t.unreported, t.freed = t.unreported[:0], 0
+}
+
+func (t *seat) flush() { t.say() }
+
+// close tells the node to stop, and detaches.
+func (t *seat) close() {
+	t.m.s.timers.stop(&t.rest)
+	if t.link != nil {
+		t.m.s.steer(&t.attempt, &api.Request{Cancel: true})
+		t.detach()
+	}
+}
+
+// detach forgets the subscription and its runs. The node sends again what it has not had acknowledged.
+func (t *seat) detach() {
+	t.link.subscriptions--
+	t.m.s.release(&t.attempt)
+	t.m.forgetSeat(t)
+	t.unreported, t.freed, t.saving = nil, 0, false
+}
+
+func (t *seat) sweep() {
+	if s := t.m.s; s.expectsMarks(t.link, 1) {
+		if t.missed++; t.missed > missedMarks {
+			t.close()
+			t.resume()
+			s.widen()
+		}
+	}
+}

@@ -1,0 +1,155 @@
+// Package dispatch hands the events of consumer groups to their members.
+//
+//	the group's own shard          each shard that has its streams
+//	definition, members' leases -> writer: a dispatcher -> runs -> members
+//	        (follow.go)               ^ progress (package groups)  <- acknowledgements
+//
+// A node follows the definition and the members of each group that it has to do with (group.go). A member
+// has one Seat at each node (seat.go). For each shard that the node writes (shard.go), a dispatcher reads the
+// group's events (dispatcher.go), gives each stream to its owner (stream.go, owner.go), and saves what has
+// been acknowledged (save.go). So a new writer finds the members already connected.
+//
+// A stream that is held up is only two offsets. Its events are read again from the log when it can go on (backlog.go).
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+const (
+	// streamsPerTurn and readsPerTurn bound the work of one turn, and maxReads the reads under way.
+	streamsPerTurn = 2048
+	readsPerTurn   = 16
+	maxReads       = 32
+	// maxCachedBytes bounds the events that wait in memory, for all of a node's groups.
+	maxCachedBytes = 64 << 20
+	// maxUnknownGroups bounds those that have been asked for, and are not known to exist.
+	maxUnknownGroups = 1024
+)
+
+// World is what the package needs of its node.
+type World struct {
+	Now   func() time.Duration
+	Count func(coverage.Branch)
+	// Window is api.GroupWindow, except in tests.
+	Window int
+	// Subscribe starts a subscription, from now, at the writer of the filter's shard. It may answer before it returns.
+	Subscribe func(filter *api.Filter, credit int, answer func(*api.Response)) Subscription
+}
+
+// A Subscription is the node's own, to any shard.
+type Subscription interface {
+	Credit(bytes int)
+	Cancel()
+	// Misplaced reports whether the shard has another writer by now.
+	Misplaced() bool
+}
+
+// Groups is all that one node does for consumer groups. While there are none, it does nothing.
+type Groups struct {
+	World
+	byName map[string]*group
+	all    []*group
+	// leading has the shards that the node writes.
+	leading []*Shard
+	// unknown counts those without a definition.
+	unknown int
+
+	// These have work for the next Flush.
+	news  []*follower
+	fed   []*dispatcher
+	ready []*stream
+	// unread has the streams that wait their turn for a read, of which reads are under way.
+	unread []*stream
+	reads  int
+
+	cachedBytes int
+	lastRun     uint64
+}
+
+// New returns a node's groups.
+func New(w World) *Groups { return &Groups{World: w, byName: map[string]*group{}} }
+
+// group begins to follow a group, unless the node does already.
+func (gs *Groups) group(name string) *group {
+	g := gs.byName[name]
+	if g == nil {
+		g = newGroup(gs, name)
+		gs.byName[name], gs.all = g, append(gs.all, g)
+		gs.unknown++
+	}
+	g.usedAt = gs.Now()
+	return g
+}
+
+// groupFor is group for a caller, who may name any. It returns nil if there are too many of those.
+func (gs *Groups) groupFor(name string) *group {
+	if gs.byName[name] == nil && gs.unknown >= maxUnknownGroups {
+		return nil
+	}
+	return gs.group(name)
+}
+
+// Sweep runs the slow timers, other than those of the shards.
+func (gs *Groups) Sweep(now time.Duration) {
+	gs.unknown = 0
+	gs.all = slices.DeleteFunc(gs.all, func(g *group) bool {
+		if g.sweep(now); now-g.usedAt >= timing.UnusedGroup {
+			g.close()
+			delete(gs.byName, g.name)
+			return true
+		}
+		if g.definition.GetGeneration() == 0 {
+			gs.unknown++
+		}
+		return false
+	})
+}
+
+// MapChanged moves the subscriptions whose shards have new writers.
+func (gs *Groups) MapChanged() {
+	for _, g := range gs.all {
+		g.definitions.checkPlace()
+		g.registry.checkPlace()
+	}
+}
+
+// Flush acts on all that has happened in a turn. It returns when it has more to do, or 0.
+func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
+	for len(gs.news) > 0 {
+		shift(&gs.news).digest()
+	}
+	for len(gs.fed) > 0 {
+		shift(&gs.fed).digest()
+	}
+	for visits, reads := 0, 0; visits < streamsPerTurn; visits++ {
+		if len(gs.ready) > 0 {
+			shift(&gs.ready).visit()
+		} else if reads++; gs.mayRead() && reads <= readsPerTurn {
+			shift(&gs.unread).read()
+		} else {
+			break
+		}
+	}
+	if len(gs.news)+len(gs.fed)+len(gs.ready) > 0 || gs.mayRead() {
+		return now + timing.CatchUpStep
+	}
+	return 0
+}
+
+func (gs *Groups) mayRead() bool { return len(gs.unread) > 0 && gs.reads < maxReads }
+
+// shift removes the first of a queue. One that is emptied keeps its last slot, and so seldom allocates.
+func shift[T any](queue *[]*T) *T {
+	q := *queue
+	first := q[0]
+	if q[0], *queue = nil, q[1:]; len(q) == 1 {
+		*queue = q[:0]
+	}
+	return first
+}

@@ -1,0 +1,224 @@
+package dispatch
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/groups"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/watch"
+)
+
+// feedCredit bounds the events that a dispatcher holds while its window is full.
+const feedCredit = 128 << 10
+
+// A dispatcher serves one generation of a group, in one epoch of a shard. It is the watch.Conn of its own feed.
+type dispatcher struct {
+	groups            *Groups
+	group             *group
+	shard             *Shard
+	generation, epoch uint64
+	closed            bool
+
+	// feed brings the group's events, which wait in inbox. Those below scanned are in backlogs, or acknowledged.
+	feed    *watch.Subscription
+	inbox   []*api.Response
+	scanned record.Offset
+	// fed is set while it is in Groups.fed, and restless if it is then to wake all its streams.
+	fed, restless bool
+
+	// streams has those with anything to deliver or in a member's hands, and list has them in a repeatable order.
+	streams map[string]*stream
+	list    []*stream
+	// resting has those that wait for a time.
+	resting []*stream
+	// horizon is the shard's, when the streams were last held against it.
+	horizon record.Offset
+
+	// admitted is the committed Roster, and settled is as in groups.Marks.
+	admitted, settled uint64
+	barriers
+	saving
+}
+
+// startDispatcher needs progress that is committed.
+func (s *Shard) startDispatcher(g *group, p *groups.Progress) {
+	d := &dispatcher{
+		groups: s.groups, group: g, shard: s, generation: p.Generation, epoch: uint64(s.log.Epoch()), scanned: p.Next,
+		streams: map[string]*stream{}, admitted: p.Roster, settled: p.Settled, barriers: barriers{p.Roster, map[*member]*Seat{}},
+	}
+	d.gaps = p.Gaps
+	if s.byGroup == nil {
+		s.byGroup = map[string]*dispatcher{}
+	}
+	s.byGroup[g.name], g.dispatchers = d, append(g.dispatchers, d)
+	whole := p.Whole()
+	for _, b := range whole.Backlogs {
+		st := d.stream(b.Stream)
+		st.Backlog, st.unread = b, b.From
+	}
+	d.noteParked(whole)
+	d.wakeAll()
+	d.subscribe()
+}
+
+func (d *dispatcher) subscribe() {
+	g := d.group.definition
+	d.feed = d.shard.hub.Subscribe(d, access.Tenant(g.Tenant), 0, record.Filter{Class: record.Streams, Name: g.Streams}, new(uint64(d.scanned)), feedCredit)
+	d.feed.Unbatch()
+}
+
+func (d *dispatcher) close() {
+	d.closed, d.inbox = true, nil
+	d.feed.Cancel()
+	for _, s := range d.list {
+		s.endRun()
+		s.dropCache()
+	}
+	delete(d.shard.byGroup, d.group.name)
+	d.group.dispatchers = slices.DeleteFunc(d.group.dispatchers, func(other *dispatcher) bool { return other == d })
+}
+
+// Send implements watch.Conn. It may be called while a record is being applied, so it leaves the work to Flush.
+func (d *dispatcher) Send(r *api.Response) {
+	if r.Code == api.Code_OK { // The next of any other is beyond records that may yet be found.
+		d.inbox = append(d.inbox, r)
+		d.schedule()
+	}
+}
+
+// Backlogged implements watch.Conn.
+func (d *dispatcher) Backlogged() bool { return false }
+
+// Congested implements watch.Conn.
+func (d *dispatcher) Congested() bool { return false }
+
+func (d *dispatcher) schedule() {
+	if !d.fed {
+		d.fed, d.groups.fed = true, append(d.groups.fed, d)
+	}
+}
+
+// wakeAll has each stream look again at who should have it.
+func (d *dispatcher) wakeAll() {
+	d.restless = true
+	d.schedule()
+}
+
+// digest adds new events to their streams, for as long as the window has room.
+func (d *dispatcher) digest() {
+	if d.fed = false; d.restless {
+		d.restless = false
+		for _, s := range d.list {
+			s.wake()
+		}
+	}
+	for len(d.inbox) > 0 {
+		r := d.inbox[0]
+		for ; len(r.Entries) > 0; r.Entries = r.Entries[1:] {
+			e := r.Entries[0]
+			if d.full() && d.streams[e.Name] == nil {
+				return
+			}
+			d.stream(e.Name).add(e)
+			d.scanned = record.Offset(e.Offset + 1)
+			d.feed.Credit(e.Cost())
+		}
+		if d.scanned = record.Offset(r.Next); r.Restart == api.Restart_RESTART_RESYNC {
+			d.noteGap(d.scanned)
+		}
+		shift(&d.inbox)
+	}
+}
+
+func (d *dispatcher) full() bool { return len(d.list) >= d.groups.Window }
+
+// stream returns the stream with a name, which it adds if need be.
+func (d *dispatcher) stream(name string) *stream {
+	s := d.streams[name]
+	if s == nil {
+		name = strings.Clone(name) // It may point into a batch of records.
+		s = &stream{d: d, Backlog: groups.Backlog{Stream: name}, hash: xxhash.Sum64String(name), index: len(d.list)}
+		d.streams[name], d.list = s, append(d.list, s)
+	}
+	return s
+}
+
+func (d *dispatcher) remove(s *stream) {
+	last := len(d.list) - 1
+	d.list[s.index], d.list[last].index = d.list[last], s.index
+	d.list[last], d.list = nil, d.list[:last]
+	delete(d.streams, s.Stream)
+	if s.removed = true; len(d.inbox) > 0 {
+		d.schedule()
+	}
+}
+
+func (d *dispatcher) newRun(kind api.Run_Kind) *api.Run {
+	return &api.Run{Kind: kind, Shard: uint32(d.shard.id), Epoch: d.epoch}
+}
+
+func (d *dispatcher) sweep(now time.Duration) {
+	d.catchUp()
+	d.resting = slices.DeleteFunc(d.resting, func(s *stream) bool {
+		if now >= s.restsUntil {
+			s.restsUntil = 0
+			s.wake()
+		}
+		return s.restsUntil == 0
+	})
+	if horizon := min(d.shard.log.Horizon(), d.scanned); horizon > d.horizon {
+		d.horizon = horizon
+		for _, s := range d.list {
+			s.skipTo(horizon)
+		}
+	}
+	if d.full() {
+		d.groups.Count(coverage.GroupWindowFull)
+	}
+	d.settle()
+	if d.saveIsDue(now) {
+		d.save()
+	}
+}
+
+// catchUp learns how far the feed has got among the records that aren't the group's. A feed
+// ends at a loss that nobody has accepted, and is then tried again.
+func (d *dispatcher) catchUp() {
+	switch {
+	case len(d.inbox) > 0:
+	case d.feed.Ended():
+		d.subscribe()
+	default:
+		d.feed.Mark()
+	}
+}
+
+func (d *dispatcher) lag() *api.GroupLag {
+	d.catchUp()
+	d.digest()
+	lag := &api.GroupLag{UnreadRecords: uint64(d.shard.log.Applied() - d.scanned), Gaps: d.gaps}
+	for _, s := range d.list {
+		if s.Count > 0 {
+			lag.Add(&api.GroupLag{Events: s.Count, Streams: 1, OldestMs: s.TimeMs, FailingStreams: uint64(min(s.Failures, 1))})
+		}
+	}
+	for key := range d.progress().Parked {
+		if key.Stream != groups.NoticeStream {
+			lag.Parked++
+		}
+	}
+	if d.full() {
+		lag.FullWindows = 1
+	}
+	if d.noRoom {
+		lag.FullShards = 1
+	}
+	return lag
+}

@@ -1,0 +1,143 @@
+package dispatch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/groups"
+)
+
+// A group is what a node knows of one, and what it does for it.
+type group struct {
+	groups *Groups
+	name   string
+	usedAt time.Duration
+
+	definitions, registry *follower
+	// definition is nil until it is known, and has generation 0 if there is no such group.
+	definition *api.GroupDefinition
+	// registered has the instances of the members' service, by name.
+	registered map[string]*member
+	roster     roster
+	// rosterAt is an offset of the members' shard at which the roster was as it is now.
+	rosterAt uint64
+
+	// seats has the members' subscriptions by incarnation. Some may be ahead of what the node knows.
+	seats map[uint64]*Seat
+	// blocked has those whose connections have had no room.
+	blocked []*Seat
+	// dispatchers has one for each shard that the node writes, unless that has yet to start.
+	dispatchers []*dispatcher
+}
+
+func newGroup(gs *Groups, name string) *group {
+	g := &group{groups: gs, name: name, registered: map[string]*member{}, seats: map[uint64]*Seat{}}
+	g.definitions = gs.follow(&api.Filter{Kind: api.Filter_STATE, Machine: groups.Definitions.Name, Name: name}, g.define)
+	g.registry = gs.follow(&api.Filter{Kind: api.Filter_SERVICE, Name: api.MembersOf(name)}, g.register)
+	return g
+}
+
+func (g *group) close() {
+	g.definitions.stop()
+	g.registry.stop()
+}
+
+func (g *group) sweep(now time.Duration) {
+	if len(g.seats)+len(g.dispatchers) > 0 {
+		g.usedAt = now
+	}
+	g.definitions.sweep(now)
+	g.registry.sweep(now)
+	for len(g.blocked) > 0 {
+		shift(&g.blocked).unblock()
+	}
+	g.startDispatchers()
+}
+
+func (g *group) startDispatchers() {
+	for _, s := range g.groups.leading {
+		s.reconcile(g)
+	}
+}
+
+// define takes an answer about the definition.
+func (g *group) define(r *api.Response) {
+	versions := slices.Clone(r.Snapshot)
+	for _, e := range r.Entries {
+		versions = append(versions, e.Data)
+	}
+	if len(versions) == 0 {
+		return
+	}
+	g.definition = new(api.GroupDefinition)
+	mustDecode(g.definition, versions[len(versions)-1])
+	g.changed()
+}
+
+// register takes an answer about the members. One that is unheard keeps its streams until it expires.
+func (g *group) register(r *api.Response) {
+	if r.Restart != api.Restart_RESTART_NONE {
+		before := g.registered
+		g.registered = map[string]*member{}
+		for _, encoded := range r.Snapshot {
+			var list api.Instances
+			mustDecode(&list, encoded)
+			for _, in := range list.Instances {
+				g.enrol(in, before[in.Instance])
+			}
+		}
+	} else if len(r.Entries) == 0 {
+		return
+	}
+	for _, e := range r.Entries {
+		in := new(api.Instance)
+		if mustDecode(in, e.Data); e.Kind == api.Entry_REGISTERED || e.Kind == api.Entry_UPDATED {
+			g.enrol(in, g.registered[in.Instance])
+		} else {
+			delete(g.registered, in.Instance)
+		}
+	}
+	if g.rosterAt = r.Next; len(r.Entries) > 0 {
+		g.rosterAt = r.Entries[len(r.Entries)-1].Offset + 1 // Every node that has this change has got so far.
+	}
+	g.changed()
+}
+
+func (g *group) enrol(in *api.Instance, known *member) {
+	if known == nil || known.incarnation != in.Incarnation {
+		known = &member{incarnation: in.Incarnation, generation: api.GenerationOf(in.Meta)}
+	}
+	g.registered[in.Instance] = known
+}
+
+// changed brings the roster, the seats and the dispatchers into line with what has been followed.
+func (g *group) changed() {
+	var members []*member
+	for _, m := range g.registered {
+		if generation := g.definition.GetGeneration(); generation != 0 && m.generation == generation {
+			members = append(members, m)
+		}
+	}
+	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.incarnation, b.incarnation) })
+	g.roster.set(members)
+	for _, incarnation := range slices.Sorted(maps.Keys(g.seats)) {
+		g.seats[incarnation].check()
+	}
+	g.startDispatchers()
+	g.wakeAll()
+}
+
+func (g *group) wakeAll() {
+	for _, d := range g.dispatchers {
+		d.wakeAll()
+	}
+}
+
+func mustDecode(m interface{ UnmarshalVT([]byte) error }, encoded []byte) {
+	if err := m.UnmarshalVT(encoded); err != nil {
+		panic(err) // A shard's writer encoded it.
+	}
+}

@@ -1,0 +1,137 @@
+package dispatch
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/groups"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// longestRescan is how many records a new writer may have to look at again, if nothing was acknowledged.
+const longestRescan = 1024
+
+// saving is what a dispatcher knows, and its shard's log doesn't yet.
+type saving struct {
+	// changed has the streams whose backlogs may differ from the last record's.
+	changed map[string]struct{}
+	// parked and unparked are for the next record.
+	parked   []groups.Parked
+	unparked []groups.ParkedKey
+	// unsaved is set if any of that is worth a record of its own. New events alone are not.
+	unsaved bool
+	savedAt time.Duration
+	noRoom  bool
+	// gaps is as in groups.Marks, and lastGap is where the last one ended.
+	gaps    uint64
+	lastGap record.Offset
+	// proposed is the offset after the last record, until that is committed. waiters wait for such records.
+	proposed record.Offset
+	waiters  []waiter
+}
+
+type waiter struct {
+	until record.Offset
+	done  func()
+}
+
+func (d *dispatcher) progress() *groups.Progress { return d.shard.ledger.Current(d.group.name) }
+
+func (d *dispatcher) noteChange(s *stream) {
+	if d.changed == nil {
+		d.changed = map[string]struct{}{}
+	}
+	d.changed[s.Stream] = struct{}{}
+}
+
+func (d *dispatcher) hasNewcomer() bool {
+	r := &d.group.roster
+	return r.count(d.progress().Roster) < len(r.members)
+}
+
+func (d *dispatcher) saveIsDue(now time.Duration) bool {
+	next := d.progress().Next
+	// A writer that found Next below the horizon would have to report a gap.
+	overtaken := d.scanned > next && d.shard.log.Horizon() > next
+	return d.hasNewcomer() || overtaken || (d.unsaved || d.scanned >= next+longestRescan) && now-d.savedAt >= timing.ProgressGap
+}
+
+// save proposes all that has changed, and reports whether it could.
+func (d *dispatcher) save() bool {
+	p := d.progress()
+	marks := groups.Marks{Next: d.scanned, Roster: max(p.Roster, d.group.rosterAt), Settled: d.settled, Gaps: d.gaps}
+	c := &groups.Change{Marks: marks, Parked: d.parked, Unparked: d.unparked}
+	for _, name := range slices.Sorted(maps.Keys(d.changed)) {
+		if s := d.streams[name]; s != nil && s.From < s.End {
+			c.Backlogs = append(c.Backlogs, s.Backlog)
+		} else if _, had := p.Backlogs[name]; had {
+			c.CaughtUp = append(c.CaughtUp, name)
+		} else {
+			delete(d.changed, name)
+		}
+	}
+	offset, code := d.shard.ledger.Append(d.group.name, c)
+	d.savedAt, d.noRoom = d.groups.Now(), code == api.Code_STATE_FULL
+	if d.noRoom && d.hasNewcomer() { // It may be the one who will make room.
+		marks.Next, marks.Gaps = p.Next, p.Gaps
+		d.shard.ledger.Append(d.group.name, &groups.Change{Marks: marks})
+	}
+	if code != api.Code_OK {
+		return false
+	}
+	clear(d.changed)
+	d.parked, d.unparked, d.unsaved, d.proposed = nil, nil, false, offset+1
+	return true
+}
+
+// whenSaved calls done once all that has been acknowledged so far is committed. If that fails, it never does.
+func (d *dispatcher) whenSaved(done func()) {
+	switch {
+	case d.unsaved && !d.save():
+	case d.proposed == 0:
+		done()
+	default:
+		d.waiters = append(d.waiters, waiter{d.proposed, done})
+	}
+}
+
+// committed takes a record of the group's progress, which is its own or an operator's.
+func (d *dispatcher) committed(c *groups.Change, offset record.Offset) {
+	if c.Marks.Roster > d.admitted {
+		d.admitted = c.Marks.Roster
+		d.wakeAll()
+	}
+	d.noteParked(c)
+	if d.proposed == offset+1 {
+		d.proposed = 0
+	}
+	for ; len(d.waiters) > 0 && d.waiters[0].until <= offset+1; d.waiters = d.waiters[1:] {
+		d.waiters[0].done()
+	}
+}
+
+// noteGap has the group told that events below next may have been gone before it got to them.
+func (d *dispatcher) noteGap(next record.Offset) {
+	if d.unsaved = true; next <= d.lastGap {
+		return
+	}
+	d.groups.Count(coverage.GroupGap)
+	d.gaps, d.lastGap = d.gaps+1, next
+	// The new notice speaks for the earlier gaps too, so that they don't pile up while there is no member.
+	for _, p := range d.progress().ParkedInOrder() {
+		if p.Key.Stream == groups.NoticeStream {
+			d.unpark(p.Key)
+		}
+	}
+	d.parked = []groups.Parked{groups.Notice(next)}
+}
+
+func (d *dispatcher) unpark(key groups.ParkedKey) {
+	if d.unsaved = true; !slices.Contains(d.unparked, key) {
+		d.unparked = append(d.unparked, key)
+	}
+}

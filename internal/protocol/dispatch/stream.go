@@ -1,0 +1,222 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/groups"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// maxRunBytes bounds a stream's unacknowledged deliveries. So does a quarter of its
+// seat's window, or one slow stream would keep the member's others waiting.
+const maxRunBytes = 256 << 10
+
+// A stream has unacknowledged events, which lie in this order:
+//
+//	From | sent | cached | unread | End
+type stream struct {
+	groups.Backlog
+	d    *dispatcher
+	hash uint64
+	// index is its place in dispatcher.list.
+	index   int
+	removed bool
+
+	// owner is whom it belongs to among the members of the roster ownerAt. holder may be handling
+	// its events, and is nil if nobody is. They differ after a join, until the holder has released it.
+	owner, holder *member
+	ownerAt       uint64
+	run           run
+
+	// cached has events in memory, which cost cachedBytes. The first copied of them share no memory with the log.
+	cached              []*api.Entry
+	cachedBytes, copied int
+	// unread is where the events begin that are only in the log.
+	unread record.Offset
+	parking
+
+	// awake is set while it is in Groups.ready, and reading while it waits for a read.
+	awake, reading bool
+	waitsAt        *Seat
+	// restsUntil is 0 unless it is in dispatcher.resting.
+	restsUntil time.Duration
+}
+
+// A run is as in api.Run. The zero run is none.
+type run struct {
+	id   uint64
+	seat *Seat
+	kind api.Run_Kind
+	// sent has the events that are not yet acknowledged, which cost bytes.
+	sent     []sent
+	bytes    int
+	recalled bool
+}
+
+type sent struct {
+	offset record.Offset
+	timeMs int64
+	cost   int
+}
+
+func (s *stream) wake() {
+	if !s.awake {
+		s.awake, s.d.groups.ready = true, append(s.d.groups.ready, s)
+	}
+}
+
+func (s *stream) gone() bool { return s.removed || s.d.closed }
+
+func (s *stream) visit() {
+	if s.awake = false; !s.gone() {
+		s.advance()
+		s.trimCache()
+	}
+}
+
+// advance does whatever the stream can do now. All that it may have to wait for wakes it.
+func (s *stream) advance() {
+	if s.holder != nil && !s.holder.listed {
+		s.release()
+	}
+	hasWork := s.From < s.End || len(s.replays) > 0
+	if !hasWork && s.holder == nil && !s.awaitsParking {
+		s.d.remove(s)
+		return
+	}
+	switch owner := s.findOwner(); {
+	case s.holder != nil && (s.holder != owner || !hasWork):
+		s.recall()
+	case owner == nil || owner.seat == nil || s.reading || s.restsUntil != 0 || s.awaitsParking:
+	case s.run.id != 0 && (s.run.recalled || s.run.kind != api.Run_EVENTS || s.Failures > 0 || len(s.replays) > 0):
+	case len(s.replays) == 0 && len(s.cached) == 0 && s.unread >= s.End:
+	case s.holder == nil && !s.d.mayBegin(s, owner), !owner.seat.admits(s):
+	case len(s.replays) > 0:
+		s.sendReplay(owner)
+	default:
+		s.sendEvents(owner)
+	}
+}
+
+// sendEvents sends an event that has failed alone, since it will probably fail again.
+func (s *stream) sendEvents(to *member) {
+	most := min(maxRunBytes, to.seat.window/4+1)
+	if len(s.cached) == 0 {
+		if s.run.bytes <= most/2 {
+			s.wantRead()
+		}
+		return
+	}
+	n := 0
+	for room := min(most-s.run.bytes, to.seat.credit); room > 0 && n < len(s.cached) && (n == 0 || s.Failures == 0); n++ {
+		room -= s.cached[n].Cost()
+	}
+	if n == 0 {
+		return
+	}
+	s.send(to, api.Run_EVENTS, s.Failures, s.uncache(n))
+	if len(s.cached) > 0 || s.unread < s.End {
+		s.wake()
+	}
+}
+
+// send begins a run if there is none.
+func (s *stream) send(to *member, kind api.Run_Kind, failures uint32, entries []*api.Entry) {
+	gs, m := s.d.groups, s.d.newRun(kind)
+	if m.First = s.run.id == 0; m.First {
+		gs.lastRun++
+		s.holder, s.run, to.seat.runs[gs.lastRun] = to, run{id: gs.lastRun, seat: to.seat, kind: kind}, s
+	}
+	if m.Id, m.Failures = s.run.id, failures; kind == api.Run_RECALL {
+		m.Stream = s.Stream
+	}
+	for _, e := range entries {
+		s.run.sent, s.run.bytes = append(s.run.sent, sent{record.Offset(e.Offset), e.TimeMs, e.Cost()}), s.run.bytes+e.Cost()
+	}
+	to.seat.send(m, entries)
+}
+
+// recall asks the holder for the stream. If its run has ended with its subscription, the recall is a run of its own.
+func (s *stream) recall() {
+	if s.holder.seat != nil && !s.run.recalled {
+		s.d.groups.Count(coverage.GroupRecall)
+		s.send(s.holder, api.Run_RECALL, 0, nil)
+		s.run.recalled = true
+	}
+}
+
+func (s *stream) acknowledge(ack *api.RunAck) {
+	n, _ := slices.BinarySearchFunc(s.run.sent, record.Offset(ack.Next), func(e sent, next record.Offset) int { return cmp.Compare(e.offset, next) })
+	if n > 0 {
+		s.handled(n)
+	}
+	switch {
+	case len(s.run.sent) > 0 && ack.Kind == api.RunAck_FAILED:
+		s.fail(ack.Error)
+	case len(s.run.sent) == 0 || ack.Kind != api.RunAck_HANDLED:
+		s.release()
+	}
+	s.wake()
+}
+
+// handled takes the acknowledgement of the first n events that were sent.
+func (s *stream) handled(n int) {
+	last := s.run.sent[n-1]
+	for _, e := range s.run.sent[:n] {
+		s.run.bytes -= e.cost
+	}
+	s.run.sent, s.d.unsaved = s.run.sent[n:], true
+	if s.run.kind == api.Run_EVENTS {
+		s.pass(last, n)
+	} else {
+		s.unpark(last.offset)
+	}
+}
+
+// fail has the first event that is not acknowledged tried again, or parks it.
+func (s *stream) fail(text string) {
+	failed, isReplay, failures := s.run.sent[0], s.run.kind != api.Run_EVENTS, &s.Failures
+	if isReplay {
+		failures = &s.replayFailures
+	}
+	*failures++
+	s.release()
+	s.d.noteChange(s)
+	s.d.unsaved = true
+	if !s.mayPark(*failures) || !s.park(failed, isReplay, text) {
+		const mostDoublings = 16
+		s.rest(min(timing.FirstRetry<<min(*failures-1, mostDoublings), timing.LongestRetry))
+	}
+}
+
+func (s *stream) rest(d time.Duration) {
+	if s.restsUntil == 0 {
+		s.d.resting = append(s.d.resting, s)
+	}
+	s.restsUntil = s.d.groups.Now() + d
+}
+
+// release notes that nobody is handling the stream.
+func (s *stream) release() {
+	s.endRun()
+	s.holder = nil
+}
+
+// endRun leaves whatever the run has not had acknowledged to be sent again.
+func (s *stream) endRun() {
+	if s.run.id == 0 {
+		return
+	}
+	if s.run.kind == api.Run_EVENTS && len(s.run.sent) > 0 {
+		s.dropCache()
+		s.unread = s.run.sent[0].offset
+	}
+	delete(s.run.seat.runs, s.run.id)
+	s.run = run{}
+	s.wake()
+}

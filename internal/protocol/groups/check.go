@@ -1,0 +1,62 @@
+package groups
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/harborline/tideline/api"
+)
+
+// CheckDefinition says what is wrong with a request to create, reset or delete a group.
+func CheckDefinition(r *api.Request) error {
+	var g api.GroupDefinition
+	switch err := g.UnmarshalVT(r.Write.Command.Args); {
+	case err != nil:
+		return err
+	case len(g.Streams) > api.MaxNameBytes:
+		return fmt.Errorf("the prefix has %d bytes: use at most %d", len(g.Streams), api.MaxNameBytes)
+	case (g.Generation == 0) != (r.Write.Command.Operation == api.OpCreateGroup):
+		return errors.New("a reset or a deletion names the group's generation, and a creation names none")
+	}
+	return api.CheckGroupName(r.Write.Name)
+}
+
+// StreamsDefined returns the prefix of the streams that such a request names.
+func StreamsDefined(r *api.Request) string {
+	var g api.GroupDefinition
+	_ = g.UnmarshalVT(r.Write.Command.Args) // CheckDefinition refuses what can't be decoded.
+	return g.Streams
+}
+
+// refOf returns the api.GroupRef of any other request about a group.
+func refOf(r *api.Request) (*api.GroupRef, error) {
+	if r.Subscribe != nil {
+		return r.Subscribe.Group, nil
+	}
+	if r.Write != nil {
+		return decodeRef(r.Write.GetCommand())
+	}
+	return decodeRef(r.Lookup.GetCommand())
+}
+
+func decodeRef(c *api.Command) (*api.GroupRef, error) {
+	ref := new(api.GroupRef)
+	return ref, ref.UnmarshalVT(c.GetArgs())
+}
+
+// CheckRef says what is wrong with a request that has an api.GroupRef.
+func CheckRef(r *api.Request) error {
+	switch ref, err := refOf(r); {
+	case err != nil:
+		return err
+	case ref.GetGeneration() == 0:
+		return errors.New("the request names no generation of the group")
+	}
+	return api.CheckGroupName(r.Write.GetName() + r.Lookup.GetFilter().GetName() + r.Subscribe.GetFilter().GetName())
+}
+
+// StreamsReferred returns the prefix of the streams that such a request names. It is refused later if they aren't the group's.
+func StreamsReferred(r *api.Request) string {
+	ref, _ := refOf(r) // CheckRef refuses what can't be decoded.
+	return ref.GetStreams()
+}

@@ -1,0 +1,170 @@
+// Package groups has the two replicated state machines of consumer groups. A group's definition is
+// in the shard of its name (definitions.go). Its progress through a shard's streams is in that shard
+// (progress.go, ledger.go), so the log that has the events also decides which acknowledgements count.
+//
+// Package dispatch hands the events to the members, and proposes the progress.
+package groups
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/machine"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// Definitions is the kind of machine that has the definitions.
+var Definitions = &machine.Definition{Name: "groups", New: func(s machine.Shard) machine.Machine {
+	m := &definitions{saved: map[string]definition{}, room: s.Room}
+	s.Room.Share(m.used)
+	return m
+}}
+
+// A definition is an encoded api.GroupDefinition, or empty for a group that doesn't exist.
+// It is also the data of the machine's records, and the snapshot of a watch.
+type definition []byte
+
+func (d definition) decode() *api.GroupDefinition {
+	g := new(api.GroupDefinition)
+	if err := g.UnmarshalVT(d); err != nil {
+		panic(err) // Nothing is stored or proposed unchecked.
+	}
+	return g
+}
+
+func (d definition) charge() machine.Charge {
+	if len(d) == 0 {
+		return machine.Charge{}
+	}
+	return machine.Charge{Tenant: access.Tenant(d.decode().Tenant), Bytes: api.StateEntryBytes + len(d)}
+}
+
+type definitions struct {
+	saved   map[string]definition
+	pending machine.Pending[string, definition]
+	room    *machine.Room
+}
+
+func (m *definitions) used() *fairshare.Account {
+	used := new(fairshare.Account)
+	for _, d := range m.saved {
+		machine.Exchange(used, machine.Charge{}, d.charge())
+	}
+	return used
+}
+
+// current returns a definition as it will be once every proposal is committed.
+func (m *definitions) current(name string) definition {
+	if d, ok := m.pending.Get(name); ok {
+		return d
+	}
+	return m.saved[name]
+}
+
+// Propose creates, resets or deletes a group. Each names the generation that it replaces, so
+// one that its caller has given up can't undo a later one.
+func (m *definitions) Propose(w machine.Write) machine.Proposal {
+	old, g := m.current(w.Name).decode(), definition(w.Command.Args).decode()
+	if g.Generation != old.Generation || old.Generation != 0 && g.Streams != old.Streams {
+		return machine.Refuse(api.Code_CONFLICT)
+	}
+	if w.Command.Operation == api.OpDeleteGroup {
+		return m.replace(w, nil)
+	}
+	return m.replace(w, &api.GroupDefinition{
+		Name: w.Name, Streams: g.Streams, Generation: machine.Revision(w.Offset), ParkAfter: g.ParkAfter, Start: g.Start, Tenant: uint64(w.Tenant),
+	})
+}
+
+func (m *definitions) replace(w machine.Write, g *api.GroupDefinition) machine.Proposal {
+	old := m.current(w.Name)
+	if g != nil && len(old) > 0 {
+		g.Tenant = old.decode().Tenant // See machine.Payer.
+	}
+	data, _ := g.MarshalVT() // It can't fail.
+	if !m.room.Reserve(old.charge(), definition(data).charge()) {
+		return machine.Refuse(api.Code_STATE_FULL)
+	}
+	m.pending.Set(w.Name, w.Offset, data)
+	return machine.Proposal{Kind: record.Command, Data: data}
+}
+
+// Frees implements machine.Freer.
+func (m *definitions) Frees(w machine.Write) bool {
+	return w.Command.Operation == api.OpDeleteGroup && definition(w.Command.Args).decode().Generation == m.current(w.Name).decode().Generation
+}
+
+func (m *definitions) Apply(e record.Entry) {
+	if e.Record.Kind() != record.Command {
+		return
+	}
+	name := string(e.Record.Name())
+	if m.saved[name] = bytes.Clone(e.Record.Data()); len(m.saved[name]) == 0 {
+		delete(m.saved, name)
+	}
+	m.pending.Applied(name, e.Offset)
+}
+
+func (m *definitions) Lookup(l *api.Lookup, answer *api.Response) {
+	if l.Command.Operation == api.OpGetGroup {
+		answer.Result = m.saved[l.Filter.GetName()]
+		return
+	}
+	var list api.GroupDefinitions
+	for _, name := range slices.Sorted(maps.Keys(m.saved)) {
+		if strings.HasPrefix(name, l.Filter.GetName()) {
+			g := m.saved[name].decode()
+			g.Start, list.Groups = nil, append(list.Groups, g)
+		}
+	}
+	answer.Result, _ = list.MarshalVT() // It can't fail.
+}
+
+// Snapshot implements machine.Watchable, for one name.
+func (m *definitions) Snapshot(f record.Filter) [][]byte { return [][]byte{m.saved[f.Name]} }
+
+func (m *definitions) ForgetProposals() { m.pending.Clear() }
+
+func (m *definitions) Capture() func() []byte {
+	saved := maps.Clone(m.saved)
+	return func() []byte { return machine.EncodeMap(saved) }
+}
+
+func (m *definitions) Decode(section []byte) (restore func(), err error) {
+	saved, err := machine.DecodeMap[string, definition](section)
+	return func() { m.saved = saved }, err
+}
+
+// Export implements machine.Durable. The places are where the group starts.
+func (m *definitions) Export(after string) iter.Seq[*api.BackupPart_State] {
+	return machine.ExportMap(m.saved, after, func(d definition, entry *api.BackupPart_State) {
+		g := d.decode()
+		for shard, next := range g.Start {
+			entry.Places = append(entry.Places, &api.BackupPart_Place{Shard: uint32(shard), Next: next})
+		}
+		g.Start = nil
+		entry.Data, _ = g.MarshalVT() // It can't fail.
+	})
+}
+
+// Import implements machine.Durable. The group keeps its generation, which its progress names.
+// That is below every offset of the new cluster, and so below any later generation.
+func (m *definitions) Import(w machine.Write, entry *api.BackupPart_State) machine.Proposal {
+	g := new(api.GroupDefinition)
+	if g.UnmarshalVT(entry.Data) != nil || g.Generation == 0 || g.Generation > uint64(w.Offset) || api.CheckGroupName(w.Name) != nil || len(m.current(w.Name)) > 0 {
+		return machine.Refuse(api.Code_CONFLICT)
+	}
+	g.Name, g.Tenant = w.Name, uint64(w.Tenant)
+	for _, p := range entry.Places {
+		if g.Start = append(g.Start, p.Next); p.Overtaken {
+			g.Overtaken = append(g.Overtaken, p.Shard)
+		}
+	}
+	return m.replace(w, g)
+}

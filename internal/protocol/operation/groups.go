@@ -1,0 +1,41 @@
+package operation
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/groups"
+)
+
+const groupsSince = api.ClusterVersionHeaders
+
+// groupRows has the requests of consumer groups. A restore goes by their order: a shard
+// drops the progress of a group that has no definition, so the definitions come first.
+var groupRows = slices.Concat([]*Operation{
+	{Name: "join a group", Is: watch(api.Filter_GROUP), Since: groupsSince, Check: groups.CheckRef,
+		About: Prefix, Right: access.Write, Reads: groups.StreamsReferred, Priority: Subscriptions},
+	definesGroup("create a group", api.OpCreateGroup),
+	definesGroup("reset a group", api.OpResetGroup),
+	definesGroup("delete a group", api.OpDeleteGroup),
+	{Name: "find a group", Is: Query(api.OpGetGroup), Machine: groups.Definitions, About: "group", Right: access.Read, Priority: Reads},
+	{Name: "list groups", Is: Query(api.OpListGroups), Machine: groups.Definitions, About: Prefix, Right: access.Read, Priority: Reads},
+	{Name: "watch a group", Is: WatchState(groups.Definitions, api.Filter_STATE), About: "group", Right: access.Read, Priority: Subscriptions},
+
+	{Name: "measure a group's lag", Is: Query(api.OpGroupLag), Machine: groups.Ledgers, Check: groups.CheckRef,
+		About: Prefix, Right: access.Read, Priority: Reads},
+	{Name: "list parked events", Is: Query(api.OpListParked), Machine: groups.Ledgers, Check: groups.CheckRef,
+		About: Prefix, Right: access.Read, Reads: groups.StreamsReferred, Priority: Reads},
+	unparks("retry parked events", api.OpRetryParked),
+	unparks("discard parked events", api.OpDiscardParked),
+}, Backup(groups.Definitions, groupsSince), Backup(groups.Ledgers, groupsSince))
+
+func definesGroup(name, command string) *Operation {
+	return &Operation{Name: name, Is: Command(command), Machine: groups.Definitions, Since: groupsSince, Check: groups.CheckDefinition,
+		About: "group", Right: access.Write, Reads: groups.StreamsDefined, Priority: Changes, MaxArgs: 1 << 20}
+}
+
+func unparks(name, command string) *Operation {
+	return &Operation{Name: name, Is: Command(command), Machine: groups.Ledgers, Since: groupsSince, Check: groups.CheckRef,
+		About: Prefix, Right: access.Write, Reads: groups.StreamsReferred, Priority: Changes}
+}

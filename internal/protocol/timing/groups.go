@@ -1,0 +1,18 @@
+package timing
+
+import "time"
+
+// Consumer groups. See package dispatch.
+const (
+	// AckDelay is how long a member gathers acknowledgements, and ProgressGap how long a writer then
+	// gathers them into one record. Deliveries wait for neither. A crash repeats about that much work.
+	AckDelay    = 100 * time.Millisecond
+	ProgressGap = 2 * Sweep
+	// A failed event is tried again after FirstRetry, and then after twice as long each time, up to LongestRetry.
+	FirstRetry   = 100 * time.Millisecond
+	LongestRetry = 30 * time.Second
+	// LongestLeave is how long a member that leaves waits to hear that its acknowledgements are saved.
+	LongestLeave = 150 * time.Millisecond
+	// UnusedGroup is how long a node follows a group that has neither a member nor a shard there.
+	UnusedGroup = 5 * time.Second
+)

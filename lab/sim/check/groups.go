@@ -1,0 +1,256 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/groups"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// consumption checks the promises of consumer groups, from what the members' handlers are given
+// and finish, and from the progress that the shards commit:
+//
+//	G1  progress passes an event only if it was handled, was parked on request, or is gone and counted as a gap
+//	G2  no event is begun before the earlier ones of its stream are through
+//	G3  no two members have one stream in hand, unless the registration of one has ended
+//	G4  what a member finishes after its stream has gone to its successor is no progress
+type consumption struct {
+	*leases
+	generations map[generationName]*generation
+	// current is the generation that each shard's progress is of.
+	current map[groupShard]*generation
+}
+
+type generationName struct {
+	group      string
+	generation uint64
+}
+
+type groupShard struct {
+	group string
+	shard record.ShardID
+}
+
+type generation struct {
+	definition *api.GroupDefinition
+	shards     []consumedShard
+	fates      map[*entry]*fate
+	inHand     map[string][]*Member
+	// lastTaker is the member that last took events of each stream.
+	lastTaker map[string]*Member
+}
+
+type consumedShard struct {
+	// open has the events from the group's start up to scanned that progress has not passed.
+	open    []*entry
+	scanned record.Offset
+	// backlogs and gaps are as committed. told says that a member has handled a notice since the last gap.
+	backlogs map[string]groups.Backlog
+	gaps     uint64
+	told     bool
+}
+
+// A fate is what has become of an event. One that is handled is also counted, unless its member had been replaced.
+type fate struct {
+	handled, counted, parked bool
+	failures                 uint32
+}
+
+func (g *generation) fate(e *entry) *fate {
+	if g.fates[e] == nil {
+		g.fates[e] = new(fate)
+	}
+	return g.fates[e]
+}
+
+func (c *consumption) committed(e *entry) {
+	name := string(e.Record.Name())
+	switch {
+	case e.Record.IsCommandOf(groups.Definitions.Name):
+		g := &generation{definition: new(api.GroupDefinition), shards: make([]consumedShard, c.Shards), fates: map[*entry]*fate{}, inHand: map[string][]*Member{}, lastTaker: map[string]*Member{}}
+		if err := g.definition.UnmarshalVT(e.Record.Data()); err != nil {
+			c.failf("G1", "%v holds no definition: %v", e, err)
+		}
+		c.generations[generationName{name, g.definition.Generation}] = g
+	case e.Record.IsCommandOf(groups.Ledgers.Name):
+		var change groups.Change
+		if err := codec.Decode(e.Record.Data(), &change); err != nil {
+			c.failf("G1", "%v holds no progress: %v", e, err)
+		}
+		if change.Begin != nil {
+			c.begin(e, c.generations[generationName{name, change.Begin.Generation}], change.Marks.Next)
+		}
+		if !change.Drop {
+			c.progressed(e, c.current[groupShard{name, e.shard}], &change)
+		}
+	}
+}
+
+func (c *consumption) begin(e *entry, g *generation, start record.Offset) {
+	s, starts := &g.shards[e.shard], g.definition.Start
+	if s.backlogs != nil {
+		c.failf("G1", "%v begins a generation for the second time", e)
+	}
+	if len(starts) > 0 && uint64(start) != starts[e.shard] || len(starts) == 0 && start > c.shards[e.shard].horizon {
+		c.failf("G1", "%v begins at %d, and not where %v says", e, start, g.definition)
+	}
+	c.current[groupShard{g.definition.Name, e.shard}], s.scanned, s.backlogs = g, start, map[string]groups.Backlog{}
+}
+
+// scan returns a group's shard, with all of its committed events.
+func (c *consumption) scan(g *generation, shard record.ShardID) *consumedShard {
+	s := &g.shards[shard]
+	for _, e := range c.from(shard, s.scanned) {
+		if e.Record.Kind() == record.Event && strings.HasPrefix(string(e.Record.Name()), g.definition.Streams) {
+			s.open = append(s.open, e)
+		}
+	}
+	s.scanned = c.next(shard)
+	return s
+}
+
+func (c *consumption) isGone(e *entry) bool { return e.Offset < c.shards[e.shard].horizon }
+
+func (c *consumption) progressed(at *entry, g *generation, change *groups.Change) {
+	s := c.scan(g, at.shard)
+	if change.Marks.Gaps > s.gaps {
+		if s.gaps, s.told = change.Marks.Gaps, false; c.shards[at.shard].horizon == 0 {
+			c.failf("G1", "%v reports a gap, though nothing has been trimmed", at)
+		}
+	}
+	for _, b := range change.Backlogs {
+		s.backlogs[b.Stream] = b
+	}
+	for _, stream := range change.CaughtUp {
+		delete(s.backlogs, stream)
+	}
+	c.parked(at, g, change)
+	s.open = slices.DeleteFunc(s.open, func(e *entry) bool {
+		if b := s.backlogs[string(e.Record.Name())]; e.Offset >= change.Marks.Next || b.From <= e.Offset && e.Offset < b.End {
+			return false
+		}
+		if !g.fate(e).parked {
+			c.passed(at, g, e)
+		}
+		return true
+	})
+}
+
+func (c *consumption) parked(at *entry, g *generation, change *groups.Change) {
+	for _, p := range change.Parked {
+		if p.Key.Stream == groups.NoticeStream {
+			continue
+		}
+		f, after := g.fate(c.at(at.shard, p.Key.Offset)), g.definition.ParkAfter
+		if f.parked = true; after == 0 || f.failures < after {
+			c.failf("G1", "%v parks offset %d after %d failures, and the group asked for %d", at, p.Key.Offset, f.failures, after)
+		}
+	}
+	for _, key := range change.Unparked {
+		if discarded := at.Record.Origin().Producer != 0; !discarded && key.Stream != groups.NoticeStream {
+			c.passed(at, g, c.at(at.shard, key.Offset))
+		}
+	}
+}
+
+func (c *consumption) passed(at *entry, g *generation, e *entry) {
+	switch f := g.fate(e); {
+	case f.counted, c.isGone(e) && g.shards[e.shard].gaps > 0:
+	case f.handled:
+		c.failf("G4", "%v passes %v on the word of a member that had been replaced", at, e)
+	default:
+		c.failf("G1", "%v passes %v, which no member has handled", at, e)
+	}
+}
+
+// A Member follows one incarnation of a group's member.
+type Member struct {
+	*consumption
+	group *generation
+	lease *lease
+}
+
+// Member notes that a member has been registered.
+func (c *Checker) Member(group string, ref *api.GroupRef) *Member {
+	shard := record.ShardID(api.ShardOf(api.MembersOf(group), c.ledger.Shards))
+	return &Member{c.consumption, c.consumption.generations[generationName{group, ref.Generation}], c.leases.all[incarnation{shard, ref.Incarnation}]}
+}
+
+// Took checks events that the member's handler is given.
+func (m *Member) Took(kind api.Run_Kind, shard record.ShardID, shown []*api.Entry) {
+	if m.waived || kind == api.Run_GAP {
+		return
+	}
+	g, stream := m.group, shown[0].Name
+	if m.lease.ended != nil && m.lease.ended.Record.Kind() == record.Expired {
+		m.failf("G3", "%v was given %q after it had expired", m.lease, stream)
+	}
+	for _, other := range g.inHand[stream] {
+		if other.lease.ended == nil {
+			m.failf("G3", "%v was given %q, which %v has in hand", m.lease, stream, other.lease)
+		}
+	}
+	g.inHand[stream], g.lastTaker[stream] = append(g.inHand[stream], m), m
+	var batch []*entry
+	for i, got := range shown {
+		e := m.at(shard, record.Offset(got.Offset))
+		if !e.same(got) || got.Name != stream || !strings.HasPrefix(stream, g.definition.Streams) || i > 0 && got.Offset <= shown[i-1].Offset || kind == api.Run_PARKED && !g.fate(e).parked {
+			m.failf("G2", "%v was given %v as %v, where the log has %v", m.lease, got, kind, e)
+		}
+		batch = append(batch, e)
+	}
+	for _, e := range m.scan(g, shard).open {
+		if e.Offset >= batch[len(batch)-1].Offset {
+			break
+		}
+		if string(e.Record.Name()) == stream && !g.fate(e).handled && !m.isGone(e) && !slices.Contains(batch, e) {
+			m.failf("G2", "%v was given %v before %v was through", m.lease, batch[len(batch)-1], e)
+		}
+	}
+}
+
+// Finished notes that the handler has handled the first n of those events, and whether the next has failed.
+func (m *Member) Finished(kind api.Run_Kind, shard record.ShardID, shown []*api.Entry, n int, failed bool) {
+	if m.waived {
+		return
+	}
+	g, stream := m.group, shown[0].Name
+	if kind == api.Run_GAP {
+		g.shards[shard].told = g.shards[shard].told || n > 0
+		return
+	}
+	g.inHand[stream] = slices.DeleteFunc(g.inHand[stream], func(other *Member) bool { return other == m })
+	for i, got := range shown {
+		if f := g.fate(m.at(shard, record.Offset(got.Offset))); i < n {
+			f.handled, f.counted = true, f.counted || g.lastTaker[stream] == m
+		} else if i == n && failed {
+			f.failures++
+		}
+	}
+}
+
+// Unconsumed says what a group has yet to do, or returns "".
+func (c *Checker) Unconsumed(group string, generation uint64) string {
+	g := c.consumption.generations[generationName{group, generation}]
+	for shard := range record.ShardID(c.ledger.Shards) {
+		if s := c.consumption.scanIfBegun(g, shard); s == nil {
+			return fmt.Sprintf("begin in shard %d", shard)
+		} else if len(s.open) > 0 {
+			return fmt.Sprint("get past ", s.open[0])
+		} else if s.gaps > 0 && !s.told {
+			return fmt.Sprintf("be told of a gap in shard %d", shard)
+		}
+	}
+	return ""
+}
+
+func (c *consumption) scanIfBegun(g *generation, shard record.ShardID) *consumedShard {
+	if g.shards[shard].backlogs == nil {
+		return nil
+	}
+	return c.scan(g, shard)
+}

@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/lab/sim/check"
+)
+
+func command(operation string, args interface{ MarshalVT() ([]byte, error) }) *api.Command {
+	encoded, _ := args.MarshalVT() // It can't fail.
+	return &api.Command{Operation: operation, Args: encoded}
+}
+
+// DefineGroup creates, resets or deletes a group, and waits for that. It sets g's generation.
+func (cl *Client) DefineGroup(operation string, g *api.GroupDefinition) *api.GroupDefinition {
+	cl.cluster.t.Helper()
+	g.Generation = cl.Write(&api.Write{Name: g.Name, Command: command(operation, g)}).Must().Response.Offset + 1
+	return g
+}
+
+func refTo(g *api.GroupDefinition) *api.GroupRef {
+	return &api.GroupRef{Generation: g.Generation, Streams: g.Streams}
+}
+
+// Unpark has a group's parked events in a shard retried or discarded.
+func (cl *Client) Unpark(operation string, g *api.GroupDefinition, shard record.ShardID) *Op {
+	w := &api.Write{Name: g.Name, Command: command(operation, refTo(g))}
+	cl.cluster.checker.Called(cl.number, w)
+	return cl.start(func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
+		return cl.session.WriteTo(uint32(shard), w, deadline, done)
+	}, nil)
+}
+
+// Lag waits for a group's lag in all shards.
+func (cl *Client) Lag(g *api.GroupDefinition) *api.GroupLag {
+	cl.cluster.t.Helper()
+	sum := new(api.GroupLag)
+	for shard := range record.ShardID(cl.session.Shards()) {
+		lag, lookup := new(api.GroupLag), &api.Lookup{Filter: &api.Filter{Name: g.Name}, Command: command(api.OpGroupLag, refTo(g))}
+		if err := lag.UnmarshalVT(cl.LookupWith(shard, lookup).Must().Response.Result); err != nil {
+			cl.cluster.Failf("the lag is garbled: %v", err)
+		}
+		sum.Add(lag)
+	}
+	return sum
+}
+
+// AwaitConsumed waits until a group's committed progress has passed all of its events.
+func (c *Cluster) AwaitConsumed(g *api.GroupDefinition) {
+	c.t.Helper()
+	c.Await("the group "+g.Name, func() error {
+		if task := c.checker.Unconsumed(g.Name, g.Generation); task != "" {
+			return errors.New("it has yet to " + task)
+		}
+		return nil
+	})
+}
+
+// A Consumer is a process that is a member of a group, and joins again whenever its lease ends.
+type Consumer struct {
+	// Handle says how long a batch takes, and how many of its events succeed. The next then fails.
+	// By default all succeed in a millisecond.
+	Handle func(*clientcore.Batch) (took time.Duration, succeeded int)
+	// These count from the next time that it joins, or takes a batch.
+	TTL                           time.Duration
+	Window, Concurrency, MaxBatch int
+	// Handled has the events that have succeeded, in order, and Gaps counts the notices.
+	Handled []*api.Entry
+	Gaps    int
+	// Err is why it has stopped for good, unless it was told to.
+	Err error
+
+	client  *Client
+	group   *api.GroupDefinition
+	current *membership // nil while it is no member
+	// life rises when it is told to stop, which makes its work in hand void.
+	life    int
+	running bool
+}
+
+// A membership is one incarnation of a Consumer.
+type membership struct {
+	*clientcore.Member
+	lease   *Lease
+	checker *check.Member
+	inHand  int
+	killed  bool
+}
+
+// NewConsumer returns a consumer that has yet to Start.
+func (cl *Client) NewConsumer(g *api.GroupDefinition) *Consumer {
+	return &Consumer{
+		client: cl, group: g, TTL: 2 * time.Second, Window: 1 << 20, Concurrency: 8, MaxBatch: 1,
+		Handle: func(b *clientcore.Batch) (time.Duration, int) { return time.Millisecond, len(b.Entries) },
+	}
+}
+
+// Start has it join, unless it is running. It doesn't wait.
+func (k *Consumer) Start() {
+	if !k.running {
+		k.running = true
+		k.join(k.life)
+	}
+}
+
+// IsMember reports whether it is registered, as far as it knows.
+func (k *Consumer) IsMember() bool { return k.current != nil }
+
+func (k *Consumer) join(life int) {
+	if life != k.life {
+		return
+	}
+	cl, ref := k.client, refTo(k.group)
+	in := &api.Instance{
+		Service: api.MembersOf(k.group.Name), Instance: cl.Unique(), TtlMs: uint32(k.TTL.Milliseconds()), LingerMs: new(uint32(0)),
+		Meta: map[string]string{api.GenerationKey: fmt.Sprint(ref.Generation)},
+	}
+	cl.Write(&api.Write{Name: in.Service, Register: in}).Then = func(op *Op) {
+		if op.Err != nil || life != k.life {
+			cl.after(100*time.Millisecond, func() { k.join(life) })
+			return
+		}
+		ref.Incarnation = op.Renewal().Incarnation
+		m := &membership{lease: cl.Keep(op), checker: cl.cluster.checker.Member(k.group.Name, ref)}
+		poke := func() { cl.after(0, func() { k.work(m) }) }
+		m.Member = cl.session.Join(clientcore.MemberConfig{Group: k.group.Name, Ref: ref, Lease: m.lease.lease, Window: k.Window}, poke)
+		k.current, m.lease.onChange = m, poke
+	}
+}
+
+func (k *Consumer) work(m *membership) {
+	if m != k.current {
+		return
+	}
+	if m.lease.Status.State == clientcore.Ended {
+		m.End(m.lease.Status.Err)
+	}
+	if err := m.Err(); err != nil {
+		m.lease.Abandon()
+		if k.current = nil; errors.Is(err, clientcore.ErrNoLease) {
+			k.join(k.life)
+		} else {
+			k.Err, k.running = err, false
+		}
+	}
+	for m.inHand < k.Concurrency {
+		b := m.Take(k.MaxBatch)
+		if b == nil {
+			return
+		}
+		m.checker.Took(b.Kind, record.ShardID(b.Shard), b.Entries)
+		m.inHand++
+		took, succeeded := k.Handle(b)
+		k.client.after(took, func() { k.finish(m, b, succeeded) })
+	}
+}
+
+var errPoison = errors.New("the handler has failed")
+
+func (k *Consumer) finish(m *membership, b *clientcore.Batch, succeeded int) {
+	if m.killed {
+		m.checker.Finished(b.Kind, record.ShardID(b.Shard), b.Entries, 0, false)
+		return
+	}
+	m.checker.Finished(b.Kind, record.ShardID(b.Shard), b.Entries, succeeded, true)
+	if b.Kind == api.Run_GAP {
+		k.Gaps += succeeded
+	} else {
+		k.Handled = append(k.Handled, b.Entries[:succeeded]...)
+	}
+	m.inHand--
+	m.Done(b, succeeded, errPoison)
+	k.work(m)
+}
+
+func (k *Consumer) stop() (m *membership) {
+	m, k.current, k.running = k.current, nil, false
+	k.life++
+	return m
+}
+
+// Leave has it finish what it has in hand, and then deregister.
+func (k *Consumer) Leave() {
+	if m, cl := k.stop(), k.client; m != nil {
+		cl.after(0, func() {
+			m.Leave(func() {
+				m.lease.Abandon()
+				cl.Deregister(m.lease.Registration)
+			})
+		})
+	}
+}
+
+// Kill ends it without a word.
+func (k *Consumer) Kill() {
+	if m := k.stop(); m != nil {
+		m.killed = true
+		m.End(clientcore.ErrClosed)
+		m.lease.Abandon()
+	}
+}
