@@ -95,6 +95,7 @@ func chooseConfig(random *rand.Rand) sim.Config {
 	// An eighth of these is just under a whole number of sweeps. Otherwise keys would be
 	// kept so much longer than promised that an early expiry could go unnoticed.
 	config.Tuning.KeyLifetime = pick(random, 0, 760*time.Millisecond, 3960*time.Millisecond)
+	config.Tuning.GroupWindow = pick(random, 0, 0, 6)
 	return config
 }
 
