@@ -79,7 +79,7 @@ each save. A pipe or a terminal can't say what has been handled, so it is refuse
 	addFenceFlag(cmd, "with --name, fail if the cursor has taken a later token of this lock, given as `LOCK=TOKEN`")
 	cmd.Flags().IntVar(&w.maxBatch, "max-batch", 1000, "give COMMAND at most `N` events at a time; a shard's live instances count as one")
 	cmd.Flags().BoolVarP(&w.verbose, "verbose", "v", false, "print each record's shard/epoch/offset and stream")
-	cmd.MarkFlagsOneRequired("stream", "streams", "service", "prefix", "shard")
+	cmd.MarkFlagsOneRequired("stream", "service", "prefix", "shard", "streams")
 	cmd.MarkFlagsMutuallyExclusive("stream", "streams", "service", "prefix", "shard")
 	withoutEnv(cmd, "stream", "streams", "service", "prefix", "shard", "after", "name")
 	return cmd
