@@ -2,8 +2,12 @@
 // a Queue that keeps its memory, a Slab that makes many values at once, and a Pool.
 package reuse
 
-// leastSlots is the size of a Queue's first buffer.
-const leastSlots = 4
+const (
+	// leastSlots is the size of a Queue's first buffer.
+	leastSlots = 4
+	// sparse is how many slots for each item are too many to keep.
+	sparse = 32
+)
 
 // A Queue is first in, first out, in a circular buffer. A slice that is appended to at one
 // end and cut at the other allocates for ever; this does only while it grows. Unlike a deque of
@@ -74,6 +78,21 @@ func (q *Queue[T]) Parts(from, to int) (first, second []T) {
 func (q *Queue[T]) Shrink() {
 	if len(q.slots) > leastSlots && 4*q.length < len(q.slots) {
 		q.resize(len(q.slots) / 2)
+	}
+}
+
+// ShrinkIfSparse is Shrink for a caller that has no "now and then". It leaves so much
+// room that a length which swings widely doesn't make the buffer shrink and grow by turns.
+func (q *Queue[T]) ShrinkIfSparse() {
+	for len(q.slots) > sparse*(q.length+1) {
+		q.resize(len(q.slots) / 2)
+	}
+}
+
+// Reset empties the queue, and keeps its buffer only if that is small.
+func (q *Queue[T]) Reset() {
+	if q.KeepOldest(0); len(q.slots) > sparse {
+		*q = Queue[T]{}
 	}
 }
 

@@ -26,6 +26,11 @@ func TestAQueueBehavesLikeASlice(t *testing.T) {
 		case choice == 86:
 			q.KeepOldest(n)
 			want = want[:n]
+		case choice == 87:
+			q.Reset()
+			want = nil
+		case choice < 95:
+			q.ShrinkIfSparse()
 		default:
 			q.Shrink()
 		}

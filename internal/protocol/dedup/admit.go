@@ -60,26 +60,26 @@ func (o Outcome) stored(events int) record.Range {
 }
 
 // Admit reports whether an attempt is a new write, with no earlier one missing.
-// Otherwise it sees to it that done is called. The shard must be serving.
-func (w *Writer) Admit(a Attempt, done func(Outcome)) bool {
+// Otherwise it sees to it that the reply is sent. The shard must be serving.
+func (w *Writer) Admit(a Attempt, reply Reply) bool {
 	past := w.producers.find(a.Producer)
 	if write, ok := w.producers.recall(past, a.Origin); ok {
 		w.Count(coverage.RetryRemembered)
-		done(write.outcome())
+		reply.Send(write.outcome())
 		return false
 	}
-	last := max(past.newest.sequence, w.numbered[a.Producer])
-	if a.Sequence <= last && w.await(a.Origin, done) {
+	last := max(past.newest.sequence, w.active.find(a.Producer).numbered)
+	if a.Sequence <= last && w.await(a.Origin, reply) {
 		w.Count(coverage.RetryPending)
 		return false
 	}
 	switch {
 	case a.Sequence <= last || a.Known < past.since:
 		w.Count(coverage.RetryForgotten)
-		done(Outcome{Status: Forgotten})
+		reply.Send(Outcome{Status: Forgotten})
 	case a.After > last:
 		w.Count(coverage.OutOfTurn)
-		done(Outcome{Status: OutOfTurn})
+		reply.Send(Outcome{Status: OutOfTurn})
 	default:
 		return true
 	}
@@ -89,15 +89,15 @@ func (w *Writer) Admit(a Attempt, done func(Outcome)) bool {
 // maxRepeats bounds the later attempts that wait for one pending write. Nobody is charged for them.
 const maxRepeats = 4
 
-// await has done called too when a pending write ends, if there is one from origin.
+// await has reply sent too when a pending write ends, if there is one from origin.
 // The oldest repeat gives way, since its client is the likeliest to have stopped waiting.
-func (w *Writer) await(origin record.Origin, done func(Outcome)) bool {
-	for i := range slices.Backward(w.pending) {
-		if p := &w.pending[i]; p.origin.Producer == origin.Producer && p.origin.Sequence == origin.Sequence {
-			if p.repeats = append(p.repeats, done); len(p.repeats) > maxRepeats {
+func (w *Writer) await(origin record.Origin, reply Reply) bool {
+	for i := w.pending.Len() - 1; i >= 0; i-- {
+		if p := w.pending.At(i); p.sequence == origin.Sequence && p.from != nil && p.from.id == origin.Producer {
+			if p.repeats = append(p.repeats, reply); len(p.repeats) > maxRepeats {
 				oldest := p.repeats[0]
 				p.repeats = slices.Delete(p.repeats, 0, 1)
-				oldest(Outcome{Status: Interrupted})
+				oldest.Send(Outcome{Status: Interrupted})
 			}
 			return true
 		}

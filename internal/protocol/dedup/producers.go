@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/reuse"
 )
 
 // producers remembers where recent writes went, so that a retry gets the first
@@ -14,8 +15,9 @@ import (
 // on every replica, and kept in checkpoints.
 type producers struct {
 	byID producerTable
-	// earlier has the writes before the newest, for producers that pipeline.
-	earlier map[uint64][]pastWrite
+	// pipelines has the writes before the newest, for producers that pipeline. unused has the numbers of the empty ones.
+	pipelines []reuse.Queue[pastWrite]
+	unused    []uint32
 	// writes counts the remembered writes of them all.
 	writes int
 	// forgotten is an offset below which writes may have been forgotten.
@@ -28,8 +30,8 @@ type producer struct {
 	// writes from there on has a higher sequence than newest.
 	since  record.Offset
 	newest pastWrite
-	// pipelines says that it has writes in earlier.
-	pipelines bool
+	// pipeline is its place in pipelines, counted from 1, or 0 if it has only its newest write.
+	pipeline uint32
 }
 
 type pastWrite struct {
@@ -40,7 +42,7 @@ type pastWrite struct {
 }
 
 func newProducers(forgotten record.Offset, seed uint64) producers {
-	return producers{byID: producerTable{seed: seed}, earlier: map[uint64][]pastWrite{}, forgotten: forgotten}
+	return producers{byID: producerTable{seed: seed}, forgotten: forgotten}
 }
 
 func pastWriteOf(e record.Entry, sequence uint64) pastWrite {
@@ -63,8 +65,36 @@ func (t *producers) find(id uint64) producer {
 	return producer{since: t.forgotten}
 }
 
-func search(writes []pastWrite, sequence uint64) (int, bool) {
-	return slices.BinarySearchFunc(writes, sequence, func(w pastWrite, s uint64) int { return cmp.Compare(w.sequence, s) })
+// earlier returns a producer's writes before its newest, oldest first, in two pieces.
+func (t *producers) earlier(p producer) (pieces [2][]pastWrite) {
+	if p.pipeline != 0 {
+		writes := &t.pipelines[p.pipeline-1]
+		pieces[0], pieces[1] = writes.Parts(0, writes.Len())
+	}
+	return pieces
+}
+
+// pipelineOf returns the queue of a producer's earlier writes, which it makes if need be.
+func (t *producers) pipelineOf(p *producer) *reuse.Queue[pastWrite] {
+	if last := len(t.unused) - 1; p.pipeline == 0 && last >= 0 {
+		p.pipeline, t.unused = t.unused[last], t.unused[:last]
+	} else if p.pipeline == 0 {
+		t.pipelines = append(t.pipelines, reuse.Queue[pastWrite]{})
+		p.pipeline = uint32(len(t.pipelines))
+	}
+	return &t.pipelines[p.pipeline-1]
+}
+
+// dropEarlier forgets all but a producer's newest write.
+func (t *producers) dropEarlier(p *producer) {
+	if p.pipeline == 0 {
+		return
+	}
+	writes := t.pipelineOf(p)
+	t.writes -= writes.Len()
+	writes.Reset()
+	t.unused = append(t.unused, p.pipeline)
+	p.pipeline = 0
 }
 
 // recall returns the write from origin, whose producer is p, if it is remembered.
@@ -72,9 +102,10 @@ func (t *producers) recall(p producer, origin record.Origin) (pastWrite, bool) {
 	if origin.Sequence >= p.newest.sequence {
 		return p.newest, origin.Sequence == p.newest.sequence
 	}
-	earlier := t.earlier[origin.Producer]
-	if i, ok := search(earlier, origin.Sequence); ok {
-		return earlier[i], true
+	for _, writes := range t.earlier(p) {
+		if i, ok := slices.BinarySearchFunc(writes, origin.Sequence, func(w pastWrite, s uint64) int { return cmp.Compare(w.sequence, s) }); ok {
+			return writes[i], true
+		}
 	}
 	return pastWrite{}, false
 }
@@ -100,14 +131,16 @@ func (t *producers) add(origin record.Origin, since record.Offset, w pastWrite) 
 		t.writes++
 		return
 	case p.newest.sequence >= origin.Floor:
-		earlier := t.earlier[id]
-		settled, _ := search(earlier, origin.Floor)
-		t.earlier[id], p.pipelines = append(earlier[settled:], p.newest), true
-		t.writes += 1 - settled
-	case p.pipelines:
-		t.writes -= len(t.earlier[id])
-		delete(t.earlier, id)
-		p.pipelines = false
+		earlier := t.pipelineOf(p)
+		for earlier.Len() > 0 && earlier.At(0).sequence < origin.Floor {
+			earlier.Pop()
+			t.writes--
+		}
+		earlier.ShrinkIfSparse()
+		earlier.Push(p.newest)
+		t.writes++
+	default:
+		t.dropEarlier(p)
 	}
 	p.newest = w
 }
@@ -120,10 +153,8 @@ func (t *producers) forget(keep int) {
 	all := slices.SortedFunc(t.byID.all(), func(a, b producer) int { return cmp.Compare(a.newest.offset, b.newest.offset) })
 	t.byID = producerTable{seed: t.byID.seed}
 	for i, p := range all {
-		if earlier := t.earlier[p.id]; t.writes > keep && len(earlier) > 0 {
-			p.pipelines = false
-			t.writes -= len(earlier)
-			delete(t.earlier, p.id)
+		if t.writes > keep {
+			t.dropEarlier(&p)
 		}
 		remaining := len(all) - i
 		if t.writes > keep && remaining > keep/2 {
@@ -159,8 +190,10 @@ func (t *producers) encode() []byte {
 				b = binary.AppendUvarint(b, n)
 			}
 		}
-		for _, w := range t.earlier[p.id] {
-			put(w)
+		for _, writes := range t.earlier(*p) {
+			for _, w := range writes {
+				put(w)
+			}
 		}
 		put(p.newest)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -12,10 +13,13 @@ import (
 // holdings is all that a table holds, without the places that it has in its slots.
 func holdings(t producers) []any {
 	byID := map[uint64]producer{}
+	earlier := map[uint64][]pastWrite{}
 	for p := range t.byID.all() {
+		pieces := t.earlier(p)
+		earlier[p.id], p.pipeline = slices.Concat(pieces[:]...), min(p.pipeline, 1)
 		byID[p.id] = p
 	}
-	return []any{byID, t.byID.count, t.earlier, t.writes, t.forgotten}
+	return []any{byID, t.byID.count, earlier, t.writes, t.forgotten}
 }
 
 // Whatever the table has forgotten, a write that its producer may still ask

@@ -8,7 +8,7 @@
 //	admit.go      tell a new write from a retry, which producers.go remembers
 //	keys.go       the same for an idempotency key, which keytable.go remembers
 //	keyexpiry.go  tell a new key from one that has expired
-//	unsettled.go  hold back a pipeline that would outrun the table
+//	active.go     hold back a pipeline that would outrun the table
 //	writer.go     answer the writes in flight, and the retries that wait for them
 package dedup
 

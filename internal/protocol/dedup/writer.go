@@ -3,16 +3,15 @@ package dedup
 import (
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/reuse"
 )
 
 // A Writer has the writes that a shard's writer has numbered in one epoch, until they are committed.
 type Writer struct {
 	*Table
 	// pending has those writes, in order.
-	pending []pendingWrite
-	// numbered has the last sequence of each producer with a pending write.
-	numbered  map[uint64]uint64
-	unsettled unsettled
+	pending reuse.Queue[pendingWrite]
+	active  activeProducers
 	// pendingKeys has the idempotency keys of pending writes, and tickPending says
 	// that a record.KeyTick is pending.
 	pendingKeys map[record.KeyID]record.Key
@@ -22,42 +21,39 @@ type Writer struct {
 }
 
 type pendingWrite struct {
-	origin record.Origin
-	first  record.Offset
-	bytes  int
-	done   func(Outcome)
-	// repeats has the done of each later attempt that waits, oldest first.
-	repeats []func(Outcome)
+	// from is nil for a record that the writer has made by itself.
+	from     *activeProducer
+	sequence uint64
+	first    record.Offset
+	bytes    int
+	reply    Reply
+	// repeats has the reply of each later attempt that waits, oldest first.
+	repeats []Reply
 }
 
 func (p *pendingWrite) end(o Outcome) {
-	if p.done == nil {
-		return
-	}
-	p.done(o)
-	for _, done := range p.repeats {
-		done(o)
+	p.reply.Send(o)
+	for _, reply := range p.repeats {
+		reply.Send(o)
 	}
 }
 
 // NewWriter begins an epoch that this node writes.
 func (t *Table) NewWriter() *Writer {
-	return &Writer{Table: t, numbered: map[uint64]uint64{}, pendingKeys: map[record.KeyID]record.Key{}}
+	return &Writer{Table: t, active: activeProducers{sweptAt: t.Now()}, pendingKeys: map[record.KeyID]record.Key{}}
 }
 
-// Numbered notes a write of so many bytes, whose first record is at offset. done
-// gets its outcome, and is nil for a record that the writer has made by itself.
-func (w *Writer) Numbered(first record.Record, offset record.Offset, bytes int, done func(Outcome)) {
-	origin := first.Origin()
-	if origin.Producer != 0 {
-		w.numbered[origin.Producer] = origin.Sequence
-		w.unsettled.add(origin, w.Config)
+// Numbered notes a write of so many bytes, whose first record is at offset.
+func (w *Writer) Numbered(first record.Record, offset record.Offset, bytes int, reply Reply) {
+	p := pendingWrite{first: offset, bytes: bytes, reply: reply}
+	if origin := first.Origin(); origin.Producer != 0 {
+		p.from, p.sequence = w.active.add(origin, w.Entries), origin.Sequence
 	}
 	if first.HasKey() {
 		key := first.Key()
 		w.pendingKeys[key.ID()] = key
 	}
-	w.pending = append(w.pending, pendingWrite{origin: origin, first: offset, bytes: bytes, done: done})
+	w.pending.Push(p)
 }
 
 // Settle answers the pending write that begins with e, which has just been applied, and returns its bytes.
@@ -68,25 +64,25 @@ func (w *Writer) Settle(e record.Entry, unsure bool) (bytes int) {
 	} else if e.Record.Kind() == record.KeyTick {
 		w.tickPending, w.fromReserve = false, fairshare.Account{}
 	}
-	if len(w.pending) == 0 || w.pending[0].first != e.Offset {
+	if w.pending.Len() == 0 || w.pending.At(0).first != e.Offset {
 		return 0
 	}
-	p := w.pending[0]
-	w.pending[0], w.pending = pendingWrite{}, w.pending[1:]
-	if w.numbered[p.origin.Producer] == p.origin.Sequence {
-		delete(w.numbered, p.origin.Producer)
+	p := w.pending.Pop()
+	if p.from != nil && p.from.numbered == p.sequence {
+		p.from.numbered = 0
+		w.active.removeIfIdle(p.from)
 	}
 	if unsure {
 		p.end(Outcome{Status: Interrupted})
 	} else {
-		p.end(pastWriteOf(e, p.origin.Sequence).outcome())
+		p.end(pastWriteOf(e, p.sequence).outcome())
 	}
 	return p.bytes
 }
 
 // Interrupt answers the writes that were pending when the epoch closed.
 func (w *Writer) Interrupt() {
-	for _, p := range w.pending {
-		p.end(Outcome{Status: Interrupted})
+	for i := range w.pending.Len() {
+		w.pending.At(i).end(Outcome{Status: Interrupted})
 	}
 }

@@ -46,9 +46,14 @@ func (a *Shares[Holder]) Add(holder Holder, n int) {
 
 // Fits reports whether a holder could hold n more within its share of limit.
 func (a *Shares[Holder]) Fits(holder Holder, n, limit int) bool {
-	free := limit - a.total - n
-	return free >= 0 && (holder == 0 || a.byHolder[holder]+n <= free)
+	if holder == 0 {
+		return a.total+n <= limit
+	}
+	return Fits(a.byHolder[holder], a.total, n, limit)
 }
+
+// Fits is the rule itself, for a caller that counts what is held: whether one that has held of the total may take n more.
+func Fits(held, total, n, limit int) bool { return max(held+n, 0) <= limit-total-n }
 
 // Share returns how much a holder holds, and the most that it could hold beside the others.
 func (a *Shares[Holder]) Share(holder Holder, limit int) (held, most int) {

@@ -18,16 +18,16 @@ type commitWaits struct {
 }
 
 // sample returns an answer that also counts the time from now until the commit.
-func (w *commitWaits) sample(now func() time.Duration, answer func(dedup.Outcome)) func(dedup.Outcome) {
+func (w *commitWaits) sample(now func() time.Duration, answer dedup.Reply) dedup.Reply {
 	w.due = false
 	began := now()
-	return func(o dedup.Outcome) {
+	return dedup.Call(func(o dedup.Outcome) {
 		if o.Status == dedup.Committed {
 			wait := now() - began
 			w.buckets[api.CommitWaitBucket(wait)]++
 			w.total += wait
 			w.lately += (wait - w.lately) / 4
 		}
-		answer(o)
-	}
+		answer.Send(o)
+	})
 }

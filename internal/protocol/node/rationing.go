@@ -165,7 +165,7 @@ func (s *shard) offer(session *Session, r *api.Request) {
 		}
 	}
 	origin := record.Origin{Producer: session.producer(o.Producer), Sequence: o.Sequence}
-	if !s.Dedup().Admit(dedup.Attempt{Origin: origin, Known: s.Applied()}, answer) {
+	if !s.Dedup().Admit(dedup.Attempt{Origin: origin, Known: s.Applied()}, dedup.Call(answer)) {
 		return
 	}
 	if v := s.roomFor(int(o.Cost), true); v != admitted {

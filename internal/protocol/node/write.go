@@ -91,7 +91,7 @@ func (s *shard) propose(w write) (machine.Proposal, verdict) {
 }
 
 // number appends a write's events, its machine's record, or a refusal in their place.
-func (s *shard) number(w write, proposal machine.Proposal, refusal byte, answer func(dedup.Outcome)) {
+func (s *shard) number(w write, proposal machine.Proposal, refusal byte, answer dedup.Reply) {
 	first := record.Parts{Kind: proposal.Kind, Name: w.Name, Origin: w.attempt().Origin, Data: proposal.Data}
 	if w.Fence != nil {
 		first.Fields, refusal = s.takeFence(w, refusal)
@@ -111,7 +111,7 @@ func (s *shard) number(w write, proposal machine.Proposal, refusal byte, answer 
 	if first.Kind == record.Event {
 		s.appendEvents(first, w, answer)
 	} else {
-		s.Append([]record.Record{first.Encode()}, answer)
+		s.Append([]record.Record{first.Encode()}, &answer)
 	}
 }
 
@@ -131,7 +131,7 @@ func (s *shard) takeFence(w write, refusal byte) (record.Fields, byte) {
 }
 
 // appendEvents gives the first event all of next's parts, and the rest only its name. Each gets the time and the headers.
-func (s *shard) appendEvents(next record.Parts, w write, answer func(dedup.Outcome)) {
+func (s *shard) appendEvents(next record.Parts, w write, answer dedup.Reply) {
 	var one [1]record.Record // Most writes have one event, which then needs no slice on the heap.
 	records := one[:0]
 	var room [16]byte // Nor do its fields, if they are only a time.
@@ -143,17 +143,20 @@ func (s *shard) appendEvents(next record.Parts, w write, answer func(dedup.Outco
 		records = append(records, parts.Encode())
 		parts = record.Parts{Kind: record.Event, Name: next.Name, Fields: fields[len(next.Fields):]}
 	}
-	s.Append(records, answer)
+	s.Append(records, &answer)
 	s.node.served.events += uint64(len(records))
 	if h := s.heads[next.Name]; h != nil {
 		h.next = s.Next()
 	}
 }
 
-// answerer returns the function that answers a write once it has an outcome. That keeps
+// answerer returns what answers a write once it has an outcome. That keeps
 // none of the write's contents: they may be refused, and then nobody is charged for them.
-func (s *shard) answerer(w write) func(dedup.Outcome) {
+func (s *shard) answerer(w write) dedup.Reply {
 	session, id, events, explain := w.session, w.request.Id, len(w.Events), s.explainer(w)
+	if explain == nil && w.key == nil {
+		return dedup.Reply{To: plainWrites{session}, Request: id, Shard: s.ID, Events: uint32(events)}
+	}
 	answer := func(o dedup.Outcome) {
 		response := s.answer(id, o.AfterLosses(s.Info(), events))
 		if explain != nil && response.Code != api.Code_OK {
@@ -162,9 +165,18 @@ func (s *shard) answerer(w write) func(dedup.Outcome) {
 		session.Send(response)
 	}
 	if w.key != nil {
-		return s.answerRepeats(session, w.key, w.Register, w.Arrived, answer)
+		return dedup.Call(s.answerRepeats(session, w.key, w.Register, w.Arrived, answer))
 	}
-	return answer
+	return dedup.Call(answer)
+}
+
+// plainWrites answers those of a session's writes whose answer depends on nothing but their outcome.
+type plainWrites struct{ session *Session }
+
+// Answer implements dedup.Caller.
+func (p plainWrites) Answer(r dedup.Reply, o dedup.Outcome) {
+	s := p.session.node.shards[r.Shard]
+	p.session.Send(s.answer(r.Request, o.AfterLosses(s.Info(), int(r.Events))))
 }
 
 // explainer returns what adds the present value to a write's refusal, or nil.
