@@ -11,6 +11,7 @@ import (
 const (
 	OpCreateGroup   = "group.create"
 	OpResetGroup    = "group.reset"
+	OpUpdateGroup   = "group.update"
 	OpDeleteGroup   = "group.delete"
 	OpGetGroup      = "group.get"
 	OpListGroups    = "group.list"
@@ -22,6 +23,8 @@ const (
 
 // Limits on a consumer group.
 const (
+	// MaxGroups bounds those of a cluster, since every shard works for each. Tenants share it as they do a shard's state.
+	MaxGroups = 512
 	// GroupWindow is how many streams of one shard may have unacknowledged events. The shard's other streams wait while so many do.
 	GroupWindow = 4096
 	// MaxParked bounds its parked events in one shard. Beyond that, failing events go on being retried.

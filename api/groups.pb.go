@@ -149,14 +149,15 @@ func (RunAck_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_groups_proto_rawDescGZIP(), []int{7, 0}
 }
 
-// The arguments of the commands "group.create" and "group.reset", and the result of the query "group.get".
+// The arguments of the commands "group.create", "group.reset", "group.update" (which changes only park_after)
+// and "group.delete", and the result of the query "group.get".
 type GroupDefinition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The prefix of its streams' names.
 	Streams string `protobuf:"bytes,2,opt,name=streams,proto3" json:"streams,omitempty"`
 	// The revision of its creation or last reset. Progress and members belong to one generation.
-	// A reset names the one that it replaces. 0 stands for a group that doesn't exist.
+	// A command names the one that it replaces. 0 stands for a group that doesn't exist.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// An event that has failed so often is parked. 0 is never.
 	ParkAfter uint32 `protobuf:"varint,4,opt,name=park_after,json=parkAfter,proto3" json:"park_after,omitempty"`

@@ -60,17 +60,20 @@ func (c *Client) ExportState(ctx context.Context, machine string, shard uint32, 
 
 // ImportState is for a restore. It stores an entry that ExportState returned in another cluster.
 func (c *Client) ImportState(ctx context.Context, entry *api.BackupPart_State) error {
-	args, _ := entry.MarshalVT() // It can't fail.
-	return c.commandShard(ctx, entry.Shard, entry.Machine+api.ImportSuffix, entry.Name, args)
+	return c.commandShard(ctx, entry.Shard, entry.Machine+api.ImportSuffix, entry.Name, marshal(entry))
 }
 
 // queryShard is Query for a shard that the name doesn't decide.
 func (c *Client) queryShard(ctx context.Context, shard uint32, operation, name string, args []byte) ([]byte, error) {
+	r := c.lookUpIn(ctx, shard, operation, name, args)
+	return r.Response.GetResult(), r.Err
+}
+
+func (c *Client) lookUpIn(ctx context.Context, shard uint32, operation, name string, args []byte) clientcore.Result {
 	lookup := &api.Lookup{Filter: &api.Filter{Name: name}, Command: &api.Command{Operation: operation, Args: args}}
-	r := c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
+	return c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Lookup(shard, lookup, deadline, done)
 	})
-	return r.Response.GetResult(), r.Err
 }
 
 // commandShard is the same for Command.
@@ -90,4 +93,9 @@ func (c *Client) callShard(ctx context.Context, shard uint32, start func(time.Du
 		return clientcore.Result{Err: err}
 	}
 	return c.await(ctx, func(done func(clientcore.Result)) clientcore.Op { return start(deadline, done) })
+}
+
+func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, _ := m.MarshalVT() // It can't fail.
+	return encoded
 }

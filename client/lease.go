@@ -88,6 +88,8 @@ type Lease struct {
 	// Guarded by the client's lock.
 	keeper *clientcore.Lease
 	status clientcore.LeaseStatus
+	// watcher, if set, is called under that lock after each new status.
+	watcher func()
 }
 
 // Register registers an instance and renews it, through any failover, until the
@@ -172,6 +174,9 @@ func (l *Lease) notify(status clientcore.LeaseStatus) {
 	}
 	if status.State != before.State {
 		l.callBack(l.options.OnChange)
+	}
+	if l.watcher != nil {
+		l.watcher()
 	}
 	if status.State == Ended {
 		close(l.done)

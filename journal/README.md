@@ -26,6 +26,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [CI runs in four lanes, each on its own cores](ci-in-lanes.md)
 - [Callers that wait for each answer](closed-loops.md)
 - [Comparing with etcd and NATS](comparing-with-rivals.md)
+- [Each shard's writer dispatches for a consumer group](consumer-groups.md)
 - [The cost of a round](cost-of-a-round.md)
 - [Direct connections, one connection, or datagrams](datagrams.md)
 - [Real faults without root](faults-without-root.md)

@@ -39,13 +39,15 @@ type Member struct {
 	barriers []barrier
 	acking   timer
 
-	// left is set once it is leaving, and is called when it has.
-	left    func()
+	// left has those to call when it has finished leaving.
+	leaving bool
+	left    []func()
 	leaveBy timer
 }
 
 // Join starts a member. The driver must call End when the lease ends, and Take again when that is no longer at risk.
 func (s *Session) Join(config MemberConfig, notify func()) *Member {
+	config.Window = min(config.Window, maxWindow)
 	m := &Member{s: s, config: config, history: s.History(), notify: notify, epochs: map[uint32]uint64{}, streams: map[string]*memberStream{}}
 	m.acking.fire, m.leaveBy.fire = m.sendAcks, func() { m.End(ErrClosed) }
 	s.groupMembers.add(m)
@@ -69,23 +71,25 @@ func (m *Member) End(cause error) {
 	m.s.timers.stop(&m.acking)
 	m.s.timers.stop(&m.leaveBy)
 	m.s.groupMembers.remove(m)
-	if m.notify(); m.left != nil {
-		m.left()
-	}
+	m.notify()
+	m.continueLeaving()
 }
 
 // Leave starts no more batches. Once those in hand are done and the nodes have saved the
 // acknowledgements, it ends the member and calls left. The driver should then deregister it.
 func (m *Member) Leave(left func()) {
-	if m.left = left; m.err != nil {
-		left()
-		return
-	}
+	m.leaving, m.left = true, append(m.left, left)
 	m.continueLeaving()
 }
 
 func (m *Member) continueLeaving() {
-	if m.left == nil || m.err != nil || len(m.inHand.items) > 0 {
+	if !m.leaving || len(m.inHand.items) > 0 {
+		return
+	}
+	if m.err != nil {
+		for ; len(m.left) > 0; m.left = m.left[1:] {
+			m.left[0]()
+		}
 		return
 	}
 	if !m.leaveBy.armed {

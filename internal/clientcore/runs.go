@@ -164,7 +164,7 @@ func (st *memberStream) endRun() {
 
 // Take returns up to most events of a stream that has none in hand. It returns nil if there is no such stream, or the lease is at risk.
 func (m *Member) Take(most int) *Batch {
-	if len(m.ready) == 0 || m.err != nil || m.left != nil {
+	if len(m.ready) == 0 || m.err != nil || m.leaving {
 		return nil
 	}
 	if lease := m.config.Lease.Status(); lease.State != Held || m.s.world.Now() >= lease.Until {

@@ -16,10 +16,12 @@ func command(operation string, args interface{ MarshalVT() ([]byte, error) }) *a
 	return &api.Command{Operation: operation, Args: encoded}
 }
 
-// DefineGroup creates, resets or deletes a group, and waits for that. It sets g's generation.
+// DefineGroup creates, resets, changes or deletes a group, and waits for that. It sets g's generation.
 func (cl *Client) DefineGroup(operation string, g *api.GroupDefinition) *api.GroupDefinition {
 	cl.cluster.t.Helper()
-	g.Generation = cl.Write(&api.Write{Name: g.Name, Command: command(operation, g)}).Must().Response.Offset + 1
+	if op := cl.Write(&api.Write{Name: g.Name, Command: command(operation, g)}).Must(); operation != api.OpUpdateGroup {
+		g.Generation = op.Response.Offset + 1
+	}
 	return g
 }
 

@@ -62,11 +62,16 @@ type Groups struct {
 
 	// These have work for the next Flush.
 	news  []*follower
+	begun []*group
 	fed   []*dispatcher
 	ready []*stream
 	// unread has the streams that wait their turn for a read, of which reads are under way.
 	unread []*stream
 	reads  int
+
+	// blocked has the seats whose connections have no room, which are next looked at at unblockAt.
+	blocked   []*Seat
+	unblockAt time.Duration
 
 	cachedBytes int
 	lastRun     uint64
@@ -124,8 +129,14 @@ func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
 	for len(gs.news) > 0 {
 		shift(&gs.news).digest()
 	}
+	for gs.begun = slices.Compact(gs.begun); len(gs.begun) > 0; {
+		shift(&gs.begun).startDispatchers()
+	}
 	for len(gs.fed) > 0 {
 		shift(&gs.fed).digest()
+	}
+	if len(gs.blocked) > 0 && now >= gs.unblockAt {
+		gs.blocked, gs.unblockAt = slices.DeleteFunc(gs.blocked, (*Seat).unblock), now+timing.CongestionCheck
 	}
 	for visits, reads := 0, 0; visits < streamsPerTurn; visits++ {
 		if len(gs.ready) > 0 {
@@ -138,6 +149,9 @@ func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
 	}
 	if len(gs.news)+len(gs.fed)+len(gs.ready) > 0 || gs.mayRead() {
 		return now + timing.CatchUpStep
+	}
+	if len(gs.blocked) > 0 {
+		return now + timing.CongestionCheck
 	}
 	return 0
 }

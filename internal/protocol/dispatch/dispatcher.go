@@ -64,6 +64,9 @@ func (s *Shard) startDispatcher(g *group, p *groups.Progress) {
 		st.Backlog, st.unread = b, b.From
 	}
 	d.noteParked(whole)
+	if s.log.Diverged(p.Next) { // Some of its progress may be among the records that were lost.
+		d.noteGap(p.Next)
+	}
 	d.wakeAll()
 	d.subscribe()
 }
@@ -195,7 +198,7 @@ func (d *dispatcher) catchUp() {
 	case len(d.inbox) > 0:
 	case d.feed.Ended():
 		d.subscribe()
-	default:
+	case d.scanned < d.shard.log.Applied():
 		d.feed.Mark()
 	}
 }

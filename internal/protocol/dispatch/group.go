@@ -27,8 +27,6 @@ type group struct {
 
 	// seats has the members' subscriptions by incarnation. Some may be ahead of what the node knows.
 	seats map[uint64]*Seat
-	// blocked has those whose connections have had no room.
-	blocked []*Seat
 	// dispatchers has one for each shard that the node writes, unless that has yet to start.
 	dispatchers []*dispatcher
 }
@@ -51,9 +49,6 @@ func (g *group) sweep(now time.Duration) {
 	}
 	g.definitions.sweep(now)
 	g.registry.sweep(now)
-	for len(g.blocked) > 0 {
-		shift(&g.blocked).unblock()
-	}
 	g.startDispatchers()
 }
 

@@ -13,7 +13,8 @@ import (
 )
 
 // longestRescan is how many records a new writer may have to look at again, if nothing was acknowledged.
-const longestRescan = 1024
+// It counts other groups' progress too, so if it were near their number they would keep each other writing.
+const longestRescan = 8 * api.MaxGroups
 
 // saving is what a dispatcher knows, and its shard's log doesn't yet.
 type saving struct {

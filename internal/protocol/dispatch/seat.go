@@ -24,7 +24,7 @@ type Seat struct {
 	runs map[uint64]*stream
 	// waiting has the streams that wait for credit, or for room in the connection.
 	waiting []*stream
-	// blocked is set while it is in group.blocked.
+	// blocked is set while it is in Groups.blocked.
 	blocked bool
 	// leaving is set once it wants no more. unsaved then counts the dispatchers that have yet to save its acknowledgements.
 	leaving bool
@@ -96,9 +96,17 @@ func (s *Seat) Credit(bytes int) {
 	s.wake()
 }
 
-func (s *Seat) unblock() {
-	s.blocked = false
-	s.wake()
+func (s *Seat) full() bool {
+	suspender, _ := s.conn.(watch.Suspender)
+	return s.conn.Congested() || suspender != nil && suspender.Suspended()
+}
+
+// unblock reports whether the seat no longer waits for its connection.
+func (s *Seat) unblock() bool {
+	if s.blocked = !s.ended && s.full(); !s.blocked {
+		s.wake()
+	}
+	return !s.blocked
 }
 
 func (s *Seat) wake() {
@@ -111,13 +119,13 @@ func (s *Seat) wake() {
 
 // admits reports whether the seat can be sent events now. If not, the stream is woken when that may have changed.
 func (s *Seat) admits(st *stream) bool {
-	suspender, _ := s.conn.(watch.Suspender)
-	full := s.conn.Congested() || suspender != nil && suspender.Suspended()
+	full := s.full()
 	if !full && s.credit > 0 && !s.leaving {
 		return true
 	}
 	if full && !s.blocked {
-		s.blocked, s.group.blocked = true, append(s.group.blocked, s)
+		gs := s.group.groups
+		s.blocked, gs.blocked = true, append(gs.blocked, s)
 	}
 	if st.waitsAt != s {
 		st.waitsAt, s.waiting = s, append(s.waiting, st)

@@ -65,15 +65,17 @@ func (s *Shard) each(visit func(*dispatcher)) {
 
 // Committed implements groups.Driver.
 func (s *Shard) Committed(name string, c *groups.Change, offset record.Offset) {
-	d := s.byGroup[name]
-	switch {
-	case d != nil && c.Begin == nil:
+	if d := s.byGroup[name]; d != nil {
 		d.committed(c, offset)
-	case c.Begin != nil:
-		if d != nil {
-			d.close() // A restore has replaced its progress.
-		}
-		s.reconcile(s.groups.group(name))
+	} else if c.Begin != nil {
+		s.groups.begun = append(s.groups.begun, s.groups.group(name)) // Nothing may be appended while a record is applied.
+	}
+}
+
+// Replaced implements groups.Driver.
+func (s *Shard) Replaced(name string) {
+	if d := s.byGroup[name]; d != nil {
+		d.close()
 	}
 }
 

@@ -57,6 +57,7 @@ func (l *Ledger) Import(w machine.Write, entry *api.BackupPart_State) machine.Pr
 		c.Marks.Gaps++
 		c.Parked = append(c.Parked, Notice(c.Marks.Next))
 	}
+	l.Driver.Replaced(w.Name)
 	return l.propose(w.Name, c)
 }
 

@@ -16,7 +16,7 @@ func CheckDefinition(r *api.Request) error {
 	case len(g.Streams) > api.MaxNameBytes:
 		return fmt.Errorf("the prefix has %d bytes: use at most %d", len(g.Streams), api.MaxNameBytes)
 	case (g.Generation == 0) != (r.Write.Command.Operation == api.OpCreateGroup):
-		return errors.New("a reset or a deletion names the group's generation, and a creation names none")
+		return errors.New("a creation names no generation of the group, and any other change names one")
 	}
 	return api.CheckGroupName(r.Write.Name)
 }

@@ -67,14 +67,18 @@ func (m *definitions) current(name string) definition {
 	return m.saved[name]
 }
 
-// Propose creates, resets or deletes a group. Each names the generation that it replaces, so
+// Propose creates, resets, changes or deletes a group. Each names the generation that it replaces, so
 // one that its caller has given up can't undo a later one.
 func (m *definitions) Propose(w machine.Write) machine.Proposal {
 	old, g := m.current(w.Name).decode(), definition(w.Command.Args).decode()
 	if g.Generation != old.Generation || old.Generation != 0 && g.Streams != old.Streams {
 		return machine.Refuse(api.Code_CONFLICT)
 	}
-	if w.Command.Operation == api.OpDeleteGroup {
+	switch w.Command.Operation {
+	case api.OpUpdateGroup:
+		old.ParkAfter = g.ParkAfter
+		return m.replace(w, old)
+	case api.OpDeleteGroup:
 		return m.replace(w, nil)
 	}
 	return m.replace(w, &api.GroupDefinition{
@@ -84,9 +88,6 @@ func (m *definitions) Propose(w machine.Write) machine.Proposal {
 
 func (m *definitions) replace(w machine.Write, g *api.GroupDefinition) machine.Proposal {
 	old := m.current(w.Name)
-	if g != nil && len(old) > 0 {
-		g.Tenant = old.decode().Tenant // See machine.Payer.
-	}
 	data, _ := g.MarshalVT() // It can't fail.
 	if !m.room.Reserve(old.charge(), definition(data).charge()) {
 		return machine.Refuse(api.Code_STATE_FULL)

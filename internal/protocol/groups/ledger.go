@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/machine"
@@ -40,6 +41,8 @@ type Driver interface {
 	Lead()
 	Sweep(now time.Duration)
 	Resign()
+	// Replaced says that a restore is about to propose other progress for a group. The driver must add nothing to it until that is committed.
+	Replaced(group string)
 	// Committed is told of each change that is applied during the lead.
 	Committed(group string, c *Change, offset record.Offset)
 	// Lag answers for a generation of a group, or says why it can't.
@@ -82,7 +85,7 @@ func (l *Ledger) Append(group string, c *Change) (record.Offset, api.Code) {
 
 func (l *Ledger) propose(group string, c *Change) machine.Proposal {
 	p := l.Current(group)
-	if !l.room.Reserve(p.charge(), p.chargeAfter(c)) {
+	if p == nil && c.Begin != nil && !l.hasPlaceFor(c.Begin.Tenant) || !l.room.Reserve(p.charge(), p.chargeAfter(c)) {
 		return machine.Refuse(api.Code_STATE_FULL)
 	}
 	if l.proposed == nil {
@@ -94,6 +97,20 @@ func (l *Ledger) propose(group string, c *Change) machine.Proposal {
 	}
 	l.proposed[group] = p.apply(c)
 	return machine.Proposal{Kind: record.Command, Data: codec.Append(nil, c)}
+}
+
+// hasPlaceFor reports whether a tenant may have another group.
+func (l *Ledger) hasPlaceFor(tenant access.Tenant) bool {
+	var counts fairshare.Account
+	all := map[string]*Progress{}
+	maps.Copy(all, l.committed)
+	maps.Copy(all, l.proposed)
+	for _, p := range all {
+		if p != nil {
+			counts.Add(p.Tenant, 1)
+		}
+	}
+	return counts.Fits(tenant, 1, api.MaxGroups)
 }
 
 // Propose has parked events retried, or discards them.

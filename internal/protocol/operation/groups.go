@@ -17,9 +17,11 @@ var groupRows = slices.Concat([]*Operation{
 		About: Prefix, Right: access.Write, Reads: groups.StreamsReferred, Priority: Subscriptions},
 	definesGroup("create a group", api.OpCreateGroup),
 	definesGroup("reset a group", api.OpResetGroup),
+	definesGroup("change a group", api.OpUpdateGroup),
 	definesGroup("delete a group", api.OpDeleteGroup),
 	{Name: "find a group", Is: Query(api.OpGetGroup), Machine: groups.Definitions, About: "group", Right: access.Read, Priority: Reads},
 	{Name: "list groups", Is: Query(api.OpListGroups), Machine: groups.Definitions, About: Prefix, Right: access.Read, Priority: Reads},
+	{Name: "read streams", Is: scan(api.Filter_STREAMS), About: Prefix, Right: access.Read, Priority: Reads}, // To find where a time is.
 	{Name: "watch a group", Is: WatchState(groups.Definitions, api.Filter_STATE), About: "group", Right: access.Read, Priority: Subscriptions},
 
 	{Name: "measure a group's lag", Is: Query(api.OpGroupLag), Machine: groups.Ledgers, Check: groups.CheckRef,

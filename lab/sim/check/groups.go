@@ -75,7 +75,11 @@ func (c *consumption) committed(e *entry) {
 		if err := g.definition.UnmarshalVT(e.Record.Data()); err != nil {
 			c.failf("G1", "%v holds no definition: %v", e, err)
 		}
-		c.generations[generationName{name, g.definition.Generation}] = g
+		if key := (generationName{name, g.definition.Generation}); c.generations[key] == nil {
+			c.generations[key] = g
+		} else {
+			c.generations[key].definition = g.definition
+		}
 	case e.Record.IsCommandOf(groups.Ledgers.Name):
 		var change groups.Change
 		if err := codec.Decode(e.Record.Data(), &change); err != nil {

@@ -2,7 +2,7 @@ package mutants
 
 // All breaks the rules of ARCHITECTURE.md, in their order. Rules 10 and 16
 // are about files and policy, and have tests of their own.
-var All = []Mutant{
+var All = append([]Mutant{
 	{"1a", "one synced copy commits a record", []Edit{
 		{"protocol/shardlog/commit.go", "tails[len(tails)-2]", "tails[len(tails)-1]"},
 	}},
@@ -408,7 +408,7 @@ var All = []Mutant{
 	{"24c", "a member's address changes while its old one is heard", []Edit{
 		{"protocol/epochstore/move.go", "!s.isHeard(member.ID) && s.view().Member(member.ID).Silence > timing.RaftStatusMemory", "timing.RaftStatusMemory > 0"},
 	}},
-}
+}, ofGroups...)
 
 var memberUnderAnyBoot = Edit{
 	"protocol/shardlog/shard.go", "slices.Contains(next.Replicas, s.log.Self())",

@@ -1,0 +1,40 @@
+package mutants
+
+// ofGroups breaks the rules of consumer groups.
+var ofGroups = []Mutant{
+	{"G1a", "an event counts as acknowledged once it has been sent", []Edit{
+		{"protocol/dispatch/backlog.go", "if s.run.kind == api.Run_EVENTS {", "if false {"},
+	}},
+	{"G1b", "what a run has not had acknowledged is not sent again", []Edit{
+		{"protocol/dispatch/stream.go", "s.unread = s.run.sent[0].offset", ""},
+	}},
+	{"G1c", "a group passes trimmed events in silence", []Edit{
+		{"protocol/dispatch/backlog.go", "s.d.noteGap(next)", "s.d.unsaved = true"},
+	}},
+	{"G2a", "a member goes on with a stream after an event has failed", []Edit{
+		{"clientcore/runs.go", "first: r, recalled: true}", "first: r}"},
+	}},
+	{"G2b", "a stream goes on before the parking of its event is committed", []Edit{
+		{"protocol/dispatch/parking.go", "s.parkedAt = true, e.offset", "s.parkedAt = false, e.offset"},
+	}},
+	{"G3a", "a newcomer gets a stream that has not been recalled", []Edit{
+		{"protocol/dispatch/stream.go", "s.holder != nil && !s.holder.listed", "s.holder != nil && s.holder != s.findOwner()"},
+	}},
+	{"G3b", "a newcomer gets a stream that an earlier writer may have given out", []Edit{
+		{"protocol/dispatch/owner.go", "d.inherited == 0 || owner.incarnation <= d.settled", "true"},
+	}},
+	{"G3c", "a member that has lost its subscription holds nothing", []Edit{
+		{"protocol/dispatch/seat.go", "s.runs[id].endRun()", "s.runs[id].release()"},
+	}},
+	{"G3d", "a member begins events while its lease is at risk", []Edit{
+		{"clientcore/runs.go", "lease.State != Held || m.s.world.Now() >= lease.Until", "lease.State == Ended"},
+	}},
+	{"G3e", "a roster is settled while a stream is still being recalled", []Edit{
+		{"protocol/dispatch/owner.go", "return s.holder != nil && s.holder != s.findOwner()", "return false"},
+	}},
+	{"G4", "a member that has been replaced keeps its seat, and its acknowledgements count", []Edit{
+		{"protocol/dispatch/seat.go", `s.end(api.Code_NO_LEASE, "")`, ""},
+		{"protocol/dispatch/stream.go", "delete(s.run.seat.runs, s.run.id)", "if s.holder.listed { delete(s.run.seat.runs, s.run.id) }"},
+		{"clientcore/seat.go", "t.freed >= t.m.config.Window/16", "true"}, // Or the member would hear of its end first.
+	}},
+}
