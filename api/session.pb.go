@@ -26,11 +26,12 @@
 package api
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -3275,6 +3276,8 @@ type NodeStatus struct {
 	// Records and checkpoints that this node should hold and has yet to copy.
 	RepairBacklog uint64 `protobuf:"varint,9,opt,name=repair_backlog,json=repairBacklog,proto3" json:"repair_backlog,omitempty"`
 	DiskBytes     uint64 `protobuf:"varint,10,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// The size of the records that it has moved into packs since it started.
+	PackedBytes   uint64 `protobuf:"varint,148,opt,name=packed_bytes,json=packedBytes,proto3" json:"packed_bytes,omitempty"`
 	Subscriptions uint64 `protobuf:"varint,12,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	Sessions      uint64 `protobuf:"varint,13,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	Leases        uint64 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
@@ -3431,6 +3434,13 @@ func (x *NodeStatus) GetRepairBacklog() uint64 {
 func (x *NodeStatus) GetDiskBytes() uint64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetPackedBytes() uint64 {
+	if x != nil {
+		return x.PackedBytes
 	}
 	return 0
 }
@@ -4494,7 +4504,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\xff\v\n" +
+	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\xa3\f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -4509,7 +4519,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0erepair_backlog\x18\t \x01(\x04R\rrepairBacklog\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\n" +
-	" \x01(\x04R\tdiskBytes\x12$\n" +
+	" \x01(\x04R\tdiskBytes\x12\"\n" +
+	"\fpacked_bytes\x18\x94\x01 \x01(\x04R\vpackedBytes\x12$\n" +
 	"\rsubscriptions\x18\f \x01(\x04R\rsubscriptions\x12\x1a\n" +
 	"\bsessions\x18\r \x01(\x04R\bsessions\x12\x16\n" +
 	"\x06leases\x18\v \x01(\x04R\x06leases\x12%\n" +

@@ -7,10 +7,11 @@ package api
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	unsafe "unsafe"
+
+	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2818,6 +2819,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.PackedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PackedBytes))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UnixSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixSeconds))
 		i--
@@ -4660,6 +4668,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.UnixSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixSeconds))
+	}
+	if m.PackedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PackedBytes))
 	}
 	l = len(m.Incomplete)
 	if l > 0 {
@@ -12752,6 +12763,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixSeconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 148:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedBytes", wireType)
+			}
+			m.PackedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PackedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21890,6 +21920,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixSeconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 148:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedBytes", wireType)
+			}
+			m.PackedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PackedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

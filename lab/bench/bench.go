@@ -90,6 +90,7 @@ type run struct {
 	members  []string // The nodes' addresses, in the order that the report numbers them.
 	// releaseCores is nil unless this process is kept off the nodes' cores.
 	releaseCores func() error
+	packed       uint64  // Bytes.
 	allocations  float64 // The nodes', if they are counted.
 
 	origin history.Origin
@@ -123,6 +124,7 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 		return nil, errors.Join(append(problems, err)...)
 	}
 	result := j.finish()
+	result.BytesPacked = r.packed
 	if result.AppendsAcked > 0 {
 		result.AllocationsPerAppend = r.allocations / float64(result.AppendsAcked)
 	}
@@ -159,6 +161,9 @@ func newRun(config Config) (*run, error) {
 		r.header.Share, r.header.Skew = r.Part.Share, r.Part.Skew
 	}
 	r.plan = &load.Plan{Workload: r.Workload.Scaled(r.Scale), Seed: nonce, GRPC: r.GRPC, Thin: r.Thin, Followers: r.Followers, MaxStaleness: r.MaxStaleness}
+	if r.Workload.Executions.Rate > 0 && (r.Thin || r.GRPC) {
+		return nil, errors.New("a workload with executions needs --api go")
+	}
 	if r.Thin {
 		if r.Secure || r.Credentials != (load.Credentials{}) {
 			return nil, errors.New("thin clients have no TLS and no tokens")
@@ -223,6 +228,7 @@ func (r *run) direct(ctx context.Context, workers []*worker) (problems []error, 
 	helpers.Go(func() error { meter(ctx, r.own, history.Auditor, ownUsage); return nil })
 	if r.injector != nil {
 		helpers.Go(func() error { meter(ctx, r.own, history.Servers, r.injector.Cluster().Usage); return nil })
+		helpers.Go(func() error { r.packed = countPacked(ctx, r.own, r.injector.Cluster()); return nil })
 		helpers.Go(func() error { problems = r.injectEvents(ctx); return nil })
 	}
 	if r.CountAllocations {

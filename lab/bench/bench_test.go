@@ -91,3 +91,13 @@ func TestANodeThatIsCutOffWhileFrozenHasOneOutage(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestExecutionsGoOnThroughAWipedNodeWhileTheirStreamsArePacked(t *testing.T) {
+	t.Parallel()
+	w := smallWorkload(t, `{"at": "1s", "do": "kill", "node": "busiest", "for": "200ms", "disk": "empty"}`)
+	w.Executions = workload.Executions{Rate: 50, Steps: 2, Every: workload.Duration(700 * time.Millisecond), Size: workload.Size{Min: 8, Max: 100}}
+	r, err := Run(t.Context(), Config{Binary: clustertest.Binary(t), Workers: 2, Progress: t.Output(), Workload: w, VerifyCopies: true, NodeArgs: []string{"--pack-after", "100ms"}})
+	if requirePass(t, r, err); r.StepsDue < 100 || r.StepsAcked != r.StepsDue || r.BytesPacked == 0 || r.RecordsVerified == 0 {
+		t.Errorf("%d of %d steps were acked, %d bytes packed and %d records verified", r.StepsAcked, r.StepsDue, r.BytesPacked, r.RecordsVerified)
+	}
+}

@@ -29,6 +29,8 @@ type Health interface {
 // Usage says how much room the disk has.
 type Usage struct {
 	Bytes uint64
+	// Packed is the size of the records that have been moved into packs since the disk was opened.
+	Packed uint64
 	// ReadingFor is how long the oldest read that has begun has been under way, or a save of a
 	// checkpoint, which holds up reads, beyond what its size excuses.
 	ReadingFor time.Duration

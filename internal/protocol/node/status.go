@@ -34,7 +34,7 @@ func (n *Node) problems() (problems []string) {
 func (n *Node) Status() *api.NodeStatus {
 	usage := n.host.Disk.Usage()
 	status := &api.NodeStatus{
-		Address: n.config.Addr, Problems: n.problems(), DiskBytes: usage.Bytes, Ready: n.store.Problem() == "",
+		Address: n.config.Addr, Problems: n.problems(), DiskBytes: usage.Bytes, PackedBytes: usage.Packed, Ready: n.store.Problem() == "",
 		Sessions: uint64(len(n.sessions)), Subscriptions: uint64(n.watches.Len()),
 		DiskFull: usage.Full, CommitWaits: slices.Clone(n.waited.buckets[:]), CommitWaitUs: uint64(n.waited.total.Microseconds()),
 		Cluster: n.host.From.Cluster, Join: n.config.Join, Boot: uint64(n.host.From.Boot), DiskDamaged: n.host.DiskDamaged(),

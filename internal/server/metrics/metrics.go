@@ -224,5 +224,7 @@ func (s scrape) disk(status *api.NodeStatus, stats storage.Stats) {
 	s.counter("disk_sync_seconds", "Time spent writing and syncing those batches.", stats.SyncTime.Seconds())
 	s.counter("disk_written_bytes", "The size of those batches.", float64(stats.WrittenBytes))
 	s.counter("disk_scrubbed_bytes", "Bytes that were read back to check their checksums.", float64(stats.ScrubbedBytes))
+	s.counter("disk_packed_bytes", "The size of the records that were moved from the log into packs.", float64(stats.PackedBytes))
+	s.gauge("disk_unpacked_bytes", "The size of the closed log files that wait to be packed.", float64(stats.UnpackedBytes))
 	s.counter("disk_damage", "Times that a file was found damaged.", float64(stats.Damage))
 }

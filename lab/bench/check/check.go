@@ -142,6 +142,8 @@ func (c *Checker) Observe(r *history.Record) {
 	switch r.Op {
 	case history.Write:
 		c.onWrite(r)
+	case history.WrongVerdict:
+		c.found("P1d", "a conditional append by the only writer of %v, sent at %v, %s", r.Topic, r.Sent, r.Text)
 	case history.Renewal:
 		c.onRenewal(r)
 	case history.Silence:

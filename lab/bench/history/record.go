@@ -39,6 +39,8 @@ const (
 	// Replay is the Outcome and the three times of a read of a stream. What it
 	// returned is recorded as a reader.
 	Replay
+	// WrongVerdict says in Text how a conditional append to Topic, from its only writer, was misjudged.
+	WrongVerdict
 )
 
 // What a reader gets. A reader is a watcher, a replay or the read-back of a
@@ -144,10 +146,14 @@ const (
 	// Servers marks the Usage of the nodes.
 	Servers
 	// Unfinished marks a try at a renewal that its client will repeat, or that its holder
-	// gave up. It is checked like any other, but is no failure and has no wait of its own.
+	// gave up, or an append that is meant to be refused. It is checked like any other,
+	// but is no failure and has no wait of its own.
 	Unfinished
 	// Probe marks an append of the probe, which is not part of the workload.
 	Probe
+	// FirstStep marks the conditional append that begins an execution, and Step each later one.
+	FirstStep
+	Step
 )
 
 // A Record is one observation. Op says which fields mean something.

@@ -147,7 +147,7 @@ func (g *generator) newPacers(ctx context.Context) ([]*pacer, error) {
 
 	for _, p := range pacers {
 		part := float64(len(p.machines)) / float64(w.Machines)
-		p.rates = rates{part * w.Appends.Rate, part * w.Discovery.Rate, part * w.Replays.Rate}
+		p.rates = rates{part * w.Appends.Rate, part * w.Discovery.Rate, part * w.Replays.Rate, part * w.Executions.Rate}
 		p.inFlight = int64(w.Appends.InFlight)
 	}
 

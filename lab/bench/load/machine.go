@@ -24,6 +24,7 @@ type machine struct {
 	requests     atomic.Int64
 	pendingBytes atomic.Int64
 	replays      atomic.Uint32 // Numbers them.
+	executions   int           // Numbers them, and belongs to the pacer.
 
 	// These belong to the pacer's goroutine.
 	pacer   *pacer

@@ -47,6 +47,7 @@ type pacer struct {
 	inFlight                           int64 // See keepInFlight.
 	phases                             []phase
 	nextAppend, nextLookup, nextReplay time.Duration
+	nextExecution                      time.Duration
 	payload                            []byte
 	backlogged                         []*machine
 
@@ -59,7 +60,7 @@ type pacer struct {
 }
 
 // rates are how many requests a second one pacer sends.
-type rates struct{ appends, lookups, replays float64 }
+type rates struct{ appends, lookups, replays, executions float64 }
 
 // A job is an append that has fallen due.
 type job struct {
@@ -100,6 +101,7 @@ func (p *pacer) run() {
 	p.nextAppend = p.appendAfter(p.Plan.Begin())
 	p.nextLookup = p.after(p.Plan.Begin(), p.rates.lookups)
 	p.nextReplay = p.after(p.Plan.Begin(), p.rates.replays)
+	p.nextExecution = p.after(p.Plan.Begin(), p.rates.executions)
 	for p.ctx.Err() == nil {
 		now := p.Clock.Now()
 		p.readInbox()
@@ -107,7 +109,7 @@ func (p *pacer) run() {
 		p.backlogged = slices.DeleteFunc(p.backlogged, func(m *machine) bool { return p.sendBacklog(m, now) })
 		p.sendDue(now)
 		p.keepInFlight(now)
-		next := min(p.nextAppend, p.nextLookup, p.nextReplay)
+		next := min(p.nextAppend, p.nextLookup, p.nextReplay, p.nextExecution)
 		p.finished.Store(next == history.Never && now >= p.Plan.End() && p.leases.next() > now)
 		if p.thin != nil {
 			p.thin.Exchange()
@@ -136,7 +138,12 @@ func (p *pacer) sendDue(now time.Duration) {
 	for ; p.nextReplay <= now; p.nextReplay = p.after(p.nextReplay, p.rates.replays) {
 		due, stream := p.nextReplay, history.Stream(p.phases[0].ranks.stream(p.replays.Draw(p.rand)))
 		if m := p.drawMachine(due); m != nil {
-			p.call(m, func(c *machineClient) { p.replay(p.ctx, m, c, stream, due) })
+			p.call(m, func(c *machineClient) { p.replay(p.ctx, m, c, stream, p.workload.Replays.Limit, due) })
+		}
+	}
+	for ; p.nextExecution <= now; p.nextExecution = p.after(p.nextExecution, p.rates.executions) {
+		if m := p.drawMachine(p.nextExecution); m != nil {
+			p.beginExecution(m, p.nextExecution)
 		}
 	}
 }

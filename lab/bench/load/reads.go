@@ -35,8 +35,7 @@ func (g *generator) lookUp(ctx context.Context, m *machine, c *machineClient, se
 	m.record(&r)
 }
 
-func (g *generator) replay(ctx context.Context, m *machine, c *machineClient, stream history.Topic, due time.Duration) {
-	limit := g.workload.Replays.Limit
+func (g *generator) replay(ctx context.Context, m *machine, c *machineClient, stream history.Topic, limit int, due time.Duration) {
 	r := history.Record{Op: history.Replay, Topic: stream, Due: due, Sent: g.Clock.Now()}
 	page, err := c.ReadLast(ctx, g.names.of(stream), limit, g.Plan.MaxStaleness)
 	r.Got, r.Outcome = g.Clock.Now(), outcomeOf(err)

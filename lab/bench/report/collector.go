@@ -82,6 +82,11 @@ func (c *Collector) Observe(r *history.Record) {
 		switch {
 		case r.Role == history.Probe:
 			c.onProbe(r)
+		case r.Role == history.FirstStep:
+			c.onStep(firstStepWait, r)
+		case r.Role == history.Step:
+			c.onStep(stepWait, r)
+		case r.Role == history.Unfinished:
 		case r.Kind == history.Event:
 			c.onAppend(r)
 		default:
@@ -134,6 +139,16 @@ func (c *Collector) onAppend(r *history.Record) {
 		if c.isCalm(r.Due, r.Due) {
 			c.calmByWriter[r.Node]++
 		}
+	}
+}
+
+func (c *Collector) onStep(kind int, r *history.Record) {
+	if c.onRequest(kind, r); !c.isMeasured(r.Due) {
+		return
+	}
+	if c.report.StepsDue++; r.Outcome == history.Acked {
+		c.report.StepsAcked++
+		c.payload += r.Bytes
 	}
 }
 
@@ -355,6 +370,7 @@ func (c *Collector) Report(found check.Result) *Report {
 	for i := range c.minutes {
 		m := &c.minutes[i]
 		r.LongestAppendWait = max(r.LongestAppendWait, m.waits[appendWait].longestMs())
+		r.LongestStepWait = max(r.LongestStepWait, m.waits[firstStepWait].longestMs(), m.waits[stepWait].longestMs())
 		r.LongestDeliveryWait = max(r.LongestDeliveryWait, m.waits.longestDeliveryMs())
 		r.Minutes = append(r.Minutes, Minute{
 			ServerCores: cores(m.servers.cpu, min(time.Minute, duration-time.Duration(i)*time.Minute)),

@@ -75,6 +75,10 @@ func (r *Report) Print(out io.Writer) {
 	line("whose p99\t%s", r.Parts.describe())
 	line("other calm p99s\tdelivery %s, registry delivery %s, renew %s, discover %s, replay %s",
 		Wait(r.DeliveryP99), Wait(r.RegistryDeliveryP99), Wait(r.RenewP99), Wait(r.DiscoverP99), Wait(r.ReplayP99))
+	if r.StepsDue > 0 {
+		line("executions\t%d of %d steps acked; calm p99 %s for the first, %s for the others; longest wait %s",
+			r.StepsAcked, r.StepsDue, Wait(r.FirstStepP99), Wait(r.StepP99), Wait(r.LongestStepWait))
+	}
 	line("watchers\t%d deliveries, %d still owed at the end; longest wait %s; %d resyncs, %d inside the retention",
 		r.Deliveries, r.Undelivered, Wait(r.LongestDeliveryWait), r.Resyncs, r.NeedlessResyncs)
 	line("leases\t%d live ones lost; silent ones outlived their TTL by at most %s when calm, %s at any time",
@@ -89,8 +93,8 @@ func (r *Report) Print(out io.Writer) {
 		line("writers\tthe busiest had %.2f times the mean of the calm appends: %v", r.BusiestAgainstMean, r.CalmAppendsByWriter)
 	}
 	if r.ServerCores > 0 {
-		line("servers\t%.2f cores, %.0f MB; %.2f disk bytes per payload byte and copy; a bare fsync's p99 is %s",
-			r.ServerCores, r.ServerRSS, r.DiskPerByte, Wait(r.FsyncP99))
+		line("servers\t%.2f cores, %.0f MB; %.2f disk bytes per payload byte and copy; %.0f MB packed; a bare fsync's p99 is %s",
+			r.ServerCores, r.ServerRSS, r.DiskPerByte, megabytes(r.BytesPacked), Wait(r.FsyncP99))
 	}
 	line("clients\t%.2f cores, of which the checker %.2f; generator lag p99 %s", r.ClientCores, r.CheckerCores, Wait(r.LagP99))
 	if r.LagP99 > max(lagWarningMs, r.AppendP99/2) {

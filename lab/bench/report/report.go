@@ -33,11 +33,15 @@ type Report struct {
 	Checked    int             `json:"observations_checked"`
 	TooOld     int             `json:"observations_too_old"`
 
-	AppendsDue   int64          `json:"appends_due"`
-	AppendsAcked int64          `json:"appends_acked"`
-	Deliveries   int64          `json:"deliveries"`
-	Undelivered  int64          `json:"undelivered"`
-	Errors       map[string]int `json:"errors,omitempty"`
+	AppendsDue   int64 `json:"appends_due"`
+	AppendsAcked int64 `json:"appends_acked"`
+	// The steps are the executions' appends, which count in no figure of the other appends.
+	StepsDue        int64          `json:"steps_due"`
+	StepsAcked      int64          `json:"steps_acked"`
+	LongestStepWait float64        `json:"longest_step_wait_ms"`
+	Deliveries      int64          `json:"deliveries"`
+	Undelivered     int64          `json:"undelivered"`
+	Errors          map[string]int `json:"errors,omitempty"`
 
 	AppendP50  float64 `json:"append_p50_ms"`
 	AppendP999 float64 `json:"append_p999_ms"`
@@ -73,6 +77,7 @@ type Report struct {
 	CheckerCores float64 `json:"checker_cores"` // Part of ClientCores.
 	ServerRSS    float64 `json:"server_rss_mb"`
 	DiskPerByte  float64 `json:"disk_bytes_per_payload_byte"`
+	BytesPacked  uint64  `json:"bytes_packed"`
 	FsyncP99     float64 `json:"fsync_p99_ms"`
 	LagP99       float64 `json:"generator_lag_p99_ms"`
 	// AllocationsPerAppend is the nodes', for all their work. It is 0 unless they were counted.
@@ -94,6 +99,8 @@ type P99s struct {
 	RenewP99            float64 `json:"renew_p99_ms"`
 	DiscoverP99         float64 `json:"discover_p99_ms"`
 	ReplayP99           float64 `json:"replay_p99_ms"`
+	FirstStepP99        float64 `json:"first_step_p99_ms"`
+	StepP99             float64 `json:"step_p99_ms"`
 }
 
 // Parts say whose doing the appends' waits were.

@@ -43,6 +43,8 @@ const (
 	renewWait
 	discoverWait
 	replayWait
+	firstStepWait
+	stepWait
 	waitKinds
 )
 
@@ -53,6 +55,7 @@ func (w *waits) p99s() P99s {
 	p99 := func(kind int) float64 { return w[kind].percentileMs(99) }
 	return P99s{
 		p99(appendWait), p99(deliveryWait), p99(registryDeliveryWait), p99(renewWait), p99(discoverWait), p99(replayWait),
+		p99(firstStepWait), p99(stepWait),
 	}
 }
 

@@ -48,6 +48,8 @@ func (w *Workload) validate() error {
 		"appends.in_flight must be positive, and goes with no rate, registrations or events")
 	p.size("appends", w.Appends.Size, api.MaxBatchBytes)
 	p.require(w.Replays.Rate == 0 || w.Replays.Limit > 0, "replays.limit must be positive")
+	p.require(w.Executions == Executions{} || w.Executions.Rate >= 0 && w.Executions.Steps > 0, "executions: steps must be positive, and the rate can't be negative")
+	p.size("executions", w.Executions.Size, api.MaxBatchBytes)
 	p.require(w.Discovery.Rate == 0 || len(w.Discovery.Groups) > 0, "discovery.groups is empty")
 	for _, name := range w.Discovery.Groups {
 		p.require(w.GroupIndex(name) >= 0, "discovery.groups: no registrations are named %q", name)

@@ -47,6 +47,7 @@ type Workload struct {
 	Registrations []Group    `json:"registrations,omitempty"`
 	Discovery     Discovery  `json:"discovery"`
 	Replays       Replays    `json:"replays"`
+	Executions    Executions `json:"executions,omitzero"`
 	Watchers      []Watchers `json:"watchers,omitempty"`
 	Events        []Event    `json:"events,omitempty"`
 }
@@ -97,6 +98,15 @@ type Replays struct {
 	Rate  float64 `json:"rate"`
 	Limit int     `json:"limit"`
 	Zipf  float64 `json:"zipf"`
+}
+
+// Executions are workflows. Each begins a stream of its own, makes Steps conditional appends, and then replays it.
+type Executions struct {
+	Rate  float64 `json:"rate"`
+	Steps int     `json:"steps"`
+	// Every is the pause after each step.
+	Every Duration `json:"every,omitempty"`
+	Size  Size     `json:"size"`
 }
 
 // Watchers is a set of like watchers.
@@ -185,6 +195,7 @@ func (w *Workload) Scaled(factor float64) *Workload {
 	s.Appends.Rate *= factor
 	s.Discovery.Rate *= factor
 	s.Replays.Rate *= factor
+	s.Executions.Rate *= factor
 	s.Registrations = slices.Clone(w.Registrations)
 	for i := range s.Registrations {
 		s.Registrations[i].Live = count(s.Registrations[i].Live)

@@ -54,7 +54,7 @@ func (c *comparison) sides() []*side {
 
 // calm takes out of a workload what the floor can't serve, so that every side gets the same load.
 func (c *comparison) calm(w *workload.Workload) {
-	w.Events, w.Links, w.Replays = nil, nil, workload.Replays{}
+	w.Events, w.Links, w.Replays, w.Executions = nil, nil, workload.Replays{}, workload.Executions{}
 	for i := range w.Registrations {
 		w.Registrations[i].Abandon = 0
 	}

@@ -113,8 +113,8 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 }
 
 func checkPlayable(w *workload.Workload) error {
-	if w.Replays.Rate > 0 || slices.ContainsFunc(w.Watchers, func(set workload.Watchers) bool { return set.Slow > 0 }) {
-		return errors.New("replays and slow watchers can't be compared")
+	if w.Replays.Rate > 0 || w.Executions.Rate > 0 || slices.ContainsFunc(w.Watchers, func(set workload.Watchers) bool { return set.Slow > 0 }) {
+		return errors.New("replays, executions and slow watchers can't be compared")
 	}
 	for _, e := range w.Events {
 		if err := checkEvent(e); err != nil {
