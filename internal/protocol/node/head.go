@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"maps"
+	"slices"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/history"
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	// maxHeads bounds the streams whose last offset a shard's writer keeps at hand.
+	// maxHeads bounds the streams whose last offset a shard's replica keeps at hand.
 	maxHeads = 4096
 	// maxHeadLookupBytes bounds the writes that a node holds while it looks up their
 	// streams' heads. Tokens share it. Each write counts for headLookupOverhead more
@@ -20,9 +21,9 @@ const (
 	headLookupOverhead = 64 << 10
 )
 
-// A head is the offset after a stream's last event, committed or not. The writer
-// looks it up in the log at the stream's first conditional append, so streams
-// that have none cost no memory.
+// A head is the offset after a stream's last event. On the writer that event may not be committed. The writer
+// looks it up on the disk at the stream's first conditional append, so streams that have none cost no memory.
+// Followers learn it from that append's record, so a new writer has the heads of its active streams at once.
 type head struct {
 	next record.Offset
 	// Until it is known, the look-up is under way or paused, and has yet to search below unsearched.
@@ -54,6 +55,43 @@ func (s *shard) headToName(stream string) head {
 		h.next = info.LostOrUnsure().Reach(h.next - 1)
 	}
 	return h
+}
+
+// followHead moves the head of an event's stream as the event is applied.
+func (s *shard) followHead(e record.Entry) {
+	if h := s.heads[string(e.Record.Name())]; h != nil {
+		h.next = max(h.next, e.Offset+1)
+		return
+	}
+	if s.IsWriter() && e.Epoch == s.Epoch() {
+		return // It may have numbered later events of the stream already.
+	}
+	if _, conditional := e.Record.Fields().Get(record.TagConditional); conditional {
+		s.addHead(string(e.Record.Name()), &head{next: e.Offset + 1, known: true})
+	}
+}
+
+// forgetUnappliedHeads is for a writer whose epoch has ended. The close may have dropped their events.
+func (s *shard) forgetUnappliedHeads() {
+	maps.DeleteFunc(s.heads, func(_ string, h *head) bool { return !h.known || h.next > s.Applied() })
+}
+
+// addHead makes room, if need be, by forgetting the half of the heads that were written longest ago.
+func (s *shard) addHead(name string, added *head) {
+	if s.heads == nil {
+		s.heads = map[string]*head{}
+	}
+	if len(s.heads) >= maxHeads {
+		offsets := make([]record.Offset, 0, len(s.heads))
+		for _, h := range s.heads {
+			offsets = append(offsets, h.next)
+		}
+		slices.Sort(offsets)
+		// A head that is being looked up must stay. Its write would otherwise start
+		// another look-up, and such writes could evict each other's heads for ever.
+		maps.DeleteFunc(s.heads, func(_ string, h *head) bool { return h.paused || h.known && h.next <= offsets[len(offsets)/2] })
+	}
+	s.heads[name] = added
 }
 
 // checkHead refuses a conditional append unless it names its stream's head. If that is
@@ -112,16 +150,17 @@ func (s *shard) lookUpHead(name string, session *Session, bytes int, done func(e
 	if !lookups.Take(tenant, bytes, maxHeadLookupBytes) {
 		return false
 	}
-	h, heads, now := s.headToLookUp(name), s.heads, s.node.host.Now
+	h, now := s.headToLookUp(name), s.node.host.Now
 	end := now() + timing.LongestScan
 	wanted := func() bool { return session.isOpen() && now() < end }
 	s.History.Newest(record.Filter{Class: record.Stream, Name: name}, h.unsearched, wanted, func(next record.Offset, err error) {
 		lookups.Add(tenant, -bytes)
 		switch {
+		case s.heads[name] != h: // The epoch has ended.
 		case errors.Is(err, history.ErrUnfinished):
 			h.unsearched, h.paused = next, true
 		case err != nil:
-			delete(heads, name)
+			delete(s.heads, name)
 		default:
 			h.next, h.known = max(h.next, next), true
 		}
@@ -136,11 +175,6 @@ func (s *shard) headToLookUp(name string) *head {
 		h.paused = false
 		return h
 	}
-	if len(s.heads) >= maxHeads {
-		// A head that is being looked up must stay. Its write would otherwise start
-		// another look-up, and such writes could evict each other's heads for ever.
-		maps.DeleteFunc(s.heads, func(_ string, h *head) bool { return h.known || h.paused })
-	}
-	s.heads[name] = &head{unsearched: s.Next()}
+	s.addHead(name, &head{unsearched: s.Next()})
 	return s.heads[name]
 }

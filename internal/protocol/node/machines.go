@@ -51,7 +51,9 @@ func (s *shard) machine(kind *machine.Definition) machine.Machine {
 // Apply implements shardlog.App.
 func (s *shard) Apply(e record.Entry) {
 	s.fences.Apply(e) // A record of any kind may raise a fence.
-	if kind := e.Record.Kind(); kind != record.Event {
+	if kind := e.Record.Kind(); kind == record.Event {
+		s.followHead(e)
+	} else {
 		owner, _ := e.Record.Fields().Get(record.TagMachine)
 		for _, m := range s.machines {
 			if m.kind != fences.Definition && (kind != record.Command || m.kind.Name == string(owner)) {
@@ -172,6 +174,7 @@ func (s *shard) Decode(sections []shardlog.Section) (restore func(), err error) 
 		}
 	}
 	return func() {
+		s.heads = nil
 		for _, restore := range restorers {
 			restore()
 		}

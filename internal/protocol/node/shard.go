@@ -29,12 +29,11 @@ type shard struct {
 	room     *machine.Room
 	fences   *fences.Machine
 
-	// The registry's leases, and heads, exist while this node serves as the writer of leasesEpoch.
+	// The registry's leases exist while this node serves as the writer of leasesEpoch.
 	leasesEpoch record.Epoch
 	// writingSince is the first of the epochs in a row that it has kept these leases through,
 	// or 0 once it has adopted the timers from before that.
 	writingSince record.Epoch
-	heads        map[string]*head
 	revivals     revivals
 	// handed is the latest timers from an earlier writer, and handover is this node's own, or nil.
 	handed   peer.Timers
@@ -45,6 +44,8 @@ type shard struct {
 	// is the last that had a reason.
 	writersWord, lastWarning writersWord
 
+	// heads has those of the streams that take conditional appends. They follow the state, and go when it is replaced.
+	heads map[string]*head
 	// unsearched says how far the searches before accepted losses had got when they paused.
 	unsearched map[searchBeforeLoss]record.Offset
 
@@ -79,15 +80,11 @@ func (s *shard) Abandon() { s.hub.EndAll(api.Code_MOVED) }
 func (s *shard) Changed() {
 	if s.registry.Leases != nil && s.leasesEpoch != s.Epoch() {
 		s.passOnLeases()
-		s.heads = map[string]*head{}
+		s.forgetUnappliedHeads()
 	}
 	s.forgetProposals()
 	if s.registry.Leases == nil && s.Serving() {
 		s.takeUpLeases()
-		s.heads = map[string]*head{}
-	}
-	if s.registry.Leases == nil {
-		s.heads = nil
 	}
 	s.leadMachines()
 	if !s.IsReplica() {

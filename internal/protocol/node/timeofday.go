@@ -62,6 +62,9 @@ func (s *shard) eventFields(fields record.Fields, w write) record.Fields {
 	if unixMs > 0 {
 		fields = fields.WithTime(s.NextTime(unixMs))
 	}
+	if w.IfNext != nil {
+		fields = fields.With(record.TagConditional, nil)
+	}
 	if len(w.Headers) > 0 {
 		fields = fields.With(record.TagHeaders, w.Headers)
 	}

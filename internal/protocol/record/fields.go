@@ -12,7 +12,7 @@ const (
 	TagHeaders Tag = 2
 	// TagFence is the fencing token that the record's stream or cursor takes with it. Package fences has its layout.
 	TagFence Tag = 3
-	// TagConditional is empty, and marks the first event of a conditional append. Replicas keep such a stream's head at hand.
+	// TagConditional is empty, and marks the events of a conditional append. Replicas keep such a stream's head at hand.
 	TagConditional Tag = 12
 	// TagMachine is the name of a Command's state machine.
 	TagMachine Tag = 20
