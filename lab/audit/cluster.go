@@ -68,7 +68,7 @@ func (c *cluster) start(nodes ...*node) error {
 		if err != nil {
 			return err
 		}
-		cmd := exec.Command(c.binary, "serve", "--data", n.data, "--listen", n.addr,
+		cmd := exec.Command(c.binary, "serve", "--pack-after=4s", "--data", n.data, "--listen", n.addr,
 			"--join", strings.Join(c.addrs(), ","), "--shards", "32", "--retention", c.retention.String(), "--zone", n.zone)
 		cmd.Args = append(cmd.Args, c.flags...)
 		cmd.Stdout, cmd.Stderr = output, output

@@ -92,7 +92,8 @@ func nodeFlags(w *workload.Workload) []string {
 	if cutsRack(w.Events) {
 		awayAfter = "5m"
 	}
-	return []string{
+	// Records are packed within seconds, so that faults meet packs and the packer.
+	return []string{"--pack-after=4s",
 		"--away-after=" + awayAfter,
 		"--suspicion=" + pick(random, "60ms", "60ms", "30ms"),
 	}

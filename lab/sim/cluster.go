@@ -58,6 +58,8 @@ type Config struct {
 	Tuning    node.Tuning
 	// MaxBytes is each node's limit on retained bytes, or 0.
 	MaxBytes uint64
+	// PackRecords is about how many records each disk puts in a pack, or 0 for no packs.
+	PackRecords int
 	// Capacity is the size of each node's volume. The default is AmpleCapacity.
 	Capacity uint64
 	// Drift is the most by which a clock runs fast or slow, in parts per million.

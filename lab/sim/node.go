@@ -69,7 +69,7 @@ func (c *Cluster) newNode() *Node {
 	address := func(index int) string { return fmt.Sprintf("n%d:7400", index+1) }
 	n := &Node{Addr: address(len(c.Nodes)), Disk: new(memdisk.Image), cluster: c, index: len(c.Nodes)}
 	n.SetLinkRate(c.config.LinkRate)
-	n.Volume = memdisk.Volume{Capacity: c.config.Capacity, MaxBytes: c.config.MaxBytes}
+	n.Volume = memdisk.Volume{Capacity: c.config.Capacity, MaxBytes: c.config.MaxBytes, PackRecords: c.config.PackRecords}
 	for i := range c.config.Nodes {
 		n.Join = append(n.Join, address(i))
 	}

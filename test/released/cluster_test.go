@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -56,6 +57,40 @@ func TestAReleasedClusterOpensWithEverythingInPlace(t *testing.T) {
 		}
 		check(t, c.WaitRepaired(deadline(t)))
 		u.expectState(u.readState(), before)
+	})
+}
+
+// Packing is the only migration that a released directory needs.
+func TestAReleasedLogIsPackedWholeThoughItsNodesAreKilledMeanwhile(t *testing.T) {
+	t.Parallel()
+	forEachFixture(t, []string{"killed", "rebuilt"}, func(t *testing.T, dir string, m Manifest) {
+		awaitPorts(t, m.Port)
+		old, err := filepath.Glob(filepath.Join(dir, "*", "log", "*.log"))
+		if check(t, err); len(old) == 0 {
+			t.Fatal("the fixture has no log files")
+		}
+		c := clustertest.Start(t, localcluster.Config{Dir: dir, Port: m.Port, Secure: true, Args: []string{"--pack-after", "100ms"}})
+		u := upgraded{c, m, t, connect(t, c, m.Tokens["root"]), connect(t, c, m.Tokens["billing"])}
+		await := func(pattern string, present bool) {
+			for ctx := deadline(t); ; time.Sleep(time.Millisecond) {
+				if found, _ := filepath.Glob(pattern); len(found) > 0 == present {
+					return
+				}
+				check(t, ctx.Err())
+			}
+		}
+		await(filepath.Join(dir, "*", "packs", "*", "*.pack"), true)
+		localcluster.Kill(c.Nodes()...)
+		check(t, c.Boot(deadline(t)))
+		for _, path := range old {
+			await(path, false)
+		}
+		localcluster.Kill(c.Nodes()...)
+		check(t, c.Boot(deadline(t)))
+
+		u.expectState(u.readOldState(), m.State)
+		u.cursorsResume()
+		u.appendsGoOn()
 	})
 }
 

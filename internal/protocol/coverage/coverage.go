@@ -45,6 +45,7 @@ var (
 	CheckpointFetched = branch("checkpoint_fetched")
 	FetchedFromPeer   = branch("fetched_from_peer")
 	Repaired          = branch("range_repaired")
+	PackCopied        = branch("pack_copied")
 )
 
 // Forwarding for clients.

@@ -13,6 +13,7 @@ import "github.com/harborline/tideline/internal/protocol/record"
 type Disk interface {
 	WAL
 	History
+	Packs
 	Checkpoints
 	RaftStore
 	Health

@@ -75,8 +75,13 @@ func (s *Shard) searchHere(q record.Query, beyond []record.Stretch, done func(pa
 
 // fetchFromPeers gets an answer from the first peer that has the record at the query's start.
 func (s *Shard) fetchFromPeers(request peer.Fetch, done func(peer.Fetched, error)) {
+	s.fetchPreferring(0, request, done)
+}
+
+// fetchPreferring is fetchFromPeers, but begins with one node, if that is a member and is well.
+func (s *Shard) fetchPreferring(first shardmap.NodeID, request peer.Fetch, done func(peer.Fetched, error)) {
 	q := request.Query
-	c := &peerFetch{request: request, sources: s.sources(q.Epoch), held: s.all.Disk.Held(s.ID, q.Epoch)}
+	c := &peerFetch{request: request, sources: s.sources(first, q.Epoch), held: s.all.Disk.Held(s.ID, q.Epoch)}
 	c.done = func(answer peer.Fetched, err error) {
 		if errors.Is(err, ErrNowhere) {
 			err = lossAtStart(q, c.held)
@@ -106,7 +111,7 @@ func (s *Shard) readHere(q record.Query, done func(record.Page)) {
 // FetchCheckpoint gets a peer's checkpoint that is past an offset. It asks the first skip peers last.
 // It fails with ErrNowhere or ErrUnavailable.
 func (s *Shard) FetchCheckpoint(past record.Offset, skip int, done func([]byte, error)) {
-	sources := s.sources(s.segment.Epoch)
+	sources := s.sources(0, s.segment.Epoch)
 	first := skip % max(len(sources), 1)
 	s.all.askNext(&peerFetch{
 		request: peer.Fetch{Checkpoint: true, Query: record.Query{Shard: s.ID, Range: record.Range{From: past}}},
@@ -116,12 +121,13 @@ func (s *Shard) FetchCheckpoint(past record.Offset, skip int, done func([]byte, 
 }
 
 // sources lists the other members, those likeliest to hold an epoch first.
-func (s *Shard) sources(epoch record.Epoch) (nodes []shardmap.NodeID) {
+func (s *Shard) sources(first shardmap.NodeID, epoch record.Epoch) (nodes []shardmap.NodeID) {
 	add := func(node shardmap.NodeID) {
 		if node != s.all.ID() && s.all.Map.Has(node) && !slices.Contains(nodes, node) {
 			nodes = append(nodes, node)
 		}
 	}
+	add(first)
 	for _, r := range s.Segment(epoch).Replicas {
 		add(r.Node)
 	}
@@ -190,7 +196,7 @@ func (c *peerFetch) canUse(m peer.Fetched) bool {
 	if c.request.Checkpoint {
 		return m.Checkpoint != nil && m.Query.Shard == c.request.Query.Shard
 	}
-	return m.Query == c.request.Query && m.Page.Next != m.Query.Start()
+	return m.Query == c.request.Query && (m.Page.Next != m.Query.Start() || m.Offer != nil && c.request.Lacks != nil)
 }
 
 // noteAnswer tells the fetches that wait for a peer that it has answered one, which was asked at some time or at 0.
@@ -216,7 +222,7 @@ func (h *History) onFetched(from peer.Sender, m peer.Fetched) {
 	}
 	c := h.fetches[i]
 	h.fetches = slices.Delete(h.fetches, i, i+1)
-	if m.Checkpoint != nil || !c.request.Checkpoint && m.Page.Next != c.request.Query.Start() {
+	if m.Checkpoint != nil || m.Offer != nil || len(m.Piece) > 0 || !c.request.Checkpoint && m.Page.Next != c.request.Query.Start() {
 		h.Count(coverage.FetchedFromPeer)
 		c.done(m, nil)
 		return
@@ -233,13 +239,23 @@ func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
 		s.replica.SendCheckpoint(from, m)
 		return
 	}
+	if m.Piece != nil {
+		s.sendPiece(from, m)
+		return
+	}
 	q := m.Query
 	answer := func(f peer.Fetched) { s.all.Answer(from.Addr, m, f) }
+	if offer, age := s.offerFor(m); offer != nil {
+		answer(peer.Fetched{Page: record.Page{Next: q.Start()}, Offer: offer, Age: age})
+		return
+	}
 	q.MaxRecords, q.MaxBytes = min(max(q.MaxRecords, 1), s.all.PageRecords), min(max(q.MaxBytes, 1), PageBytes)
 	s.searchHere(q, m.Beyond, func(page record.Page, passed int) {
 		fetched := peer.Fetched{Page: page, Passed: passed, Held: s.all.Disk.Held(s.ID, q.Epoch)}
 		if n := len(page.Entries); n > 0 && q.WholeWrites {
 			fetched.Age = s.all.Disk.Age(s.ID, q.Epoch, page.Entries[n-1].Offset)
+			p, packed := s.all.Disk.PackWith(s.ID, q.Epoch, page.Next)
+			fetched.InPack = packed && p.Stretches[0].Range.From < page.Next
 		}
 		answer(fetched)
 	})

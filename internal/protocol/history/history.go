@@ -6,6 +6,7 @@
 //	outcome.go    tell found from trimmed, lost and unavailable
 //	fetch.go      get a page of one epoch from memory, the disk or a peer
 //	repair.go     copy what a home should hold and doesn't
+//	packs.go      and do that by whole files, where a peer has them
 //	complete.go   say whether this node has all that it should
 //	losses.go     remember what no member has
 //	retention.go  move the horizons, and let the disk drop what is below them
@@ -29,7 +30,8 @@ import (
 // Config holds the limits of reading and repair, and the ways to the rest of the node.
 type Config struct {
 	// PageRecords bounds one read from a disk or a peer.
-	PageRecords          int
+	PageRecords int
+	// RepairBytesPerSecond is the operator's limit, or 0.
 	RepairBytesPerSecond int
 	// RepairPace returns the most that repair may ask for at a time, and in a second, without delaying replication.
 	RepairPace func() (pageBytes, bytesPerSecond int)

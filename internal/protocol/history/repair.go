@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -34,8 +35,10 @@ type repair struct {
 	// nextShard is where planning goes on at the next tick, or 0 if it has been through all shards.
 	nextShard int
 	// looks counts the closed epochs that have been compared with the disk.
-	looks   uint64
+	looks uint64
+	// copying is set while a page or its age is on its way, and packs has the whole files that are (packs.go).
 	copying bool
+	packs   []*packCopy
 	// pages counts those copied.
 	pages uint64
 	// readyAt throttles: it is when the bytes copied so far have been paid for.
@@ -55,6 +58,12 @@ type shardRepair struct {
 	// lastPage is repair.pages at the shard's last page. Shards whose records are
 	// of the same age take turns.
 	lastPage uint64
+	// inPack keeps the shard's turn. If many shards took turns, a peer would load a whole pack for each page.
+	inPack bool
+	// source is the peer that gave the last pack. Its next one ends just where that began.
+	source shardmap.NodeID
+	// byPages has the offsets of a pack that could not be copied.
+	byPages record.Ranges
 }
 
 type gap struct {
@@ -70,6 +79,9 @@ func (p repairPlan) Swap(i, j int) { p[i], p[j] = p[j], p[i] }
 func (p *repairPlan) Push(x any)   { *p = append(*p, x.(*shardRepair)) }
 
 func (p repairPlan) Less(i, j int) bool {
+	if p[i].inPack != p[j].inPack {
+		return p[i].inPack
+	}
 	return cmp.Or(cmp.Compare(p[j].writtenBy, p[i].writtenBy), cmp.Compare(p[i].lastPage, p[j].lastPage)) < 0
 }
 
@@ -230,8 +242,9 @@ func (h *History) ContinueRepair(now time.Duration) {
 	}
 	// Ticks are coarse, so a little unused time may be made up.
 	r.readyAt = max(r.readyAt, now-timing.RepairBurst)
+	h.continuePacks(now)
 	// Half a plan could lack the shard with the newest records.
-	if len(r.plan) == 0 || r.nextShard != 0 || r.copying || now < r.readyAt {
+	if len(r.plan) == 0 || r.nextShard != 0 || r.copying || len(r.packs) >= packsAtOnce || now < r.readyAt {
 		return
 	}
 	// A plan can last for hours, so each page is checked against the disk and the map
@@ -260,6 +273,9 @@ func (h *History) planRepair(now time.Duration) {
 	usage, planned := h.Disk.Usage(), map[*Shard]bool{}
 	for _, r := range h.repair.plan {
 		planned[r.shard] = true
+	}
+	for _, c := range h.repair.packs {
+		planned[c.shard] = true
 	}
 	looksBefore := h.repair.looks
 	for _, s := range h.shards[h.repair.nextShard:] {
@@ -308,7 +324,7 @@ func (r *shardRepair) lastOfGap(records int) record.Query {
 func (h *History) dateGap(r *shardRepair) {
 	q := r.lastOfGap(1)
 	h.repair.copying = true
-	r.shard.fetchFromPeers(peer.Fetch{Query: q}, func(answer peer.Fetched, _ error) {
+	r.shard.fetchPreferring(r.source, peer.Fetch{Query: q, Lacks: r.lacks()}, func(answer peer.Fetched, _ error) {
 		// A failure tells no age, and is left for repairPage to meet.
 		r.writtenBy, r.datedAt = min(r.writtenBy, h.Now()-answer.Age), q.Range.To
 		h.repair.copying = false
@@ -321,7 +337,12 @@ func (h *History) dateGap(r *shardRepair) {
 func (h *History) repairPage(r *shardRepair) {
 	s, g, q := r.shard, r.gaps[len(r.gaps)-1], r.lastOfGap(h.PageRecords)
 	h.repair.copying = true
-	s.fetchFromPeers(peer.Fetch{Query: q}, func(answer peer.Fetched, err error) {
+	s.fetchPreferring(r.source, peer.Fetch{Query: q, Lacks: r.lacks()}, func(answer peer.Fetched, err error) {
+		r.inPack = answer.InPack
+		if answer.Offer != nil {
+			h.copyPack(r, *answer.Offer, answer.Age)
+			return
+		}
 		if err != nil {
 			// The next plan tries again what is passed over here.
 			next := g.From
@@ -340,24 +361,29 @@ func (h *History) repairPage(r *shardRepair) {
 		}
 		age := now - r.writtenBy
 		r.writtenBy, r.datedAt = min(r.writtenBy, now-answer.Age), page.Next
-		h.repair.readyAt += time.Duration(page.Bytes) * time.Second / time.Duration(h.repairRate())
+		h.repair.readyAt += time.Duration(page.Bytes) * time.Second / time.Duration(h.repairRate(defaultPageRate))
 		// Waiting for the sync keeps repair from outrunning a slow disk.
 		h.Disk.Backfill(run, age, func() { h.finishPage(r, page.Next) })
 	})
 }
 
 // Repairing reports whether repair has records to copy.
-func (h *History) Repairing() bool { return h.repair.copying || len(h.repair.plan) > 0 }
+func (h *History) Repairing() bool {
+	return h.repair.copying || len(h.repair.plan) > 0 || len(h.repair.packs) > 0
+}
 
-// repairRate returns the bytes a second that repair may copy now. On a busy cluster it
-// would take the CPU that appends need, but it never stops, or copies would stay missing.
-func (h *History) repairRate() int {
+// defaultPageRate bounds the bytes a second that go by pages, whose records take time in the turns of both nodes.
+const defaultPageRate = 64 << 20
+
+// repairRate returns the bytes a second that repair may copy now, with a limit for when the operator has set none.
+// On a busy cluster it would take the CPU that appends need, but it never stops, or copies would stay missing.
+func (h *History) repairRate(limit int) int {
 	const busySlowdown = 8
 	_, spare := h.RepairPace()
 	if h.detector.View().Busy() {
-		return min(max(h.RepairBytesPerSecond/busySlowdown, 1), spare)
+		return min(max(cmp.Or(h.RepairBytesPerSecond, defaultPageRate)/busySlowdown, 1), spare)
 	}
-	return min(h.RepairBytesPerSecond, spare)
+	return min(cmp.Or(h.RepairBytesPerSecond, limit), spare)
 }
 
 // finishPage shortens the shard's last gap to end, and goes on to the next page.
@@ -368,6 +394,11 @@ func (h *History) finishPage(r *shardRepair, end record.Offset) {
 		r.gaps = r.gaps[:last]
 	}
 	h.repair.copying = false
+	h.replan(r)
+}
+
+// replan puts a shard that has had its turn back in the plan, and goes on.
+func (h *History) replan(r *shardRepair) {
 	h.repair.pages++
 	r.lastPage = h.repair.pages
 	if len(r.gaps) > 0 {

@@ -84,7 +84,6 @@ func (c Config) withDefaults() Config {
 	t.AwayAfter = min(cmp.Or(t.AwayAfter, timing.AwayAfter), timing.Forever)
 	t.NewestVersion = cmp.Or(t.NewestVersion, api.NewestClusterVersion)
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
-	t.RepairBytesPerSecond = cmp.Or(t.RepairBytesPerSecond, 64<<20)
 	t.DedupEntries = cmp.Or(t.DedupEntries, defaultRememberedWrites)
 	t.MaxKeys = cmp.Or(t.MaxKeys, api.MaxShardKeys)
 	t.KeyLifetime = cmp.Or(t.KeyLifetime, api.KeysKeptFor)

@@ -120,7 +120,7 @@ func (e *Envelope) Weight() (size int) {
 		}
 	}
 	for _, m := range e.Fetched {
-		size += m.Page.Bytes + len(m.Checkpoint)
+		size += m.Page.Bytes + len(m.Checkpoint) + len(m.Piece)
 	}
 	for _, b := range e.Batches {
 		for i := range b.Messages {

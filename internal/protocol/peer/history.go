@@ -25,6 +25,24 @@ type Fetch struct {
 	Checkpoint bool         `cbor:"3,keyasint,omitempty"`
 	// Beyond is where a search goes on if nothing in the query's range matches.
 	Beyond []record.Stretch `cbor:"72,keyasint,omitempty"`
+	// Lacks is what repair has yet to copy. The answer may offer a pack that has nothing else, in place of a page.
+	Lacks []record.Stretch `cbor:"4,keyasint,omitempty"`
+	// Piece asks for part of a pack that was offered, and for no records.
+	Piece *PackPiece `cbor:"5,keyasint,omitempty"`
+}
+
+// A PackOffer describes a file that a node has, as disk.Pack does.
+type PackOffer struct {
+	Node      shardmap.NodeID
+	ID        uint64
+	Size      int
+	Stretches []record.Stretch
+}
+
+// A PackPiece is some bytes of an offered pack.
+type PackPiece struct {
+	Pack     uint64
+	At, Size int
 }
 
 // Fetched answers a Fetch.
@@ -42,6 +60,11 @@ type Fetched struct {
 	Query record.Query `cbor:"46,keyasint"`
 	// Passed counts the stretches at the front of the Fetch's Beyond that have no match either.
 	Passed int `cbor:"72,keyasint,omitempty"`
+	// Offer stands in for the page, and Age is then the pack's. Piece answers a Fetch's Piece, and may be shorter.
+	Offer *PackOffer `cbor:"6,keyasint,omitempty"`
+	Piece codec.Blob `cbor:"7,keyasint,omitempty"`
+	// InPack tells repair that its next page is in the same pack, which the peer has just had to load whole.
+	InPack bool `cbor:"8,keyasint,omitempty"`
 }
 
 // A HistoryAsk has the time at which it was asked, on the clock of the boot that asked.

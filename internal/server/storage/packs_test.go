@@ -471,3 +471,11 @@ func TestALimitOnRetainedBytesGivesUpTheOldestPacks(t *testing.T) {
 		t.Fatalf("the floors %v leave %d bytes", floors, retained)
 	}
 }
+
+func TestPacksCanBeCopiedWhole(t *testing.T) {
+	from, log := packedLog(t, 7, 300)
+	to := newMachine(t, withPacks)
+	disktest.CopyPacks(t, log, from, to)
+	to.awaitPacks()
+	log.Check(t, to, log.Runs)
+}

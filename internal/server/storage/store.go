@@ -159,6 +159,7 @@ type Store struct {
 
 	appender                                     *appender
 	readers, checkpointers, metadata, backfiller *pool
+	packAdders                                   *pool
 	scrub                                        scrubState
 	janitorWake                                  signal
 	background                                   sync.WaitGroup
@@ -212,6 +213,7 @@ func open(o Options, t tuning) (*Store, error) {
 	s.checkpointers = startPool(4)
 	s.metadata = startPool(1)
 	s.backfiller = startPool(1)
+	s.packAdders = startPool(3)
 	s.doubtPacks()
 	s.background.Go(s.runJanitor)
 	s.background.Go(s.runStartCheck)
@@ -278,6 +280,7 @@ func (s *Store) Close() (err error) {
 		s.checkpointers.stop()
 		s.metadata.stop()
 		s.backfiller.stop()
+		s.packAdders.stop()
 		s.background.Wait()
 		s.note.void()
 		s.records.close()

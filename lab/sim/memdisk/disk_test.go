@@ -143,3 +143,10 @@ func TestARecordThatIsHeldTwiceIsNoExcess(t *testing.T) {
 		t.Fatalf("the usage is %+v", usage)
 	}
 }
+
+func TestPacksCanBeCopiedWhole(t *testing.T) {
+	from, log := newMachine(), disktest.NewLog(1)
+	from.volume.PackRecords = 20
+	log.Fill(t, from, 300)
+	disktest.CopyPacks(t, log, from, newMachine())
+}

@@ -30,6 +30,8 @@ type Volume struct {
 	MaxBytes uint64
 	// PutsOffDrops keeps all records, as a real disk does while their files have others that are needed.
 	PutsOffDrops bool
+	// PackRecords is about how many records each of its packs has, or 0 if all stay in the log.
+	PackRecords int
 	// Unavailable makes reads of records get nowhere, with nothing lost, as when a node is short of memory.
 	Unavailable bool
 	// UncheckedFor is the age of the oldest check that the disk reports.

@@ -96,6 +96,7 @@ func chooseConfig(random *rand.Rand) sim.Config {
 	// kept so much longer than promised that an early expiry could go unnoticed.
 	config.Tuning.KeyLifetime = pick(random, 0, 760*time.Millisecond, 3960*time.Millisecond)
 	config.Tuning.GroupWindow = pick(random, 0, 0, 6)
+	config.PackRecords = pick(random, 0, 3, 8, 30)
 	return config
 }
 
