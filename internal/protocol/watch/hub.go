@@ -40,8 +40,9 @@ type Hub struct {
 	log     Log
 	all     list
 	// alike counts them by filter.
-	alike map[record.Filter]int
-	live  *index
+	alike   map[record.Filter]int
+	live    *index
+	touched touched
 	// generation rises when all are to end, and subscribed says that there has been a new one since.
 	generation int
 	subscribed bool
@@ -56,6 +57,7 @@ func (w *Watches) NewHub(log Log) *Hub {
 func (h *Hub) Publish(e record.Entry) {
 	x := h.live
 	x.next = e.Offset + 1
+	h.touched.note(e)
 	var entry *api.Entry
 	offer := func(matching []*audience) {
 		for _, a := range slices.Backward(matching) { // The one that is visited may be dropped.
@@ -139,6 +141,7 @@ func entriesFor(f record.Filter, page record.Page) []*api.Entry {
 // Jumped says that the shard's state has moved on without publishing the
 // records in between, which live subscriptions must now read for themselves.
 func (h *Hub) Jumped() {
+	h.touched = touched{}
 	h.watches.recent.forget(h)
 	if h.live.size > 0 {
 		h.live = newIndex()
@@ -149,6 +152,7 @@ func (h *Hub) Jumped() {
 
 // EndAll ends every subscription with code. Those that hear it in a later turn get no new records meanwhile.
 func (h *Hub) EndAll(code api.Code) {
+	h.touched = touched{}
 	h.watches.recent.forget(h)
 	if !h.subscribed {
 		return

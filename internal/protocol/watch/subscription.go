@@ -66,7 +66,7 @@ func (h *Hub) Subscribe(conn Conn, tenant access.Tenant, id uint64, filter recor
 	switch {
 	case from != nil && sub.hasState() && h.log.Diverged(record.Offset(*from)):
 		sub.resync(sub.next)
-	case from != nil && record.Offset(*from) < sub.next:
+	case from != nil && record.Offset(*from) < sub.next && !h.missedNothing(filter, record.Offset(*from)):
 		sub.next = record.Offset(*from)
 		sub.Mark()
 		h.watches.schedule(sub)

@@ -40,6 +40,10 @@ var clientHeuristics = []Heuristic{
 		story("TestRoutesFollowTheAnswerToAHedge"), []Edit{
 			{"protocol/node/parking.go", "session.hedgeServed = true", ""},
 		}},
+	{"quiet-watches", "after a failover a delivery waits for a read for each watch that has missed nothing",
+		story("TestAFailoversWatchersAreSoonCurrent"), []Edit{
+			{"protocol/watch/quiet.go", "return byName &&", "return false && byName &&"},
+		}},
 	{"rank-informants", "every node tells every client of a failover",
 		story("TestEachClientHearsOfAFailoverFromOneNode"), []Edit{
 			{"clientcore/informants.go", "n.lot < l.node.lot", "false"},

@@ -296,6 +296,12 @@ var All = append([]Mutant{
 	{"18q", "a shard that has left a subscription to many still takes its answers", []Edit{
 		{"clientcore/prefix.go", "p.bundle, b.parts[p.number-1] = nil, nil", "p.bundle = nil"},
 	}},
+	{"18q", "a watch that resumes is taken to have missed nothing", []Edit{
+		{"protocol/watch/quiet.go", "(filter.Name))] <= cursor", "(filter.Name))] <= cursor+1"},
+	}},
+	{"18r", "a replica vouches for records from before those that it has applied itself", []Edit{
+		{"protocol/watch/quiet.go", " && t.covered.From <= cursor", ""},
+	}},
 	{"19a", "a channel goes on after a lost batch", []Edit{
 		{"protocol/forward/channel.go", "if b.Number > c.nextIn {", "if c.nextIn = b.Number; false {"},
 	}},

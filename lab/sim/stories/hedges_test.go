@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -131,4 +132,19 @@ func TestAHedgeDoesNotPassAnEarlierWriteWhoseHedgeWasRefused(t *testing.T) {
 	later.Must()
 	s.expectReached(coverage.HedgeServed, coverage.OutOfTurn)
 	s.end("first", "earlier", "later")
+}
+
+func TestAFailoversWatchersAreSoonCurrent(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	for i := range 2000 {
+		s.client.Watch(&api.Filter{Kind: api.Filter_STREAM, Name: fmt.Sprint("quiet", i)})
+	}
+	watch := s.client.Watch(&api.Filter{Kind: api.Filter_STREAM, Name: orders})
+	s.until(watch.Current)
+	s.save("before")
+	s.Writer(0).Pause()
+	s.save("after")
+	saved := s.Now()
+	s.until(func() bool { return len(watch.Events()) == 2 })
+	atMost(s, "the delivery's further wait", s.Now()-saved, 15*time.Millisecond)
 }
