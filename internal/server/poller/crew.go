@@ -19,26 +19,48 @@ const (
 	// The protocol thread serves the clients too while all its work takes less than aloneShare of its time.
 	aloneShare = 0.5
 	// Otherwise there are enough socket threads for each to work for at most socketShare of its time.
-	socketShare = 0.7
+	socketShare = 0.8
 	// A thread leaves once it has been needless for idleWindows in a row.
-	idleWindows = 5
+	idleWindows = 10
+	// One joins at once when another has run out of time in roundsBeforeHiring in a row.
+	roundsBeforeHiring = 2
+
+	// With linkCPUs or more, the link thread works from when turns and peers together take
+	// linkFromShare of one thread's time, until they take only linkUntilShare.
+	linkCPUs       = 4
+	linkFromShare  = 0.8
+	linkUntilShare = 0.7
 )
 
 // mostSocketThreads leaves a quarter of the CPUs to the protocol thread and the disk.
 func mostSocketThreads(cpus int) int { return min(max(cpus*3/4, 1), maxSocketThreads) }
 
-// A crew is the socket threads. Its atomic fields are for any thread, and the others for the protocol thread.
+// A crew is the threads that help the protocol thread. Only that one changes its fields, except for the atomic ones.
 type crew struct {
-	// The first working threads are at work, of the most that there are.
+	// The first working socket threads are at work, of the most that there are.
 	working atomic.Int64
 	most    int
-	// In this window, ordinary connections have taken socketWork, and turns and peers protocolWork.
-	socketWork   atomic.Int64
-	protocolWork time.Duration
-	// socketLoad and protocolLoad are the same as a share of one thread's time, averaged over a few windows.
-	socketLoad, protocolLoad float64
-	// spareFor counts the windows in a row in which fewer threads would have done.
+	// spareFor counts the windows in a row in which fewer would have done.
 	spareFor int
+	// linking is set while the link thread is at work.
+	linking atomic.Bool
+	_       [64]byte // Every round writes the following, and reads the above.
+	// These measure the work for ordinary connections, for peers, and in turns, whichever thread does it.
+	sockets, links, turns meter
+}
+
+type meter struct {
+	// work is the time taken in this window.
+	work atomic.Int64
+	// load is a share of one thread's time, averaged over a few windows.
+	load float64
+}
+
+func (m *meter) add(work time.Duration) { m.work.Add(int64(work)) }
+
+func (m *meter) endWindow(elapsed time.Duration) {
+	const weight = 0.25
+	m.load += weight * (float64(m.work.Swap(0))/float64(elapsed) - m.load)
 }
 
 // ownerOf returns the thread that is to serve a set now.
@@ -46,6 +68,8 @@ func (p *Poller) ownerOf(s *set) *thread {
 	switch working := int(p.crew.working.Load()); {
 	case s == p.bulk:
 		return p.bulkThread
+	case s == p.replication && p.crew.linking.Load():
+		return p.linkThread
 	case s.isOrdinary() && working > 0:
 		return p.sockets[s.number%working]
 	}
@@ -55,11 +79,32 @@ func (p *Poller) ownerOf(s *set) *thread {
 // SocketThreads returns how many socket threads are at work.
 func (p *Poller) SocketThreads() int { return int(p.crew.working.Load()) }
 
-// countRound notes the time that a round has given to ordinary connections, and whether that was enough.
-func (p *Poller) countRound(work time.Duration, done bool) {
-	p.crew.socketWork.Add(int64(work))
-	if !done {
-		p.hire()
+// countRound follows a round in which a thread ran for the given time. The load goes by that, and not by
+// the clock: on a starved machine, more threads would only take more of the CPU that is missing.
+func (p *Poller) countRound(t *thread, ran time.Duration, done bool) {
+	if t.unfinished++; done {
+		t.unfinished = 0
+	}
+	switch t {
+	case p.linkThread:
+		p.crew.links.add(ran)
+	case p.protocol:
+		clients := t.spent.reading + t.spent.writing
+		share := float64(ran) / float64(max(clients+t.spent.peers+t.spent.turn, ran, 1))
+		p.crew.sockets.add(time.Duration(share * float64(clients)))
+		p.crew.links.add(time.Duration(share * float64(t.spent.peers)))
+		p.crew.turns.add(time.Duration(share * float64(t.spent.turn)))
+		if !done {
+			p.employ(0, 1)
+		}
+		if elapsed := p.pace.update(t.lapAt); elapsed > 0 {
+			p.resize(elapsed)
+		}
+	default:
+		p.crew.sockets.add(ran)
+		if t.unfinished >= roundsBeforeHiring && ran >= socketSlice {
+			p.hire()
+		}
 	}
 }
 
@@ -72,6 +117,22 @@ func (p *Poller) hire() {
 func (p *Poller) resize(elapsed time.Duration) {
 	working := p.crew.working.Load()
 	p.employ(working, int64(p.crew.next(int(working), elapsed)))
+	var rest time.Duration
+	if p.pace.crowded && working > 0 {
+		rest = crowdRest
+	}
+	p.pace.rest.Store(int64(rest))
+	if wanted := p.config.CPUs >= linkCPUs && p.crew.wantsLinkThread(); p.crew.linking.Swap(wanted) != wanted {
+		p.protocol.bell.ring()
+		p.linkThread.bell.ring()
+	}
+}
+
+func (c *crew) wantsLinkThread() bool {
+	if c.linking.Load() {
+		return c.links.load+c.turns.load > linkUntilShare
+	}
+	return c.links.load+c.turns.load > linkFromShare
 }
 
 func (p *Poller) employ(before, after int64) {
@@ -85,13 +146,11 @@ func (p *Poller) employ(before, after int64) {
 
 // next returns how many threads should work after a window of the given length.
 func (c *crew) next(working int, elapsed time.Duration) int {
-	const weight = 0.25
-	c.socketLoad += weight * (float64(c.socketWork.Swap(0))/float64(elapsed) - c.socketLoad)
-	c.protocolLoad += weight * (float64(c.protocolWork)/float64(elapsed) - c.protocolLoad)
-	c.protocolWork = 0
-
-	needed := min(int(math.Ceil(c.socketLoad/socketShare)), c.most)
-	if c.socketLoad+c.protocolLoad < aloneShare {
+	c.sockets.endWindow(elapsed)
+	c.links.endWindow(elapsed)
+	c.turns.endWindow(elapsed)
+	needed := min(int(math.Ceil(c.sockets.load/socketShare)), c.most)
+	if c.sockets.load+c.links.load+c.turns.load < aloneShare {
 		needed = 0
 	}
 	if needed >= working {

@@ -56,7 +56,8 @@ const (
 	// Control connections are read just before every turn, and written first. What arrives
 	// on them begins a turn at once, even while turns are paced.
 	Control
-	// Replication connections are read just before every turn too, and written second.
+	// Replication connections are read just before every turn too, and written second. While
+	// the protocol thread is short of time, they have a thread of their own, the link thread.
 	Replication
 	// Bulk connections have a thread of their own, since one message may take long to encode.
 	Bulk
@@ -105,9 +106,9 @@ type Poller struct {
 	// adopted counts ordinary connections, which go to their sets in turn.
 	adopted atomic.Uint64
 
-	// threads has them all: protocol, bulkThread, and then sockets.
-	threads, sockets     []*thread
-	protocol, bulkThread *thread
+	// threads has them all: protocol, linkThread, bulkThread, and then sockets.
+	threads, sockets                 []*thread
+	protocol, linkThread, bulkThread *thread
 }
 
 // New returns a poller whose threads are running.
@@ -122,6 +123,7 @@ func New(config Config) (*Poller, error) {
 
 func (p *Poller) start() {
 	p.running.Go(func() { p.protocol.run("protocol thread", (*thread).protocolRound) })
+	p.running.Go(func() { p.linkThread.run("link thread", (*thread).socketRound) })
 	for _, t := range p.sockets {
 		p.running.Go(func() { t.run("socket thread", (*thread).socketRound) })
 	}
@@ -135,7 +137,7 @@ func (p *Poller) start() {
 func newPoller(config Config) (*Poller, error) {
 	p := &Poller{config: config, born: time.Now()}
 	p.crew.most = mostSocketThreads(config.CPUs)
-	const peerSets, otherThreads = 3, 2
+	const peerSets, otherThreads = 3, 3
 	for i := range peerSets + setsPerThread*p.crew.most {
 		s, err := newSet(p, i-peerSets)
 		if err != nil {
@@ -153,7 +155,7 @@ func newPoller(config Config) (*Poller, error) {
 		p.threads = append(p.threads, t)
 	}
 	p.control, p.replication, p.bulk, p.ordinary = p.sets[0], p.sets[1], p.sets[2], p.sets[peerSets:]
-	p.protocol, p.bulkThread, p.sockets = p.threads[0], p.threads[1], p.threads[otherThreads:]
+	p.protocol, p.linkThread, p.bulkThread, p.sockets = p.threads[0], p.threads[1], p.threads[2], p.threads[otherThreads:]
 	return p, nil
 }
 

@@ -35,6 +35,8 @@ type thread struct {
 	encoded []byte
 	spent   spent
 	lapAt   time.Duration
+	// unfinished counts the rounds in a row that have run out of time.
+	unfinished int
 	// turnDue is when the protocol thread must give the next turn.
 	turnDue time.Duration
 }
@@ -45,18 +47,18 @@ func newThread(p *Poller) (t *thread, err error) {
 	return t, err
 }
 
-// run runs a thread's rounds until the poller is closed.
-func (t *thread) run(name string, round func(*thread)) {
+// run runs a thread's rounds until the poller is closed. Each reports whether it had time for all its work.
+func (t *thread) run(name string, round func(*thread) (done bool)) {
 	p := t.poller
-	runtime.LockOSThread() // The watch asks the kernel about the calling thread.
-	defer runtime.UnlockOSThread()
+	runtime.LockOSThread() // The following are about the calling thread, which ends with the goroutine.
+	askForPromptWakeUps()
 	watch := p.config.Stalls.Watch(name, p.now())
 	for !p.closed.Load() {
 		t.spent = spent{}
-		round(t)
+		done := round(t)
 		now := p.now()
 		watch.End(now, t.spent.sleeping, t.describeRound)
-		watch.Begin(now)
+		p.countRound(t, watch.Begin(now), done)
 	}
 }
 
@@ -88,11 +90,11 @@ func (t *thread) lap() time.Duration {
 }
 
 // protocolRound is a round of the protocol thread.
-func (t *thread) protocolRound() {
+func (t *thread) protocolRound() (done bool) {
 	p := t.poller
 	t.nap(min(t.lookedAt+p.turnGap(), t.turnDue), p.sets[:1])
 	t.await(t.turnDue)
-	done := t.read(protocolSlice)
+	done = t.read(protocolSlice)
 	t.spent.reading = t.lap()
 	// Peers come last, so that no silence is judged while their bytes wait unread.
 	for i, s := range t.sets {
@@ -117,28 +119,25 @@ func (t *thread) protocolRound() {
 	t.spent.peers += t.lap()
 	done = t.write(protocolSlice) && done
 	t.spent.writing = t.lap()
-
-	p.crew.protocolWork += t.spent.peers + t.spent.turn
-	p.countRound(t.spent.reading+t.spent.writing, done)
-	if elapsed := p.pace.update(t.lapAt); elapsed > 0 {
-		p.resize(elapsed)
-	}
+	return done
 }
 
-// socketRound is a round of a socket thread. One that has no sets only waits for its bell.
-func (t *thread) socketRound() {
+// socketRound is a round of a socket thread, or of the link thread. One that has no sets only waits for its bell.
+func (t *thread) socketRound() (done bool) {
 	p := t.poller
-	t.nap(t.lookedAt+time.Duration(p.pace.gap.Load()), nil)
+	if t != p.linkThread {
+		t.nap(t.lookedAt+time.Duration(p.pace.gap.Load()), nil)
+	}
 	patience := idleWait
 	if len(t.sets) == 0 {
 		patience = forever
 	}
 	t.await(p.now() + patience)
-	done := t.read(socketSlice)
+	done = t.read(socketSlice)
 	t.spent.reading = t.lap()
 	done = t.write(socketSlice) && done
 	t.spent.writing = t.lap()
-	p.countRound(t.spent.reading+t.spent.writing, done)
+	return done
 }
 
 // bulkRound is a round of the thread of bulk connections.

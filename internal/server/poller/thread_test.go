@@ -132,8 +132,8 @@ func TestTheCrewFollowsTheLoad(t *testing.T) {
 	var got []int
 	for _, load := range []struct{ sockets, protocol float64 }{{0.2, 0.2}, {0.4, 0.3}, {1.2, 0.5}, {9, 1}, {1.2, 0.5}, {0, 0}} {
 		for range 10 * idleWindows {
-			c.socketWork.Store(int64(load.sockets * float64(countWindow)))
-			c.protocolWork = time.Duration(load.protocol * float64(countWindow))
+			c.sockets.add(time.Duration(load.sockets * float64(countWindow)))
+			c.turns.add(time.Duration(load.protocol * float64(countWindow)))
 			working = c.next(working, countWindow)
 		}
 		got = append(got, working)

@@ -40,12 +40,14 @@ func (l *Log) Watch(what string, now time.Duration) *Watch {
 	return w
 }
 
-// Begin starts a span.
-func (w *Watch) Begin(now time.Duration) {
+// Begin starts a span, and returns how long the thread has run since the last one began.
+func (w *Watch) Begin(now time.Duration) (ran time.Duration) {
+	before := w.ran
 	w.began, w.ran = now, threadTime()
 	if now-w.baselineAt >= baselineAge {
 		w.baseline, w.baselineAt = w.read(), now
 	}
+	return w.ran - before
 }
 
 // End ends a span, of which the thread meant to sleep for at most slept. If the rest is a
