@@ -195,11 +195,7 @@ func (s *session) Closed(error) {
 
 // Send implements node.Conn.
 func (s *session) Send(r *api.Response) {
-	switch {
-	case s.pass.Revoked(): // The connection is closed a moment later.
-	case len(r.Entries) > 0 && r.End == 0: // A delivery. The answer to a read says where the log ends.
-		s.SendSoon((*response)(r), r.SizeVT())
-	default:
+	if !s.pass.Revoked() { // The connection is closed a moment later.
 		s.Conn.Send((*response)(r), r.SizeVT())
 	}
 }

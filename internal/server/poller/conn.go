@@ -63,9 +63,8 @@ type Conn struct {
 	// outbox waits to be encoded. Its first settled messages have been through freeze.
 	outbox  []outgoing
 	settled int
-	// listed is set while the connection is in set.writable, and resting while it is in set.resting.
-	listed, resting bool
-	wroteAt         time.Duration
+	// listed is set while the connection is in set.writable.
+	listed bool
 
 	// io guards the rest, and keeps the descriptor from being closed while in use.
 	io     sync.Mutex
@@ -89,14 +88,6 @@ func (c *Conn) Set() int { return c.set.number }
 // Send queues a message of about size bytes, which must not change afterwards.
 // It is for the owner's turns, and the message leaves when the turn has ended.
 func (c *Conn) Send(m Message, size int) { c.set.sent = append(c.set.sent, c.letter(m, size)) }
-
-// SendSoon is Send for a message that nobody has asked for just now, such as a watch's delivery.
-// If a crowd keeps the node busy and the connection has just been written, the message waits
-// for a few rounds, so that others can share its packet. It is never overtaken.
-func (c *Conn) SendSoon(m Message, size int) {
-	c.Send(m, size)
-	c.set.sent[len(c.set.sent)-1].mayWait = true
-}
 
 // SendNow is Send for any goroutine.
 func (c *Conn) SendNow(m Message, size int) { c.set.postNow(c.letter(m, size)) }
@@ -126,7 +117,7 @@ func (c *Conn) letter(m Message, bytes int) letter {
 	}
 	size := int64(bytes) + messageOverhead
 	c.unsent.Add(size)
-	return letter{to: c, outgoing: outgoing{m, size}}
+	return letter{c, outgoing{m, size}}
 }
 
 // Backlogged reports whether so much is unsent that a page of history would only stand in the way.

@@ -117,11 +117,6 @@ func (p *Poller) hire() {
 func (p *Poller) resize(elapsed time.Duration) {
 	working := p.crew.working.Load()
 	p.employ(working, int64(p.crew.next(int(working), elapsed)))
-	var rest time.Duration
-	if p.pace.crowded && working > 0 {
-		rest = crowdRest
-	}
-	p.pace.rest.Store(int64(rest))
 	if wanted := p.config.CPUs >= linkCPUs && p.crew.wantsLinkThread(); p.crew.linking.Swap(wanted) != wanted {
 		p.protocol.bell.ring()
 		p.linkThread.bell.ring()

@@ -31,8 +31,6 @@ const (
 	// While socket threads are at work, there are turnsPerRound turns for each of their
 	// rounds. An append waits for four turns on its way, and for only two rounds.
 	turnsPerRound = 2
-	// While socket threads work for a crowd, what may wait is written only crowdRest after its connection's last write.
-	crowdRest = 3500 * time.Microsecond
 )
 
 // A load is what has been read. clients counts the ordinary connections that have
@@ -54,10 +52,6 @@ func (l *load) countClient(c *Conn, window uint64) {
 type pace struct {
 	// gap is the time between rounds, or 0 while they are not paced.
 	gap atomic.Int64
-	// rest is crowdRest, or 0.
-	rest atomic.Int64
-	// crowded is set if the last window had a crowd.
-	crowded bool
 	// window counts the windows. This one began at began, and has had the load that follows.
 	window                      atomic.Uint64
 	began                       time.Duration
@@ -77,8 +71,8 @@ func (p *pace) update(now time.Duration) (elapsed time.Duration) {
 	}
 	windows := float64(elapsed) / float64(countWindow)
 	clients, occasional := float64(p.clients.Swap(0)), float64(p.occasional.Swap(0))
-	p.crowded = clients/windows >= crowdClients && occasional >= occasionalShare*clients
-	p.gap.Store(int64(gapFor(float64(p.frames.Swap(0))/windows, p.crowded)))
+	crowded := clients/windows >= crowdClients && occasional >= occasionalShare*clients
+	p.gap.Store(int64(gapFor(float64(p.frames.Swap(0))/windows, crowded)))
 	p.window.Add(1)
 	p.began = now
 	return elapsed

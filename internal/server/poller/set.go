@@ -2,7 +2,6 @@ package poller
 
 import (
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +13,6 @@ const (
 	// The protocol thread leaves a connection with bulkBytes to write to a socket thread.
 	// One message can't be interrupted, and a large one would keep peers waiting.
 	bulkBytes = 512 << 10
-	// restingBytes are worth a write of their own.
-	restingBytes = 32 << 10
 )
 
 // A set is some connections that one thread serves at a time, with a list of its own in the kernel.
@@ -28,7 +25,7 @@ type set struct {
 	sent []letter
 	_    [64]byte // Keeps the serving thread's writes out of that one's cache line.
 
-	// unwritten is set while there is mail, or a connection is writable or resting, and unread while the set needs another read.
+	// unwritten is set while there is mail or a writable connection, and unread while the set needs another read.
 	unwritten, unread atomic.Bool
 	lag
 
@@ -44,8 +41,6 @@ type set struct {
 	// sorting is room for the mail. writable has the connections to write, oldest first.
 	sorting  []letter
 	writable []*Conn
-	// resting has those whose messages wait to share a write. See Conn.SendSoon.
-	resting []*Conn
 
 	mailMu sync.Mutex // guards mail
 	mail   []letter
@@ -61,8 +56,6 @@ type set struct {
 type letter struct {
 	to *Conn
 	outgoing
-	// mayWait is set by SendSoon.
-	mayWait bool
 }
 
 func newSet(p *Poller, number int) (*set, error) {
@@ -179,45 +172,26 @@ func (s *set) postNow(l letter) {
 	s.poller.ownerOf(s).bell.ring()
 }
 
-// sortMail puts the mail in its connections' outboxes, and lists those that are to be written now. It needs s.serving.
-func (s *set) sortMail(now time.Duration) {
+// write sorts the mail, writes each connection once, and reports whether the thread had time for all. It needs s.serving.
+func (s *set) write(t *thread) (done bool) {
 	s.mailMu.Lock()
 	s.mail, s.sorting = s.sorting[:0], s.mail
 	s.mailMu.Unlock()
-	rest := time.Duration(s.poller.pace.rest.Load())
-	mayRest := func(c *Conn) bool { return !c.listed && now < c.wroteAt+rest && c.Backlog() < restingBytes }
 	for _, l := range s.sorting {
 		if l.message != nil {
 			l.to.outbox = append(l.to.outbox, l.outgoing)
 		}
-		switch c := l.to; {
-		case !l.mayWait || !mayRest(c):
-			s.makeWritable(c)
-		case !c.resting:
-			c.resting = true
-			s.resting = append(s.resting, c)
-		}
+		s.makeWritable(l.to)
 	}
 	clear(s.sorting)
-	s.resting = slices.DeleteFunc(s.resting, func(c *Conn) bool {
-		if c.resting = mayRest(c); !c.resting {
-			s.makeWritable(c)
-		}
-		return !c.resting
-	})
-}
 
-// write writes each connection that has messages once, and reports whether the thread had time for all. It needs s.serving.
-func (s *set) write(t *thread) (done bool) {
-	now := s.poller.now()
-	s.sortMail(now)
 	n := 0
 	for ; n < len(s.writable); n++ {
 		c := s.writable[n]
 		if s.isOrdinary() && (t.slice.over || t == s.poller.protocol && c.Backlog() >= bulkBytes) {
 			break
 		}
-		c.listed, c.wroteAt = false, now
+		c.listed = false
 		if !c.write(t) {
 			s.makeWritable(c)
 		}
@@ -228,7 +202,7 @@ func (s *set) write(t *thread) (done bool) {
 
 	s.mailMu.Lock()
 	defer s.mailMu.Unlock()
-	s.unwritten.Store(left > 0 || len(s.resting) > 0 || len(s.mail) > 0)
+	s.unwritten.Store(left > 0 || len(s.mail) > 0)
 	return left == 0
 }
 
