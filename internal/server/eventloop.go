@@ -74,7 +74,10 @@ func newEventLoop(log *slog.Logger) (l *eventLoop, err error) {
 	l.lastReach.Store(new(timedReach))
 	l.handshakeLag = func() time.Duration { return 0 }
 	l.inbox = newInbox(func() { l.poller.Wake() })
-	l.poller, err = poller.New(poller.Config{CPUs: cpus(), Turn: l.takeTurn, Read: l.offerArrivals, Stalls: l.stalls, DescribeTurn: l.inputs.describe})
+	l.poller, err = poller.New(poller.Config{
+		CPUs: cpus(), SpareProcessor: spareProcessors > 0,
+		Turn: l.takeTurn, Read: l.offerArrivals, Stalls: l.stalls, DescribeTurn: l.inputs.describe,
+	})
 	return l, err
 }
 

@@ -25,8 +25,15 @@ func TuneRuntime() (release func()) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}
+	given := cpus()
+	spareProcessors = 2
+	runtime.GOMAXPROCS(given + spareProcessors)
 	return memory.Tune(garbageBytes, collectEvery)
 }
 
+// spareProcessors is how many of GOMAXPROCS stand for no CPU. TuneRuntime adds one for the protocol
+// thread and one for the log's, so that neither waits for Go's scheduler, which has no priorities.
+var spareProcessors int
+
 // cpus returns how many CPUs the node may use.
-func cpus() int { return runtime.GOMAXPROCS(0) }
+func cpus() int { return runtime.GOMAXPROCS(0) - spareProcessors }

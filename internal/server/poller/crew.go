@@ -28,8 +28,8 @@ const (
 	// With linkCPUs or more, the link thread works from when turns and peers together take
 	// linkFromShare of one thread's time, until they take only linkUntilShare.
 	linkCPUs       = 4
-	linkFromShare  = 0.8
-	linkUntilShare = 0.7
+	linkFromShare  = 0.92
+	linkUntilShare = 0.88
 )
 
 // mostSocketThreads leaves a quarter of the CPUs to the protocol thread and the disk.

@@ -79,6 +79,10 @@ type Options struct {
 type Config struct {
 	// CPUs is how many the process may use, and so bounds the socket threads.
 	CPUs int
+	// SpareProcessor says that GOMAXPROCS has one for the protocol thread to keep while it sleeps. It then never
+	// queues behind goroutines when it wakes, and Go's monitor thread isn't woken along with it, which saves a tenth of
+	// a lightly loaded node's CPU (journal/socket-threads.md). It is off where several nodes share a process, as in tests.
+	SpareProcessor bool
 	// Turn is called on the protocol thread when something has been read, after Wake,
 	// and at the latest when the time that it last returned has passed.
 	Turn func() (next time.Duration)
@@ -156,6 +160,7 @@ func newPoller(config Config) (*Poller, error) {
 	}
 	p.control, p.replication, p.bulk, p.ordinary = p.sets[0], p.sets[1], p.sets[2], p.sets[peerSets:]
 	p.protocol, p.linkThread, p.bulkThread, p.sockets = p.threads[0], p.threads[1], p.threads[2], p.threads[otherThreads:]
+	p.protocol.waiter.keepsProcessor = config.SpareProcessor
 	return p, nil
 }
 

@@ -60,7 +60,14 @@ func (r *readiness) close() { unix.Close(r.fd) }
 
 // A waiter waits for any of several sets. It uses ppoll(2), whose timeout is exact: those
 // of epoll and of Go's timers are rounded up to a millisecond.
-type waiter struct{ fds []unix.PollFd }
+type waiter struct {
+	fds []unix.PollFd
+	// keepsProcessor hides short waits from Go's scheduler. See Config.SpareProcessor.
+	keepsProcessor bool
+}
+
+// longestHiddenWait bounds what a collection could wait, should Go's signal fail to end a hidden wait.
+const longestHiddenWait = 20 * time.Millisecond
 
 // wait returns when a set is ready, the bell is pulled or the time is over, and now and then for
 // a signal. It says in ready which sets may be ready, and reports whether any is.
@@ -72,7 +79,7 @@ func (w *waiter) wait(sets []*set, bell int, limit time.Duration, ready []bool) 
 	w.fds = append(w.fds, unix.PollFd{Fd: int32(bell), Events: unix.POLLIN})
 	timeout := unix.NsecToTimespec(int64(limit))
 	var errno unix.Errno
-	if limit == 0 {
+	if limit == 0 || w.keepsProcessor && limit <= longestHiddenWait {
 		_, _, errno = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&w.fds[0])), uintptr(len(w.fds)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	} else {
 		_, _, errno = unix.Syscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&w.fds[0])), uintptr(len(w.fds)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)

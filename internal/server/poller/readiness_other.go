@@ -62,7 +62,7 @@ func (r *readiness) quiet() bool { return len(r.list(nil)) == 0 }
 
 func (r *readiness) close() {}
 
-type waiter struct{}
+type waiter struct{ keepsProcessor bool }
 
 func (waiter) wait(sets []*set, bell int, limit time.Duration, ready []bool) (any bool) {
 	fds := []unix.PollFd{{Fd: int32(bell), Events: unix.POLLIN}}

@@ -125,9 +125,11 @@ func (t *thread) protocolRound() (done bool) {
 // socketRound is a round of a socket thread, or of the link thread. One that has no sets only waits for its bell.
 func (t *thread) socketRound() (done bool) {
 	p := t.poller
-	if t != p.linkThread {
-		t.nap(t.lookedAt+time.Duration(p.pace.gap.Load()), nil)
+	gap := time.Duration(p.pace.gap.Load())
+	if t == p.linkThread {
+		gap = p.turnGap()
 	}
+	t.nap(t.lookedAt+gap, nil)
 	patience := idleWait
 	if len(t.sets) == 0 {
 		patience = forever
