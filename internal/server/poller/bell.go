@@ -39,8 +39,8 @@ func (b *bell) ring() {
 // await reports whether the thread may wait, which it may not once the bell has rung.
 func (b *bell) await() bool { return b.state.CompareAndSwap(silent, awaited) }
 
-// silence must come before the thread looks for what the bell was rung for.
-func (b *bell) silence() { b.state.Store(silent) }
+// silence reports whether the bell has rung. It must come before the thread looks for what the bell was rung for.
+func (b *bell) silence() bool { return b.state.Swap(silent) == rung }
 
 func (b *bell) close() {
 	b.mu.Lock()

@@ -167,10 +167,8 @@ func (t *thread) sleep(until time.Duration, sets []*set, bell int) {
 // and which of them are ready.
 func (t *thread) await(deadline time.Duration) {
 	p := t.poller
-	for mayWait := t.bell.state.Load() != rung; ; mayWait = false {
-		if !mayWait {
-			t.bell.silence()
-		}
+	for {
+		mayWait := !t.bell.silence()
 		t.sets = t.sets[:0]
 		for _, s := range p.sets {
 			if p.ownerOf(s) == t {
