@@ -141,7 +141,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	l.guard = guard.New(c.Certs == "", c.Limits)
 	l.guard.InDoubt = l.tokensInDoubt
 	store, err := storage.Open(storage.Options{
-		Dir: c.Dir, NoteDir: storage.DefaultNoteDir(), FS: c.FS, MaxBytes: c.MaxBytes, PackAfter: c.PackAfter, Log: c.Log,
+		Dir: c.Dir, NoteDir: storage.DefaultNoteDir(), FS: c.FS, MaxBytes: c.MaxBytes, PackAfter: c.PackAfter, Log: c.Log, Stalls: l.stalls,
 		Post: l.inbox.post,
 		Fail: func(err error) { l.end(fmt.Errorf("the disk under %s failed: %w", c.Dir, err)) },
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/stall"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
@@ -210,6 +211,9 @@ func (l *recordLog) writeBatch(h *head, runs []record.Run, number uint64) error 
 	_, err := h.output.Write(batch.Bytes)
 	if err == nil {
 		err = h.output.SyncData()
+	}
+	if took := time.Since(began); took >= stall.Shortest {
+		l.stalls.Note("log sync", stall.Disk, took, "bytes", len(batch.Bytes))
 	}
 	if err != nil {
 		l.fail(err) // Under the lock, or the janitor could save a sidecar that lists this batch.

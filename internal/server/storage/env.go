@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/tideline/internal/server/stall"
 )
 
 // env is what the parts of a Store share.
@@ -21,6 +23,7 @@ type env struct {
 	hasFileTimes bool
 	space        *space
 	logger       *slog.Logger
+	stalls       *stall.Log
 	post         func(func())
 	onFail       func(error)
 	closing      chan struct{}

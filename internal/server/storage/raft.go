@@ -9,9 +9,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/harborline/tideline/internal/server/stall"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
@@ -297,7 +299,10 @@ func (r *raftLog) commit(items [][]byte, replace bool) error {
 			return err
 		}
 		r.note.set(pendingRaftKey, r.state())
-		return errors.Join(batch.Commit(pebble.Sync), batch.Close())
+		began := time.Now()
+		err = batch.Commit(pebble.Sync)
+		r.stalls.Note("Raft log sync", stall.Disk, time.Since(began))
+		return errors.Join(err, batch.Close())
 	})
 	if err == nil {
 		r.note.set(syncedRaftKey, r.state())

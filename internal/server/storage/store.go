@@ -64,6 +64,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/server/stall"
 )
 
 // Options configures a Store. Dir, Post and Fail are required.
@@ -78,6 +79,8 @@ type Options struct {
 	// PackAfter is the longest that a record waits to be packed, or 0 for DefaultPackAfter.
 	PackAfter time.Duration
 	Log       *slog.Logger
+	// Stalls, if set, is told of slow syncs.
+	Stalls *stall.Log
 	// Post runs a callback in a turn of the node, in order of call. It is called
 	// from any goroutine, and must not wait for a caller that is in Close or
 	// RenewIdentity.
@@ -183,6 +186,7 @@ func open(o Options, t tuning) (*Store, error) {
 	s := &Store{lockedDir: o.Dir, maxBytes: o.MaxBytes, janitorWake: newSignal(), env: &env{
 		dir:     directory{privateFS{cmp.Or(o.FS, vfs.Default)}, o.Dir},
 		logger:  cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		stalls:  o.Stalls,
 		tuning:  t,
 		post:    o.Post,
 		onFail:  o.Fail,
