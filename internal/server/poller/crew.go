@@ -32,8 +32,8 @@ const (
 	linkUntilShare = 0.88
 )
 
-// mostSocketThreads leaves a quarter of the CPUs to the protocol thread and the disk.
-func mostSocketThreads(cpus int) int { return min(max(cpus*3/4, 1), maxSocketThreads) }
+// mostSocketThreads leaves a quarter of the CPUs to the protocol thread and the disk. On one CPU there are none.
+func mostSocketThreads(cpus int) int { return min(cpus*3/4, maxSocketThreads) }
 
 // A crew is the threads that help the protocol thread. Only that one changes its fields, except for the atomic ones.
 type crew struct {
@@ -95,7 +95,7 @@ func (p *Poller) countRound(t *thread, ran time.Duration, done bool) {
 		p.crew.links.add(time.Duration(share * float64(t.spent.peers)))
 		p.crew.turns.add(time.Duration(share * float64(t.spent.turn)))
 		if !done {
-			p.employ(0, 1)
+			p.employ(0, int64(min(1, p.crew.most)))
 		}
 		if elapsed := p.pace.update(t.lapAt); elapsed > 0 {
 			p.resize(elapsed)

@@ -142,7 +142,7 @@ func newPoller(config Config) (*Poller, error) {
 	p := &Poller{config: config, born: time.Now()}
 	p.crew.most = mostSocketThreads(config.CPUs)
 	const peerSets, otherThreads = 3, 3
-	for i := range peerSets + setsPerThread*p.crew.most {
+	for i := range peerSets + max(setsPerThread*p.crew.most, 1) {
 		s, err := newSet(p, i-peerSets)
 		if err != nil {
 			p.Close(0)

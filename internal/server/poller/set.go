@@ -185,10 +185,10 @@ func (s *set) write(t *thread) (done bool) {
 	}
 	clear(s.sorting)
 
-	n := 0
+	n, hasHelp := 0, t == s.poller.protocol && s.poller.crew.most > 0
 	for ; n < len(s.writable); n++ {
 		c := s.writable[n]
-		if s.isOrdinary() && (t.slice.over || t == s.poller.protocol && c.Backlog() >= bulkBytes) {
+		if s.isOrdinary() && (t.slice.over || hasHelp && c.Backlog() >= bulkBytes) {
 			break
 		}
 		c.listed = false

@@ -160,3 +160,53 @@ func TestAnIdlePollerHasATurnAtEachDeadlineAndNoOther(t *testing.T) {
 		t.Errorf("%d deadlines led to %d turns", deadlines, len(turns))
 	}
 }
+
+func TestEveryClassIsServedOnAnyNumberOfCPUs(t *testing.T) {
+	for _, cpus := range []int{1, 2, 4, 64} {
+		p, err := New(Config{CPUs: cpus, Turn: func() time.Duration { return time.Hour }})
+		check(t, err)
+		for _, class := range []Class{Ordinary, Control, Replication, Bulk} {
+			client, accepted := socketPair(t)
+			e := echo{closed: make(chan struct{})}
+			check(t, p.Adopt(accepted, Options{MaxFrame: 2 * bulkBytes, Class: class}, func(c *Conn) Handler { e.Conn = c; return e }))
+			for _, size := range []int{1, 2 * bulkBytes, 1} {
+				sendFrame(t, client, make([]byte, size))
+				payload, err := frame.Read(client, size)
+				if check(t, err); len(payload) != size {
+					t.Errorf("%d CPUs, class %d: %d bytes came back, want %d", cpus, class, len(payload), size)
+				}
+			}
+		}
+		p.Close(0)
+	}
+}
+
+func TestReplicationKeepsItsOrderWhileTheLinkThreadComesAndGoes(t *testing.T) {
+	var p *Poller
+	var busy atomic.Bool
+	p, resume := startHeld(t, func() {
+		if busy.Load() {
+			p.crew.turns.add(2 * countWindow)
+		}
+	})
+	resume()
+	peer, accepted := socketPair(t)
+	e := echo{closed: make(chan struct{})}
+	check(t, p.Adopt(accepted, Options{MaxFrame: 1, Class: Replication}, func(c *Conn) Handler { e.Conn = c; return e }))
+	for _, linking := range []bool{true, false, true} {
+		busy.Store(linking)
+		eventually(t, "the link thread followed the load", func() bool {
+			followed := p.crew.linking.Load() == linking
+			for n := range byte(8) {
+				sendFrame(t, peer, []byte{n})
+			}
+			for want := range byte(8) {
+				payload, err := frame.Read(peer, 1)
+				if check(t, err); payload[0] != want {
+					t.Fatalf("got message %d, want %d", payload[0], want)
+				}
+			}
+			return followed
+		})
+	}
+}
