@@ -467,6 +467,7 @@ type Request struct {
 	// With write, renew or lookup: this is a second attempt, sent to the shard's successor because the
 	// writer is silent. The node serves it only as the shard's writer. Until then it holds the request,
 	// and answers RETRY once it has heard from the writer, or has held it for half a second.
+	// With ping: asks whether the cluster has room for hedges. Send none after BUSY.
 	Hedge bool `protobuf:"varint,42,opt,name=hedge,proto3" json:"hedge,omitempty"`
 	// With ping: which other nodes the client would rather hear of a failover from.
 	Informants    *Informants `protobuf:"bytes,43,opt,name=informants,proto3" json:"informants,omitempty"`

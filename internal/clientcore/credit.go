@@ -127,7 +127,9 @@ func (wt *want) onAnswer(r *api.Response) {
 }
 
 // ration has appends wait for credit, until a Want is answered without any.
-func (n *node) ration() { n.rationed, n.allowance = true, min(n.allowance, firstAllowance) }
+func (n *node) ration() {
+	n.rationed, n.allowance, n.s.hedges.welcomeUntil = true, min(n.allowance, firstAllowance), 0
+}
 
 // Rationed reports whether appends are waiting for credit.
 func (s *Session) Rationed() bool {

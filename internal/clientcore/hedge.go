@@ -16,7 +16,7 @@ import (
 //   - A hedge that is turned away changes nothing: the first attempt is still under way.
 //   - When the route names the successor as the writer, the work adopts its hedge instead of being sent again.
 //   - A queue's writes are hedged in order, and each names the one that it must follow, as always.
-//   - Hedges have a budget, and no append is hedged to or from a node that rations.
+//   - Hedges have a budget, and are sent only while a node has lately said that the cluster has room for them.
 //     Work that isn't hedged waits for the new route.
 
 const (
@@ -33,6 +33,43 @@ const (
 type hedgeBudget struct {
 	left       int
 	toppedUpAt time.Duration
+	// welcomeUntil is when the last inquiry's answer runs out. Any sign that the cluster is busy ends it.
+	welcomeUntil time.Duration
+	inquiry      inquiry
+	// askAt is the earliest time for the next inquiry.
+	askAt time.Duration
+}
+
+// An inquiry is a ping that asks whether the cluster has room for hedges. A late answer counts as no.
+type inquiry struct{ attempt }
+
+func (in *inquiry) onAnswer(r *api.Response) {
+	s := in.node.s
+	s.release(&in.attempt)
+	if r.Code == api.Code_OK && s.world.Now()-in.sent < s.vigil.patience {
+		s.hedges.welcomeUntil, s.hedges.askAt = in.sent+hedgeWelcome, in.sent+hedgeWelcome
+		s.hedgeAll()
+	}
+}
+
+// wayForHedge returns the link on which a hedge may now go to n, and charges for it. Otherwise it returns nil.
+func (s *Session) wayForHedge(n *node, cost int) *link {
+	b, now := &s.hedges, s.world.Now()
+	welcome := now < b.welcomeUntil
+	if !welcome && now < b.askAt {
+		return nil
+	}
+	l := s.reach(n)
+	switch {
+	case !l.healthy():
+	case !welcome:
+		s.release(&b.inquiry.attempt)
+		b.inquiry.owner, b.askAt = &b.inquiry, now+hedgePause
+		s.sendHedge(&b.inquiry.attempt, n, l, nil, &api.Request{Ping: true, RoutesVersion: s.version})
+	case b.take(cost, now):
+		return l
+	}
+	return nil
 }
 
 func (b *hedgeBudget) earn(cost int) { b.left = min(b.left+cost/hedgeShare, mostHedgeBudget) }
@@ -98,8 +135,8 @@ func (q *writeQueue) hedge() {
 		if writer.needsCredit(w) || successor.needsCredit(w) || !successor.hasRoomFor(w) {
 			return
 		}
-		l := s.reach(successor)
-		if !l.healthy() || !s.hedges.take(w.body.Cost(), s.world.Now()) {
+		l := s.wayForHedge(successor, w.body.Cost())
+		if l == nil {
 			return
 		}
 		w.sendHedge(successor, l)
@@ -164,7 +201,7 @@ func (c *call) sendHedge() {
 	if !from.silent {
 		return
 	}
-	if l := s.reach(to); l.healthy() && s.hedges.take(callCost, s.world.Now()) {
+	if l := s.wayForHedge(to, callCost); l != nil {
 		c.hedge = &callHedge{call: c}
 		c.hedge.owner = c.hedge
 		s.sendHedge(&c.hedge.attempt, to, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup})

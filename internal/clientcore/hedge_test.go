@@ -154,6 +154,22 @@ func TestHedgesAreASmallPartOfTheWritesHoweverOftenTheWriterIsSilent(t *testing.
 	}
 }
 
+func TestABusyClusterIsSentNoHedgeUntilItHasRoomAgain(t *testing.T) {
+	s := newHedgingStory(t)
+	_, _, hedge := s.hedgedAppend(time.Minute)
+	s.say(hedge, api.Code_BUSY)
+	s.silent["a"] = true
+	s.append(time.Minute)
+	s.pass(hedgeWelcome)
+	s.takeN("b", 0)
+	s.silent["b"] = true // The test answers its pings.
+	s.append(time.Minute)
+	inquiry := s.take("b")
+	equal(t, "whether it is asked first", inquiry.Ping && inquiry.Hedge, true)
+	s.say(inquiry, api.Code_OK)
+	s.takeN("b", 2)
+}
+
 func TestAFarClientLearnsNotToHedge(t *testing.T) {
 	s, hedges := newHedgingStory(t), 0
 	for range 500 {

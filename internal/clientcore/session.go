@@ -215,6 +215,9 @@ func (s *Session) receiveAnswer(a *attempt, r *api.Response) {
 	if r.Code == api.Code_UNREACHABLE {
 		n.forwarderLost(l)
 	}
+	if r.Code == api.Code_BUSY {
+		s.hedges.welcomeUntil = 0
+	}
 	a.settle()
 	a.owner.onAnswer(r)
 	n.serveLine()
@@ -235,6 +238,7 @@ func (s *Session) Close() {
 	}
 	s.timers.stop(&s.sweep)
 	s.timers.stop(&s.stalls.check)
+	s.release(&s.hedges.inquiry.attempt)
 	s.vigil.checkAt = Never
 }
 

@@ -38,6 +38,10 @@ const (
 	lateSilenceCheck = 4 * time.Millisecond
 	// hedgeTopUp is how often a budget for hedges that has run out is given its minimum again.
 	hedgeTopUp = 10 * time.Second
+	// A node's word that the cluster has room for hedges holds for hedgeWelcome. Without
+	// that word, none is sent and no node is asked again for hedgePause.
+	hedgeWelcome = time.Second
+	hedgePause   = 5 * time.Second
 )
 
 // Giving up on a link that owes an answer and stays silent. See the states in link.go.

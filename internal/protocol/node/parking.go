@@ -47,7 +47,7 @@ func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool, arriv
 		session.lacksRoute(r)
 		session.fail(r, api.Code_MOVED, "")
 	case r.Hedge && !s.node.hasRoomForHedge(r):
-		session.fail(r, api.Code_RETRY, "the node has no room for hedges")
+		session.fail(r, api.Code_BUSY, "the node has no room for hedges")
 	case s.node.parkedBytes > s.node.config.Tuning.PendingBytes:
 		session.fail(r, api.Code_BUSY, "")
 	default:
@@ -67,18 +67,26 @@ func (n *Node) hasRoomForHedge(r *api.Request) bool {
 	return !needsCredit && n.parkedBytes <= n.config.Tuning.PendingBytes/hedgesPart
 }
 
+// isTooBusyForHedges reports whether clients should stop hedging. A cluster that is short of
+// CPU or bandwidth answers late, which they would take for silence, and add to its load.
+func (n *Node) isTooBusyForHedges() bool { return n.log != nil && n.detector.View().Busy() }
+
 // refuseNeedlessHedges turns away the hedges whose writer has been heard since they came.
 // A client can't call a write refused while its hedge is parked, so they don't wait to expire.
 func (n *Node) refuseNeedlessHedges() {
 	n.hedged = slices.DeleteFunc(n.hedged, func(s *shard) bool {
 		writer := n.detector.View().Member(s.Info().Open().Writer().Node)
+		code := api.Code_RETRY
+		if n.isTooBusyForHedges() {
+			code = api.Code_BUSY
+		}
 		s.hasHedges = false
 		s.parked = slices.DeleteFunc(s.parked, func(p parkedRequest) bool {
 			needless := p.request.Hedge && !s.IsWriter() && !writer.Relieved && writer.HeardAt > p.arrived
 			if needless {
 				n.parkedBytes -= p.bytes
 				n.host.Count(coverage.HedgeNeedless)
-				p.session.fail(p.request, api.Code_RETRY, "the shard's writer is alive")
+				p.session.fail(p.request, code, "the shard's writer is alive")
 			}
 			s.hasHedges = s.hasHedges || (p.request.Hedge && !needless)
 			return needless

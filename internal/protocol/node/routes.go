@@ -107,8 +107,9 @@ func (s *Session) updateWriters() bool {
 // lacksRoute is for a request that has come to the wrong node. If its epoch is old, the session's
 // next update has the shard, whatever version the client claims: it may have that from a push.
 func (s *Session) lacksRoute(r *api.Request) {
-	if routes := &s.node.routes; record.Epoch(r.Epoch) < routes.noted.Shards[r.Shard].Open().Epoch {
-		s.routed = min(s.routed, max(routes.shardsAt[r.Shard]-1, 1))
+	if routes := &s.node.routes; routes.shardsAt[r.Shard] <= s.claimed && record.Epoch(r.Epoch) < routes.noted.Shards[r.Shard].Open().Epoch {
+		s.claimed = max(routes.shardsAt[r.Shard]-1, 1)
+		s.routed = min(s.routed, s.claimed)
 	}
 }
 

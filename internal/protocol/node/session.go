@@ -29,6 +29,8 @@ type Session struct {
 	closed bool
 	// routed dates the routes that the client has, or is 0 before its Hello. It may have later writers.
 	routed, toldOfWriters stamp
+	// claimed is as far as the client has said that it has the routes, so that this node has not sent them.
+	claimed stamp
 	informing
 	subscriptions subscriptions
 	budget        Budget
@@ -124,12 +126,16 @@ func (s *Session) serve(r *api.Request) {
 	switch {
 	case r.Hello != nil:
 		s.hello(r)
+	case r.Ping && r.Hedge && s.node.isTooBusyForHedges():
+		s.fail(r, api.Code_BUSY, "")
 	case r.Ping:
 		revoked := s.node.knowsRevoked(access.TokenID(r.GetTokenSerial()))
 		next, staleness := s.node.reached(r)
 		s.rankBehind(r.Informants)
 		if s.Send(&api.Response{Id: r.Id, Next: next, StalenessUs: staleness, CutOff: !s.node.reach.Whole(), TokenRevoked: revoked}); s.quiet {
-			s.routed = max(s.routed, stampOf(r.RoutesVersion))
+			if claimed := stampOf(r.RoutesVersion); claimed > s.routed {
+				s.routed, s.claimed = claimed, claimed
+			}
 			s.UpdateRoutes()
 		}
 	case !r.IsFlowControl() && s.inDoubt():
@@ -182,7 +188,7 @@ func (s *Session) hello(r *api.Request) {
 	case r.Hello.Cluster != 0 && r.Hello.Cluster != m.Cluster:
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))
 	default:
-		s.routed, s.quiet = s.node.routes.now, r.RoutesVersion != 0
+		s.routed, s.claimed, s.quiet = s.node.routes.now, stampOf(r.RoutesVersion), r.RoutesVersion != 0
 		s.Send(&api.Response{Id: r.Id, Routes: s.node.routes.message(update{after: stampOf(r.RoutesVersion)}).Routes})
 	}
 }
