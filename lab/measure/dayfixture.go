@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -22,31 +23,45 @@ import (
 )
 
 // The day's fixture has the files, spans and streams that an average node of Harborline's five
-// gathers in a day, but each stream has one event of one byte, so 3.4 TB becomes 3 GB. Its
-// indexes are tiny, which flatters reads. The three nodes share the files by hard links.
+// gathers in a day. But each of those streams has one event of one byte, and only -day-gb of events have Harborline's sizes. So 3.4 TB
+// become a few GB, and there are far fewer packs: storage's BenchmarkOpenPacks has a day's. The three nodes share the log by hard links.
 const (
 	dayShards, busyShards = 256, 154
 	streamsPerFile        = 1037
 	// fileGap is the time between two files' numbers, in microseconds.
 	fileGap = 1_728_000
+
+	// largeShard has a third of the bytes, in about 150 packs, and the streams that are replayed.
+	largeShard                  = 0
+	replayStreams, replayEvents = 50, 100
 )
 
+// A replayed stream is spread over the history divided by one of these. In the first case each event has a pack to
+// itself. The second has about 20 packs, as a workflow of ten minutes has at Harborline's peak.
+var replaySpreads = []int{1, 7}
+
+func replayStream(spread, number int) string {
+	return streamBelow(fmt.Sprintf("bulk/%d/replay-%d", number*4, spread), largeShard+1)
+}
+
 // streamIn returns the first name with a prefix that is in one of the shards with history.
-func streamIn(prefix string) string {
+func streamIn(prefix string) string { return streamBelow(prefix, busyShards) }
+
+func streamBelow(prefix string, shards uint32) string {
 	for i := 0; ; i++ {
-		if name := prefix + "-" + strconv.Itoa(i); api.ShardOf(name, dayShards) < busyShards {
+		if name := prefix + "-" + strconv.Itoa(i); api.ShardOf(name, dayShards) < shards {
 			return name
 		}
 	}
 }
 
 // writeDay fills the data directories of a cluster that has never run.
-func writeDay(config localcluster.Config, files int) error {
+func writeDay(config localcluster.Config, files, bulkBytes int) error {
 	_, err := makeUp(config, func(stores []*storage.Store, members []shardmap.Member) (*shardmap.Map, error) {
 		var ends [dayShards]record.Offset
-		random := rand.New(rand.NewPCG(1, 2))
+		load := newDayLoad(files, bulkBytes)
 		for number := range files {
-			if err := writeDayFile(config.Dir, uint64(number+1), dayRuns(random, &ends)); err != nil {
+			if err := writeDayFile(config.Dir, uint64(number+1), load.runs(number, &ends)); err != nil {
 				return nil, err
 			}
 		}
@@ -64,14 +79,58 @@ func writeDay(config localcluster.Config, files int) error {
 	return err
 }
 
-// dayRuns returns one file's records, and moves the shards' ends past them.
-func dayRuns(random *rand.Rand, ends *[dayShards]record.Offset) (runs []record.Run) {
+// A dayLoad makes up the records of the files.
+type dayLoad struct {
+	*rand.Rand
+	bytes *rand.ChaCha8
+	// Each file has bulkBytes of payloads in long-lived streams, of which large are in largeShard.
+	bulkBytes     int
+	large, others []string
+	// replayed has, by file, the streams to be replayed that have an event in it.
+	replayed map[int][]string
+}
+
+func newDayLoad(files, bulkBytes int) *dayLoad {
+	l := &dayLoad{Rand: rand.New(rand.NewPCG(1, 2)), bytes: rand.NewChaCha8([32]byte{}), bulkBytes: bulkBytes / files, replayed: map[int][]string{}}
+	for i := range 200 {
+		l.large = append(l.large, streamBelow(fmt.Sprintf("bulk/%d/", i), largeShard+1))
+	}
+	for i := range 6000 {
+		l.others = append(l.others, streamIn(fmt.Sprint("other/", i)))
+	}
+	for _, spread := range replaySpreads {
+		for number := range replayStreams {
+			name, first := replayStream(spread, number), number%spread*files/spread
+			for event := range replayEvents {
+				file := first + event*(files/spread)/replayEvents
+				l.replayed[file] = append(l.replayed[file], name)
+			}
+		}
+	}
+	return l
+}
+
+// runs returns one file's records, and moves the shards' ends past them.
+func (l *dayLoad) runs(file int, ends *[dayShards]record.Offset) (runs []record.Run) {
 	var records [busyShards][]record.Record
-	for range streamsPerFile {
-		name := streamIn("wf/" + strconv.FormatUint(random.Uint64(), 36))
+	var payload [1024]byte
+	add := func(name string, size int) int {
 		shard := api.ShardOf(name, dayShards)
 		sequence := uint64(ends[shard]) + uint64(len(records[shard])) + 1
-		records[shard] = append(records[shard], record.New(record.Event, name, record.Origin{Producer: 1, Sequence: sequence, Floor: sequence}, false, []byte{1}))
+		_, _ = l.bytes.Read(payload[:size]) // It never fails.
+		records[shard] = append(records[shard], record.New(record.Event, name, record.Origin{Producer: 1, Sequence: sequence, Floor: sequence}, false, payload[:size]))
+		return size
+	}
+	size := func() int { return int(64 * math.Pow(16, l.Float64())) }
+	for range streamsPerFile {
+		add(streamIn("wf/"+strconv.FormatUint(l.Uint64(), 36)), 1)
+	}
+	for _, name := range l.replayed[file] {
+		add(name, size())
+	}
+	for left := l.bulkBytes; left > 0; {
+		names := [...][]string{l.large, l.others, l.others}[l.IntN(3)]
+		left -= add(names[l.IntN(len(names))], size())
 	}
 	for shard, records := range records {
 		if len(records) > 0 {

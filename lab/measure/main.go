@@ -6,7 +6,7 @@
 //	idle        what a node costs with no clients, at two sizes of cluster
 //	churn       a look-up, a new watch and a restart, before and after much churn
 //	history     a restart and reads of cold streams, with many gigabytes retained
-//	day         first appends to new streams, and a restart, with a day's files and streams
+//	day         packing a day's log, and then restarts, first appends, cold reads and a refill
 //	epochs      a planned restart under load, and memory, with and without many closed epochs
 //	checkpoint  how long nodes pause to save, restore and send the largest checkpoint
 package main
@@ -30,7 +30,8 @@ import (
 var (
 	program      = flag.String("tideline", "bin/tideline", "the program to measure")
 	gigabytes    = flag.Int64("gb", 20, "for history, what each node retains; the disk needs three times that")
-	dayFiles     = flag.Int("files", 50_000, "for day, how many log files each node has")
+	dayFiles     = flag.Int("files", 50_000, "for day, how many log files each node has, with 1,037 streams in each")
+	dayGB        = flag.Float64("day-gb", 4, "for day, the payloads of real size that each node has; the disk needs four times that")
 	dayDir       = flag.String("keep", "", "for day, a directory to keep the fixture in, and to use again")
 	closedEpochs = flag.Int("epochs", 3400, "for epochs, how many closed ones each shard has")
 	workloadFile = flag.String("workload", "workloads/limits/big-map.json", "for epochs, the load and its events")
