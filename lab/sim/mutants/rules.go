@@ -198,6 +198,18 @@ var All = append([]Mutant{
 	{"11i", "a node is ready while it lacks records", []Edit{
 		{"protocol/history/complete.go", "return !s.isKnownLost(g)", "return false"},
 	}},
+	{"11k", "repair copies a pack that has records past a closed end", []Edit{
+		{"protocol/history/packs.go", "s.Range.Within(l.Range) == s.Range", "s.Range.From >= l.Range.From"},
+	}},
+	{"3x", "a writer keeps a head whose event the close has dropped", []Edit{
+		{"protocol/node/head.go", "!h.known || h.next > s.Applied()", "!h.known"},
+	}},
+	{"3y", "a replica keeps its heads when it skips to a checkpoint", []Edit{
+		{"protocol/node/machines.go", "s.heads = nil", ""},
+	}},
+	{"3z", "a follower moves a head only for a conditional append", []Edit{
+		{"protocol/node/head.go", "h.next = max(h.next, e.Offset+1)", ""},
+	}},
 	{"11j", "records that a disk holds, and can't read now, are taken for lost", []Edit{
 		{"protocol/history/fetch.go", "lossAtStart(q, c.held)", "lossAtStart(q, nil)"},
 	}},
