@@ -108,7 +108,7 @@ func (l *recordLog) drop(floors []disk.Floor) (more bool) {
 	// What could not be read may yet prove readable, so it stays until the damage is mended, unless all
 	// that the file had is known to be below the floors. Other records say too little of it: another node's
 	// limit trims only some shards, and backfilled files are only roughly in order.
-	went, kept, aged := 0, l.keptShards(), false
+	went, freed, kept, aged := 0, int64(0), l.keptShards(), false
 	for _, f := range slices.Backward(l.catalog.list()) {
 		if l.isActive(f) {
 			continue
@@ -122,13 +122,13 @@ func (l *recordLog) drop(floors []disk.Floor) (more bool) {
 		})
 		mayGo := readable || f.endsBelow(floors) || aged && !awaitsRepair
 		if mayGo && !l.catalog.anySpan(f, needed) && !l.isClosing() {
-			packed, usage := l.catalog.anySpan(f, retained), l.space.usage()
-			if packed && went >= gentleFiles && !usage.Low && !usage.NearLimit {
-				more = true
-			} else {
-				went, aged = went+1, aged || isHistory
-				l.attempt(func() error { return l.delete(f, went <= gentleFiles) })
+			usage := l.space.usage()
+			unhurried := l.catalog.anySpan(f, retained) && !usage.Low && !usage.NearLimit
+			if freed += l.catalog.sizeOf(f); unhurried && freed >= gentleFiles*l.fileBytes {
+				needed, more = retained, true // The other packed files wait for the next walk.
 			}
+			went, aged = went+1, aged || isHistory
+			l.attempt(func() error { return l.delete(f, went <= gentleFiles || unhurried) })
 		}
 		f.work.Unlock()
 	}

@@ -26,7 +26,7 @@ func openPacks(e *env, h *handles) (*packs, error) {
 	}
 	p := &packs{
 		env: e, dir: dir, handles: h, opened: time.Now(), nextID: 1, indexerWake: newSignal(), keeperWake: newSignal(),
-		shards: make(map[record.ShardID]*shardPacks), doomed: make(map[string]int64),
+		shards: make(map[record.ShardID]*shardPacks), doomed: make(map[string]int64), freshTables: make(map[packID][]byte),
 	}
 	var folders []string
 	if !dir.isMissing() { // It is made with the first pack, since a start may have no room.
@@ -193,7 +193,7 @@ func (p *packs) adopt(dir directory, f packFile) (taken bool) {
 		return false
 	}
 	info, stretches, err := p.describe(dir, f)
-	return err == nil && p.publish(dir.join(f.name()), info, stretches) == nil
+	return err == nil && p.publish(dir.join(f.name()), info, stretches, nil) == nil
 }
 
 // knows reports whether a pack is in use, or is about to be deleted.

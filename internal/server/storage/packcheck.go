@@ -129,7 +129,7 @@ func (p *packs) widen(old packInfo, salvaged *pack.Pack, damaged bool) {
 	info := infoOf(salvaged.Contents, int(stat.Size()), old.written)
 	info.damaged, info.checkedAt = damaged, time.Since(p.opened)
 	p.tolerate(p.cureDamage(p.dir.join(old.name()), errReadable, func() error {
-		if err := p.publish(p.dir.join(old.name()), info, salvaged.Stretches); err != nil {
+		if err := p.publish(p.dir.join(old.name()), info, salvaged.Stretches, nil); err != nil {
 			return err
 		}
 		p.change(old.shard, func(s *shardPacks) { s.remove(old) })

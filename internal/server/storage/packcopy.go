@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -62,8 +63,9 @@ func (s *Store) addPack(shard record.ShardID, described disk.Pack, pieces [][]by
 		buffer.whole = append(buffer.whole, piece...)
 	}
 	opened, err := pack.OpenPack(pack.Bytes(buffer.whole), int64(len(buffer.whole)))
+	var table bytes.Buffer
 	if err == nil {
-		err = opened.CheckBlocks()
+		err = opened.WriteTable(&table)
 	}
 	if err == nil && (opened.Shard != shard || !slices.Equal(opened.Stretches, described.Stretches) || uint64(opened.Records) != countOf(opened.Stretches)) {
 		err = errors.New("it is not the pack that was offered")
@@ -74,5 +76,5 @@ func (s *Store) addPack(shard record.ShardID, described disk.Pack, pieces [][]by
 	}
 	p := s.records.packs
 	// Repair has a pace of its own, so this only yields.
-	return p.tolerate(p.store(opened.Contents, buffer.whole, s.records.clock.ago(described.Age), &throttle{env: s.env, hurried: true}))
+	return p.tolerate(p.store(checkedPack{opened.Contents, buffer.whole, table.Bytes()}, s.records.clock.ago(described.Age), &throttle{env: s.env, hurried: true}))
 }

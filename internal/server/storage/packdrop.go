@@ -61,6 +61,7 @@ func (p *packs) retire(infos []packInfo) {
 				return
 			}
 			s.remove(info)
+			delete(p.freshTables, info.id)
 			p.doom(info.name(), int64(info.size))
 			tables := s.tables
 			for len(tables) > 0 && (len(s.infos) == 0 || tables[0].end <= s.infos[0].id) {

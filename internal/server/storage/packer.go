@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
 	"github.com/harborline/tideline/internal/server/storage/pack"
 )
 
@@ -110,8 +111,7 @@ func (p *packer) choose(floors []disk.Floor) (chosen []*file) {
 	}
 	room, size := p.room(), int64(0)
 	for _, f := range slices.Backward(waiting) {
-		// A pack has one age, and goes only when all its records may.
-		if size += l.catalog.sizeOf(f); size > room || len(chosen) > 0 && chosen[0].number-f.number > micros(max(p.packAfter, DefaultPackAfter)) {
+		if size += l.catalog.sizeOf(f); size > room || len(chosen) > 0 && chosen[0].number-f.number > micros(p.longestSpan(chosen[0])) {
 			break
 		}
 		if chosen = append(chosen, f); size >= p.passBytes && backlog-size >= p.passBytes/4 {
@@ -119,6 +119,12 @@ func (p *packer) choose(floors []disk.Floor) (chosen []*file) {
 		}
 	}
 	return chosen
+}
+
+// longestSpan returns how much older than its newest file a pass may reach. A pack goes only when all its records
+// may, so that is how long the oldest can outstay the retention. It grows with age, so that a quiet backlog takes few passes.
+func (p *packer) longestSpan(newest *file) time.Duration {
+	return max(p.packAfter, DefaultPackAfter, p.records.clock.since(newest.number)/8)
 }
 
 // needs returns whether a span of the log has records that are neither below their floor nor packed.
@@ -171,6 +177,7 @@ type cutter struct {
 	*packer
 	written uint64
 	file    bytes.Buffer
+	arena   logfile.Arena
 
 	// The cut that is being gathered.
 	stretches []record.Stretch
@@ -194,7 +201,7 @@ func (c *cutter) packShard(shard record.ShardID, spans []record.Stretch, floor d
 		}
 		q := record.Query{Shard: shard, MaxRecords: gatherPageBytes / entryOverhead, MaxBytes: int(min(gatherPageBytes, c.packBytes))}.In(s)
 		for q.Range.From < q.Range.To {
-			page := c.records.readFor(q, search{unmapped: true})
+			page := c.records.readFor(q, search{arena: &c.arena})
 			if page.Next == q.Start() || c.pace.rest() != nil {
 				return false // The records were dropped or found damaged. The next pass sees what is left.
 			}
@@ -227,6 +234,7 @@ func (c *cutter) reset() {
 	clear(c.entries)
 	c.stretches, c.entries, c.bytes = nil, c.entries[:0], 0
 	c.file.Reset()
+	c.arena.Reset()
 }
 
 // finish makes a pack of what has been gathered, and reports whether it has.
@@ -234,9 +242,9 @@ func (c *cutter) finish(shard record.ShardID, floor disk.Floor) bool {
 	defer c.reset()
 	packs, fresh := c.records.packs, c.bytes-int64(entryOverhead*len(c.entries))
 	absorbed := c.absorb(shard, floor)
-	contents, err := c.encode(shard)
+	checked, err := c.encode(shard)
 	if err == nil {
-		err = packs.store(contents, c.file.Bytes(), c.written, &c.pace)
+		err = packs.store(checked, c.written, &c.pace)
 	}
 	if !packs.tolerate(err) {
 		return false
@@ -285,23 +293,24 @@ func (p *packs) before(shard record.ShardID, at position) (info packInfo, ok boo
 }
 
 // encode puts the cut's pack in c.file. The log's copy is about to go, so it decodes every record again and compares it.
-func (c *cutter) encode(shard record.ShardID) (pack.Contents, error) {
+func (c *cutter) encode(shard record.ShardID) (checkedPack, error) {
 	cut, err := pack.NewCut(shard, c.stretches, c.entries)
 	if err != nil {
-		return pack.Contents{}, err
+		return checkedPack{}, err
 	}
 	if uint64(len(c.entries)) != countOf(c.stretches) {
 		panic("storage: a cut lacks some records of its stretches")
 	}
 	if err := cut.WritePack(&pacedWriter{to: &c.file, pace: &c.pace}); err != nil {
-		return pack.Contents{}, err
+		return checkedPack{}, err
 	}
 	opened, err := pack.OpenPack(pack.Bytes(c.file.Bytes()), int64(c.file.Len()))
+	var table bytes.Buffer
 	if err == nil {
-		err = cut.Verify(opened)
+		err = cut.Verify(opened, &table)
 	}
 	if err != nil {
-		return pack.Contents{}, fmt.Errorf("%w: %v", errReadBack, err)
+		return checkedPack{}, fmt.Errorf("%w: %v", errReadBack, err)
 	}
-	return cut.Contents, nil
+	return checkedPack{cut.Contents, c.file.Bytes(), table.Bytes()}, nil
 }

@@ -228,13 +228,18 @@ func (p *packs) index(infos []packInfo, tables []*table, reader *fileReader, pac
 
 // tableOf returns a pack's table, in memory, and its size.
 func (p *packs) tableOf(info packInfo, reader *fileReader) (*pack.Table, int, error) {
-	opened, err := p.load(info, p.dir, reader)
-	var b bytes.Buffer
-	if err == nil {
-		err = opened.WriteTable(&b)
-	}
-	if err != nil {
-		return nil, 0, err
+	p.mu.Lock()
+	b := bytes.NewBuffer(p.freshTables[info.id])
+	delete(p.freshTables, info.id)
+	p.mu.Unlock()
+	if b.Len() == 0 {
+		opened, err := p.load(info, p.dir, reader)
+		if err == nil {
+			err = opened.WriteTable(b)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
 	}
 	t, err := pack.OpenTable(pack.Bytes(b.Bytes()), int64(b.Len()))
 	return t, b.Len(), err

@@ -112,6 +112,8 @@ type packs struct {
 	// mu is shared with the node's turns, so it is never held across I/O.
 	mu     sync.Mutex
 	shards map[record.ShardID]*shardPacks
+	// freshTables has those of a few packs that wait for the indexer.
+	freshTables map[packID][]byte
 	// unsaved is set while the manifest is out of date.
 	unsaved bool
 	// doomed has the size of each file that is no longer in use, and goes once the manifest says so.
@@ -276,23 +278,29 @@ func infoOf(contents pack.Contents, size int, written uint64) packInfo {
 
 var errReadBack = errors.New("a new pack did not read back as it was written")
 
-// store writes the file of a pack that has been checked in memory, reads it back from the device, and publishes it.
-func (p *packs) store(contents pack.Contents, file []byte, written uint64, pace *throttle) error {
+// A checkedPack is a file in memory whose blocks have all been decoded, and the table that this has given.
+type checkedPack struct {
+	pack.Contents
+	file, table []byte
+}
+
+// store writes a pack, reads it back from the device, and publishes it.
+func (p *packs) store(checked checkedPack, written uint64, pace *throttle) error {
 	if err := p.prepare(); err != nil {
 		return err
 	}
 	temp := fmt.Sprintf("%016x%s%s", rand.Uint64(), packSuffix, tempSuffix)
-	err := p.dir.writeLarge(temp, file, pace)
+	err := p.dir.writeLarge(temp, checked.file, pace)
 	if err != nil {
 		return err
 	}
-	info := infoOf(contents, len(file), written)
+	info := infoOf(checked.Contents, len(checked.file), written)
 	info.checkedAt = time.Since(p.opened)
-	if err = p.dir.onDevice().compare(temp, file); err != nil {
+	if err = p.dir.onDevice().compare(temp, checked.file); err != nil {
 		err = fmt.Errorf("%w: %v", errReadBack, err)
 	} else {
 		p.work.Lock()
-		err = p.publish(p.dir.join(temp), info, contents.Stretches)
+		err = p.publish(p.dir.join(temp), info, checked.Stretches, checked.table)
 		p.work.Unlock()
 	}
 	if err != nil {
@@ -312,7 +320,8 @@ func (p *packs) prepare() error {
 }
 
 // publish gives a synced file the next id, and holds its records once that name is synced too. It needs the work lock.
-func (p *packs) publish(path string, info packInfo, stretches []record.Stretch) error {
+// If its table is given, the indexer needn't read it again.
+func (p *packs) publish(path string, info packInfo, stretches []record.Stretch, table []byte) error {
 	info.id = p.nextID
 	folder := p.dir.sub(info.id.folder())
 	if err := folder.make(); err != nil {
@@ -329,7 +338,13 @@ func (p *packs) publish(path string, info packInfo, stretches []record.Stretch) 
 	p.note.set(nextPackKey, uint64(p.nextID))
 	info.stamp = p.stampOf(info.packFile)
 	defer p.indexerWake.notify()
-	return p.confirm(func() { p.change(info.shard, func(s *shardPacks) { s.add(info, stretches) }) })
+	return p.confirm(func() {
+		p.change(info.shard, func(s *shardPacks) {
+			if s.add(info, stretches); table != nil && len(p.freshTables) < packsPerMerge {
+				p.freshTables[info.id] = table
+			}
+		})
+	})
 }
 
 // tolerate reports whether a write of packs, tables or the manifest has succeeded. All of those can wait for room

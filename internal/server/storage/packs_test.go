@@ -30,7 +30,10 @@ func (m *machine) awaitPacks() {
 	l := m.store.records
 	l.floors.CompareAndSwap(nil, new([]disk.Floor))
 	m.eventually("all is packed", func() bool {
-		settled := l.catalog.fileCount() == 0
+		// A file that a power cut has left without records goes only with a later one.
+		settled := !slices.ContainsFunc(l.catalog.list(), func(f *file) bool {
+			return l.catalog.anySpan(f, func(record.ShardID, entry) bool { return true })
+		})
 		l.packs.work.Lock()
 		defer l.packs.work.Unlock()
 		for _, shard := range l.packs.shardIDs() {
@@ -98,8 +101,9 @@ func TestAPowerCutAtAnyStepOfPackingLosesNothing(t *testing.T) {
 	log.Fill(t, m, 80)
 	var mu sync.Mutex
 	type cut struct {
-		fs   *vfs.MemFS
-		runs int
+		fs     *vfs.MemFS
+		runs   int
+		before errorfs.Op
 	}
 	var cuts []cut
 	mem, rng, synced := m.fs.(*vfs.MemFS), rand.New(rand.NewPCG(1, 1)), len(log.Runs)
@@ -107,7 +111,7 @@ func TestAPowerCutAtAnyStepOfPackingLosesNothing(t *testing.T) {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			mu.Lock()
 			defer mu.Unlock()
-			cuts = append(cuts, cut{mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rng}), synced})
+			cuts = append(cuts, cut{mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rng.IntN(3), RNG: rng}), synced, op})
 		}
 		return nil
 	})(m)
@@ -121,8 +125,10 @@ func TestAPowerCutAtAnyStepOfPackingLosesNothing(t *testing.T) {
 	m.awaitPacks()
 	m.stop()
 
-	if len(cuts) < 200 {
-		t.Fatalf("packing took only %d steps", len(cuts))
+	for _, suffix := range []string{logSuffix, packSuffix, ".table"} {
+		if !slices.ContainsFunc(cuts, func(c cut) bool { return c.before.Kind == errorfs.OpRemove && strings.HasSuffix(c.before.Path, suffix) }) {
+			t.Fatalf("none of %d steps removed a %s file", len(cuts), suffix)
+		}
 	}
 	for i, cut := range cuts {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {

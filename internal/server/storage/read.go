@@ -59,9 +59,10 @@ type search struct {
 	start time.Time
 	// bounds has all the offsets that it may ask about.
 	bounds record.Range
-	// unmapped is for the packer, which reads every file a lot, and would keep the whole log in the node's memory.
-	unmapped bool
-	lookUp   lookUp
+	// arena is set for the packer's unfiltered reads. They take all of the log, so they make no garbage,
+	// and get no file mapped, which would put the whole log in the node's resident memory.
+	arena  *logfile.Arena
+	lookUp lookUp
 }
 
 // skim implements disk.History's Skim. Damage stops it, and is left for the read that follows.
@@ -96,7 +97,7 @@ func (l *recordLog) readSpans(q record.Query, page *record.Page, job *search) *r
 		}
 		began, had := time.Now(), len(page.Entries)
 		_, bad := readTogether(ranges, q, page, func(i int, q record.Query, part *record.Page) *readFailure {
-			return l.readSpan(spans[i], q, part, job.unmapped)
+			return l.readSpan(spans[i], q, part, job.arena)
 		})
 		if bad != nil {
 			return bad
@@ -164,11 +165,12 @@ func (l *recordLog) spansFrom(q record.Query, n int) (spans []span, ranges []rec
 	return spans, ranges
 }
 
-func (l *recordLog) readSpan(s span, q record.Query, page *record.Page, unmapped bool) *readFailure {
+func (l *recordLog) readSpan(s span, q record.Query, page *record.Page, arena *logfile.Arena) *readFailure {
 	reader := spanReaders.Get().(*logfile.Reader)
 	defer spanReaders.Put(reader)
-	log := &lazyFile{handles: &l.handles, dir: l.dir, name: s.file.logName, unmapped: unmapped}
-	sidecar := &lazyFile{handles: &l.handles, dir: l.dir, name: s.file.sidecarName, unmapped: unmapped}
+	reader.Arena = arena
+	log := &lazyFile{handles: &l.handles, dir: l.dir, name: s.file.logName, unmapped: arena != nil}
+	sidecar := &lazyFile{handles: &l.handles, dir: l.dir, name: s.file.sidecarName, unmapped: arena != nil}
 	defer log.release()
 	defer sidecar.release()
 	if err := reader.Read(s.Span, log, sidecar, q, page); err != nil {

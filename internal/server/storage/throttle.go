@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"runtime"
@@ -102,11 +103,22 @@ func (d directory) writeLarge(name string, contents []byte, pace *throttle) erro
 
 // compare fails unless a file has just these bytes.
 func (d directory) compare(name string, want []byte) error {
-	reader := fileReaders.Get().(*fileReader)
-	defer fileReaders.Put(reader)
-	got, err := reader.readWhole(d, name)
-	if err == nil && !bytes.Equal(got, want) {
+	f, size, err := d.open(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if size != int64(len(want)) {
 		return logfile.ErrDamaged
 	}
-	return err
+	reader := fileReaders.Get().(*fileReader)
+	defer fileReaders.Put(reader)
+	for at := 0; at < len(want); at += flushBytes {
+		piece := want[at:min(at+flushBytes, len(want))]
+		reader.whole = slices.Grow(reader.whole[:0], len(piece))[:len(piece)]
+		if n, err := f.ReadAt(reader.whole, int64(at)); !bytes.Equal(reader.whole[:n], piece) {
+			return cmp.Or(err, logfile.ErrDamaged)
+		}
+	}
+	return nil
 }

@@ -39,9 +39,29 @@ func Gather(r io.ReaderAt, dst []byte, pieces []Piece) error {
 	return nil
 }
 
+// An Arena is memory for records that are all dropped at one time. The zero Arena is ready to use.
+type Arena struct{ used []byte }
+
+// Reset lets the memory be used again.
+func (a *Arena) Reset() { a.used = a.used[:0] }
+
+func (a *Arena) take(n int) []byte {
+	if a == nil {
+		return make([]byte, n)
+	}
+	if cap(a.used)-len(a.used) < n {
+		a.used = make([]byte, 0, max(n, 2*cap(a.used))) // Earlier records stay where they are.
+	}
+	a.used = a.used[:len(a.used)+n]
+	return a.used[len(a.used)-n:]
+}
+
 // A Reader reads records through spans. It keeps buffers between calls, so a
 // goroutine needs one of its own. The zero Reader is ready to use.
 type Reader struct {
+	// Arena has room for the records that it reads. If it is nil, they are allocated.
+	Arena *Arena
+
 	span             Span
 	locations, names table
 	// places are the records that may match, as places in the span, in the order
@@ -74,7 +94,7 @@ func (r *Reader) Read(s Span, log Log, sidecar io.ReaderAt, q record.Query, page
 		if err != nil {
 			return err
 		}
-		data := make([]byte, size)
+		data := r.Arena.take(size)
 		if err := log.Gather(data, r.pieces); err != nil {
 			return err
 		}

@@ -117,7 +117,7 @@ func BenchmarkSortAndWriteACut(b *testing.B) {
 				out.Reset()
 				sorted := must(NewCut(0, c.Stretches, c.entries))
 				must(0, sorted.WritePack(&out))
-				must(0, sorted.Verify(must(OpenPack(Bytes(out.Bytes()), int64(out.Len())))))
+				must(0, sorted.Verify(must(OpenPack(Bytes(out.Bytes()), int64(out.Len()))), io.Discard))
 			}
 			b.ReportMetric(b.Elapsed().Seconds()/float64(b.N)/recordsPerCut*recordsPerSecond, "cores/node")
 			b.ReportMetric(float64(out.Len())/float64(c.Bytes), "bytes/byte")

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/klauspost/compress/s2"
@@ -87,7 +88,8 @@ func (b *blockBuilder) add(k key, head, tail []byte) {
 // sealBlock appends a block to out. It is compressed only if that saves an eighth, since every read then pays for it.
 func sealBlock(out, plain []byte, seed uint32) []byte {
 	start := len(out)
-	out = append(out, make([]byte, s2.MaxEncodedLen(len(plain)))...)
+	room := s2.MaxEncodedLen(len(plain))
+	out = slices.Grow(out, room)[:start+room]
 	if packed := s2.Encode(out[start:], plain); len(packed) <= len(plain)-len(plain)/8 {
 		out = append(out[:start+len(packed)], compressedS2)
 	} else {

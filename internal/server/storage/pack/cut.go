@@ -186,17 +186,14 @@ func (c *Cut) writePack(to io.Writer, l layout) error {
 	return w.finish(packMagic, &c.Contents)
 }
 
-// Verify reads all of a pack, and fails unless it has just the cut's records, byte for byte.
-func (c *Cut) Verify(p *Pack) error {
+// Verify is the pack's WriteTable, but fails unless it has just the cut's records, byte for byte.
+func (c *Cut) Verify(p *Pack, table io.Writer) error {
 	differs := damaged("it differs from the records that were packed")
 	if p.Shard != c.Shard || !slices.Equal(p.Stretches, c.Stretches) {
 		return differs
 	}
 	groups, left := c.groups, group{}
-	for stored, err := range p.file.entries(wholeFile(wholeReadBytes)) {
-		if err != nil {
-			return err
-		}
+	err := p.writeTable(table, tableLayout, func(stored entry) error {
 		if left.count == 0 && len(groups) > 0 {
 			left, groups = groups[0], groups[1:]
 		}
@@ -209,9 +206,10 @@ func (c *Cut) Verify(p *Pack) error {
 			return differs
 		}
 		left.first, left.count = c.next[left.first], left.count-1
-	}
-	if left.count > 0 || len(groups) > 0 {
+		return nil
+	})
+	if err == nil && (left.count > 0 || len(groups) > 0) {
 		return differs
 	}
-	return nil
+	return err
 }

@@ -93,7 +93,7 @@ func openPack(b []byte) (*Pack, error)   { return OpenPack(bytes.NewReader(b), i
 func openTable(b []byte) (*Table, error) { return OpenTable(bytes.NewReader(b), int64(len(b))) }
 
 func (c *Cut) writeTable(to io.Writer, l layout) error {
-	return must(openPack(written(c.writePack, l))).writeTable(to, l)
+	return must(openPack(written(c.writePack, l))).writeTable(to, l, func(entry) error { return nil })
 }
 
 func (p *Pack) page(q record.Query) (record.Page, error) {
@@ -383,7 +383,7 @@ func TestTheFilesOfFormat1StayReadable(t *testing.T) {
 
 func TestVerifyFindsAnyDifferenceFromTheCut(t *testing.T) {
 	c := newHistory(7).cut(50)
-	if err := c.Verify(must(openPack(written(c.writePack, tinyLayout)))); err != nil {
+	if err := c.Verify(must(openPack(written(c.writePack, tinyLayout))), io.Discard); err != nil {
 		t.Fatal(err)
 	}
 	for i, e := range c.entries {
@@ -391,7 +391,7 @@ func TestVerifyFindsAnyDifferenceFromTheCut(t *testing.T) {
 		changed[i].Record = append(slices.Clone(e.Record), 0)
 		for _, entries := range [][]record.Entry{changed, slices.Delete(slices.Clone(c.entries), i, i+1)} {
 			other := must(NewCut(c.Shard, c.Stretches, entries))
-			if c.Verify(must(openPack(written(other.writePack, tinyLayout)))) == nil || other.Verify(must(openPack(written(c.writePack, tinyLayout)))) == nil {
+			if c.Verify(must(openPack(written(other.writePack, tinyLayout))), io.Discard) == nil || other.Verify(must(openPack(written(c.writePack, tinyLayout))), io.Discard) == nil {
 				t.Fatalf("a difference in record %d was not found", i)
 			}
 		}

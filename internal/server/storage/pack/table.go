@@ -37,12 +37,17 @@ func (x Extent) join(other Extent) Extent {
 }
 
 // WriteTable reads all of the pack, and writes its part of the directory.
-func (p *Pack) WriteTable(to io.Writer) error { return p.writeTable(to, tableLayout) }
+func (p *Pack) WriteTable(to io.Writer) error {
+	return p.writeTable(to, tableLayout, func(entry) error { return nil })
+}
 
-func (p *Pack) writeTable(to io.Writer, l layout) error {
+func (p *Pack) writeTable(to io.Writer, l layout, check func(entry) error) error {
 	w := tableWriter{fileWriter: fileWriter{layout: l, to: to, salt: p.Digest}}
 	last, changes := row{}, row{name: []byte{classAnyChange}}
 	for e, err := range p.file.entries(wholeFile(wholeReadBytes)) {
+		if err == nil {
+			err = check(e)
+		}
 		if err != nil {
 			return err
 		}
