@@ -70,6 +70,8 @@ func TestAFollowerThatSkipsToACheckpointForgetsItsHeads(t *testing.T) {
 	epoch = s.Epoch(0)
 	s.Seal(0)
 	s.untilClosed(epoch)
+	// Once the map has forgotten those epochs, only a checkpoint can bring a replica up to date.
+	s.Run(5 * time.Minute)
 	cut.Discard()
 	s.writeAt(first)
 	s.expectReached(coverage.CheckpointFetched)
