@@ -53,8 +53,7 @@ type Class int
 const (
 	// Ordinary connections are shared out among the socket threads.
 	Ordinary Class = iota
-	// Control connections are read just before every turn, and written first. What arrives
-	// on them begins a turn at once, even while turns are paced.
+	// Control connections are read just before every turn, and written first.
 	Control
 	// Replication connections are read just before every turn too, and written second. While
 	// the protocol thread is short of time, they have a thread of their own, the link thread.

@@ -92,7 +92,7 @@ func (t *thread) lap() time.Duration {
 // protocolRound is a round of the protocol thread.
 func (t *thread) protocolRound() (done bool) {
 	p := t.poller
-	t.nap(min(t.lookedAt+p.turnGap(), t.turnDue), p.sets[:1])
+	t.nap(min(t.lookedAt+p.turnGap(), t.turnDue))
 	t.await(t.turnDue)
 	done = t.read(protocolSlice)
 	t.spent.reading = t.lap()
@@ -129,7 +129,7 @@ func (t *thread) socketRound() (done bool) {
 	if t == p.linkThread {
 		gap = p.turnGap()
 	}
-	t.nap(t.lookedAt+gap, nil)
+	t.nap(t.lookedAt + gap)
 	patience := idleWait
 	if len(t.sets) == 0 {
 		patience = forever
@@ -149,8 +149,8 @@ func (t *thread) bulkRound() {
 	t.write(forever)
 }
 
-// nap sleeps until the given time, deaf to the bell, unless one of the sets becomes ready.
-func (t *thread) nap(until time.Duration, sets []*set) { t.sleep(until, sets, noBell) }
+// nap sleeps until the given time, deaf to the bell and the sockets.
+func (t *thread) nap(until time.Duration) { t.sleep(until, nil, noBell) }
 
 func (t *thread) sleep(until time.Duration, sets []*set, bell int) {
 	began := t.poller.now()
@@ -167,7 +167,8 @@ func (t *thread) sleep(until time.Duration, sets []*set, bell int) {
 // and which of them are ready.
 func (t *thread) await(deadline time.Duration) {
 	p := t.poller
-	for {
+	// Unless rounds are paced, something has seldom arrived already, so the first look is left to the wait.
+	for look := p.pace.gap.Load() > 0; ; look = true {
 		mayWait := !t.bell.silence()
 		t.sets = t.sets[:0]
 		for _, s := range p.sets {
@@ -177,7 +178,9 @@ func (t *thread) await(deadline time.Duration) {
 			}
 		}
 		looked := p.now()
-		if t.waiter.wait(t.sets, noBell, 0, t.ready) || !mayWait || looked >= deadline {
+		mayWait = mayWait && looked < deadline
+		found := (look || !mayWait) && t.waiter.wait(t.sets, noBell, 0, t.ready)
+		if found || !mayWait {
 			t.rounds++
 			t.lookedAt, t.lapAt = looked, looked
 			return
