@@ -43,3 +43,12 @@ func setFilter(fd int, rules []Rule) error {
 		&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	return os.NewSyscallError("attach a socket filter", err)
 }
+
+// setDeaf makes a TCP connection drop every packet, or stop doing so.
+func setDeaf(fd int, deaf bool) error {
+	leastTTL := 0
+	if deaf {
+		leastTTL = math.MaxUint8
+	}
+	return os.NewSyscallError("set the least time to live", unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, leastTTL))
+}

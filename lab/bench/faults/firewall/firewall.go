@@ -7,6 +7,10 @@
 // listener's program. While nothing is dropped no socket has one, and the
 // firewall costs nothing.
 //
+// The kernel compiles a program for each socket, which for thousands of them takes a tenth of a second
+// and slows the whole machine. So a connection that is wholly cut gets no program. It is told to accept
+// only packets with the highest time to live, which nobody sends, and TCP drops the rest just as silently.
+//
 // A firewall stops only what comes in. Cutting a link takes one at each end.
 // Multipath TCP sockets take no program, and Go's listeners are such by default.
 package firewall
@@ -105,10 +109,17 @@ func (f *Firewall) guard(fd int) error {
 	if _, ok := local.(*syscall.SockaddrInet4); !ok {
 		return nil
 	}
-	// A connection that isn't cut needs no program, and is ten times quicker to skip.
 	remote, _ := syscall.Getpeername(fd)
 	peer, connected := remote.(*syscall.SockaddrInet4)
-	if connected && !slices.ContainsFunc(f.rules, func(r Rule) bool { return r.Source == netip.AddrFrom4(peer.Addr) }) {
+	if !connected {
+		return setFilter(fd, f.rules)
+	}
+	source := netip.AddrFrom4(peer.Addr)
+	cut := slices.Contains(f.rules, Rule{Source: source})
+	if err := setDeaf(fd, cut); err != nil || cut {
+		return err
+	}
+	if !slices.ContainsFunc(f.rules, func(r Rule) bool { return r.Source == source }) {
 		return setFilter(fd, nil)
 	}
 	return setFilter(fd, f.rules)
