@@ -216,3 +216,8 @@ func (n *Node) varySpeed() {
 
 // Speed returns how fast a finite CPU now is, where 1 is the average.
 func (n *Node) Speed() float64 { return n.speed }
+
+// Occupy gives a node with a finite CPU one turn that takes about d.
+func (n *Node) Occupy(d time.Duration) {
+	n.process.cpu.enqueue(local, time.Duration(float64(d)*n.speed), func() {})
+}

@@ -60,8 +60,10 @@ type Detector struct {
 	gaps     health.Gaps
 	// This node streams until streamUntil. The rush after the last change in a member's health ends at steadyAt.
 	streamUntil, steadyAt time.Duration
-	load                  health.Load
-	queueing              Queueing
+	// stallsUntil is how long the last stall of any node makes more of them likely.
+	stallsUntil time.Duration
+	load        health.Load
+	queueing    Queueing
 	// queuedAtBeat is set if the last heartbeat may have told of a queue, so that the next must soon say how it has fared.
 	queuedAtBeat bool
 	// inTurns is what InTurns returned at the last tick.
@@ -142,7 +144,7 @@ func (d *Detector) Tick() {
 	}
 	// Its own stalls count like those that it sees. Before its first tick it only waited to become a member.
 	if d.clock > 0 {
-		d.state(d.host.ID()).patience.Learn(elapsed, d.Suspicion)
+		d.noteSilence(d.state(d.host.ID()), elapsed)
 	}
 	step := min(elapsed, timing.LongestTick)
 	d.clock, d.lastTick = d.clock+step, now
@@ -165,12 +167,12 @@ func (d *Detector) Tick() {
 	}
 	d.timeout = health.Timeout(d.Suspicion, jitters)
 	allowed := min(d.timeout, health.LongestSilence(d.Suspicion, d.view.HasRoom()))
-	// Where there is no room for a node's shards, a false alarm costs more than any stall.
-	// Then what one node has done is expected of all.
-	if patience := d.longestPatience(); patience > allowed && !d.View().HasRoom() {
+	// Where there is no room for a node's shards, a false alarm costs more than any stall. Then what one
+	// node has done is expected of all, but only for a while: each real failover waits for as long.
+	d.cautious = d.clock < d.stallsUntil && !d.View().HasRoom()
+	if patience := d.longestPatience(); patience > allowed && d.cautious {
 		allowed = patience
 	}
-	d.cautious = d.longestPatience() > d.Suspicion && !d.View().HasRoom()
 	if d.deaf() {
 		allowed = max(allowed, health.OneLate*d.Suspicion)
 	}
@@ -222,6 +224,13 @@ func (d *Detector) testDisk(now time.Duration) {
 		d.testingDisk = false
 		d.NoteSync(now)
 	})
+}
+
+// noteSilence takes how long a node was silent before it was heard again.
+func (d *Detector) noteSilence(s *state, silence time.Duration) {
+	if s.patience.Learn(silence, d.Suspicion) {
+		d.stallsUntil = d.clock + timing.SharedStallMemory
+	}
 }
 
 func (d *Detector) longestPatience() (longest time.Duration) {

@@ -85,7 +85,7 @@ func (d *Detector) ForgetStop(id shardmap.NodeID) {
 // hear ends a node's silence.
 func (d *Detector) hear(s *state) {
 	if d.beatsFast(s) {
-		s.patience.Learn(d.clock-s.heard, d.Suspicion)
+		d.noteSilence(s, d.clock-s.heard)
 	}
 	s.heard, s.stream.arrived = d.clock, true
 }

@@ -71,14 +71,15 @@ type Patience struct {
 	waking time.Duration
 }
 
-// Learn takes a silence after which the node was heard again, under the same boot.
-func (p *Patience) Learn(silence, least time.Duration) {
+// Learn takes a silence after which the node was heard again, under the same boot, and reports whether it was a stall.
+func (p *Patience) Learn(silence, least time.Duration) (stall bool) {
 	if silence > least && silence <= longestStall*least {
 		p.recurs = p.longest > least
 		p.longest = max(p.longest, min(withMargin(silence), longestStall*least))
 	} else if silence > least && silence <= beyondStalls*least {
 		p.waking = max(p.waking, silence)
 	}
+	return silence > least && silence <= beyondStalls*least
 }
 
 func withMargin(stall time.Duration) time.Duration { return stall + stall/4 }

@@ -7,8 +7,9 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// Keepalives keeps the promise of Heartbeat.Streaming, by filling gaps on the control lane with empty
-// envelopes. The driver runs it outside the node's turns, so that a long turn isn't taken for a
+// Keepalives keeps the promise of Heartbeat.Streaming, by sending an empty envelope on the control lane
+// whenever nothing else has been sent for a moment.
+// The driver runs it outside the node's turns, so that a long turn isn't taken for a
 // failure. A node whose turns have stopped for good falls silent after timing.KeepaliveFor.
 type Keepalives struct{ promises []promise }
 
@@ -20,11 +21,14 @@ type promise struct {
 
 // Note takes an envelope that the node has sent. It reports whether Send, which had nothing more to do, must be called again.
 func (k *Keepalives) Note(now time.Duration, addr string, e *Envelope) (wake bool) {
+	i := slices.IndexFunc(k.promises, func(p promise) bool { return p.addr == addr })
 	if e.Heartbeat == nil || !e.Heartbeat.Streaming {
+		if i >= 0 {
+			k.promises[i].sentAt = now
+		}
 		return false
 	}
 	wake = len(k.promises) == 0
-	i := slices.IndexFunc(k.promises, func(p promise) bool { return p.addr == addr })
 	if i < 0 {
 		i, k.promises = len(k.promises), append(k.promises, promise{addr: addr})
 	}

@@ -43,7 +43,9 @@ const (
 	GapMemory = time.Minute
 	// StallMemory is the same for a stall that was long enough to raise a false alarm.
 	StallMemory = 20 * time.Minute
-	// TypicalMemory is the same for the mean delay of a node's work.
+	// SharedStallMemory is how long one node's stall makes a cluster with no room patient with all its nodes.
+	SharedStallMemory = 20 * time.Second
+	// TypicalMemory is like JitterMemory, for the mean delay of a node's work.
 	TypicalMemory = time.Second
 	// StreamFor is how long after its last append a node keeps up that stream. See detector/streams.go.
 	StreamFor = time.Second

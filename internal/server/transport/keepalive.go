@@ -26,10 +26,15 @@ func (k *keepalives) note(addr string, e *peer.Envelope) {
 // keepAlive sends keepalives until the node closes. It sleeps while none is promised.
 func (p *Peers) keepAlive() {
 	k := &p.keepalives
+	due := map[string]*peer.Envelope{}
 	for {
 		k.mu.Lock()
-		next := k.Send(time.Since(k.born), p.writeAtOnce)
+		next := k.Send(time.Since(k.born), func(addr string, e *peer.Envelope) { due[addr] = e })
 		k.mu.Unlock()
+		for addr, e := range due { // A turn must not wait for these writes.
+			p.writeAtOnce(addr, e)
+		}
+		clear(due)
 		if next != 0 {
 			time.Sleep(next - time.Since(k.born))
 			signal(k.wanted)

@@ -63,9 +63,7 @@ func NewPeers(config PeersConfig) *Peers {
 // Send queues e for addr, or drops it if the queue is full. It never blocks. It is
 // for the node's turns, and must not be called once Close has been.
 func (p *Peers) Send(addr string, lane peer.Lane, e *peer.Envelope) {
-	if e.Heartbeat != nil {
-		p.keepalives.note(addr, e)
-	}
+	p.keepalives.note(addr, e)
 	id := linkID{addr, lane}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -261,3 +261,14 @@ func TestABusyClusterKeepsItsCopiesOnTwoSlowDisks(t *testing.T) {
 	})
 	expectWaits(t, waits, 100*time.Millisecond, 230*time.Millisecond)
 }
+
+// At peak load a cluster has no room most of the time, and nearly every node stalls once while its clients arrive.
+func TestOneStallDoesNotSlowABusyClustersFailoversForLong(t *testing.T) {
+	t.Parallel()
+	s := beginBusy(t, 0, 65, node.Tuning{})
+	s.stall(200*time.Millisecond, 30*time.Second, s.bystander())
+	epoch, paused := s.Epoch(0), s.Now()
+	s.Writer(0).Pause()
+	s.untilClosed(epoch)
+	atMost(s.story, "failover", s.Now()-paused, 150*time.Millisecond)
+}

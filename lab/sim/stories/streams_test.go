@@ -1,0 +1,77 @@
+package stories
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// In these stories a writer takes appends, so its partners judge it by the gaps in its stream of envelopes.
+
+// stream begins a light load on shard 0, and gives the followers time to learn its gaps.
+func (s *story) stream() *story {
+	s.Every(50*time.Millisecond, func() { s.client.Append(orders, s.client.Unique()) })
+	s.Run(6 * time.Second)
+	return s
+}
+
+// deposedWithin freezes the writer of shard 0, and returns how long it takes to close its epoch.
+func (s *story) deposedWithin() time.Duration {
+	epoch, paused := s.Epoch(0), s.Now()
+	s.Writer(0).Pause()
+	s.untilClosed(epoch)
+	return s.Now() - paused
+}
+
+func keepalives(m sim.Message) bool {
+	return m.Lane == peer.Control && reflect.DeepEqual(m.Envelope, &peer.Envelope{From: m.Envelope.From})
+}
+
+func TestAWriterWhoseStreamStopsIsSoonReplaced(t *testing.T) {
+	s := beginApart(t, sim.Config{}).stream()
+	atMost(s, "failover", s.deposedWithin(), 35*time.Millisecond)
+}
+
+func TestASuspicionThatIsGivenIsNotUndercut(t *testing.T) {
+	const suspicion = 300 * time.Millisecond
+	s := beginApart(t, sim.Config{Tuning: node.Tuning{Suspicion: suspicion}}).stream()
+	took := s.deposedWithin()
+	s.expect(took > suspicion*2/3, "the writer was replaced after %v", took)
+}
+
+func TestLongerGapsLengthenTheTimeout(t *testing.T) {
+	s := beginApart(t, sim.Config{}).stream()
+	epoch := s.Epoch(0)
+	for stall := 5 * time.Millisecond; stall < 30*time.Millisecond; stall += time.Millisecond / 2 {
+		s.stall(stall, 103*time.Millisecond, s.Writer(0))
+	}
+	s.expect(s.Epoch(0) == epoch, "a stall that was hardly longer than those before it cost the writer its shard")
+}
+
+func TestALongTurnIsNoFailureUnlessItNeverEnds(t *testing.T) {
+	s := beginApart(t, sim.Config{FiniteCPU: true}).stream()
+	epoch := s.Epoch(0)
+	s.Writer(0).Occupy(70 * time.Millisecond)
+	s.Run(2 * time.Second)
+	s.expect(s.Epoch(0) == epoch, "one long turn cost the writer its shard")
+
+	began := s.Now()
+	s.Writer(0).Occupy(time.Minute)
+	s.untilClosed(epoch)
+	atMost(s, "failover", s.Now()-began, 150*time.Millisecond)
+}
+
+func TestAnIdleClusterSendsNoKeepalives(t *testing.T) {
+	s := begin(t, sim.Config{})
+	sent := s.overhear(keepalives)
+	s.save("event")
+	s.Run(2 * time.Second)
+	s.expect(len(*sent) > 0, "an append began no stream")
+	*sent = nil
+	s.Run(2 * time.Second)
+	atMost(s, "keepalives", len(*sent), 0)
+}
