@@ -42,7 +42,7 @@ const (
 	BackgroundDelay   = 8 * time.Millisecond
 	BackgroundShrinks = 200 * time.Millisecond
 	BackgroundGrows   = 100 * time.Millisecond
-	BackgroundCaution = 500 * time.Millisecond
+	BackgroundCaution = time.Second
 	BackgroundSpan    = 10 * time.Millisecond
 )
 
