@@ -91,11 +91,11 @@ type state struct {
 	// beat is its last heartbeat, which came at beatAt, or at heardAt on the host's clock.
 	beat            peer.Heartbeat
 	beatAt, heardAt time.Duration
-	// heard is when anything last came from it.
-	heard     time.Duration
-	jitter    health.Jitter
-	patience  health.Patience
-	suspected bool
+	// heard is when anything last came from it, which was at lastAt on the host's clock.
+	heard, lastAt time.Duration
+	jitter        health.Jitter
+	patience      health.Patience
+	suspected     bool
 	// suspectsSince has when its heartbeats began to list each node that they list as unheard.
 	suspectsSince map[shardmap.NodeID]time.Duration
 	// stopped is whether it was told to stop, by its own last word or, if it was never heard, another's.
@@ -332,7 +332,7 @@ func (d *Detector) suspect(member shardmap.Member, why string, timeout time.Dura
 	if s := d.state(member.ID); !s.suspected {
 		s.suspected, d.news = true, true
 		d.noteChange()
-		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why, "silence", s.stream.gap, "timeout", timeout)
+		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why, "silence", max(s.stream.gap, d.clock-s.heard), "timeout", timeout)
 	}
 }
 

@@ -85,9 +85,13 @@ func (d *Detector) ForgetStop(id shardmap.NodeID) {
 // hear ends a node's silence.
 func (d *Detector) hear(s *state) {
 	if d.beatsFast(s) {
-		d.noteSilence(s, d.clock-s.heard)
+		silence := d.clock - s.heard
+		if silence > d.Suspicion && s.lastAt > d.awakeSince {
+			silence = d.lastTick - s.lastAt // A busy node's own clock runs slow, and would understate the stall.
+		}
+		d.noteSilence(s, silence)
 	}
-	s.heard, s.stream.arrived = d.clock, true
+	s.heard, s.lastAt, s.stream.arrived = d.clock, d.lastTick, true
 }
 
 func sameNodes(a, b []peer.Lateness) bool {
