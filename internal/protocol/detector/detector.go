@@ -55,7 +55,7 @@ type Detector struct {
 	lastTick, watchedAt, awakeSince time.Duration
 	// timeout is how late a near node may be, and allowed how long it may be silent, as of the last tick.
 	timeout, allowed time.Duration
-	// cautious is set while a false alarm is too likely or too dear for a gap in a stream to raise one.
+	// cautious is set while some node has lately stalled, and the others have no room for a false alarm.
 	cautious bool
 	gaps     health.Gaps
 	// This node streams until streamUntil. The rush after the last change in a member's health ends at steadyAt.

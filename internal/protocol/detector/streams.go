@@ -3,6 +3,7 @@ package detector
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -52,7 +53,7 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 	}
 
 	timeout, known := d.gaps.Timeout()
-	if !known || !d.Streams || d.cautious {
+	if !known || !d.Streams || d.cautious || health.MostAreLate(d.Suspicion, d.timeout) {
 		return 0
 	}
 	for _, member := range d.host.Map.Members {
