@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -32,21 +33,14 @@ type Balancer struct {
 	// Each shard was reported to serve so many requests in so much time.
 	requests []uint64
 	measured []time.Duration
+	// squares adds up the square of each reported rate, times the seconds for which it held.
+	squares []float64
 }
 
 // restart forgets the loads, and begins another window.
 func (b *Balancer) restart(now time.Duration, shards int) {
 	b.since, b.requests, b.measured = now, make([]uint64, shards), make([]time.Duration, shards)
-}
-
-// carryOver begins another window in which the loads so far count half. If each window
-// were judged alone, chance would sooner or later make an even load look uneven.
-func (b *Balancer) carryOver(now time.Duration) {
-	b.since = now
-	for shard := range b.requests {
-		b.requests[shard] /= 2
-		b.measured[shard] /= 2
-	}
+	b.squares = make([]float64, shards)
 }
 
 // Add takes a writer's report.
@@ -55,6 +49,7 @@ func (b *Balancer) Add(report peer.LoadReport) {
 		if int(load.Shard) < len(b.requests) {
 			b.requests[load.Shard] += load.Requests
 			b.measured[load.Shard] += report.Over
+			b.squares[load.Shard] += math.Pow(float64(load.Requests), 2) / report.Over.Seconds()
 		}
 	}
 }
@@ -73,25 +68,37 @@ func (b *Balancer) Plan(now time.Duration, m *shardmap.Map, overloaded bool) []s
 	if now-b.since < window {
 		return nil
 	}
+	defer b.restart(now, len(m.Shards))
 	if slices.Min(b.measured) == 0 {
-		b.restart(now, len(m.Shards))
 		return nil // Some shard had no writer, so its load is not known.
 	}
-	loads := make([]float64, len(m.Shards))
-	for shard := range loads {
-		loads[shard] = float64(b.requests[shard]) / b.measured[shard].Seconds()
-	}
-	plan := Balance(m, loads)
-	if !movesWriter(m, plan) {
+	plan := Balance(m, b.loads())
+	switch {
+	case !movesWriter(m, plan):
 		b.doublings = max(b.doublings-1, 0)
-		b.carryOver(now)
-		return plan
-	}
-	if window < timing.LongestLoadWindow {
+	case window < timing.LongestLoadWindow:
 		b.doublings++
 	}
-	b.restart(now, len(m.Shards))
 	return plan
+}
+
+// loads returns each shard's requests a second, and on top a few of their typical standard
+// errors. Like idleLoad, that makes the differences that are mere chance too small to act on.
+func (b *Balancer) loads() []float64 {
+	const standardErrors = 4
+	loads := make([]float64, len(b.requests))
+	errors := make([]float64, len(b.requests))
+	for shard := range loads {
+		seconds := b.measured[shard].Seconds()
+		rate := float64(b.requests[shard]) / seconds
+		variance := max(b.squares[shard]/seconds-rate*rate, 0)
+		loads[shard], errors[shard] = rate, math.Sqrt(variance*timing.LoadReport.Seconds()/seconds)
+	}
+	slices.Sort(errors)
+	for shard := range loads {
+		loads[shard] += standardErrors * errors[len(errors)/2]
+	}
+	return loads
 }
 
 func movesWriter(m *shardmap.Map, plan []shardmap.Reorder) bool {
