@@ -56,6 +56,6 @@ func CompareLosses(losses []*Loss) {
 		}
 		others := (allResent - resent + 1) / (allSent - sent)
 		limit := max(leastLosses, sent*max(lossyShare, lateFactor*others))
-		l.lossy = resent > limit || (l.lossy && resent > limit/2)
+		l.lossy = resent > limit || (l.lossy && resent > limit/4)
 	}
 }
