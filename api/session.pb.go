@@ -712,8 +712,8 @@ func (x *Informants) GetBefore() []string {
 	return nil
 }
 
-// Hello opens a session. The answer carries all the routes, or RETRY from a
-// node that is not yet part of a cluster.
+// Hello opens a session. The answer carries all the routes and, as writer, the node's own address.
+// It is RETRY from a node that is not yet part of a cluster.
 type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`

@@ -19,6 +19,7 @@ type attempt struct {
 	epoch   uint64
 	sent    time.Duration
 	awaited bool // no answer has come yet
+	timed   bool // it is awaited, and counts towards its node's silence
 }
 
 // attempts finds those in flight by id. Each has the slot that its id's low bits

@@ -24,7 +24,7 @@ func (l *link) leaveIfCutOff() {
 	if !l.cutOff || !s.confined() || now < s.retriedAt+retryAllSilent {
 		return
 	}
-	hasBetter := slices.ContainsFunc(s.seeds, func(n *node) bool { return n.link.healthy() && !n.link.cutOff })
+	hasBetter := slices.ContainsFunc(s.seeds, func(n *node) bool { return n.addr != l.node.addr && n.link.healthy() && !n.link.cutOff })
 	if !hasBetter && s.hasStuckWork(now) {
 		s.retriedAt = now
 		s.fail(l, errCutOff)

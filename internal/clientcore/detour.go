@@ -80,8 +80,9 @@ func (sc *scout) onAnswer(r *api.Response) {
 		n.via = l
 		n.s.timers.stop(&n.search)
 		n.s.redirectWork(n)
+		n.s.keepTwins()
 		n.s.hedgeAll() // n may be a successor.
-	case r.Code != api.Code_OK && !n.s.mayDial(n) && len(n.scouts) == 0:
+	case r.Code != api.Code_OK && n.s.needsForwarder(n) && len(n.scouts) == 0:
 		// No link of its own will come, and a forwarder tries another way each time that it is asked.
 		n.s.timers.stop(&n.search)
 		n.seekDetour(retryMax)

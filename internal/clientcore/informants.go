@@ -13,7 +13,7 @@ import (
 
 // ranksBefore reports whether n is an informant that comes before l's node.
 func (n *node) ranksBefore(l *link) bool {
-	return n.link.healthy() && n.link.informant && n.lot < l.node.lot
+	return n.link.healthy() && n.link.informant && n.addr != l.node.addr && n.lot < l.node.lot
 }
 
 // rankIsOutdated reports whether l's node must be told again which informants come before it.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -59,6 +60,8 @@ type link struct {
 	informant bool
 	// rank is what its node was last told of the other informants, or nil. See informants.go.
 	rank *api.Informants
+	// member is the address by which the cluster knows the node that has answered the Hello.
+	member string
 	// cutOff is what its node last said of itself. See cutoff.go.
 	cutOff bool
 
@@ -164,7 +167,9 @@ func (l *link) onAnswer(r *api.Response) {
 		l.cutOff = r.CutOff
 		l.leaveIfCutOff()
 	case r.Code == api.Code_OK:
-		l.onWelcome(r.Routes)
+		if l.member = strings.Clone(r.Writer); !l.leaveIfSameAsTwin() {
+			l.onWelcome(r.Routes)
+		}
 	case retryable(r.Code):
 		s.trouble = fmt.Errorf("%s is not ready: %s", l.node.addr, r.Message)
 		if l.state == dialling {

@@ -53,6 +53,10 @@ func (s *Session) node(addr string) *node {
 	if i := slices.IndexFunc(s.nodes, func(n *node) bool { return n.addr == addr }); i >= 0 {
 		return s.nodes[i]
 	}
+	return s.addNode(addr)
+}
+
+func (s *Session) addNode(addr string) *node {
 	n := new(node)
 	n.init(s, addr)
 	n.lot = s.world.Rand.Uint64()
@@ -76,8 +80,11 @@ func (s *Session) dialable() []*node {
 }
 
 func (s *Session) mayDial(n *node) bool {
-	return !s.onlySeeds || n.isSide() || slices.Contains(s.seeds, n)
+	return !s.onlySeeds || n.isSide() || slices.Contains(s.seeds, n) || slices.Contains(s.twins.pair, n)
 }
+
+// needsForwarder reports whether it is no use to wait for a link of n's own.
+func (s *Session) needsForwarder(n *node) bool { return !s.mayDial(n) || s.isBehindOneAddress() }
 
 // way returns the link that is best for n's work now, or nil if none can carry it.
 func (n *node) way() *link {
@@ -105,7 +112,7 @@ func (s *Session) reach(n *node) *link {
 	switch {
 	case l.healthy():
 		n.wanted = true
-	case s.mayDial(n):
+	case !s.needsForwarder(n):
 		n.seekDetour(pingAfter) // By then a dial has been answered, or a dead writer replaced.
 	default:
 		n.seekDetour(0)
@@ -171,6 +178,7 @@ func (s *Session) revive(n *node) {
 func (s *Session) fail(l *link, err error) {
 	n := l.node
 	s.trouble = fmt.Errorf("%s: %w", n.addr, err)
+	l.passToTwin()
 	s.silenceNodesBehind(l)
 	s.hangUp(l, err)
 	rest := min(redialMin<<min(3*n.failures, 8), redialMax)
@@ -216,6 +224,7 @@ func (s *Session) healthyLinks() (count int) {
 // keepSpares dials more nodes while fewer than minLinks are in touch. It dials one
 // more than it needs, so that a dead address doesn't hold it up.
 func (s *Session) keepSpares() {
+	s.keepTwins()
 	healthy := s.healthyLinks()
 	if healthy >= minLinks {
 		return

@@ -165,7 +165,7 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
 			s.dial(n)
 		}
 	}
-	if !s.mayDial(writer) && writer.via == nil {
+	if s.needsForwarder(writer) && writer.via == nil {
 		writer.seekDetourNow()
 	}
 	sh.eachQueue((*writeQueue).redirect)

@@ -114,6 +114,7 @@ type Session struct {
 	seeds      []*node
 	onlySeeds  bool
 	side       side
+	twins      twins
 	members    []*node
 	nodes      []*node // every node ever named, in a fixed order
 	rotation   int     // where the search for another node to dial goes on

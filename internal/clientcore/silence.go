@@ -34,6 +34,9 @@ func (a *attempt) await(now time.Duration) {
 	n, v := a.node, &a.node.s.vigil
 	a.awaited = true
 	a.link.asked(now)
+	if a.timed = a.link.state != dialling; !a.timed { // A node that can't be dialled may answer by a detour.
+		return
+	}
 	if n.awaited == 0 {
 		n.quietSince, v.checkAt = now, min(v.checkAt, now+v.patience)
 	}
@@ -43,12 +46,15 @@ func (a *attempt) await(now time.Duration) {
 
 // settle undoes await.
 func (a *attempt) settle() {
-	if !a.awaited {
+	if a.awaited {
+		a.awaited = false
+		a.link.awaited--
+	}
+	if !a.timed {
 		return
 	}
 	v := &a.node.s.vigil
-	a.awaited = false
-	a.link.awaited--
+	a.timed = false
 	a.node.awaited--
 	if v.awaited--; v.awaited == 0 {
 		v.checkAt = Never
@@ -78,6 +84,10 @@ func (s *Session) checkSilence(now time.Duration) {
 		return
 	}
 	v.checkAt = Never
+	for _, n := range s.twins.pair {
+		due := n.link.compareWithTwin(now) // This may send, and so move checkAt.
+		v.checkAt = min(v.checkAt, due)
+	}
 	found := false
 	for _, n := range s.nodes {
 		switch due := n.quietSince + v.patience; {

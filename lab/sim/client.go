@@ -34,6 +34,8 @@ type Client struct {
 	leases   []*Lease
 	serial   int
 	gateway  bool
+	// behindBalancer is set if no node's own address can be reached.
+	behindBalancer bool
 	// While it is frozen, overdue has what it would have done. thawedAt is when that last ended.
 	frozen   bool
 	overdue  []func()
@@ -56,6 +58,14 @@ func (c *Cluster) NewClientOf(nodes ...*Node) *Client {
 	return c.newClient(config)
 }
 
+const balancerAddr = "balancer:7400"
+
+// NewClientBehindBalancer starts a client whose every connection goes to a random node, alive or not.
+func (c *Cluster) NewClientBehindBalancer(onlySeeds bool) *Client {
+	c.t.Helper()
+	return c.newClient(clientcore.Config{Seeds: []string{balancerAddr}, OnlySeeds: onlySeeds})
+}
+
 // NewGatewayOf starts a client that is treated as a node's own gateway is, and behaves like it.
 func (c *Cluster) NewGatewayOf(n *Node) *Client {
 	c.t.Helper()
@@ -68,6 +78,7 @@ func (c *Cluster) newClient(config clientcore.Config) *Client {
 	cl := &Client{
 		Timeout: 20 * time.Second, cluster: c, number: c.clients, clock: c.newClock(),
 		links: map[clientcore.LinkID]*link{}, cut: map[*Node]bool{}, alarmAt: never, gateway: config.BoundStalledWork,
+		behindBalancer: slices.Contains(config.Seeds, balancerAddr),
 	}
 	cl.session = clientcore.New(config, clientcore.World{
 		Now:  cl.now,
@@ -95,11 +106,15 @@ var errReset = errors.New("connection reset")
 func (cl *Client) dial(id clientcore.LinkID, addr string) {
 	c := cl.cluster
 	n := c.nodeAt(addr)
+	if addr == balancerAddr {
+		n = c.Nodes[c.Rand.IntN(len(c.Nodes))]
+	}
+	hidden := cl.behindBalancer && addr != balancerAddr
 	c.Tracef("%v dials %v", cl, n)
 	cl.links[id] = c.connect(&link{
 		name:    cl.String(),
 		local:   cl.gateway,
-		blocked: func() bool { return cl.frozen || len(cl.cut) > 0 && cl.cut[n] || c.Unplugged(n) },
+		blocked: func() bool { return hidden || cl.frozen || len(cl.cut) > 0 && cl.cut[n] || c.Unplugged(n) },
 		receive: func(r *api.Response) {
 			if r.Id == 0 {
 				cl.RoutesPushed += len(r.Routes.GetShards())

@@ -189,6 +189,6 @@ func (s *Session) hello(r *api.Request) {
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))
 	default:
 		s.routed, s.claimed, s.quiet = s.node.routes.now, stampOf(r.RoutesVersion), r.RoutesVersion != 0
-		s.Send(&api.Response{Id: r.Id, Routes: s.node.routes.message(update{after: stampOf(r.RoutesVersion)}).Routes})
+		s.Send(&api.Response{Id: r.Id, Writer: s.node.config.Addr, Routes: s.node.routes.message(update{after: stampOf(r.RoutesVersion)}).Routes})
 	}
 }
