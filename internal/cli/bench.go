@@ -75,6 +75,7 @@ workloads/README.md describes the files and the report.`,
 	f.BoolVar(&c.VerifyCopies, "verify-copies", false, "count each record's copies on disk at the end (default: if an event harms a disk or changes the members)")
 	// This and the next measure client.WatchOptions.Follower and client.ReadOptions.MaxStaleness,
 	// which say what they gain. They are off as they are there.
+	f.BoolVar(&c.Balancer, "balancer", false, "give the clients one address, whose connections go to random nodes")
 	f.BoolVar(&c.Followers, "followers", false, "watch replicas other than the writer")
 	f.DurationVar(&c.MaxStaleness, "max-staleness", 0, "let any replica answer look-ups and replays, if it is at most this stale")
 	f.IntVar(&c.Workers, "workers", 0, "how many processes play the clients (default: as many as they need)")
@@ -97,6 +98,9 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 		return usagef("--scale must be positive")
 	}
 	c.GRPC, c.Thin = b.api == "grpc", b.api == "thin"
+	if c.Balancer && (c.Thin || c.Secure || b.addr != "") {
+		return usagef("--balancer needs the bench's own cluster without --secure, and --api go or grpc")
+	}
 	if c.GRPC && c.Followers {
 		return usagef("--followers needs --api go: a gRPC watch can't choose its replica")
 	}

@@ -45,6 +45,9 @@ func (c *Config) newMachineClient(p *pacer) (*machineClient, error) {
 	if c.Plan.Thin {
 		return &machineClient{p.newThinCaller()}, nil
 	}
+	if c.Plan.Balancer {
+		c = c.behindBalancer()
+	}
 	if !c.Plan.GRPC {
 		goClient, err := c.newClient()
 		return &machineClient{goCaller{goClient}}, err

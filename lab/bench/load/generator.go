@@ -34,6 +34,7 @@ type Config struct {
 	Plan        *Plan
 	Share       Share
 	Addrs       []string
+	onlyAddrs   bool
 	Credentials Credentials
 	Dial        func(ctx context.Context, addr string) (net.Conn, error) // Optional.
 	Clock       history.Clock
@@ -172,7 +173,7 @@ func (g *generator) unanswered() (n int64) {
 }
 
 func (c *Config) newClient() (*client.Client, error) {
-	return c.Credentials.Connect(client.Config{Addrs: c.Addrs, Dial: c.Dial, Timeout: Timeout, MaxPendingBytes: 2 * maxPendingBytes})
+	return c.Credentials.Connect(client.Config{Addrs: c.Addrs, OnlyAddrs: c.onlyAddrs, Dial: c.Dial, Timeout: Timeout, MaxPendingBytes: 2 * maxPendingBytes})
 }
 
 // Credentials are empty unless the cluster uses TLS and tokens. CA is a file.

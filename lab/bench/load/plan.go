@@ -38,6 +38,8 @@ type Plan struct {
 	Cluster uint64
 	// Thin makes them thin clients (thin.go), which measure the nodes and not the Go client.
 	Thin bool
+	// Balancer puts the machines behind one address. See balancer.go.
+	Balancer bool
 	// Followers makes watchers prefer a replica that is not the writer.
 	Followers bool
 	// MaxStaleness is what look-ups and replays accept.

@@ -24,6 +24,18 @@ var clientHeuristics = []Heuristic{
 		sessionTest("TestAHedgeIsNotSentAgainWhenItsNodeTakesOver"), []Edit{
 			{"clientcore/write.go", "if w.adoptHedge(l) {", "if false {"},
 		}},
+	{"ignore-refused-hedges", "each hedge that is turned away has its write sent a third time",
+		sessionTest("TestARefusedHedgeCausesNothing"), []Edit{
+			{"clientcore/stray.go", "st.hedge && numbered(r.Code)", "st.hedge"},
+		}},
+	{"ask-before-hedges", "a cluster that is short of CPU is sent hedges because it answers late",
+		sessionTest("TestABusyClusterIsSentNoHedgeUntilItHasRoomAgain"), []Edit{
+			{"clientcore/hedge.go", "welcome := now < b.welcomeUntil", "welcome := true"},
+		}},
+	{"twin-links", "a client behind a load balancer waits for seconds when its node freezes",
+		story("TestClientsBehindABalancerRideThroughTheLossOfAnyNode"), []Edit{
+			{"clientcore/twin.go", "if !s.isBehindOneAddress() {", "if true {"},
+		}},
 	{"hedge-budget", "a cluster that answers late is sent every write twice",
 		sessionTest("TestHedgesAreASmallPartOfTheWritesHoweverOftenTheWriterIsSilent"), []Edit{
 			{"clientcore/hedge.go", "b.left -= cost", ""},

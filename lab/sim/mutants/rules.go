@@ -74,9 +74,6 @@ var All = append([]Mutant{
 	{"3q", "a hedge doesn't name the write that it must follow", []Edit{
 		{"clientcore/hedge.go", "{Write: w.body}", "{Write: copyOf(w.body)}"},
 	}},
-	{"3r", "the client takes any refusal of a hedge for the answer to its write", []Edit{
-		{"clientcore/stray.go", "st.hedge && numbered(r.Code)", "st.hedge"},
-	}},
 	{"4a", "a tail is read without sealing", []Edit{
 		{"protocol/shardlog/seal.go", "s.seal(at.Epoch)", ""},
 	}},
@@ -308,10 +305,10 @@ var All = append([]Mutant{
 	{"18q", "a shard that has left a subscription to many still takes its answers", []Edit{
 		{"clientcore/prefix.go", "p.bundle, b.parts[p.number-1] = nil, nil", "p.bundle = nil"},
 	}},
-	{"18q", "a watch that resumes is taken to have missed nothing", []Edit{
+	{"18x", "a watch that resumes is taken to have missed nothing", []Edit{
 		{"protocol/watch/quiet.go", "(filter.Name))] <= cursor", "(filter.Name))] <= cursor+1"},
 	}},
-	{"18r", "a replica vouches for records from before those that it has applied itself", []Edit{
+	{"18y", "a replica vouches for records from before those that it has applied itself", []Edit{
 		{"protocol/watch/quiet.go", " && t.covered.From <= cursor", ""},
 	}},
 	{"19a", "a channel goes on after a lost batch", []Edit{

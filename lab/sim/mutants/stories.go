@@ -14,7 +14,6 @@ var Stories = map[string]Test{
 	"3m":  story("TestAKeyedAttemptThatIsHeldUpForLongerThanItsKeyIsNoSecondCopy"),
 	"3p":  story("TestAWriteThatOnlyItsHedgeCarriesIsNotCalledRefused"),
 	"3q":  story("TestAHedgeDoesNotPassAnEarlierWriteWhoseHedgeWasRefused"),
-	"3r":  sessionTest("TestARefusedHedgeCausesNothing"),
 	"G2b": story("TestAStreamWaitsUntilItsEventsParkingIsCommitted"),
 	"G3b": story("TestANewcomerWaitsForWhatAnEarlierWriterGaveOut"),
 	"G3e": story("TestANewcomerWaitsForWhatAnEarlierWriterGaveOut"),
