@@ -39,6 +39,10 @@ type budget struct {
 	// pause is armed after a Want was turned away, which has happened refusals times in a row.
 	pause    timer
 	refusals int
+	// saidBusy is set if a write has been answered BUSY since the last Want was answered, and
+	// busyRounds counts how often in a row that was so. A stored write clears both.
+	saidBusy   bool
+	busyRounds int
 
 	line   line
 	served int // how many writes have been sent from the line
@@ -52,6 +56,7 @@ type want struct {
 	attempt
 	// after is the budget's sent when it left.
 	after int64
+	least int
 }
 
 // needsCredit reports whether w must be paid for. The registry goes on under overload.
@@ -91,6 +96,7 @@ func (n *node) askForRoom(w *write, l *link) {
 	most := n.line.cost(max(2*n.lastGrant, wantedAtFirst) + n.credit)
 	r := &api.Want{Least: uint32(max(w.cost()-n.credit, 0)), Most: uint32(max(most-n.credit, 0))}
 	request := &api.Request{Want: r}
+	n.want.least = int(r.Least)
 	// Its turn may be seconds away, which is no silence. The link's own pings find out if it has failed.
 	n.s.begin(&n.want.attempt, n, l, nil, request)
 	n.s.world.Send(l.id, request)
@@ -107,6 +113,10 @@ func (wt *want) onAnswer(r *api.Response) {
 	n, took := wt.node, wt.node.s.world.Now()-wt.sent
 	n.s.release(&wt.attempt)
 	n.arrived = max(n.arrived, wt.after)
+	if n.busyRounds++; !n.saidBusy {
+		n.busyRounds = 0
+	}
+	n.saidBusy = false
 	switch {
 	case retryable(r.Code):
 		n.refusals++
@@ -116,6 +126,10 @@ func (wt *want) onAnswer(r *api.Response) {
 		n.ration()
 		n.lastGrant = int(*r.Granted)
 		n.credit += n.lastGrant
+	case n.rationed && n.busyRounds > 1:
+		// A full inbox or forwarder turns writes away without rationing. Try one at a time, until one is stored.
+		n.credit += wt.least
+		n.s.backOff(&n.pause, api.Code_BUSY, n.busyRounds)
 	case n.rationed: // A refusal for good will be given to the writes too.
 		n.rationed, n.credit = false, 0
 	case took < slowAnswer:
@@ -124,6 +138,14 @@ func (wt *want) onAnswer(r *api.Response) {
 		n.allowance = max(n.allowance/2, leastAllowance)
 	}
 	n.refusals = 0
+}
+
+// stored notes that n has stored a write, and so isn't turning all away.
+func (n *node) stored() {
+	if n.busyRounds > 1 {
+		n.s.timers.stop(&n.pause)
+	}
+	n.saidBusy, n.busyRounds = false, 0
 }
 
 // ration has appends wait for credit, until a Want is answered without any.

@@ -250,6 +250,12 @@ func (w *write) onAnswer(r *api.Response) {
 	now := w.link.silentSince
 	w.release()
 	w.node.arrived = max(w.node.arrived, w.sentThrough)
+	switch r.Code {
+	case api.Code_OK:
+		w.node.stored()
+	case api.Code_BUSY:
+		w.node.saidBusy = true
+	}
 	w.judge(r, now)
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 )
 
 // numbers are a write's sequence, floor, after and known.
@@ -100,9 +99,6 @@ func TestABusyNodeIsSparedForAllItsShards(t *testing.T) {
 
 // A full inbox admits by weight, so a Want may pass where writes don't.
 func TestANodeThatRefusesOnlyWritesIsSparedForAllItsShards(t *testing.T) {
-	if knownbug.Expect(t, "busy-node-that-answers-wants-is-not-spared", `it was sent \d+ requests in a second`) {
-		return
-	}
 	spareABusyNode(t, false, 4*int(2*time.Second/busyMax))
 }
 
