@@ -2,6 +2,8 @@
 
 **Problem.** [Long history](packs.md) needs two immutable files: a cut's records by stream, and a directory of streams that stays cheap at a hundred million. Both will be read from a bucket, and kept there for years. `storage/pack` has them, and its comments have the bytes.
 
+Since this was written, tables are merged by size, their extents may overlap, and expired ones are left out: see [packs](packs.md).
+
 ## The directory has extents, not rows
 
 The prototype had a row for each stream, with its first and last offsets and a list of its cuts. A stream that is written all the time then has a row that grows by 1,152 cuts a day, and must be read and rewritten whole. Its merge also let the newer row win, which needs the old row to be looked up when a cut is packed.

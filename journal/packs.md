@@ -1,6 +1,6 @@
 # Long history goes into packs, below `disk.History`
 
-This is the plan for long history, and the state of it. Only the formats are built. The rest is reasoned, so let tests overrule it, and keep this entry current.
+Packs, the directory and repair by whole files are built. Namespaces, exact heads, listing and the archive are only planned, so let tests overrule those parts.
 
 ## The problem
 
@@ -17,56 +17,73 @@ A prototype tried three designs, on 6.8 million records. Cores are for 90,000 re
 
 ## The design
 
-A shard's committed records are divided into **cuts**. Each node rewrites a cut from its own log into a **pack**, sorted by stream, and adds a **table** to the shard's **directory**. It may then drop its own log's copy. [The formats](pack-format.md) are in `storage/pack`.
+Each node rewrites its closed log files into **packs**: files of one shard, sorted by stream. It adds their names to the shard's **directory**, and then deletes the log files. `storage/packs.go` has a guide to the code, and [another entry](pack-format.md) the formats.
 
 ### Packs are a private matter of one disk
 
-The first plan had the writer commit a `Packed` record once two homes had equal digests, and split the horizon in two: where the log begins, and where history does. `Horizon` was on 120 lines in 51 files, and meets forks, unsure records and backups.
+Three plans, each simpler than the last:
 
-That isn't needed. A pack that has been read back is as good a copy as the log file that it replaces, so no count of copies changes, and no other node need agree. `Held` becomes the union of log and packs, and `Read` asks whichever has the record. Recovery, repair, release, readiness and the simulator's checkers then work as they are, and there is still one horizon. Digests can still be compared between homes, as a check.
+1. The writer commits `Packed` once two homes have equal digests, and the horizon splits in two. But a pack that has been read back is as good a copy as the log that it replaces, so no count of copies changes.
+2. The writer appends a `Cut` record, and all homes pack the same committed records. Its traps filled a page: dropped tails and stand-ins' records that would never leave the log, homes that know no cuts, gaps that block a cut, and tables that reach across a fork.
+3. **Built:** a disk packs whatever it holds, by epoch and offset, committed or not. `Held` and `Read` answer as before, and all those traps go. There is no new record, and an old log is only a backlog.
 
-### Cuts are agreed
+The price is that no two homes have the same packs. Repair copies a peer's pack only if it lies wholly in a gap, and the edges go by pages. That also keeps uncommitted records from spreading.
 
-Each node could also choose its own boundaries, with no new record. But then no two homes have the same pack or table. A copied pack overlaps its neighbours, a damaged table can be replaced only with the whole directory, and an archived pack frees nobody else's. So the writer appends a `Cut` record:
+The directory therefore proves only where a name is **not**. Its extents may overlap or be of dropped records, and every answer is read from a pack. It covers a shard's packs up to an id, whatever their offsets, and is made again if it is damaged.
 
-- It has the cut's number and its `End`, an offset at or below the record's own, at the end of a write. A cut is the offsets from the last `End` to this one. Naming `End` lets the same record divide an old log.
-- It is due after 16 MiB, 64,000 names or ten minutes with any record, and staggered by shard. A `Cut` alone must not make the next one due.
-- The state has the last cut's number and `End`, and the list of cuts that some home may not have packed. A `Cut` whose number isn't the next is ignored, so a repeat by a new writer is harmless.
-- It later carries the map's age and the namespaces' classes, so that all homes pack alike.
+### Other choices
 
-It is a new kind of record, so it needs a new cluster version. It has not been added yet, because alone it would only be a record that nothing reads.
+| choice | instead of | why |
+| --- | --- | --- |
+| A pass packs every shard of about 1 GiB of log. | A cut of 16 MiB for each shard. | One quiet shard would keep 300 files in the log, for every new stream to search. Packs are smaller for it: 7 MB, and 490,000 a day. |
+| A small pack is written again with what follows it. | A pack for each pass. | A quiet node would make 22,000 a day. |
+| One manifest, replaced whole now and then. A pack counts once its own name is synced. | A log of edits. | A damaged last edit would look like a torn one. Now a pack that the manifest lacks is adopted, never deleted. |
+| A bad block costs the writes in it. | Giving up the pack. | Two homes with one bad block each would have had no copy between them. Damage to a pack's index or footer still costs that disk all of it. |
+| Gathering by a read for each record. | Mapping the pass's files. | That would add 1 GiB to resident memory. The reads are a third of packing's CPU. |
+| Followers keep the heads of streams whose records are marked as conditional. | Heads in the checkpoint. | They are only a cache. A replica that skips to a checkpoint looks them up again. |
 
-### The directory becomes state
+## Figures
 
-While every retained record is in a pack, a table can be rebuilt from packs. Once heads outlive their events it can't: it is then irreplaceable, like a checkpoint. So from step 5, a home that lacks a table is incomplete (`history/complete.go`), repair copies it, and a shard whose tables are gone everywhere reports a loss.
+On 32 cores, `workloads/executions.json` with 33 s of warm-up, so that all of the 11 s measured lie in a pass, and the busiest node cut off at 9 s. Three runs each, in turn:
 
-A head is then the newer of two: the directory's, and one in the state for each stream written since the last cut that all homes have packed. A new writer has both at once.
+| | without packing | with |
+| --- | --- | --- |
+| cores of five nodes | 13.9, 14.2, 13.9 | 15.0, 15.1, 14.7 |
+| disk bytes for each byte | 1.2 | 2.5 |
+| calm p50, ms | 110, 26, 29 | 54, 74, 44 |
+| calm p99, ms | 559, 143, 225 | 295, 305, 192 |
+| the same for an execution's first append | 428, 150, 190 | 302, 313, 199 |
+| longest wait, ms | 1,240, 482, 872 | 728, 1,080, 410 |
 
-## Steps
+Packing cost **0.2 core a node**, and none of 981,000 conditional appends failed. The waits prove nothing: with the clients, that load overloads the machine on both sides. The median p99 is 1.3 times, and **the aim of 1.15 is not shown**.
 
-Each lands alone, and is useful alone.
+`measure -files 1000 -day-gb 1 day` has a million streams and 1.1 GB a node: a fiftieth of a day's streams, and a three-thousandth of its bytes. One run, with three nodes and the client on three cores of a busy virtual machine, whose host may cache the disk:
 
-| | step | done when | state |
-| --- | --- | --- | --- |
-| 0 | The stopgap, and `make measure WHAT=day` | no first append fails | **done** |
-| 1 | Package `history`, and `disk.History` | traces are identical | **done** |
-| 2 | The formats | fuzzed, and under 0.1 core | **done** |
-| 3 | `Cut`; `disk.History.Pack(shard, number, stretches, done)`; a store of packs with `Held`, `Read`, `Drop`, the scrub and `Excess`; the log drops what is packed | `disktest` passes with cuts of a few records; under 0.4 core; calm p99 within 1.15 times | next |
-| 4 | The directory serves `Skim` and heads; a start opens no pack; the old log is cut and packed | a restart of 2 s and 200 MB; 5,000 new streams a second; `groups.go` is deleted | |
-| 5 | Repair copies whole packs and tables, outside the turns | a refill of 200 MB/s | |
-| 6 | Namespaces: floors, quotas, classes; exact heads; trim and delete | the known issue of a tenant that fills the disks is closed; `shardmap/authors.go` and `node/limit.go` are deleted | |
-| 7 | Listing, and seeking by time | on every API | |
-| 8 | The archive, then restoring from it | a replaced node is whole in five minutes | |
+| | measured | aim |
+| --- | --- | --- |
+| 3,000 new streams a second: p99 when conditional; when plain | 12 to 14 ms; 3 to 7 ms. None failed | within 1.5 times: **missed** |
+| cold replay of 100 events, longest of 50 | 11 ms | 20 ms |
+| a cold shard, read in order by one client | 79 MB/s | 200: **missed** |
+| restart; an idle node's memory | 0.12 to 0.17 s; 93 MB | 2 s; 200 MB |
+| refill, from the node's start | 170 MB/s | 200: **missed** |
 
-Quotas that refuse need no packs, and another author can build them beside step 3. Times and headers are likewise independent: a pack keeps a record's bytes as they are.
+A run with ten million streams and 4 GB was stopped after two minutes, with 2.8 GB packed: 23 MB/s on a quiet machine. We don't know why it was so slow, and it is [a known issue](bugs/an-unpacked-log-is-searched-file-by-file.md). No larger size was run.
 
-### Step 3, in order
+`BenchmarkOpenPacks` has a day's count of packs, without their files. Loading the manifest took 0.2 s and 70 MB, and for four days 0.8 s and 170 MB. So a start still grows, by the pack, and a month of that load on one disk would need the list to be paged. Saving a day's takes 0.6 s, and is held to 1% of the time.
 
-1. Add `Pack` to `disk.History`, `memdisk` and `disktest`. In `memdisk` it need only make the cut's records one unit of damage and of dropping.
-2. In `storage`, write `packs/SHARD/FROM-TO-DIGEST.pack`: gather from the log, `NewCut`, write, sync, read back from the device with `Check`, publish. Do one at a time, paced.
-3. Keep for each shard a sorted list of its packs, with their stretches, sizes, ages and times of last check. Save it as one small manifest for each shard, so that a start neither lists nor opens 180,000 packs for each day. Keep open `Pack`s in a cache that is bounded by bytes.
-4. Have the janitor count a span as unneeded once a pack has it.
-5. Only then add the record, and call `Pack` from `history`, oldest cut first.
+`BenchmarkPacking` gave 0.47 core on the busy machine. We then reused the packer's memory and handed each table straight to the indexer, and did not measure those apart. The janitor at first checked every packed file for each two that it deleted, which was 58% of a migration's CPU.
+
+## Tests
+
+The simulator's disk has packs only for repair to copy, since nothing else can tell them from the log. So the real store carries the rest: `TestAPowerCutAtAnyStepOfPackingLosesNothing` opens a copy of the disk from before each write, and chaos and the audit run with `--pack-after 4s`. Mutant 11k copies a pack past a closed end, and 3x to 3z keep a wrong head. No mutant drops the log before its pack is synced.
+
+## What is left
+
+| | done when |
+| --- | --- |
+| Namespaces: floors, quotas, classes; exact heads; trim and delete | the known issue of a tenant that fills the disks is closed; `shardmap/authors.go` and `node/limit.go` are deleted |
+| Listing, and seeking by time | on every API |
+| The archive, then restoring from it | a replaced node is whole in five minutes |
 
 ### Namespaces, streams and watches
 
@@ -80,24 +97,9 @@ Quotas that refuse need no packs, and another author can build them beside step 
 
 One home uploads each pack and table under a name with its digest, and an `Archived` record commits that, so sealing fences it. No two puts ever race for a key: in SeaweedFS such puts waited up to 20 s. A disk gives up an archived pack only under `--local`, and after another node has read the object back. What is archived stays in `Held`, so that a bucket which is down gives `Unavailable` and never `Lost`.
 
-## Traps
+### Traps
 
-- **Pack only what is committed, by stretches from the epoch index.** A disk has records past their epoch's closed end, at offsets that the next epoch has used again. `NewCut` refuses those, if it is given true stretches.
-- **Those dropped tails must still leave the log.** No pack has them, so one would hold its file for the whole retention. `Floor.Above` has the rule.
-- **So must a stand-in's records,** and a former home's. Such a node has parts of cuts, and knows no cuts once it is no replica. Have it release them whenever three homes have them, and not only near a limit (`history/release.go`, and mutant 11e, which forbids that today).
-- **A home that is no replica applies nothing.** It must learn the cuts from the checkpoint that it copies, as it learns the epoch index.
-- **A home with a gap can't pack that cut** until repair has filled it. Repair copies the newest first, and the directory needs the oldest first. So let packs be made in any order, and tables be added in order.
-- **A cut's first records may be trimmed before it is packed,** with a short retention or `--max-bytes`. The cut must still be numbered, and from step 6 the horizon must wait for its table.
-- **A rebuilt map can disown what was packed.** Unsure records, forks and accepted losses change the epoch of an offset, or give it up (`shardlog/fork.go`, `Reindex`). Packs are keyed by epoch and are safe. Tables are keyed by offset alone, so one that reaches past a fork must be dropped and made again. `head.go` has the rules for a head that is lost or unsure.
-- **`Held` must never dip** between the pack's publication and the log's deletion, in memory or after a power cut. Repair would only copy again, but recovery takes a gap for damage.
-- **A full disk needs room to pack.** Packing must wait as repair does, and the log's own retention must go on working without it.
-- **Damage to a pack takes the whole cut out of `Held`.** Two homes that each have one bad block in the same pack would then have one copy between them. So keep the file until it is replaced, as `reread.go` does, and read what is sound in it before a loss is reported.
-- **The disk's age of a record** comes from its log file's number. Repair and `Excess` need it of packs too.
-- **Gathering is the largest cost:** 0.14 core in the prototype, against 0.07 to 0.1 for sorting and encoding. One shard's records are spread over all log files. Try keeping them from the window, or gathering many shards in one pass.
-- **A directory forgets a name only in a merge of all its tables,** which comes ever more seldom. For a stated time of forgetting, hide such names at look-up, and force a whole merge now and then.
-- **`Streams` reads every extent of the streams that it lists.** A stream that is written in every cut has 1,152 a day.
-- **A quiet shard makes 144 tiny packs a day.** Merge small neighbours before retentions of months are offered.
-- **An unfiltered read holds a whole pack in memory.** A herd of shard watchers must share one, and be bounded.
-- **Tools read the files too:** `storage.Verify`, the bench's `--verify-copies`, `orphans.go`, `lab/measure`, and the fixtures in `test/released`.
-
-New mutants to add with the steps: drop the log before the pack is synced; pack past a closed end; keep a table across a fork; forget a head; evict before `Archived`.
+- **Heads that outlive their events are state.** Today's tables forget what is below every pack, and may have dropped records. Such heads must be taken from committed stretches before a pack goes, be copied by repair, count towards a home's completeness, and respect forks (`shardlog/fork.go`).
+- **A listing must not show a stream whose only event was dropped.** A stream that is written all the time has 3,000 extents a day.
+- **An archived pack frees another home's by range,** since their packs differ. Archive only committed stretches.
+- **An unfiltered read holds a whole pack in memory.** The cache has 256 MiB, so more than about 30 shards that are read from packs at once evict each other.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -171,5 +172,16 @@ func TestASkimPassesOnlyWhatIsHeldAndLacksTheName(t *testing.T) {
 		if passed != want || reads.Load() > historyFiles/4 {
 			t.Errorf("a skim for %s passed %d stretches, not %d, and read %d sidecars", name, passed, want, reads.Load())
 		}
+	}
+}
+
+func TestASearchOfAnUnpackedLogSkipsMostFiles(t *testing.T) {
+	if knownbug.Expect(t, "an-unpacked-log-is-searched-file-by-file", `a search read sidecars`) {
+		return
+	}
+	var reads atomic.Int64
+	m := withHistory(t, func() { reads.Add(1) })
+	if disktest.Read(t, m, searchFor(record.Stream, "new", true)); reads.Load() > historyFiles/10 {
+		t.Errorf("a search read sidecars %d times, for %d files", reads.Load(), historyFiles)
 	}
 }
