@@ -47,7 +47,7 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 				d.gaps.Note(s.stream.gap)
 			}
 			// The rush after a failover makes long turns. An alarm then would only add to them.
-			s.stream = stream{timed: s.beat.Streaming && d.clock >= d.steadyAt}
+			s.stream = stream{timed: s.beat.Streaming && !s.beat.Health.Busy && d.clock >= d.steadyAt}
 		}
 		shortest = min(shortest, s.stream.gap)
 	}

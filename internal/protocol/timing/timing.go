@@ -51,7 +51,9 @@ const (
 	StreamFor = time.Second
 	// KeepaliveGap is the longest gap that it leaves in the stream. Keepalives go on for KeepaliveFor after its last heartbeat.
 	KeepaliveGap = 8 * time.Millisecond
-	KeepaliveFor = 100 * time.Millisecond
+	KeepaliveFor = 300 * time.Millisecond
+	// BusyKeepaliveGap is for a node with no CPU to spare, whose gaps are not timed.
+	BusyKeepaliveGap = Suspicion / 2
 	// GapMargin is how much longer than any recent gap one must be to raise an alarm.
 	GapMargin = 12 * time.Millisecond
 	// LearnGaps is how much of such streams a node must have watched before it judges by their gaps.

@@ -55,14 +55,14 @@ func TestLongerGapsLengthenTheTimeout(t *testing.T) {
 func TestALongTurnIsNoFailureUnlessItNeverEnds(t *testing.T) {
 	s := beginApart(t, sim.Config{FiniteCPU: true}).stream()
 	epoch := s.Epoch(0)
-	s.Writer(0).Occupy(70 * time.Millisecond)
+	s.Writer(0).Occupy(200 * time.Millisecond)
 	s.Run(2 * time.Second)
 	s.expect(s.Epoch(0) == epoch, "one long turn cost the writer its shard")
 
 	began := s.Now()
 	s.Writer(0).Occupy(time.Minute)
 	s.untilClosed(epoch)
-	atMost(s, "failover", s.Now()-began, 150*time.Millisecond)
+	atMost(s, "failover", s.Now()-began, 350*time.Millisecond)
 }
 
 func TestAnIdleClusterSendsNoKeepalives(t *testing.T) {
