@@ -52,7 +52,7 @@ type Tuning struct {
 	// GroupWindow is in place of api.GroupWindow.
 	GroupWindow int
 	// Suspicion is the shortest silence after which a node is suspected. The timeout
-	// grows from there while nodes are late.
+	// grows from there while nodes are late. If it is 0, a node that takes appends is suspected sooner than the default.
 	Suspicion time.Duration
 	// AwayAfter is how long a node may be down before others take over its history. It
 	// also limits how long a writer that doubts that holders can reach it keeps their leases.

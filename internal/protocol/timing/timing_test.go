@@ -21,6 +21,7 @@ func TestTheDurationsFitTogether(t *testing.T) {
 	}{
 		{NewsTick, Tick, "news from the detector would be acted on no sooner than a timer"},
 		{Tick, LongestTick, "an ordinary tick would count as a pause"},
+		{Tick, GapMargin, "a node that wakes from a pause would find a gap in every stream"},
 		{LongestTick, Suspicion, "a node that wakes from a pause would suspect all the others"},
 		{Suspicion, SlowAfter, "a dead node would be called slow before it is called silent"},
 		{SlowAfter, ShortestProbation, "a node that is still slow could get its shards back before that shows"},

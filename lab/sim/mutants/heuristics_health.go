@@ -4,6 +4,22 @@ package mutants
 // Each names a story in which some figure of a whole cluster is worse without it.
 var healthHeuristics = []Heuristic{
 	// Finding a silent node.
+	{"stream-gaps", "a failover waits for three heartbeats, though records came every millisecond",
+		story("TestAWriterWhoseStreamStopsIsSoonReplaced"), []Edit{
+			{"protocol/detector/streams.go", "if d.Streams {", "if false {"},
+		}},
+	{"gaps-are-learnt", "machines that often pause for a moment keep deposing writers",
+		story("TestLongerGapsLengthenTheTimeout"), []Edit{
+			{"protocol/health/gaps.go", "max(g.longest, timing.KeepaliveGap)", "timing.KeepaliveGap"},
+		}},
+	{"keepalives-outlast-turns", "one long turn deposes a writer",
+		story("TestALongTurnIsNoFailureUnlessItNeverEnds"), []Edit{
+			{"protocol/peer/keepalive.go", "now+timing.KeepaliveFor", "now+timing.Suspicion"},
+		}},
+	{"shared-patience-ends", "one stall slows a busy cluster's failovers for twenty minutes",
+		story("TestOneStallDoesNotSlowABusyClustersFailoversForLong"), []Edit{
+			{"protocol/detector/detector.go", "timing.SharedStallMemory", "timing.StallMemory"},
+		}},
 	{"worst-jitter", "a hiccup deposes a writer in a cluster that has just been late",
 		story("TestOneLateNodeMakesTheClusterPatientForAWhile"), []Edit{
 			{"protocol/health/timeout.go", "ofWorstJitter  = 2", "ofWorstJitter  = 0"},
