@@ -1,7 +1,6 @@
 package server
 
 import (
-	"math"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,25 +15,14 @@ const idleTimeout = time.Minute
 
 // newGRPCServer returns the server for callers on the port.
 func newGRPCServer(g *guard.Guard) *grpc.Server {
-	return grpc.NewServer(append(commonOptions(g),
+	return grpc.NewServer(append(g.ServerOptions(),
 		grpc.MaxConcurrentStreams(4096),
 		grpc.ConnectionTimeout(10*time.Second),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)...)
-}
-
-// newInnerGRPCServer returns the server for the translators. All their callers share one
-// connection, so a limit on its streams would let one of them shut out the others.
-func newInnerGRPCServer(g *guard.Guard) *grpc.Server {
-	return grpc.NewServer(append(commonOptions(g), grpc.MaxConcurrentStreams(math.MaxUint32))...)
-}
-
-func commonOptions(g *guard.Guard) []grpc.ServerOption {
-	return append(g.ServerOptions(),
 		// Room for the largest write, so that the node itself can say what is too large.
 		grpc.MaxRecvMsgSize(2*api.MaxBatchBytes),
 		// Fixed windows spare each connection the pings that would size them. The guard sets a stream's.
 		grpc.StaticConnWindowSize(4<<20),
-	)
+	)...)
 }

@@ -27,30 +27,24 @@ const flushLimit = 500 * time.Millisecond
 type port struct {
 	peers   *transport.Peers
 	gateway *gateway.Gateway
-	// grpc serves the port, and innerGRPC the translators.
-	grpc, innerGRPC *grpc.Server
-	others          *translators
-	stopMux         context.CancelFunc
-	serving         sync.WaitGroup
+	grpc    *grpc.Server
+	others  *translators
+	stopMux context.CancelFunc
+	serving sync.WaitGroup
 }
 
 func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Peers, store *storage.Store) (*port, error) {
 	status := &statusCache{build: l.status}
-	others, err := newTranslators(c, l.guard, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits, Stalls: l.stalls, SocketThreads: l.poller.SocketThreads})
+	service := gateway.New(c.Node.Addr, l.dialLocal, l.reach)
+	others, err := newTranslators(c, l.guard, service, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits, Stalls: l.stalls, SocketThreads: l.poller.SocketThreads})
 	if err != nil {
 		listener.Close()
 		peers.Close(0)
+		service.Close()
 		return nil, err
 	}
-	p := &port{
-		peers:     peers,
-		gateway:   gateway.New(c.Node.Addr, l.dialLocal, l.reach),
-		grpc:      newGRPCServer(l.guard),
-		innerGRPC: newInnerGRPCServer(l.guard),
-		others:    others,
-	}
+	p := &port{peers: peers, gateway: service, grpc: newGRPCServer(l.guard), others: others}
 	api.RegisterTidelineServer(p.grpc, p.gateway)
-	api.RegisterTidelineServer(p.innerGRPC, p.gateway)
 	healthpb.RegisterHealthServer(p.grpc, health{status: status})
 	reflection.Register(p.grpc)
 
@@ -69,7 +63,6 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 	p.serving.Go(func() { mux.Serve(ctx) })
 	// These listeners fail only by being closed.
 	p.serving.Go(func() { _ = p.grpc.Serve(grpcListener) })
-	p.serving.Go(func() { _ = p.innerGRPC.Serve(others.inner) })
 	p.serving.Go(func() { _ = others.http.Serve(httpListener) })
 	return p, nil
 }
@@ -77,10 +70,8 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 // close lets out what the stopped node had still to say, and closes the port.
 func (p *port) close() {
 	p.gateway.EndWatches()
-	for _, server := range []*grpc.Server{p.grpc, p.innerGRPC} {
-		defer time.AfterFunc(flushLimit, server.Stop).Stop()
-		p.serving.Go(server.GracefulStop)
-	}
+	defer time.AfterFunc(flushLimit, p.grpc.Stop).Stop()
+	p.serving.Go(p.grpc.GracefulStop)
 	// Peers take a closed port for a dead node, so their messages go first.
 	p.peers.Close(flushLimit)
 	p.stopMux()

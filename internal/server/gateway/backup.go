@@ -10,11 +10,11 @@ func (g *Gateway) Backup(_ *api.BackupRequest, stream api.Tideline_BackupServer)
 	ctx := stream.Context()
 	t, err := g.enter(ctx)
 	if err != nil {
-		return toStatus(ctx, err)
+		return toStatus(err)
 	}
 	defer g.leave(t)
 	if err := backup.Take(ctx, t.client, stream.Send); err != nil {
-		return toStatus(ctx, err)
+		return toStatus(err)
 	}
 	return nil
 }

@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/feed"
+	"github.com/harborline/tideline/internal/server/calls"
 )
 
 // errorCodes is searched in order. Unknown outcomes come first, because they have a
@@ -44,29 +43,34 @@ var errorCodes = []struct {
 }
 
 // toStatus gives err the code that tideline.proto promises, unless it has one.
-func toStatus(ctx context.Context, err error) error {
+func toStatus(err error) error {
 	if _, ok := status.FromError(err); ok {
 		return err
 	}
+	s := statusOf(err)
 	if gap, ok := errors.AsType[*client.GapError](err); ok {
-		_ = grpc.SetTrailer(ctx, metadata.Pairs(api.ResumeTrailer, string(gap.Resume))) // Fails only if the call is over.
+		return &calls.GapError{Status: s, Resume: string(gap.Resume)}
 	}
+	return s.Err()
+}
+
+func statusOf(err error) *status.Status {
 	lacksRoom := errors.Is(err, client.ErrStateFull) || errors.Is(err, clientcore.ErrStalled)
 	if lacksRoom && errors.Is(err, client.ErrOutcomeUnknown) {
-		return status.Error(codes.Unavailable, err.Error()) // Another call with its key may find room.
+		return status.New(codes.Unavailable, err.Error()) // Another call with its key may find room.
 	}
 	if failure, ok := errors.AsType[*clientcore.Error](err); ok && failure.Detail == api.TooManyWatches {
-		return status.Error(codes.ResourceExhausted, failure.Detail)
+		return status.New(codes.ResourceExhausted, failure.Detail)
 	}
 	for _, c := range errorCodes {
 		if errors.Is(err, c.err) {
-			return withConflict(status.New(c.code, err.Error()), err).Err()
+			return withConflict(status.New(c.code, err.Error()), err)
 		}
 	}
 	if own, ok := err.(badRequest); ok {
-		return status.Error(codes.InvalidArgument, string(own))
+		return status.New(codes.InvalidArgument, string(own))
 	}
-	return status.Error(codes.Unavailable, err.Error())
+	return status.New(codes.Unavailable, err.Error())
 }
 
 // withConflict adds to a status's details what the refused write found, if err says.

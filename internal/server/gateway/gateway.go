@@ -73,7 +73,7 @@ func call[Response any](ctx context.Context, g *Gateway, work func(context.Conte
 func callAs[Response any](ctx context.Context, g *Gateway, work func(context.Context, *tenant) (*Response, error)) (*Response, error) {
 	t, err := g.enter(ctx)
 	if err != nil {
-		return nil, toStatus(ctx, err)
+		return nil, toStatus(err)
 	}
 	defer g.leave(t)
 	if deadline, ok := ctx.Deadline(); ok {
@@ -83,7 +83,7 @@ func callAs[Response any](ctx context.Context, g *Gateway, work func(context.Con
 	}
 	response, err := work(ctx, t)
 	if err != nil {
-		return nil, toStatus(ctx, err)
+		return nil, toStatus(err)
 	}
 	return response, nil
 }

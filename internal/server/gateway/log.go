@@ -96,7 +96,7 @@ func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) er
 	if g.watching.Err() != nil {
 		err = errStopping
 	}
-	return toStatus(ctx, err)
+	return toStatus(err)
 }
 
 // watch ends only with an error. While send blocks, the client stops giving the

@@ -108,7 +108,7 @@ func (g *Gateway) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.
 				return nil, errStopping
 			}
 			for _, result := range p.takeResults() {
-				all.Outcomes[result.index] = result.outcome(ctx)
+				all.Outcomes[result.index] = result.outcome()
 				missing--
 			}
 		}
@@ -180,7 +180,7 @@ const pulseEvery = api.PulseInterval * 3 / 4
 func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) error, receive func(*pipeline) error) error {
 	t, err := g.enter(ctx)
 	if err != nil {
-		return toStatus(ctx, err)
+		return toStatus(err)
 	}
 	defer g.leave(t)
 	p := newPipeline(ctx, g, t)
@@ -204,16 +204,16 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 				p.stuckAt = time.Now()
 			}
 		case <-g.watching.Done():
-			return toStatus(ctx, errStopping)
+			return toStatus(errStopping)
 		case <-ctx.Done():
-			return toStatus(ctx, ctx.Err())
+			return toStatus(ctx.Err())
 		}
 		results := p.takeResults()
 		if len(results) == 0 && !pulseDue {
 			continue
 		}
 		if ctx.Err() != nil { // The results may be only those of its end.
-			return toStatus(ctx, ctx.Err())
+			return toStatus(ctx.Err())
 		}
 		if err := p.send(results, mark, send); err != nil {
 			return err
@@ -235,14 +235,14 @@ func (p *pipeline) connect() (err error) {
 func (p *pipeline) receiveAll(receive func(*pipeline) error) error {
 	// Until the client has its routes it would block on a message that nobody is charged for.
 	if err := p.connect(); err != nil {
-		return toStatus(p.ctx, err)
+		return toStatus(err)
 	}
 	for {
 		for p.full() {
 			select {
 			case <-p.room:
 			case <-p.ctx.Done():
-				return toStatus(p.ctx, p.ctx.Err())
+				return toStatus(p.ctx.Err())
 			}
 		}
 		if err := receive(p); err != nil {
@@ -434,7 +434,7 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: cutOff, Mark: mark}
 	bytes := 0
 	for i, r := range results {
-		message.Outcomes[i] = r.outcome(p.ctx)
+		message.Outcomes[i] = r.outcome()
 		bytes += r.bytes
 	}
 	if err := send(message); err != nil {
@@ -474,10 +474,10 @@ func (p *pipeline) idle() bool {
 	return p.requests == 0
 }
 
-func (r result) outcome(ctx context.Context) *api.Outcome {
+func (r result) outcome() *api.Outcome {
 	outcome := &api.Outcome{Index: r.index}
 	if r.err != nil {
-		failure := status.Convert(toStatus(ctx, r.err))
+		failure := status.Convert(toStatus(r.err))
 		outcome.Code, outcome.Message = uint32(failure.Code()), failure.Message()
 	} else if r.ack != nil {
 		outcome.Write = fromAck(*r.ack)

@@ -33,7 +33,7 @@ type producer struct {
 // startAppends starts one message's appends. If its numbering is wrong it starts none, and the call ends.
 func (p *pipeline) startAppends(r *api.AppendManyRequest) error {
 	if err := p.readNumbering(r); err != nil {
-		return toStatus(p.ctx, err)
+		return toStatus(err)
 	}
 	p.starting = r.Appends
 	defer func() { p.starting = nil }()

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -194,7 +193,7 @@ func TestATokensClientTurnsWritesAwayFromADeadShard(t *testing.T) {
 		time.Sleep(time.Second)
 		expect := func(what string, err error, want codes.Code) {
 			t.Helper()
-			if !errors.Is(err, clientcore.ErrStalled) || status.Code(toStatus(ctx, err)) != want {
+			if !errors.Is(err, clientcore.ErrStalled) || status.Code(toStatus(err)) != want {
 				t.Errorf("%s got %v, want %v", what, err, want)
 			}
 		}
@@ -228,7 +227,7 @@ func TestTheCodesOfWhatATokensSessionTurnsAway(t *testing.T) {
 		{Cause: client.ErrDenied}:                                         codes.Unauthenticated,
 		{Cause: client.ErrDenied, Detail: api.TooManyWatches}:             codes.ResourceExhausted,
 	} {
-		if got := status.Code(toStatus(context.Background(), &failure)); got != want {
+		if got := status.Code(toStatus(&failure)); got != want {
 			t.Errorf("%q is %v, want %v", &failure, got, want)
 		}
 	}

@@ -3,13 +3,22 @@ package guard
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/internal/server/calls"
 )
 
+// This file is what every call of the public service goes through, whatever its protocol: the check
+// of its rights, and the charges for the call, its request and its answers. grpc.go and direct.go lead here.
+
 const (
+	// blockedAfter is how long a stream's message may wait for its reader before the
+	// stream is charged for its buffers.
+	blockedAfter = time.Second
 	// RequestTimeout is how long a caller may take to send a gRPC or HTTP request.
 	RequestTimeout = time.Minute
 	// healthCheckTimeout is the same for a health check, which has a few bytes.
@@ -27,7 +36,7 @@ var (
 func exhausted(message string) error { return status.Error(codes.ResourceExhausted, message) }
 
 // Enter is Bearer for a request that came on conn, which it claims for the token.
-// conn is nil for the node's own connection in memory.
+// conn is nil if the connection didn't come through Listen.
 func (g *Guard) Enter(conn *Conn, header string) (*Pass, error) {
 	pass, err := g.Bearer(header)
 	if err != nil || conn == nil {
@@ -52,5 +61,154 @@ func (a *Account) HoldRequest(request any, bytes int, evict func()) (release fun
 	return hold.Close, nil
 }
 
-// PassOf returns the pass of a gRPC call, given its context.
-func PassOf(ctx context.Context) *Pass { return ctx.Value(callKey{}).(*call).pass }
+// PassOf returns the pass of a call, given its context.
+func PassOf(ctx context.Context) *Pass { return callOf(ctx).pass }
+
+// A call is what the guard knows of one call. It is in the call's context.
+type call struct {
+	kind *calls.Call
+	// pass is nil for a health check.
+	pass *Pass
+	// hold counts the call among its account's Calls.
+	hold   *Reservation
+	cancel context.CancelCauseFunc
+	// wire is empty unless the call came by gRPC.
+	wire
+}
+
+type callKey struct{}
+
+func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+// begin charges an account for the call, and returns the call's context.
+func (c *call) begin(ctx context.Context, account *Account) (context.Context, error) {
+	ctx, c.cancel = context.WithCancelCause(ctx)
+	if c.hold = account.acquire(Calls, CallBytes, c.evict); c.hold == nil {
+		c.cancel(errTooManyCalls)
+		return ctx, errTooManyCalls
+	}
+	return context.WithValue(ctx, callKey{}, c), nil
+}
+
+func (c *call) evict() { c.cancel(errEvicted) }
+
+// Allow fails, with a gRPC code, unless the pass may make this request.
+func (p *Pass) Allow(kind *calls.Call, request any) error {
+	if p.Revoked() {
+		return errRevoked
+	}
+	if err := kind.Allow(&p.Rights, request); err != nil {
+		return status.Error(codes.PermissionDenied, err.Error())
+	}
+	return nil
+}
+
+// admitRequest checks a request's rights, and charges its memory.
+func (c *call) admitRequest(request any) (release func(), err error) {
+	if err := checkDecoded(request); err != nil {
+		return nil, err
+	}
+	if err := c.pass.Allow(c.kind, request); err != nil {
+		return nil, err
+	}
+	bytes := 0
+	if m, ok := request.(generatedMessage); ok {
+		bytes = m.SizeVT() + ElementBytes(request)
+	}
+	return c.pass.HoldRequest(request, bytes, c.evict)
+}
+
+// serveUnary admits a request and has it handled. An answer that may be large is gathered.
+func (c *call) serveUnary(ctx context.Context, request any, handle func(context.Context, any) (any, error)) (answer any, err error) {
+	releaseRequest, err := c.admitRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseRequest()
+	if !c.kind.Large {
+		return handle(ctx, request)
+	}
+	err = Gather(ctx, func(ctx context.Context) (err error) {
+		answer, err = handle(ctx, request)
+		return err
+	})
+	return answer, err
+}
+
+// becomeWatch counts the call among its account's Watches in place of its Calls, so that
+// watches can't shut out renewals.
+func (c *call) becomeWatch(account *Account) (release func(), err error) {
+	hold := account.acquire(Watches, CallBytes, c.evict)
+	if hold == nil {
+		return nil, errTooManyStreams
+	}
+	c.hold.Close()
+	return hold.Close, nil
+}
+
+// serveStream runs a call with many answers, which ends if its token is revoked.
+// handle must send each of them through the outlet.
+func (c *call) serveStream(ctx context.Context, handle func(context.Context, *outlet) error) error {
+	ctx, cancel := c.pass.Begin(ctx)
+	defer cancel()
+	out := &outlet{call: c, stalled: c.pass.NewWaitingReservation(Answers, c.evict), charged: make(chan struct{}, 1)}
+	defer out.stalled.Close()
+
+	err := handle(ctx, out)
+	switch {
+	case err != nil && c.pass.Revoked():
+		return errRevoked
+	case context.Cause(ctx) == errEvicted:
+		return errStreamEvicted
+	}
+	return err
+}
+
+// An outlet sends a stream's answers, one at a time.
+type outlet struct {
+	call *call
+	// stalled holds blockedStreamBytes once an answer has waited for blockedAfter, which timer
+	// measures. The timer's function puts a token in charged when it is done.
+	stalled *Reservation
+	timer   *time.Timer
+	charged chan struct{}
+}
+
+// send doesn't rely on the context, which ends a moment after the token does.
+func (o *outlet) send(answer any, write func(any) error) error {
+	if o.call.pass.Revoked() {
+		return errRevoked
+	}
+	if o.timer == nil {
+		o.timer = time.AfterFunc(blockedAfter, o.chargeStall)
+	} else {
+		o.timer.Reset(blockedAfter)
+	}
+	err := write(answer)
+	if !o.timer.Stop() {
+		<-o.charged
+		o.stalled.Resize(0)
+	}
+	return err
+}
+
+func (o *outlet) chargeStall() {
+	if !o.stalled.Take(blockedStreamBytes) {
+		o.call.evict()
+	}
+	o.charged <- struct{}{}
+}
+
+// shortened cuts an error's message, which may quote the request, to what a frameMeter allows for.
+func shortened(err error) error {
+	s, _ := status.FromError(err)
+	if len(s.Message()) <= maxErrorBytes {
+		return err
+	}
+	short := s.Proto()
+	short.Message = strings.ToValidUTF8(short.Message[:maxErrorBytes], "") + "..."
+	if resume := calls.ResumeOf(err); resume != "" {
+		return &calls.GapError{Status: status.FromProto(short), Resume: resume}
+	}
+	return status.ErrorProto(short)
+}

@@ -105,10 +105,13 @@ func (c codec) marshal(v any) (mem.BufferSlice, error) {
 // the codec only marks the request, and checkDecoded refuses it.
 var undecodedMark = protowire.AppendVarint(protowire.AppendTag(nil, protowire.MaxValidNumber, protowire.VarintType), 1)
 
+// ErrTooManyFields refuses a request for which api.CheckFields fails.
+var ErrTooManyFields = status.Errorf(codes.InvalidArgument, "%v: the limit is %d, and a batch may have %d events",
+	api.ErrTooManyFields, api.MaxRequestFields, api.MaxBatchEvents)
+
 func checkDecoded(request any) error {
 	if bytes.Equal(request.(proto.Message).ProtoReflect().GetUnknown(), undecodedMark) {
-		return status.Errorf(codes.InvalidArgument, "%v: the limit is %d, and a batch may have %d events",
-			api.ErrTooManyFields, api.MaxRequestFields, api.MaxBatchEvents)
+		return ErrTooManyFields
 	}
 	return nil
 }

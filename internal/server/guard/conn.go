@@ -66,8 +66,7 @@ type Conn struct {
 	requests list.List
 }
 
-// ConnUnder returns the Conn that conn leads to through NetConn methods, or nil if there
-// is none, as for the node's own connection in memory.
+// ConnUnder returns the Conn that conn leads to through NetConn methods, or nil if there is none.
 func ConnUnder(conn net.Conn) *Conn {
 	for {
 		switch c := conn.(type) {

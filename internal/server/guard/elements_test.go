@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/server/calls"
 )
 
 func TestAStrangersShortHeadersCountForWhatTheyTakeOnceParsed(t *testing.T) {
@@ -47,7 +48,7 @@ func TestARequestsElementsAreCharged(t *testing.T) {
 		&api.AppendManyRequest{Appends: []*api.AppendRequest{empty, empty, empty, empty, empty, empty}},
 	} {
 		g := New(true, Limits{})
-		if _, err := (&call{pass: g.anyone}).admitRequest(request); err != nil {
+		if _, err := (&call{kind: calls.Of(""), pass: g.anyone}).admitRequest(request); err != nil {
 			t.Fatal(err)
 		}
 		if used := g.anyone.bytes.byUse[Requests].used; used < 128<<10 {

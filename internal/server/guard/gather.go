@@ -2,11 +2,8 @@ package guard
 
 import (
 	"context"
-	"crypto/rand"
 	"sync"
 	"time"
-
-	"google.golang.org/grpc/metadata"
 
 	"github.com/harborline/tideline/internal/access"
 )
@@ -20,8 +17,6 @@ const (
 	// answerWait is how long a call waits for room, and looks for it every answerPoll.
 	answerWait = 10 * time.Second
 	answerPoll = 2 * time.Millisecond
-	// gatheringKey is the metadata in which a translator names the gathering that its call is to use.
-	gatheringKey = "tideline-gathering"
 )
 
 var (
@@ -137,38 +132,12 @@ func (g *gathering) tryReserve(bytes int) bool {
 	return g.resize(0, bytes)
 }
 
-// Gather charges the caller of a gRPC call for the answers that a client gets under the
+// Gather charges the caller of a call for the answers that a client gets under the
 // context that attempt is given, until the call ends. If one is dropped for want of room,
 // Gather waits for room and calls attempt again. Its own errors have gRPC codes.
 func Gather(ctx context.Context, attempt func(context.Context) error) error {
-	c := ctx.Value(callKey{}).(*call)
-	g := c.lent
-	if g == nil {
-		g = c.pass.newGathering(c.evict)
-		context.AfterFunc(ctx, g.hold.Close)
-	}
+	c := callOf(ctx)
+	g := c.pass.newGathering(c.evict)
+	context.AfterFunc(ctx, g.hold.Close)
 	return g.run(ctx, attempt)
-}
-
-// KeepAnswer is for a translator, which still holds an answer after its gRPC call has ended.
-// The answer to the call that it makes with the new context stays charged until release is called.
-func (g *Guard) KeepAnswer(ctx context.Context, pass *Pass) (_ context.Context, release func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	name, lent := rand.Text(), pass.newGathering(cancel)
-	g.lent.Store(name, lent)
-	return metadata.AppendToOutgoingContext(ctx, gatheringKey, name), func() {
-		g.lent.Delete(name)
-		lent.hold.Close()
-		cancel()
-	}
-}
-
-// lentTo returns the gathering that a translator's call names, or nil.
-func (g *Guard) lentTo(header metadata.MD) *gathering {
-	for _, name := range header.Get(gatheringKey) {
-		if lent, ok := g.lent.Load(name); ok {
-			return lent.(*gathering)
-		}
-	}
-	return nil
 }

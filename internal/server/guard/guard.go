@@ -45,8 +45,6 @@ type Guard struct {
 	connections, bytes *pool
 	hits               [uses]atomic.Uint64
 	strangers          *Account
-	// lent has the gatherings of KeepAnswer, by name.
-	lent sync.Map
 	// anyone is the pass of every caller if the guard is open, and nil otherwise.
 	anyone *Pass
 

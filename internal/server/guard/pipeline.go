@@ -69,7 +69,7 @@ func (s pipelineStream) RecvMsg(request any) error {
 	if err := checkDecoded(request); err != nil {
 		return err
 	}
-	return s.call.pass.Allow(request)
+	return s.call.pass.Allow(s.call.kind, request)
 }
 
 // InFlight charges the caller of one gRPC call for the many appends in it. Those can
@@ -78,7 +78,7 @@ type InFlight struct{ hold *Reservation }
 
 // NewInFlight takes the context of the call.
 func NewInFlight(ctx context.Context) InFlight {
-	c := ctx.Value(callKey{}).(*call)
+	c := callOf(ctx)
 	return InFlight{c.pass.newRequestReservation(new(api.AppendRequest), c.evict)}
 }
 

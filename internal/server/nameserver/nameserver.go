@@ -31,6 +31,11 @@ type Config struct {
 	Prefixes []string
 }
 
+// A Registry is the part of the public service that DNS needs.
+type Registry interface {
+	Discover(context.Context, *api.DiscoverRequest) (*api.DiscoverResponse, error)
+}
+
 // A Server answers queries until it is closed.
 type Server struct {
 	servers []*dns.Server
@@ -40,7 +45,7 @@ type Server struct {
 
 // Start begins to answer queries from what registry says, which must bound the look-ups
 // under way. It accepts TCP connections through limit, which must bound their number.
-func Start(c Config, registry api.TidelineClient, limit func(net.Listener) net.Listener) (*Server, error) {
+func Start(c Config, registry Registry, limit func(net.Listener) net.Listener) (*Server, error) {
 	domain := dns.CanonicalName(c.Domain)
 	if _, ok := dns.IsDomainName(domain); !ok || domain == "." {
 		return nil, fmt.Errorf("%q is not a domain: use one like tideline.internal", c.Domain)

@@ -39,7 +39,7 @@ var (
 type zone struct {
 	domain   string
 	prefixes []string
-	registry api.TidelineClient
+	registry Registry
 
 	lookalikes atomic.Pointer[lookalikes]
 	listing    singleflight.Group

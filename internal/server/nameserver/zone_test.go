@@ -11,17 +11,15 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
-	"google.golang.org/grpc"
 
 	"github.com/harborline/tideline/api"
 )
 
 type registry struct {
-	api.TidelineClient
 	services map[string][]*api.Registration
 }
 
-func (r registry) Discover(_ context.Context, request *api.DiscoverRequest, _ ...grpc.CallOption) (*api.DiscoverResponse, error) {
+func (r registry) Discover(_ context.Context, request *api.DiscoverRequest) (*api.DiscoverResponse, error) {
 	if request.GetService() == "app/down" {
 		return nil, errors.New("the shard doesn't answer")
 	}
@@ -202,12 +200,11 @@ func TestAFailureSaysWhatToAskFor(t *testing.T) {
 
 // A countingRegistry has no instances, and counts the listings of a prefix, which fail if it is told to.
 type countingRegistry struct {
-	api.TidelineClient
 	listings int
 	err      error
 }
 
-func (r *countingRegistry) Discover(_ context.Context, request *api.DiscoverRequest, _ ...grpc.CallOption) (*api.DiscoverResponse, error) {
+func (r *countingRegistry) Discover(_ context.Context, request *api.DiscoverRequest) (*api.DiscoverResponse, error) {
 	if request.GetPrefix() == "" {
 		return &api.DiscoverResponse{}, nil
 	}
@@ -264,11 +261,10 @@ func FuzzPackets(f *testing.F) {
 
 // A lateRegistry's first answer has aged on its way, and lists an instance that has gone.
 type lateRegistry struct {
-	api.TidelineClient
 	asked bool
 }
 
-func (r *lateRegistry) Discover(context.Context, *api.DiscoverRequest, ...grpc.CallOption) (*api.DiscoverResponse, error) {
+func (r *lateRegistry) Discover(context.Context, *api.DiscoverRequest) (*api.DiscoverResponse, error) {
 	if r.asked {
 		return &api.DiscoverResponse{}, nil
 	}
@@ -285,11 +281,10 @@ func TestAnAnswerThatAgedOnItsWayIsNotGiven(t *testing.T) {
 
 // A slowRegistry takes a second over its second answer. By then, the service that was empty in its first has an instance.
 type slowRegistry struct {
-	api.TidelineClient
 	asked int
 }
 
-func (r *slowRegistry) Discover(context.Context, *api.DiscoverRequest, ...grpc.CallOption) (*api.DiscoverResponse, error) {
+func (r *slowRegistry) Discover(context.Context, *api.DiscoverRequest) (*api.DiscoverResponse, error) {
 	switch r.asked++; r.asked {
 	case 1:
 		return &api.DiscoverResponse{StalenessMs: 500}, nil

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/server/calls"
 )
 
 // forKnownHosts stops DNS rebinding. A web site can point its own name at 127.0.0.1, and
@@ -47,22 +48,25 @@ func hostName(hostPort string) string {
 }
 
 // forTokens turns a stranger away before its body is read, and charges the request to
-// its token before it is decoded. The service checks the rights.
-func (c Config) forTokens(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+// its token before it is decoded. The call checks the rights.
+func (c Config) forTokens(serve func(http.ResponseWriter, *request) error) http.Handler {
+	admit := func(w http.ResponseWriter, r *http.Request) error {
 		conn := connOf(r)
 		pass, err := c.Guard.Enter(conn.Conn, r.Header.Get("Authorization"))
 		if err != nil {
-			failureOf(err).write(w)
-			return
+			return err
 		}
 		charged, release, err := conn.readRequest(w, r, pass)
 		if err != nil {
-			failureOf(err).write(w)
-			return
+			return err
 		}
 		defer release()
-		next.ServeHTTP(w, charged)
+		return serve(w, charged)
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := admit(w, r); err != nil {
+			failureOf(err).write(w)
+		}
 	})
 }
 
@@ -82,5 +86,5 @@ func (c Config) checkAdmin(r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return pass.Allow(&api.StatusRequest{})
+	return pass.Allow(calls.Of(api.Tideline_Status_FullMethodName), &api.StatusRequest{})
 }

@@ -1,7 +1,6 @@
 package web
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
 
@@ -11,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/server/calls"
 )
 
 // A failure is the body of every error. Its code is the gRPC one, by name, since
@@ -28,11 +28,21 @@ type failure struct {
 
 func failureOf(err error) failure {
 	s := status.Convert(err)
-	return failure{Code: code.Code(s.Code()).String(), Message: s.Message(), httpStatus: runtime.HTTPStatusFromCode(s.Code())}
+	f := failure{Code: code.Code(s.Code()).String(), Message: s.Message(), Resume: calls.ResumeOf(err), httpStatus: runtime.HTTPStatusFromCode(s.Code())}
+	for _, detail := range s.Details() {
+		if conflict, ok := detail.(*api.Conflict); ok {
+			f.Conflict, _ = toJSON.Marshal(conflict) // Without it, the message still has the revision.
+		}
+	}
+	return f
 }
 
-func badRequest(message string) failure {
-	return failureOf(status.Error(codes.InvalidArgument, message))
+// invalid gives err the code INVALID_ARGUMENT, unless it has a code.
+func invalid(err error) error {
+	if _, hasCode := status.FromError(err); hasCode {
+		return err
+	}
+	return status.Error(codes.InvalidArgument, err.Error())
 }
 
 func (f failure) write(w http.ResponseWriter) {
@@ -46,26 +56,4 @@ func writeJSON(w http.ResponseWriter, httpStatus int, body any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(httpStatus)
 	_ = json.NewEncoder(w).Encode(body) // It fails only if the caller has gone.
-}
-
-func onCallError(ctx context.Context, _ *runtime.ServeMux, marshaler runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
-	f := failureOf(err)
-	f.Message = explainBase64(f.Message)
-	for _, detail := range status.Convert(err).Details() {
-		if conflict, ok := detail.(*api.Conflict); ok {
-			f.Conflict, _ = marshaler.Marshal(conflict) // Without it, the message still has the revision.
-		}
-	}
-	md, _ := runtime.ServerMetadataFromContext(ctx)
-	if resume := md.TrailerMD.Get(api.ResumeTrailer); len(resume) > 0 {
-		f.Resume = resume[0]
-	}
-	f.write(w)
-}
-
-// onNoRoute avoids the code NOT_FOUND, which tells a holder that its lease is gone.
-func onNoRoute(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, httpStatus int) {
-	f := failureOf(status.Errorf(codes.Unimplemented, "there is no route %s %s: reads are GET, and writes are POST", r.Method, r.URL.Path))
-	f.httpStatus = httpStatus
-	f.write(w)
 }

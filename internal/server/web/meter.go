@@ -4,20 +4,20 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/socketio"
 )
 
-// This file charges a caller for the memory of its HTTP requests and answers. The gRPC
+// This file charges a caller for the memory of its HTTP requests and answers. The
 // call that a request turns into is charged too, like any other.
 
 const (
@@ -35,17 +35,6 @@ type conn struct {
 	*guard.Conn
 	// arrived stops charging the request that is being read as partial, and returns its size.
 	arrived func() int
-	// pass is that of the request that is being served.
-	pass *guard.Pass
-	// releaseRead, unless it is nil, gives back the room that the request took for its answer.
-	releaseRead func()
-}
-
-func (c *conn) endRead() {
-	if c.releaseRead != nil {
-		c.releaseRead()
-		c.releaseRead = nil
-	}
 }
 
 type connKey struct{}
@@ -75,7 +64,6 @@ func metered(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		defer c.endRead()
 		next.ServeHTTP(meteredWriter{w, c}, r)
 		c.arrived()
 		c.arrived = c.ExpectRequest()
@@ -88,7 +76,6 @@ type meteredWriter struct {
 }
 
 func (w meteredWriter) Write(p []byte) (int, error) {
-	w.conn.endRead()
 	w.conn.AddUnread(copies * len(p))
 	defer w.conn.AddUnread(-copies * len(p))
 	return w.ResponseWriter.Write(p)
@@ -99,7 +86,7 @@ func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // readRequest reads r's body, and charges what decoding and serving it will take until
 // release is called. It returns the request to serve, or an error with a gRPC code.
-func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.Pass) (charged *http.Request, release func(), err error) {
+func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.Pass) (charged *request, release func(), err error) {
 	if r.ContentLength > maxBodyBytes+maxDiscardBytes && r.Header.Get("Expect") != "" {
 		// The caller waits to be asked for the body, so it will hear this.
 		return nil, nil, status.Errorf(codes.InvalidArgument, "reading the request: %v", &http.MaxBytesError{Limit: maxBodyBytes})
@@ -121,47 +108,22 @@ func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.P
 	if r.Method == http.MethodPost && c.Conn != nil && socketio.HungUp(c.Conn) {
 		return nil, nil, status.Error(codes.Canceled, "the caller has closed its connection")
 	}
-	elements := 0
-	if !isRawAppend(r) {
-		elements = bytes.Count(body, []byte(","))
+	charged = &request{Request: r, pass: pass, body: body}
+	if charged.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return nil, nil, invalid(fmt.Errorf("the query is malformed: %w", err))
+	}
+	if !charged.isRawAppend() {
+		charged.elements = bytes.Count(body, []byte(","))
 	}
 	ctx, cancel := context.WithCancel(r.Context())
-	releaseBytes, err := pass.HoldRequest(nil, copies*c.arrived()+elementBytes*elements, cancel)
+	releaseBytes, err := pass.HoldRequest(nil, copies*c.arrived()+elementBytes*charged.elements, cancel)
 	if err != nil {
 		cancel()
 		return nil, nil, err
 	}
-	c.pass = pass
-	charged = r.WithContext(ctx)
-	charged.Body = io.NopCloser(bytes.NewReader(body))
+	charged.ctx = ctx
 	return charged, func() {
 		releaseBytes()
 		cancel()
 	}, nil
-}
-
-// keptAnswers keeps a large answer charged to its caller after the gRPC call has ended,
-// until it has been encoded and is charged as unread.
-type keptAnswers struct {
-	api.TidelineClient
-	guard *guard.Guard
-}
-
-func (k keptAnswers) Read(ctx context.Context, r *api.ReadRequest, options ...grpc.CallOption) (*api.ReadResponse, error) {
-	return k.TidelineClient.Read(k.keep(ctx), r, options...)
-}
-
-func (k keptAnswers) ReadLast(ctx context.Context, r *api.ReadLastRequest, options ...grpc.CallOption) (*api.ReadResponse, error) {
-	return k.TidelineClient.ReadLast(k.keep(ctx), r, options...)
-}
-
-func (k keptAnswers) Discover(ctx context.Context, r *api.DiscoverRequest, options ...grpc.CallOption) (*api.DiscoverResponse, error) {
-	return k.TidelineClient.Discover(k.keep(ctx), r, options...)
-}
-
-func (k keptAnswers) keep(ctx context.Context) context.Context {
-	if c, ok := ctx.Value(connKey{}).(*conn); ok {
-		ctx, c.releaseRead = k.guard.KeepAnswer(ctx, c.pass)
-	}
-	return ctx
 }

@@ -2,24 +2,19 @@ package web
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"mime"
 	"net/http"
 	"strings"
 	"time"
 	"unicode/utf8"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/input"
 )
 
 // Protobuf's JSON has payloads in base64, and many words are valid base64: "paid" is three
@@ -28,61 +23,29 @@ import (
 const appendPath = "/v1/append"
 
 // isRawAppend reports whether r's body is one event, and its query has the other fields.
-func isRawAppend(r *http.Request) bool {
-	return r.Method == http.MethodPost && r.URL.Path == appendPath && r.URL.Query().Has("stream")
+func (r *request) isRawAppend() bool {
+	return r.Method == http.MethodPost && r.URL.Path == appendPath && r.query.Has("stream")
 }
 
-type rawAppendKey struct{}
-
-// withPayloads turns the body of a POST into what the generated routes take.
-func withPayloads(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var err error
-		switch encoding := r.Header.Get("Content-Encoding"); {
-		case r.Method != http.MethodPost:
-		case encoding != "" && encoding != "identity":
-			err = fmt.Errorf("the Content-Encoding %.64q is not supported: send the body as it is", encoding)
-		case isRawAppend(r):
-			var request *api.AppendRequest
-			request, err = readRawAppend(r)
-			r.Header.Del("Content-Type") // The generated route would log one that it can't parse.
-			r = r.WithContext(context.WithValue(r.Context(), rawAppendKey{}, request))
-		case r.URL.Path == appendPath:
-			r.Body, err = textToEvents(input.Decode(r.Body))
-		default:
-			r.Body = io.NopCloser(input.Decode(r.Body))
-		}
-		if err != nil {
-			badRequest(err.Error()).write(w)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
-}
-
-// readRawAppend takes all of r's body, so the generated route finds an empty request.
-func readRawAppend(r *http.Request) (*api.AppendRequest, error) {
-	request := new(api.AppendRequest)
-	if err := fromQuery(r, request); err != nil {
-		return nil, err
+func (r *request) decodeRawAppend(request *api.AppendRequest) error {
+	if err := r.fromQuery(request); err != nil {
+		return err
 	}
-	event, err := io.ReadAll(r.Body)
+	event := r.body
 	mediaType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
 	switch {
-	case err != nil:
-		return nil, err
 	case len(request.Events) > 0:
-		return nil, errors.New("the event goes in the body, not in the query")
+		return errors.New("the event goes in the body, not in the query")
 	case len(event) == 0:
-		return nil, errors.New(`the body is the event, and it is empty: if that is meant, post {"stream": ..., "text": ""} without a query`)
+		return errors.New(`the body is the event, and it is empty: if that is meant, post {"stream": ..., "text": ""} without a query`)
 	case mediaType == "multipart/form-data":
-		return nil, errors.New("the body is the event, so a form would be stored with its boundaries: send the payload alone, as curl --data-binary does")
+		return errors.New("the body is the event, so a form would be stored with its boundaries: send the payload alone, as curl --data-binary does")
 	case mediaType != "application/octet-stream" && isAppendRequest(event):
-		return nil, errors.New(`the body could be the event, or a request with "events": put the stream in it and leave out the query, ` +
+		return errors.New(`the body could be the event, or a request with "events": put the stream in it and leave out the query, ` +
 			"or send Content-Type: application/octet-stream to store it as it is")
 	}
 	request.Events = [][]byte{event}
-	return request, nil
+	return nil
 }
 
 func isAppendRequest(body []byte) bool {
@@ -90,23 +53,9 @@ func isAppendRequest(body []byte) bool {
 	return protojson.Unmarshal(body, request) == nil && len(request.Events) > 0
 }
 
-// rawAppends puts the request that withPayloads has read in place of the generated route's.
-type rawAppends struct{ api.TidelineClient }
-
-func (c rawAppends) Append(ctx context.Context, r *api.AppendRequest, options ...grpc.CallOption) (*api.WriteResponse, error) {
-	if raw, ok := ctx.Value(rawAppendKey{}).(*api.AppendRequest); ok {
-		r = raw
-	}
-	return c.TidelineClient.Append(ctx, r, options...)
-}
-
 // textToEvents rewrites the field "text" of a JSON request as "events". It changes nothing
-// else, so the generated route still finds whatever is wrong with the rest.
-func textToEvents(r io.Reader) (io.ReadCloser, error) {
-	body, err := io.ReadAll(r)
-	if err != nil {
-		return nil, err
-	}
+// else, so the decoder still finds whatever is wrong with the rest.
+func textToEvents(body []byte) ([]byte, error) {
 	if start, end, value := findField(body, "text"); value != nil {
 		if _, _, events := findField(body, "events"); events != nil {
 			return nil, errors.New(`give "text" or "events", not both`)
@@ -117,7 +66,7 @@ func textToEvents(r io.Reader) (io.ReadCloser, error) {
 		}
 		body = fmt.Appendf(nil, `%s"events":%s%s`, body[:start], events, body[end:])
 	}
-	return io.NopCloser(bytes.NewReader(body)), nil
+	return body, nil
 }
 
 // findField returns a JSON object's first value for a key, or nil, and where the two are together.
@@ -173,13 +122,15 @@ func explainBase64(message string) string {
 }
 
 // addTexts gives the events of an answer their text.
-func addTexts(_ context.Context, _ http.ResponseWriter, answer proto.Message) error {
-	if page, ok := answer.(*api.ReadResponse); ok {
-		for _, e := range page.Events {
+func addTexts(answer any) {
+	switch a := answer.(type) {
+	case *api.Event:
+		addText(a)
+	case interface{ GetEvents() []*api.Event }:
+		for _, e := range a.GetEvents() {
 			addText(e)
 		}
 	}
-	return nil
 }
 
 // addText gives an event its time and its payload as text. It leaves out a payload with control

@@ -1,9 +1,7 @@
 package web
 
 import (
-	"bytes"
 	"encoding/json"
-	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -121,10 +119,10 @@ func TestAnswersHaveTextBesideBase64(t *testing.T) {
 	for payload, isText := range map[string]bool{"paid": true, "": true, "é\r\n": true, "\xff": false, "\x00": false} {
 		event := &api.Event{Type: api.Event_APPENDED, Data: []byte(payload)}
 		h := serve(t, nil, func(stream grpc.ServerStream) error {
-			if method, _ := grpc.MethodFromServerStream(stream); strings.HasSuffix(method, "Watch") {
-				return stream.SendMsg(event)
+			if _, isWatch := stream.(scriptedCall).request.(*api.WatchRequest); isWatch {
+				return stream.SendMsg(proto.Clone(event))
 			}
-			return stream.SendMsg(&api.ReadResponse{Events: []*api.Event{event}})
+			return stream.SendMsg(&api.ReadResponse{Events: []*api.Event{proto.CloneOf(event)}})
 		})
 		for route, before := range map[string]string{"read": "[", "read-last": "[", "watch": "data: "} {
 			_, answer := do(h, "GET /v1/"+route+"?stream=s", "")
@@ -161,8 +159,7 @@ func FuzzTextToEvents(f *testing.F) {
 	f.Add("paid", `{"stream": "text", "events": ["text"]}`)
 	f.Add(`"text": "\`, `{"fence": {"text": 1}, "text" : [] }`)
 	f.Fuzz(func(t *testing.T, text, body string) {
-		if rewritten, err := textToEvents(strings.NewReader(body)); err == nil {
-			got, _ := io.ReadAll(rewritten)
+		if got, err := textToEvents([]byte(body)); err == nil {
 			if json.Valid(got) != json.Valid([]byte(body)) || isAppendRequest([]byte(body)) && string(got) != body {
 				t.Fatalf("%q became %q", body, got)
 			}
@@ -171,11 +168,10 @@ func FuzzTextToEvents(f *testing.F) {
 			return
 		}
 		asJSON, _ := json.Marshal(map[string]string{"idempotency_key": text, "stream": text, "text": text})
-		rewritten, err := textToEvents(bytes.NewReader(asJSON))
+		got, err := textToEvents(asJSON)
 		if err != nil {
 			t.Fatal(err)
 		}
-		got, _ := io.ReadAll(rewritten)
 		request := new(api.AppendRequest)
 		want := &api.AppendRequest{IdempotencyKey: text, Stream: text, Events: [][]byte{[]byte(text)}}
 		if err := protojson.Unmarshal(got, request); err != nil || !proto.Equal(request, want) {

@@ -2,6 +2,8 @@ package web
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"maps"
 	"net/http"
 	"regexp"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/server/calls"
 )
 
 // discoveryTimeout is well within Prometheus's default of a minute between refreshes.
@@ -17,41 +20,43 @@ const discoveryTimeout = 10 * time.Second
 
 var notInLabelNames = regexp.MustCompile(`[^a-zA-Z0-9_]`)
 
-// prometheusTargets serves Discover in the form of Prometheus's http_sd_configs.
-//
-// Prometheus keeps its last list after an error, but stops scraping whatever an
-// answer leaves out. So if a shard can't be reached, this fails.
-type prometheusTargets struct{ service api.TidelineClient }
-
 type targetGroup struct {
 	Targets []string          `json:"targets"`
 	Labels  map[string]string `json:"labels"`
 }
 
-func (h prometheusTargets) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+// servePrometheus serves Discover in the form of Prometheus's http_sd_configs.
+//
+// Prometheus keeps its last list after an error, but stops scraping whatever an
+// answer leaves out. So if a shard can't be reached, this fails.
+func (rs *routes) servePrometheus(w http.ResponseWriter, r *request) error {
 	request := new(api.DiscoverRequest)
-	if err := fromQuery(r, request); err != nil {
-		badRequest(err.Error()).write(w)
-		return
+	if err := r.decode(request); err != nil {
+		return invalid(err)
 	}
 	if request.AllowPartial {
-		badRequest("Prometheus can't be told that a list is partial: leave out allow_partial").write(w)
-		return
+		return invalid(errors.New("a list for Prometheus can't say that it is partial: leave out allow_partial"))
 	}
-	ctx, cancel := context.WithTimeout(asCaller(r), discoveryTimeout)
+	ctx, cancel := context.WithTimeout(r.ctx, discoveryTimeout)
 	defer cancel()
-	listing, err := h.service.Discover(ctx, request)
-	if err != nil {
-		failureOf(err).write(w)
-		return
+	var targets json.RawMessage
+	err := r.pass.Call(ctx, rs.service, calls.Of(api.Tideline_Discover_FullMethodName), request, func(answer any) {
+		targets, _ = json.Marshal(targetsOf(answer.(*api.DiscoverResponse))) // Strings always encode.
+	})
+	if err == nil {
+		writeJSON(w, http.StatusOK, targets)
 	}
+	return err
+}
+
+func targetsOf(listing *api.DiscoverResponse) []targetGroup {
 	groups := []targetGroup{}
 	for _, in := range listing.Instances {
 		if in.Endpoint != "" {
 			groups = append(groups, targetGroup{[]string{in.Endpoint}, labelsOf(in)})
 		}
 	}
-	writeJSON(w, http.StatusOK, groups)
+	return groups
 }
 
 func labelsOf(in *api.Registration) map[string]string {

@@ -1,90 +1,53 @@
 package web
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/input"
 )
 
-// queries has the request of each route that takes its fields from the query.
-var queries = map[string]proto.Message{
-	"/v1/read":        new(api.ReadRequest),
-	"/v1/read-last":   new(api.ReadLastRequest),
-	"/v1/watch":       new(api.WatchRequest),
-	"/v1/discover":    new(api.DiscoverRequest),
-	"/v1/prometheus":  new(api.DiscoverRequest),
-	"/v1/load-cursor": new(api.LoadCursorRequest),
-	"/v1/fences":      new(api.ListFencesRequest),
-	"/v1/mark":        new(api.MarkRequest),
-	"/v1/status":      new(api.StatusRequest),
+// fromQuery fills a message from the query.
+func (r *request) fromQuery(message proto.Message) error {
+	if err := checkQuery(r.query, message); err != nil {
+		return err
+	}
+	dropStar(r.query)
+	keepPluses(r.query)
+	return runtime.PopulateQueryParameters(message, r.query, noFilter)
 }
 
-// withStrictQuery refuses a query, or the body of a GET, with anything that its route would ignore.
-// With a misspelt cursor, a watch would otherwise start now, and skip events in silence.
-func withStrictQuery(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := checkQuery(r); err != nil {
-			badRequest(err.Error()).write(w)
-			return
-		}
-		dropStar(r.URL)
-		keepPluses(r.URL)
-		next.ServeHTTP(w, r)
-	})
-}
+var noFilter = utilities.NewDoubleArray(nil)
 
 // dropStar lets a prefix end in a star, as on the command line. It would otherwise match nothing, in silence.
-func dropStar(u *url.URL) {
-	query := u.Query()
+func dropStar(query url.Values) {
 	for _, given := range [][]string{query["prefix"], query["streams"]} {
 		if len(given) != 1 {
 			continue
 		}
 		if prefix, err := input.Prefix(given[0]); err == nil && strings.HasSuffix(given[0], "*") {
 			given[0] = prefix
-			u.RawQuery = query.Encode()
 		}
 	}
 }
 
 // keepPluses lets a mark be pasted into a query unescaped. A space is no part of base64, so it was a plus.
-func keepPluses(u *url.URL) {
-	query := u.Query()
+func keepPluses(query url.Values) {
 	if given := query["mark"]; len(given) == 1 {
 		given[0] = strings.ReplaceAll(given[0], " ", "+")
-		u.RawQuery = query.Encode()
 	}
 }
 
-func checkQuery(r *http.Request) error {
-	query, err := url.ParseQuery(r.URL.RawQuery)
-	if err != nil {
-		return fmt.Errorf("the query is malformed: %w", err)
-	}
-	request := queries[r.URL.Path]
-	if isRawAppend(r) {
-		request = new(api.AppendRequest)
-	}
-	if request == nil && r.Method != http.MethodPost {
-		return nil // It has no route, and is told so.
-	}
-	if request != nil && r.Method != http.MethodPost {
-		body, err := io.ReadAll(r.Body) // It has been read once, within its limit.
-		if body = bytes.TrimSpace(body); err != nil || len(body) > 0 && string(body) != "{}" {
-			return errors.New("this route takes its fields in the query, not in a body")
-		}
-	}
+// checkQuery refuses a query with anything that its route would ignore. With a misspelt cursor, a watch
+// would otherwise start now, and skip events in silence. request is nil if the route takes no query.
+func checkQuery(query url.Values, request proto.Message) error {
 	for key, values := range query {
 		if !utf8.ValidString(key + "=" + strings.Join(values, "&")) {
 			return fmt.Errorf("the query's field %.64q is not UTF-8", key)

@@ -1,73 +1,94 @@
 package web
 
 import (
-	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
-	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/server/calls"
 )
 
-// sendTimeout ends the watch of a caller that has stopped reading. It can resume.
-const sendTimeout = time.Minute
+const (
+	// sendTimeout ends the watch of a caller that has stopped reading. It can resume.
+	sendTimeout = time.Minute
+	// lastSendTimeout takes its place once the call has been ended, as to make room for another.
+	lastSendTimeout = time.Second
+)
 
-// watches serves Watch as server-sent events. Each event's id is its cursor, which
-// a browser sends back as Last-Event-ID when it reconnects: it resumes exactly,
+// serveEvents serves a call with many answers as server-sent events. Each event's id is its
+// cursor, which a browser sends back as Last-Event-ID when it reconnects: it resumes exactly,
 // with no code of its own.
-type watches struct{ service api.TidelineClient }
-
-func (h watches) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	request := new(api.WatchRequest)
-	if err := fromQuery(r, request); err != nil {
-		badRequest(err.Error()).write(w)
-		return
+func (rs *routes) serveEvents(w http.ResponseWriter, r *request, kind *calls.Call) error {
+	message := kind.NewRequest()
+	if err := r.decode(message); err != nil {
+		return invalid(err)
 	}
 	// A browser reconnects to the same URL, so the header is the newer of the two.
-	request.After = cmp.Or(r.Header.Get("Last-Event-ID"), request.After)
-
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // The first event may be long in coming.
-
-	// The headers wait for the first event, so that a bad request gets its own status.
-	var event *api.Event
-	stream, err := h.service.Watch(asCaller(r), request)
-	if err == nil {
-		event, err = stream.Recv()
+	m := message.ProtoReflect()
+	if after, last := m.Descriptor().Fields().ByName("after"), r.Header.Get("Last-Event-ID"); after != nil && last != "" {
+		m.Set(after, protoreflect.ValueOfString(last))
 	}
+
+	events := &eventStream{w: w, control: http.NewResponseController(w)}
+	_ = events.control.SetWriteDeadline(time.Time{}) // The first event may be long in coming.
+	err := r.pass.Stream(r.ctx, rs.service, kind, message, events.send)
+	if !events.begun {
+		return err // The headers have waited for the first event, so a bad request gets its own status.
+	}
+	events.interrupting.Wait()
+	_ = events.control.SetWriteDeadline(time.Now().Add(sendTimeout))
 	if err != nil {
-		failureOf(err).write(w)
-		return
+		data, _ := json.Marshal(failureOf(err)) // Strings always encode.
+		fmt.Fprintf(w, "event: failure\ndata: %s\n\n", data)
 	}
-	w.Header().Set("Content-Type", "text/event-stream")
-	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set("X-Accel-Buffering", "no") // Or nginx would hold events back.
-	for ; err == nil; event, err = stream.Recv() {
-		addText(event)
-		data, err := toJSON.Marshal(event)
-		if err != nil || send(w, "id: %s\ndata: %s\n\n", event.Cursor, data) != nil {
-			return
-		}
-	}
-	data, _ := json.Marshal(failureOf(err)) // Strings always encode.
-	_ = send(w, "event: failure\ndata: %s\n\n", data)
+	return nil
 }
 
-func send(w http.ResponseWriter, format string, args ...any) error {
-	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(sendTimeout))
-	defer control.SetWriteDeadline(time.Time{})
-	if _, err := fmt.Fprintf(w, format, args...); err != nil {
+// An eventStream is the answer to one request.
+type eventStream struct {
+	w       http.ResponseWriter
+	control *http.ResponseController
+	begun   bool
+	// interrupting is done once the call has ended, and a send under way has been given lastSendTimeout.
+	interrupting sync.WaitGroup
+}
+
+func (s *eventStream) begin(ctx context.Context) {
+	s.begun = true
+	s.w.Header().Set("Content-Type", "text/event-stream")
+	s.w.Header().Set("Cache-Control", "no-store")
+	s.w.Header().Set("X-Accel-Buffering", "no") // Or nginx would hold events back.
+	s.interrupting.Add(1)
+	context.AfterFunc(ctx, func() {
+		defer s.interrupting.Done()
+		_ = s.control.SetWriteDeadline(time.Now().Add(lastSendTimeout))
+	})
+}
+
+func (s *eventStream) send(ctx context.Context, answer any) error {
+	data, err := encode(answer)
+	if err != nil {
 		return err
 	}
-	return control.Flush()
-}
-
-// fromQuery fills a request from the URL, as the generated routes do.
-func fromQuery(r *http.Request, request proto.Message) error {
-	return runtime.PopulateQueryParameters(request, r.URL.Query(), utilities.NewDoubleArray(nil))
+	if !s.begun {
+		s.begin(ctx)
+	}
+	_ = s.control.SetWriteDeadline(time.Now().Add(sendTimeout))
+	if ctx.Err() != nil { // The line above may have undone the interruption.
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	id := ""
+	if placed, ok := answer.(interface{ GetCursor() string }); ok {
+		id = "id: " + placed.GetCursor() + "\n"
+	}
+	if _, err := fmt.Fprintf(s.w, "%sdata: %s\n\n", id, data); err != nil {
+		return err
+	}
+	return s.control.Flush()
 }

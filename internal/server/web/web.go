@@ -2,10 +2,8 @@
 // watches as server-sent events, service discovery for Prometheus, the status page,
 // metrics and health checks.
 //
-// It knows the cluster only as a gRPC client of the node's own public service, and
-// passes each request's Authorization header on as metadata. So it can do nothing
-// that a gRPC caller couldn't, and rights need checking in one place only.
-// The JSON routes are generated from api/tideline.proto and api/http.yaml.
+// It only translates. The routes are those of package calls, and each request goes through the
+// guard to the public service as a gRPC call does, so it can do nothing that a gRPC caller couldn't.
 package web
 
 import (
@@ -18,14 +16,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/server/guard"
-	routes "github.com/harborline/tideline/internal/server/web/api"
 )
 
 const (
@@ -49,8 +44,8 @@ var toJSON = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: tr
 // Config is what the handler serves.
 type Config struct {
 	// Service is the node's public service.
-	Service api.TidelineClient
-	// Guard checks the requests that never get to Service.
+	Service api.TidelineServer
+	// Guard checks and charges every request.
 	Guard *guard.Guard
 	// Status asks this node how it is, for the health checks.
 	Status  func(context.Context) (*api.NodeStatus, error)
@@ -64,11 +59,8 @@ type Config struct {
 
 // Handler returns the handler of every route.
 func Handler(c Config) http.Handler {
-	c.Service = keptAnswers{c.Service, c.Guard}
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", c.forTokens(withStrictQuery(withPayloads(withKeyHeader(jsonRoutes(rawAppends{keyedWrites{c.Service}}))))))
-	mux.Handle("GET /v1/watch", c.forTokens(withStrictQuery(watches{c.Service})))
-	mux.Handle("GET /v1/prometheus", c.forTokens(withStrictQuery(prometheusTargets{c.Service})))
+	mux.Handle("/v1/", c.forTokens(newRoutes(c.Service).serve))
 	mux.Handle("GET /metrics", c.forAdmins(c.Metrics.ServeHTTP))
 	mux.HandleFunc("GET /healthz", c.healthz)
 	mux.HandleFunc("GET /readyz", c.readyz)
@@ -83,39 +75,6 @@ func Handler(c Config) http.Handler {
 	}
 	// Otherwise any site that a developer visits could post to their local cluster.
 	return metered(c.forKnownHosts(http.NewCrossOriginProtection().Handler(mux)))
-}
-
-func jsonRoutes(service api.TidelineClient) http.Handler {
-	mux := runtime.NewServeMux(
-		// Unknown fields are refused: a misspelt condition must not be ignored.
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{MarshalOptions: toJSON}),
-		runtime.WithForwardResponseOption(addTexts),
-		runtime.WithErrorHandler(onCallError),
-		runtime.WithRoutingErrorHandler(onNoRoute),
-		// The Authorization header is passed on regardless. Cookies might not fit in gRPC's metadata.
-		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
-		runtime.WithOutgoingHeaderMatcher(func(string) (string, bool) { return "", false }),
-		runtime.WithDisablePathLengthFallback(),
-	)
-	_ = routes.RegisterTidelineHandlerClient(context.Background(), mux, service) // It never fails.
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Grpc-Timeout") != "" { // Without it a call has less time anyway.
-			ctx, cancel := context.WithTimeout(r.Context(), longestCall)
-			defer cancel()
-			r = r.WithContext(ctx)
-		}
-		mux.ServeHTTP(w, r)
-	})
-}
-
-// asCaller returns the context for a gRPC call that is made on a request's behalf.
-// The generated routes do the same by themselves.
-func asCaller(r *http.Request) context.Context {
-	ctx := r.Context()
-	for _, credential := range r.Header.Values("Authorization") {
-		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", credential)
-	}
-	return ctx
 }
 
 func page() http.Handler {

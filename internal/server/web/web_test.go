@@ -4,39 +4,73 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/server/calls"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
-// serve returns the handler in front of a service that answers every call with handle.
+// A scripted service has a function answer its calls.
+type scripted struct {
+	api.UnimplementedTidelineServer
+	handle func(grpc.ServerStream) error
+}
+
+type scriptedCall struct {
+	grpc.ServerStream
+	request proto.Message
+	send    func(any) error
+}
+
+func (c scriptedCall) SendMsg(answer any) error { return c.send(answer) }
+
+func (c scriptedCall) RecvMsg(request any) error {
+	proto.Merge(request.(proto.Message), c.request)
+	return nil
+}
+
+func script[Answer any](s scripted, request proto.Message) (*Answer, error) {
+	answer := new(Answer)
+	err := s.handle(scriptedCall{request: request, send: func(a any) error { answer = a.(*Answer); return nil }})
+	return answer, err
+}
+
+func (s scripted) Append(_ context.Context, r *api.AppendRequest) (*api.WriteResponse, error) {
+	return script[api.WriteResponse](s, r)
+}
+
+func (s scripted) Read(_ context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
+	return script[api.ReadResponse](s, r)
+}
+
+func (s scripted) ReadLast(_ context.Context, r *api.ReadLastRequest) (*api.ReadResponse, error) {
+	return script[api.ReadResponse](s, r)
+}
+
+func (s scripted) Discover(_ context.Context, r *api.DiscoverRequest) (*api.DiscoverResponse, error) {
+	return script[api.DiscoverResponse](s, r)
+}
+
+func (s scripted) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) error {
+	return s.handle(scriptedCall{request: r, send: func(e any) error { return stream.Send(e.(*api.Event)) }})
+}
+
+// serve returns the handler in front of a service that answers calls with handle.
 func serve(t *testing.T, node *api.NodeStatus, handle func(grpc.ServerStream) error) http.Handler {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return handle(stream) }))
-	go server.Serve(listener)
-	t.Cleanup(server.Stop)
-	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { conn.Close() })
 	return Handler(Config{
-		Service: api.NewTidelineClient(conn), Guard: guard.New(true, guard.Limits{Bytes: 512 << 20}), Metrics: http.NotFoundHandler(),
+		Service: scripted{handle: handle}, Guard: guard.New(true, guard.Limits{Bytes: 512 << 20}), Metrics: http.NotFoundHandler(),
 		Status: func(context.Context) (*api.NodeStatus, error) {
 			if node == nil {
 				return nil, errors.New("stuck")
@@ -58,36 +92,53 @@ func do(h http.Handler, route, body string, headers ...string) (int, string) {
 	return response.Code, string(text)
 }
 
-func TestEveryRoutePassesTheCredentialOn(t *testing.T) {
-	h := serve(t, nil, func(stream grpc.ServerStream) error {
-		method, _ := grpc.MethodFromServerStream(stream)
-		return status.Errorf(codes.Unauthenticated, "%s %v", method, metadata.ValueFromIncomingContext(stream.Context(), "authorization"))
-	})
-	reached := map[string]bool{}
-	for route, method := range map[string]string{
+func TestEveryRouteChecksTheCredential(t *testing.T) {
+	gate := guard.New(false, guard.Limits{})
+	gate.Update(1, access.Tokens{})
+	h := Handler(Config{Service: api.UnimplementedTidelineServer{}, Guard: gate, Metrics: http.NotFoundHandler()})
+	admin, powerless := gate.Issue(access.All()), gate.Issue(access.Rights{})
+	// These are spelt out, so that the table can't rename one.
+	methods := map[string]string{
 		"POST /v1/append": "Append", "GET /v1/read": "Read", "GET /v1/read-last": "ReadLast", "GET /v1/watch": "Watch",
 		"POST /v1/register": "Register", "POST /v1/renew": "Renew", "POST /v1/renew-many": "RenewMany", "POST /v1/update": "Update",
 		"POST /v1/deregister": "Deregister", "GET /v1/discover": "Discover", "GET /v1/prometheus": "Discover",
 		"POST /v1/save-cursor": "SaveCursor", "GET /v1/load-cursor": "LoadCursor", "GET /v1/status": "Status",
 		"POST /v1/raise-fence": "RaiseFence", "POST /v1/remove-fence": "RemoveFence", "GET /v1/fences": "ListFences", "GET /v1/mark": "Mark",
-	} {
+	}
+	for _, kind := range calls.All {
+		if kind.Route != "" && methods[kind.Route] == "" {
+			methods[kind.Route] = path.Base(kind.Method)
+		}
+	}
+	reached := map[string]bool{}
+	for route, method := range methods {
 		reached[method] = true
-		code, body := do(h, route, "", "Authorization", "Bearer secret")
-		if code != http.StatusUnauthorized || !strings.Contains(body, "UNAUTHENTICATED") || !strings.Contains(body, "/"+method+" [Bearer secret]") {
-			t.Errorf("%s answered %d %s", route, code, body)
+		wants := map[string]string{"": "UNAUTHENTICATED", "wrong": "UNAUTHENTICATED", powerless: "PERMISSION_DENIED", admin: "method " + method + " not"}
+		if method == "Mark" {
+			wants[powerless] = wants[admin]
+		}
+		for token, want := range wants {
+			code, body := do(h, route, map[string]string{"RenewMany": `{"leases": [{}]}`}[method], "Authorization", "Bearer "+token)
+			if !strings.Contains(body, want) || (code == http.StatusUnauthorized) != (want == "UNAUTHENTICATED") {
+				t.Errorf("%s answered %d %s, want %q", route, code, body, want)
+			}
 		}
 	}
 	for _, method := range api.Tideline_ServiceDesc.Methods {
 		if !reached[method.MethodName] {
-			t.Errorf("%s has no route here: add it to api/http.yaml", method.MethodName)
+			t.Errorf("%s has no route: add it to calls/table.go", method.MethodName)
+		}
+	}
+	for _, stream := range api.Tideline_ServiceDesc.Streams {
+		if calls.Of("/"+api.Tideline_ServiceDesc.ServiceName+"/"+stream.StreamName).Method == "" {
+			t.Errorf("%s has no row: add it to calls/table.go", stream.StreamName)
 		}
 	}
 }
 
 func TestFailures(t *testing.T) {
-	h := serve(t, nil, func(stream grpc.ServerStream) error {
-		stream.SetTrailer(metadata.Pairs(api.ResumeTrailer, "later"))
-		return status.Error(codes.OutOfRange, "trimmed")
+	h := serve(t, nil, func(grpc.ServerStream) error {
+		return &calls.GapError{Status: status.New(codes.OutOfRange, "trimmed"), Resume: "later"}
 	})
 	for _, c := range []struct {
 		route, body string
