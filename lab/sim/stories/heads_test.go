@@ -62,19 +62,24 @@ func TestAHeadWhoseEventWasDroppedIsForgotten(t *testing.T) {
 
 func TestAFollowerThatSkipsToACheckpointForgetsItsHeads(t *testing.T) {
 	s := begin(t, sim.Config{Shards: 1, Tuning: node.Tuning{PageRecords: 2}})
-	first, epoch := s.Writer(0), s.Epoch(0)
-	s.expectCode(s.appendIf(first, 0), api.Code_OK)
-	cut := s.Drop(func(m sim.Message) bool { return m.To == first || m.From == first })
-	s.untilClosed(epoch)
+	writer, follower, _ := s.cast()
+	s.expectCode(s.appendIf(writer, 0), api.Code_OK)
+	s.Run(time.Second)
+	cut := s.Drop(func(m sim.Message) bool { return m.To == follower || m.From == follower })
 	s.saveMany(10)
-	epoch = s.Epoch(0)
+	epoch := s.Epoch(0)
 	s.Seal(0)
 	s.untilClosed(epoch)
-	// Once the map has forgotten those epochs, only a checkpoint can bring a replica up to date.
+	// Once the map has forgotten that epoch, only a checkpoint can bring a replica up to date.
 	s.Run(5 * time.Minute)
 	cut.Discard()
-	s.writeAt(first)
+	s.Settle()
 	s.expectReached(coverage.CheckpointFetched)
-	s.expectCode(s.appendIf(first, 1), api.Code_CONFLICT)
-	s.expectCode(s.appendIf(first, 11), api.Code_OK)
+
+	epoch = s.Epoch(0)
+	s.Writer(0).Crash()
+	s.untilClosed(epoch)
+	s.Run(time.Second)
+	s.expectCode(s.appendIf(s.Writer(0), 1), api.Code_CONFLICT)
+	s.expectCode(s.appendIf(s.Writer(0), 11), api.Code_OK)
 }
