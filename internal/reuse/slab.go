@@ -10,8 +10,11 @@ const SlabBytes = 16 << 10
 // the other pieces point to: whoever holds one for long must copy it. The zero Slab is ready.
 type Slab[T any] struct{ free []T }
 
-// Take returns n zero values, with no capacity beyond them.
+// Take returns n zero values, with no capacity beyond them. A nil Slab allocates them by themselves.
 func (s *Slab[T]) Take(n int) []T {
+	if s == nil {
+		return make([]T, n)
+	}
 	if n > len(s.free) {
 		perSlab := SlabBytes / int(unsafe.Sizeof(s.free[0]))
 		if n > perSlab/4 {

@@ -220,6 +220,9 @@ func (l *eventLoop) handle(in *input) {
 	switch {
 	case in.envelope != nil:
 		l.node.Receive(in.envelope)
+		in.envelope.Recycle()
+	case in.pooled != nil:
+		in.session.opened().HandleAppend(in.pooled)
 	case in.session != nil:
 		in.session.handle(in.request)
 	default:

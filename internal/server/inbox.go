@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server/guard"
@@ -85,7 +86,9 @@ type input struct {
 	envelope *peer.Envelope
 	session  *session
 	request  *api.Request
-	class    class
+	// pooled is what request is part of, or nil.
+	pooled *flat.Append
+	class  class
 	// payer is whose share of the queue it takes. A peer's is access.NoTenant.
 	payer  access.Tenant
 	weight int

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/frame"
+	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/server/guard"
@@ -75,8 +76,8 @@ func (s *session) Frame(payload []byte) error {
 		s.receiving = false
 		s.partial.Resize(0)
 	}
-	r := new(api.Request)
-	if err := s.decode(payload, r); err != nil {
+	r, pooled, err := s.decode(payload)
+	if err != nil {
 		id := api.RequestID(payload)
 		if id == 0 || !errors.Is(err, api.ErrTooManyFields) {
 			return err
@@ -91,7 +92,7 @@ func (s *session) Frame(payload []byte) error {
 		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
 	default:
 		waiting := &s.loop.arrivals[s.Set()]
-		waiting.list = append(waiting.list, arrival{input{session: s, request: r, payer: payerOf(s.pass)}, classOf(r), weightOf(r, len(payload))})
+		waiting.list = append(waiting.list, arrival{input{session: s, request: r, pooled: pooled, payer: payerOf(s.pass)}, classOf(r), weightOf(r, len(payload))})
 	}
 	return nil
 }
@@ -123,17 +124,21 @@ func (l *eventLoop) offerArrivals(set int) {
 
 // decode counts a large request's fields first. It may run on the thread that
 // also reads peers, so one slow frame could make them seem dead.
-func (s *session) decode(payload []byte, r *api.Request) error {
+func (s *session) decode(payload []byte) (*api.Request, *flat.Append, error) {
+	if pooled := flat.DecodeAppend(payload); pooled != nil {
+		return &pooled.Request, pooled, nil
+	}
+	r := new(api.Request)
 	if len(payload) > api.MaxRequestFields {
 		limit := api.MaxRequestFields
 		if s.pass.RunsCluster() {
 			limit = maxAdminFields
 		}
 		if err := api.CheckFields(payload, r, limit); err != nil {
-			return err
+			return nil, nil, err
 		}
 	}
-	return r.UnmarshalVT(payload)
+	return r, nil, r.UnmarshalVT(payload)
 }
 
 // weightOf returns what a request of size bytes counts for in the inbox.
@@ -197,6 +202,13 @@ func (s *session) Closed(error) {
 func (s *session) Send(r *api.Response) {
 	if !s.pass.Revoked() { // The connection is closed a moment later.
 		s.Conn.Send((*response)(r), r.SizeVT())
+	}
+}
+
+// SendFlat implements flat.Conn.
+func (s *session) SendFlat(a flat.Answer, bytes int) {
+	if !s.pass.Revoked() {
+		s.Conn.Send(a, bytes)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/frame"
+	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/server/storage"
@@ -48,7 +49,7 @@ type server struct {
 	// fromClients and fromPeers have the frames that the next round reads. senders has the connection of each of the former.
 	fromClients, fromPeers []byte
 	senders                []*conn
-	requests               []*api.Request
+	requests               []request
 	envelopes              []*peer.Envelope
 	parcels                []parcel
 	answers                []answer
@@ -58,6 +59,12 @@ type server struct {
 	posted     chan func()
 	syncs      int
 	background sync.WaitGroup
+}
+
+// A request has one of its fields.
+type request struct {
+	pooled *flat.Append
+	other  *api.Request
 }
 
 type parcel struct {
@@ -200,8 +207,11 @@ func (s *server) eachFrame(buffer *[]byte, take func(i int, payload []byte)) {
 
 func (s *server) decodeRequests() {
 	s.eachFrame(&s.fromClients, func(_ int, payload []byte) {
-		r := new(api.Request)
-		s.cluster.check(r.UnmarshalVT(payload))
+		r := request{pooled: flat.DecodeAppend(payload)}
+		if r.pooled == nil {
+			r.other = new(api.Request)
+			s.cluster.check(r.other.UnmarshalVT(payload))
+		}
 		s.requests = append(s.requests, r)
 	})
 }
@@ -220,7 +230,11 @@ func (s *server) turn() {
 		e.Recycle()
 	}
 	for i, r := range s.requests {
-		s.senders[i].session.Handle(r)
+		if session := s.senders[i].session; r.pooled != nil {
+			session.HandleAppend(r.pooled)
+		} else {
+			session.Handle(r.other)
+		}
 	}
 	empty(&s.envelopes)
 	empty(&s.requests)
@@ -272,6 +286,10 @@ func (r *response) Encode(dst []byte) []byte { return frame.Marshal(dst, (*api.R
 func (c *conn) Send(r *api.Response) {
 	_ = r.SizeVT() // A real connection is charged this.
 	c.server.answers = append(c.server.answers, answer{c, (*response)(r)})
+}
+
+func (c *conn) SendFlat(a flat.Answer, _ int) {
+	c.server.answers = append(c.server.answers, answer{c, a})
 }
 
 func (*conn) Backlogged() bool { return false }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/frame"
+	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim/check"
 )
@@ -66,9 +68,33 @@ func (l *link) request(r *api.Request) {
 				l.exchanges[r.Id] = x
 				c.checker.Arrived(r)
 			}
-			l.session.Handle(r)
+			l.handle(r)
 		})
 	})
+}
+
+// handle gives an append to the node as a server does, in memory that the next may overwrite.
+func (l *link) handle(r *api.Request) {
+	if r.Write != nil {
+		if pooled := flat.DecodeAppend(frame.Marshal(nil, r)); pooled != nil {
+			l.session.HandleAppend(pooled)
+			return
+		}
+	}
+	l.session.Handle(r)
+}
+
+// SendFlat implements flat.Conn.
+func (l *link) SendFlat(a flat.Answer, _ int) {
+	if l.local {
+		l.Send(a.Response())
+		return
+	}
+	r := new(api.Response)
+	if err := r.UnmarshalVTUnsafe(a.Encode(nil)); err != nil {
+		panic(err)
+	}
+	l.Send(r)
 }
 
 // Send implements node.Conn.

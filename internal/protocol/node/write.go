@@ -140,10 +140,13 @@ func (s *shard) appendEvents(next record.Parts, w write, answer dedup.Reply) {
 	parts.Fields = fields
 	for i, event := range w.Events {
 		parts.Data, parts.More = event, i < len(w.Events)-1
-		records = append(records, parts.Encode())
+		records = append(records, parts.EncodeIn(s.Slab()))
 		parts = record.Parts{Kind: record.Event, Name: next.Name, Fields: fields[len(next.Fields):]}
 	}
 	s.Append(records, &answer)
+	if s.unnumbered == w.request {
+		s.unnumbered = nil
+	}
 	s.node.served.events += uint64(len(records))
 	if h := s.heads[next.Name]; h != nil {
 		h.next = s.Next()
@@ -170,15 +173,6 @@ func (s *shard) answerer(w write) dedup.Reply {
 	return dedup.Call(answer)
 }
 
-// plainWrites answers those of a session's writes whose answer depends on nothing but their outcome.
-type plainWrites struct{ session *Session }
-
-// Answer implements dedup.Caller.
-func (p plainWrites) Answer(r dedup.Reply, o dedup.Outcome) {
-	s := p.session.node.shards[r.Shard]
-	p.session.Send(s.answer(r.Request, o.AfterLosses(s.Info(), int(r.Events))))
-}
-
 // explainer returns what adds the present value to a write's refusal, or nil.
 func (s *shard) explainer(w write) func(*api.Response) {
 	var explanations []machine.Explanation
@@ -203,18 +197,20 @@ var stateFullReason = fmt.Sprintf("a shard holds %d MiB of them, and a token no 
 	" deregister instances, or delete cursors by saving an empty one", api.MaxShardStateBytes>>20)
 
 func (s *shard) answer(id uint64, o dedup.Outcome) *api.Response {
-	answer := &api.Response{Id: id, Next: uint64(s.Applied())}
-	switch o.Status {
-	case dedup.Committed:
-		segment := s.History.Segment(o.Epoch)
-		answer.Code, answer.Offset, answer.Epoch = api.Code(o.Refusal), uint64(o.Offset), uint64(o.Epoch)
-		answer.Writer, answer.WriterBoot = segment.WriterAddr, uint64(segment.Writer().Boot)
+	if o.Status == dedup.Committed {
+		position := s.position(id, o)
+		answer := position.Response()
+		answer.Code = api.Code(o.Refusal)
 		switch answer.Code {
 		case api.Code_STATE_FULL:
 			answer.Message = stateFullReason
 		case api.Code_KEYS_FULL:
 			answer.Message = keysFullReason
 		}
+		return answer
+	}
+	answer := &api.Response{Id: id, Next: uint64(s.Applied())}
+	switch o.Status {
 	case dedup.OutOfTurn:
 		answer.Code = api.Code_RETRY
 	case dedup.Forgotten:

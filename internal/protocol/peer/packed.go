@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"time"
-	"unique"
 
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/pages"
@@ -91,8 +90,8 @@ func (m ReadIndex) pack(b []byte) []byte {
 // unpack returns what follows the packed messages. Neither points into b: the records all point into one copy of it.
 func (e *Envelope) unpack(b []byte) (rest []byte, err error) {
 	u := unpackers.Get()
-	*u = unpacker{rest: b}
-	e.From = Sender{Cluster: u.number(), History: u.number(), Node: shardmap.NodeID(u.number()), Boot: shardmap.Boot(u.number()), Addr: unique.Make(string(u.borrow())).Value()}
+	u.rest, u.err, u.owned = b, nil, false
+	e.From = Sender{Cluster: u.number(), History: u.number(), Node: shardmap.NodeID(u.number()), Boot: shardmap.Boot(u.number()), Addr: u.addr()}
 	for range u.count() {
 		e.unpackReplicate(u)
 	}
@@ -172,6 +171,9 @@ type unpacker struct {
 	err  error
 	// owned is set once rest is a copy, which messages may point into.
 	owned bool
+	// addrs has the last few senders' addresses, of which oldest is replaced next.
+	addrs  [16]string
+	oldest int
 }
 
 var unpackers reuse.Pool[unpacker]
@@ -194,6 +196,18 @@ func (u *unpacker) count() int {
 		return 0
 	}
 	return int(n)
+}
+
+func (u *unpacker) addr() string {
+	addr := u.borrow()
+	for i := range u.addrs {
+		if u.addrs[i] == string(addr) {
+			return u.addrs[i]
+		}
+	}
+	known := string(addr)
+	u.addrs[u.oldest], u.oldest = known, (u.oldest+1)%len(u.addrs)
+	return known
 }
 
 func (u *unpacker) own() {

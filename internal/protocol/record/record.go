@@ -19,6 +19,7 @@ import (
 	"errors"
 
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/reuse"
 )
 
 // ShardID names one of the cluster's ordered logs.
@@ -121,7 +122,10 @@ func New(kind Kind, name string, origin Origin, more bool, data []byte) Record {
 }
 
 // Encode returns the record, in one allocation.
-func (p Parts) Encode() Record {
+func (p Parts) Encode() Record { return p.EncodeIn(nil) }
+
+// EncodeIn returns the record, in memory from a slab.
+func (p *Parts) EncodeIn(slab *reuse.Slab[byte]) Record {
 	var forExtension [1 + binary.MaxVarintLen64]byte
 	head, extension := byte(p.Kind), forExtension[:0]
 	if len(p.Fields) > 0 || p.Kind >= extended {
@@ -147,7 +151,7 @@ func (p Parts) Encode() Record {
 			from = binary.AppendUvarint(from, uint64(origin.Tenant))
 		}
 	}
-	r := make(Record, 0, 2+len(p.Name)+len(extension)+len(p.Fields)+len(from)+len(p.Data))
+	r := slab.Take(2 + len(p.Name) + len(extension) + len(p.Fields) + len(from) + len(p.Data))[:0]
 	r = append(append(r, head, byte(len(p.Name))), p.Name...)
 	if len(extension) > 0 {
 		r = append(append(r, extension...), p.Fields...)

@@ -117,6 +117,8 @@ type Log struct {
 	stored reuse.Queue[storedTail]
 	// onSync is finishSync, bound once.
 	onSync func()
+	// events is where writers encode them. See window for how long one may stay there.
+	events reuse.Slab[byte]
 	// scratch is the memory for a list of records that is given to the disk or an envelope, which copy it.
 	scratch []record.Record
 

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/flat"
 )
 
 // A Bundle is one subscription to several shards, as api.Subscribe's parts describe it. Each
@@ -93,6 +94,13 @@ func (p *Part) Send(r *api.Response) {
 		p.Cancel()
 	}
 	p.Conn.Send(r)
+}
+
+func (p *Part) deliver(d *flat.Delivery, bytes int) {
+	if !p.Ended() {
+		d.Part, p.told = p.number, d.Next
+		sendFlat(p.Conn, d, bytes)
+	}
 }
 
 // Ended reports whether the part has ended, perhaps before it started.

@@ -24,6 +24,7 @@ func (w *Watches) schedule(s *Subscription) {
 
 // Sweep queues the stalled subscriptions again, and drops the pages that nobody wants.
 func (w *Watches) Sweep() {
+	w.Slabs.ReleaseRecords()
 	w.queue, w.stalled = append(w.queue, w.stalled...), nil
 	if !w.served {
 		w.recent = nil

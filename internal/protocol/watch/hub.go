@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -58,14 +59,15 @@ func (h *Hub) Publish(e record.Entry) {
 	x := h.live
 	x.next = e.Offset + 1
 	h.touched.note(e)
-	var entry *api.Entry
+	var entry published
 	offer := func(matching []*audience) {
 		for _, a := range slices.Backward(matching) { // The one that is visited may be dropped.
 			if a.filter.Machine != "" && !e.Record.IsCommandOf(a.filter.Machine) {
 				continue
 			}
-			if entry == nil {
-				entry = describe(new(api.Entry), e, string(e.Record.Name()))
+			if entry.Entry == nil {
+				entry.Entry = h.watches.Slabs.Entries.New(flat.Entry{Entry: e})
+				entry.cost, entry.headerBytes = entry.Cost()
 			}
 			h.offer(a, entry)
 		}
@@ -95,26 +97,21 @@ func (h *Hub) Publish(e record.Entry) {
 	}
 }
 
-func (h *Hub) offer(a *audience, e *api.Entry) {
+// A published record is one that is being offered to subscriptions.
+type published struct {
+	*flat.Entry
+	cost, headerBytes int
+}
+
+func (h *Hub) offer(a *audience, e published) {
 	for sub := range a.each {
 		if a.payer.exhausted(h.watches.turn) {
-			a.drop(record.Offset(e.Offset))
+			a.drop(e.Offset)
 			h.watches.addChore(&a.list, (*Subscription).fallBehindIfStranded)
 			return
 		}
 		sub.offer(e)
 	}
-}
-
-// describe fills in an event or a registry change as clients see it.
-func describe(out *api.Entry, e record.Entry, name string) *api.Entry {
-	out.Kind, out.Name, out.Data = api.Entry_Kind(e.Record.Kind()), name, e.Record.Data()
-	if fields := e.Record.Fields(); len(fields) > 0 {
-		out.TimeMs = fields.Time()
-		out.Headers, _ = fields.Get(record.TagHeaders)
-	}
-	out.Epoch, out.Offset = uint64(e.Epoch), uint64(e.Offset)
-	return out
 }
 
 // Entries returns a page as clients see it, without the log's bookkeeping.
@@ -131,7 +128,7 @@ func entriesFor(f record.Filter, page record.Page) []*api.Entry {
 				name = string(e.Record.Name())
 			}
 			if kind := e.Record.Kind(); kind == record.Event || kind.IsChange() || f.Machine != "" {
-				entries = append(entries, describe(&out[i], e, name))
+				entries = append(entries, flat.Describe(&out[i], e, name))
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -47,7 +48,10 @@ type Subscription struct {
 	// often its connection has been backlogged since.
 	lastPage, passedOver int
 	// batch is what it has been offered since the last flush.
-	batch []*api.Entry
+	// It begins in fewEntries, and batchBytes is about its size.
+	batch      []*flat.Entry
+	fewEntries [4]*flat.Entry
+	batchBytes int
 	// offered is set while it is in Watches.offered, and sentAt is when its last batch left there.
 	offered bool
 	sentAt  time.Duration
@@ -154,17 +158,23 @@ func (s *Subscription) fallBehindAt(next record.Offset) {
 	s.hub.watches.schedule(s)
 }
 
-func (s *Subscription) offer(e *api.Entry) {
+func (s *Subscription) offer(e published) {
 	if s.credit.left <= 0 || !s.offered && s.suspender != nil && s.suspender.Suspended() || !s.payer.spend(s) {
-		s.fallBehindAt(record.Offset(e.Offset))
+		s.fallBehindAt(e.Offset)
 		return
 	}
 	if !s.offered {
 		s.offered = true
 		s.hub.watches.offered = append(s.hub.watches.offered, s)
 	}
-	s.batch, s.next = append(s.batch, e), record.Offset(e.Offset)+1
-	if s.credit.left -= s.cost(e); s.credit.left <= 0 || s.conn.Congested() {
+	if s.batch == nil {
+		s.batch = s.fewEntries[:0]
+	}
+	s.batch, s.next = append(s.batch, e.Entry), e.Offset+1
+	if s.batchBytes += e.cost; s.freeHeaders {
+		e.cost -= e.headerBytes
+	}
+	if s.credit.left -= e.cost; s.credit.left <= 0 || s.conn.Congested() {
 		s.hub.watches.tally(coverage.WatcherPaused)
 		s.fallBehind()
 	}
@@ -186,10 +196,33 @@ func (s *Subscription) cost(e *api.Entry) int {
 
 func (s *Subscription) flush() { s.flushTo(s.cursor()) }
 
+// keptBatch is the most entries that a subscription keeps room for between batches.
+const keptBatch = 64
+
 func (s *Subscription) flushTo(next record.Offset) {
-	if len(s.batch) > 0 {
-		s.conn.Send(&api.Response{Id: s.id, Entries: s.batch, Next: uint64(next)})
+	if len(s.batch) == 0 {
+		return
+	}
+	slabs, entries, bytes := &s.hub.watches.Slabs, s.batch, s.batchBytes
+	if s.batchBytes = 0; cap(s.batch) > keptBatch {
 		s.batch = nil
+	} else {
+		entries = append(slabs.Lists.Take(len(s.batch))[:0], s.batch...)
+		clear(s.batch)
+		s.batch = s.batch[:0]
+	}
+	clear(s.fewEntries[:])
+	sendFlat(s.conn, slabs.Deliveries.New(flat.Delivery{ID: s.id, Next: uint64(next), Entries: entries}), bytes)
+}
+
+func sendFlat(to Conn, d *flat.Delivery, bytes int) {
+	switch conn := to.(type) {
+	case *Part:
+		conn.deliver(d, bytes)
+	case flat.Conn:
+		conn.SendFlat(d, bytes)
+	default:
+		to.Send(d.Response())
 	}
 }
 
@@ -257,6 +290,7 @@ func (s *Subscription) Cancel() {
 		s.leaveAudience()
 	}
 	s.ended, s.batch = true, nil
+	clear(s.fewEntries[:])
 	s.hub.all.remove(s.inAll)
 	if s.hub.alike[s.filter]--; s.hub.alike[s.filter] == 0 {
 		delete(s.hub.alike, s.filter)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -15,6 +16,8 @@ import (
 
 // Watches is what the hubs of one node share.
 type Watches struct {
+	// Slabs is for the node's other answers too.
+	Slabs flat.Slabs
 	tally func(coverage.Branch)
 	count int
 	// payers has those with a subscription, by tenant. turn counts the calls of Flush.

@@ -37,6 +37,9 @@ var errAbandoned = errors.New("too much is unsent")
 // A Message appends itself to dst, as the payload of a frame.
 type Message interface{ Encode(dst []byte) []byte }
 
+// A Sharing message points into buffers that may be far larger than it is, whatever its own size.
+type Sharing interface{ SharesMemory() }
+
 // A frozen message has been encoded already.
 type frozen []byte
 
@@ -168,11 +171,12 @@ func (c *Conn) write(t *thread) (done bool) {
 	return full || len(c.outbox) == 0
 }
 
-// freeze encodes the small messages that must wait for room. Each may point into a
+// freeze encodes the small and the Sharing messages that must wait for room. Each may point into a
 // large buffer, so a client that doesn't read would hold far more than it is charged for.
 func (c *Conn) freeze(t *thread) {
 	for ; c.settled < len(c.outbox); c.settled++ {
-		if o := &c.outbox[c.settled]; o.size < freezeBytes {
+		o := &c.outbox[c.settled]
+		if _, shares := o.message.(Sharing); shares || o.size < freezeBytes {
 			t.encoded = o.message.Encode(t.encoded[:0])
 			o.message = frozen(bytes.Clone(t.encoded))
 		}

@@ -72,10 +72,19 @@ func (l *link) send(e *peer.Envelope) {
 		l.queue = append(l.queue, e)
 	case l.conn != nil && l.conn.Backlog() < queuedBytes:
 		if e := l.carried(e); e != nil {
-			l.conn.Send(e, e.Weight())
+			l.conn.Send((*sentOnce)(e), e.Weight())
 		}
 	}
 	signal(l.wanted)
+}
+
+// sentOnce is an envelope that only one connection has, which encodes it once.
+type sentOnce peer.Envelope
+
+func (s *sentOnce) Encode(dst []byte) []byte {
+	e := (*peer.Envelope)(s)
+	defer e.Recycle()
+	return e.Encode(dst)
 }
 
 // use sends the queue on conn, and all that follows. With nil it drops the queue:
