@@ -232,6 +232,9 @@ func TestEveryWayInChecksItsToken(t *testing.T) {
 	}
 	ctx, conn := c.grpc("")
 	check(t, errOf(healthpb.NewHealthClient(conn).Check(ctx, &healthpb.HealthCheckRequest{})))
+	health, err := healthpb.NewHealthClient(conn).Watch(ctx, &healthpb.HealthCheckRequest{})
+	check(t, err)
+	check(t, errOf(health.Recv()))
 }
 
 func TestTokensFromTheCommandLine(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -20,8 +19,7 @@ func newGRPCServer(g *guard.Guard) *grpc.Server {
 		grpc.ConnectionTimeout(10*time.Second),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		// Room for the largest write, so that the node itself can say what is too large.
-		grpc.MaxRecvMsgSize(2*api.MaxBatchBytes),
+		grpc.MaxRecvMsgSize(guard.MaxMessageBytes),
 		// Fixed windows spare each connection the pings that would size them. The guard sets a stream's.
 		grpc.StaticConnWindowSize(4<<20),
 	)...)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -15,7 +16,7 @@ import (
 const readinessService = "readiness"
 
 // health is the standard gRPC health check. It asks the node when it is asked,
-// so it costs an idle node nothing, and offers Check but not Watch.
+// so it costs an idle node nothing.
 type health struct {
 	healthpb.UnimplementedHealthServer
 	status *statusCache
@@ -34,4 +35,29 @@ func (h health) Check(ctx context.Context, r *healthpb.HealthCheckRequest) (*hea
 		return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}, nil
 	}
 	return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_NOT_SERVING}, nil
+}
+
+// Watch sends the verdict of Check at once, and then whenever it changes.
+func (h health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_WatchServer) error {
+	last := healthpb.HealthCheckResponse_UNKNOWN
+	for ticks := time.Tick(statusMaxAge); ; {
+		// A node whose turns have stopped gives no status.
+		ctx, cancel := context.WithTimeout(stream.Context(), 2*time.Second)
+		verdict, err := h.Check(ctx, r)
+		cancel()
+		if err != nil {
+			verdict = &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVICE_UNKNOWN}
+		}
+		if verdict.Status != last {
+			if err := stream.Send(verdict); err != nil {
+				return err
+			}
+			last = verdict.Status
+		}
+		select {
+		case <-ticks:
+		case <-stream.Context().Done():
+			return status.FromContextError(stream.Context().Err()).Err()
+		}
+	}
 }

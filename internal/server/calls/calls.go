@@ -13,6 +13,7 @@ import (
 	"errors"
 
 	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -39,7 +40,7 @@ type Call struct {
 }
 
 var byMethod = func() map[string]*Call {
-	index := map[string]*Call{}
+	index := map[string]*Call{healthpb.Health_Watch_FullMethodName: {Allow: anyToken[any]}}
 	for _, c := range All {
 		index[c.Method] = c
 	}

@@ -37,7 +37,7 @@ func (g *Guard) ServerOptions() []grpc.ServerOption {
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.InTapHandle(g.admitCall),
 		grpc.UnaryInterceptor(checkUnary),
-		grpc.StreamInterceptor(checkStream),
+		grpc.StreamInterceptor(g.checkStream),
 	}
 }
 
@@ -110,10 +110,11 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 			header = values[0]
 		}
 		pass, err := g.Enter(on.conn, header)
-		if err != nil {
+		if err == nil {
+			c.pass, account, timeout = pass, pass.Account, RequestTimeout
+		} else if info.FullMethodName != healthpb.Health_Watch_FullMethodName {
 			return ctx, err
 		}
-		c.pass, account, timeout = pass, pass.Account, RequestTimeout
 	}
 
 	ctx, err := c.begin(ctx, account)
@@ -137,6 +138,7 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (answer any, err error) {
 	c := callOf(ctx)
 	c.arrived()
+	answerPlainly(ctx)
 	defer c.hold.Close() // Before the answer leaves, so that the caller's next call finds the room.
 	if c.pass == nil {
 		answer, err = handle(ctx, request)
@@ -149,8 +151,12 @@ func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 	return meteredAnswer{message: answer, conn: c.conn}, nil
 }
 
-func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	c := callOf(stream.Context())
+	answerPlainly(stream.Context())
+	if c.pass == nil { // It watches the node's health, which takes no right.
+		c.pass = newPass(access.Rights{}, g.strangers)
+	}
 	// Reflection tells no more than the .proto file does, so any token will do. Its
 	// requests keep coming, so they have no timeout, and stay charged as partial.
 	public := strings.HasPrefix(info.FullMethod, "/grpc.reflection.")
@@ -172,6 +178,11 @@ func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerI
 		}
 		return handle(service, s)
 	}))
+}
+
+// answerPlainly keeps gRPC from compressing answers as the request was. See boundedGzip.
+func answerPlainly(ctx context.Context) {
+	_ = grpc.SetSendCompressor(ctx, "identity") // Fails only if the call is over.
 }
 
 // toWire returns the error with which a gRPC call ends, and sets its trailer.

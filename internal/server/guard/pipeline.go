@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"time"
@@ -42,9 +43,6 @@ func (s pipelineStream) RecvMsg(request any) error {
 	if err := s.reader.ReadMessageHeader(header[:]); err != nil {
 		return err
 	}
-	if header[0] != 0 {
-		return status.Error(codes.Unimplemented, "messages can't be compressed")
-	}
 	size := binary.BigEndian.Uint32(header[1:])
 	if size > api.MaxRequestBytes {
 		return status.Errorf(codes.ResourceExhausted, "a message of %d bytes is over the limit of %d", size, api.MaxRequestBytes)
@@ -63,6 +61,21 @@ func (s pipelineStream) RecvMsg(request any) error {
 		return err
 	}
 	defer data.Free()
+	if compressed := header[0] != 0; compressed { // gRPC has refused any encoding but gzip.
+		plain, err := inflate(bytes.NewReader(data.Materialize()), api.MaxRequestBytes)
+		if err != nil {
+			return status.Errorf(codes.InvalidArgument, "decompressing a message: %v", err)
+		}
+		if len(plain) > api.MaxRequestBytes {
+			return status.Errorf(codes.ResourceExhausted, "a decompressed message is over the limit of %d bytes", api.MaxRequestBytes)
+		}
+		release, err := s.call.pass.HoldRequest(request, len(plain), s.call.evict)
+		if err != nil {
+			return err
+		}
+		defer release()
+		data = mem.BufferSlice{mem.SliceBuffer(plain)}
+	}
 	if err := s.codec.Unmarshal(data, request); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
