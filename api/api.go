@@ -148,6 +148,9 @@ const (
 	ImportSuffix = ".import"
 )
 
+// ValuesMachine is the state machine that has the values, among which are the saved cursors.
+const ValuesMachine = "cursors"
+
 // SessionPreamble opens a session's connection.
 const SessionPreamble = "TLCLIENT"
 

@@ -48,11 +48,14 @@ func GenerationOf(meta map[string]string) uint64 {
 }
 
 // CheckGroupName explains what is wrong with the name of a group.
-func CheckGroupName(name string) error {
-	if most := MaxNameBytes - len(membersSuffix); len(name) > most {
-		return fmt.Errorf("group name has %d bytes: use 1 to %d", len(name), most)
+func CheckGroupName(name string) error { return checkStem("group", name, membersSuffix) }
+
+// checkStem is CheckName for a name that is also a service's, once it has a suffix.
+func checkStem(what, name, suffix string) error {
+	if most := MaxNameBytes - len(suffix); len(name) > most {
+		return fmt.Errorf("%s name has %d bytes: use 1 to %d", what, len(name), most)
 	}
-	return CheckName("group", name)
+	return CheckName(what, name)
 }
 
 // FailureText returns what is kept of a failure's text.

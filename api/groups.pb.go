@@ -88,7 +88,7 @@ func (x Run_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Kind.Descriptor instead.
 func (Run_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_groups_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type RunAck_Kind int32
@@ -146,7 +146,7 @@ func (x RunAck_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RunAck_Kind.Descriptor instead.
 func (RunAck_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_groups_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // The arguments of the commands "group.create", "group.reset", "group.update" (which changes only park_after)
@@ -375,200 +375,7 @@ func (x *GroupRef) GetOffset() uint64 {
 	return 0
 }
 
-// The result of "group.lag", for one shard, or the sum of those.
-type GroupLag struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Events that have not been acknowledged, and their streams.
-	Events  uint64 `protobuf:"varint,1,opt,name=events,proto3" json:"events,omitempty"`
-	Streams uint64 `protobuf:"varint,2,opt,name=streams,proto3" json:"streams,omitempty"`
-	// Records that the group has yet to look at. Any of them may be one more such event.
-	UnreadRecords uint64 `protobuf:"varint,3,opt,name=unread_records,json=unreadRecords,proto3" json:"unread_records,omitempty"`
-	// No event counted in events is older than this, in Unix milliseconds. 0 is unknown.
-	OldestMs int64 `protobuf:"varint,4,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
-	// Streams whose next event has failed.
-	FailingStreams uint64 `protobuf:"varint,5,opt,name=failing_streams,json=failingStreams,proto3" json:"failing_streams,omitempty"`
-	Parked         uint64 `protobuf:"varint,6,opt,name=parked,proto3" json:"parked,omitempty"`
-	// How often events may have been gone before the group got to them.
-	Gaps uint64 `protobuf:"varint,7,opt,name=gaps,proto3" json:"gaps,omitempty"`
-	// Shards whose window of streams is full, and shards that have no room to save progress.
-	FullWindows   uint32 `protobuf:"varint,8,opt,name=full_windows,json=fullWindows,proto3" json:"full_windows,omitempty"`
-	FullShards    uint32 `protobuf:"varint,9,opt,name=full_shards,json=fullShards,proto3" json:"full_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GroupLag) Reset() {
-	*x = GroupLag{}
-	mi := &file_api_groups_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GroupLag) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GroupLag) ProtoMessage() {}
-
-func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_groups_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
-func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *GroupLag) GetEvents() uint64 {
-	if x != nil {
-		return x.Events
-	}
-	return 0
-}
-
-func (x *GroupLag) GetStreams() uint64 {
-	if x != nil {
-		return x.Streams
-	}
-	return 0
-}
-
-func (x *GroupLag) GetUnreadRecords() uint64 {
-	if x != nil {
-		return x.UnreadRecords
-	}
-	return 0
-}
-
-func (x *GroupLag) GetOldestMs() int64 {
-	if x != nil {
-		return x.OldestMs
-	}
-	return 0
-}
-
-func (x *GroupLag) GetFailingStreams() uint64 {
-	if x != nil {
-		return x.FailingStreams
-	}
-	return 0
-}
-
-func (x *GroupLag) GetParked() uint64 {
-	if x != nil {
-		return x.Parked
-	}
-	return 0
-}
-
-func (x *GroupLag) GetGaps() uint64 {
-	if x != nil {
-		return x.Gaps
-	}
-	return 0
-}
-
-func (x *GroupLag) GetFullWindows() uint32 {
-	if x != nil {
-		return x.FullWindows
-	}
-	return 0
-}
-
-func (x *GroupLag) GetFullShards() uint32 {
-	if x != nil {
-		return x.FullShards
-	}
-	return 0
-}
-
-type ParkedEvent struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Shard  uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	// What its last failure said.
-	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	// It is being delivered again.
-	Retrying      bool `protobuf:"varint,5,opt,name=retrying,proto3" json:"retrying,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ParkedEvent) Reset() {
-	*x = ParkedEvent{}
-	mi := &file_api_groups_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ParkedEvent) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ParkedEvent) ProtoMessage() {}
-
-func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_groups_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
-func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ParkedEvent) GetStream() string {
-	if x != nil {
-		return x.Stream
-	}
-	return ""
-}
-
-func (x *ParkedEvent) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ParkedEvent) GetOffset() uint64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *ParkedEvent) GetError() string {
-	if x != nil {
-		return x.Error
-	}
-	return ""
-}
-
-func (x *ParkedEvent) GetRetrying() bool {
-	if x != nil {
-		return x.Retrying
-	}
-	return false
-}
-
-// The result of "group.parked".
+// The result of "group.parked". That of "group.lag" is one shard's GroupLag.
 type ParkedEvents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*ParkedEvent         `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -578,7 +385,7 @@ type ParkedEvents struct {
 
 func (x *ParkedEvents) Reset() {
 	*x = ParkedEvents{}
-	mi := &file_api_groups_proto_msgTypes[5]
+	mi := &file_api_groups_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +397,7 @@ func (x *ParkedEvents) String() string {
 func (*ParkedEvents) ProtoMessage() {}
 
 func (x *ParkedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_api_groups_proto_msgTypes[5]
+	mi := &file_api_groups_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +410,7 @@ func (x *ParkedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvents.ProtoReflect.Descriptor instead.
 func (*ParkedEvents) Descriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{5}
+	return file_api_groups_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ParkedEvents) GetEvents() []*ParkedEvent {
@@ -634,7 +441,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_groups_proto_msgTypes[6]
+	mi := &file_api_groups_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +453,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_groups_proto_msgTypes[6]
+	mi := &file_api_groups_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +466,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{6}
+	return file_api_groups_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Run) GetKind() Run_Kind {
@@ -726,7 +533,7 @@ type RunAck struct {
 
 func (x *RunAck) Reset() {
 	*x = RunAck{}
-	mi := &file_api_groups_proto_msgTypes[7]
+	mi := &file_api_groups_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +545,7 @@ func (x *RunAck) String() string {
 func (*RunAck) ProtoMessage() {}
 
 func (x *RunAck) ProtoReflect() protoreflect.Message {
-	mi := &file_api_groups_proto_msgTypes[7]
+	mi := &file_api_groups_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +558,7 @@ func (x *RunAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunAck.ProtoReflect.Descriptor instead.
 func (*RunAck) Descriptor() ([]byte, []int) {
-	return file_api_groups_proto_rawDescGZIP(), []int{7}
+	return file_api_groups_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RunAck) GetKind() RunAck_Kind {
@@ -800,7 +607,7 @@ var File_api_groups_proto protoreflect.FileDescriptor
 
 const file_api_groups_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/groups.proto\x12\vtideline.v1\"\xca\x01\n" +
+	"\x10api/groups.proto\x12\vtideline.v1\x1a\x12api/tideline.proto\"\xca\x01\n" +
 	"\x0fGroupDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\astreams\x18\x02 \x01(\tR\astreams\x12\x1e\n" +
@@ -822,24 +629,7 @@ const file_api_groups_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06stream\x18\x04 \x01(\tR\x06stream\x12\x1b\n" +
 	"\x06offset\x18\x05 \x01(\x04H\x00R\x06offset\x88\x01\x01B\t\n" +
-	"\a_offset\"\x99\x02\n" +
-	"\bGroupLag\x12\x16\n" +
-	"\x06events\x18\x01 \x01(\x04R\x06events\x12\x18\n" +
-	"\astreams\x18\x02 \x01(\x04R\astreams\x12%\n" +
-	"\x0eunread_records\x18\x03 \x01(\x04R\runreadRecords\x12\x1b\n" +
-	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\x12'\n" +
-	"\x0ffailing_streams\x18\x05 \x01(\x04R\x0efailingStreams\x12\x16\n" +
-	"\x06parked\x18\x06 \x01(\x04R\x06parked\x12\x12\n" +
-	"\x04gaps\x18\a \x01(\x04R\x04gaps\x12!\n" +
-	"\ffull_windows\x18\b \x01(\rR\vfullWindows\x12\x1f\n" +
-	"\vfull_shards\x18\t \x01(\rR\n" +
-	"fullShards\"\x85\x01\n" +
-	"\vParkedEvent\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1a\n" +
-	"\bretrying\x18\x05 \x01(\bR\bretrying\"@\n" +
+	"\a_offset\"@\n" +
 	"\fParkedEvents\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.tideline.v1.ParkedEventR\x06events\"\x83\x02\n" +
 	"\x03Run\x12)\n" +
@@ -888,22 +678,21 @@ func file_api_groups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_groups_proto_goTypes = []any{
 	(Run_Kind)(0),            // 0: tideline.v1.Run.Kind
 	(RunAck_Kind)(0),         // 1: tideline.v1.RunAck.Kind
 	(*GroupDefinition)(nil),  // 2: tideline.v1.GroupDefinition
 	(*GroupDefinitions)(nil), // 3: tideline.v1.GroupDefinitions
 	(*GroupRef)(nil),         // 4: tideline.v1.GroupRef
-	(*GroupLag)(nil),         // 5: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),      // 6: tideline.v1.ParkedEvent
-	(*ParkedEvents)(nil),     // 7: tideline.v1.ParkedEvents
-	(*Run)(nil),              // 8: tideline.v1.Run
-	(*RunAck)(nil),           // 9: tideline.v1.RunAck
+	(*ParkedEvents)(nil),     // 5: tideline.v1.ParkedEvents
+	(*Run)(nil),              // 6: tideline.v1.Run
+	(*RunAck)(nil),           // 7: tideline.v1.RunAck
+	(*ParkedEvent)(nil),      // 8: tideline.v1.ParkedEvent
 }
 var file_api_groups_proto_depIdxs = []int32{
 	2, // 0: tideline.v1.GroupDefinitions.groups:type_name -> tideline.v1.GroupDefinition
-	6, // 1: tideline.v1.ParkedEvents.events:type_name -> tideline.v1.ParkedEvent
+	8, // 1: tideline.v1.ParkedEvents.events:type_name -> tideline.v1.ParkedEvent
 	0, // 2: tideline.v1.Run.kind:type_name -> tideline.v1.Run.Kind
 	1, // 3: tideline.v1.RunAck.kind:type_name -> tideline.v1.RunAck.Kind
 	4, // [4:4] is the sub-list for method output_type
@@ -918,6 +707,7 @@ func file_api_groups_proto_init() {
 	if File_api_groups_proto != nil {
 		return
 	}
+	file_api_tideline_proto_init()
 	file_api_groups_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -925,7 +715,7 @@ func file_api_groups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_groups_proto_rawDesc), len(file_api_groups_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

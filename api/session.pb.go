@@ -248,9 +248,10 @@ const (
 	Filter_CURSORS Filter_Kind = 5
 	// The fences of every stream and saved cursor whose name starts with name. For Lookup only.
 	Filter_FENCES Filter_Kind = 20
-	// Every stream whose name starts with name. For Subscribe only.
+	// Every stream whose name starts with name. For Subscribe and Scan.
 	Filter_STREAMS Filter_Kind = 6
-	// The changes that a state machine makes to name, or to every name that starts with it. For Subscribe only.
+	// The changes that a state machine makes to name, or to every name that starts with it.
+	// They are for Subscribe, but a Lookup of the values' STATE_PREFIX gets their snapshot, an encoded Values.
 	Filter_STATE        Filter_Kind = 7
 	Filter_STATE_PREFIX Filter_Kind = 8
 	// A member's share of the consumer group with this name. For Subscribe only, which then has group and is about no shard.
@@ -374,25 +375,32 @@ const (
 	Entry_EXPIRED      Entry_Kind = 4
 	// A state machine's record. Only STATE and STATE_PREFIX pick these.
 	Entry_COMMAND Entry_Kind = 9
+	// These are in its place for the machine "cursors", which has the values.
+	Entry_VALUE_PUT     Entry_Kind = 110
+	Entry_VALUE_DELETED Entry_Kind = 111
 )
 
 // Enum value maps for Entry_Kind.
 var (
 	Entry_Kind_name = map[int32]string{
-		0: "EVENT",
-		1: "REGISTERED",
-		2: "UPDATED",
-		3: "DEREGISTERED",
-		4: "EXPIRED",
-		9: "COMMAND",
+		0:   "EVENT",
+		1:   "REGISTERED",
+		2:   "UPDATED",
+		3:   "DEREGISTERED",
+		4:   "EXPIRED",
+		9:   "COMMAND",
+		110: "VALUE_PUT",
+		111: "VALUE_DELETED",
 	}
 	Entry_Kind_value = map[string]int32{
-		"EVENT":        0,
-		"REGISTERED":   1,
-		"UPDATED":      2,
-		"DEREGISTERED": 3,
-		"EXPIRED":      4,
-		"COMMAND":      9,
+		"EVENT":         0,
+		"REGISTERED":    1,
+		"UPDATED":       2,
+		"DEREGISTERED":  3,
+		"EXPIRED":       4,
+		"COMMAND":       9,
+		"VALUE_PUT":     110,
+		"VALUE_DELETED": 111,
 	}
 )
 
@@ -814,6 +822,8 @@ type Write struct {
 	Deregister *Instance `protobuf:"bytes,12,opt,name=deregister,proto3" json:"deregister,omitempty"`
 	// Saves a cursor under name. An empty one deletes it.
 	Cursor []byte `protobuf:"bytes,13,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	// With an empty cursor: store that as the value of name, instead of deleting it. A value is saved as a cursor is.
+	EmptyValue bool `protobuf:"varint,110,opt,name=empty_value,json=emptyValue,proto3" json:"empty_value,omitempty"`
 	// With events or register: all writes with this key, token and name are one write,
 	// whatever their producer, and get the first one's answer. See KeyLifetime. The repeat
 	// of a stored registration renews it, and is NO_LEASE or REPLACED if it has ended.
@@ -971,6 +981,13 @@ func (x *Write) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *Write) GetEmptyValue() bool {
+	if x != nil {
+		return x.EmptyValue
+	}
+	return false
 }
 
 func (x *Write) GetIdempotencyKey() []byte {
@@ -4216,7 +4233,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xf1\a\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\x92\b\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -4233,7 +4250,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"deregister\x18\f \x01(\v2\x15.tideline.v1.InstanceR\n" +
 	"deregister\x12\x1b\n" +
-	"\x06cursor\x18\r \x01(\fH\x01R\x06cursor\x88\x01\x01\x12'\n" +
+	"\x06cursor\x18\r \x01(\fH\x01R\x06cursor\x88\x01\x01\x12\x1f\n" +
+	"\vempty_value\x18n \x01(\bR\n" +
+	"emptyValue\x12'\n" +
 	"\x0fidempotency_key\x18F \x01(\fR\x0eidempotencyKey\x12 \n" +
 	"\fwait_for_key\x18G \x01(\bR\n" +
 	"waitForKey\x12\x1e\n" +
@@ -4445,7 +4464,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_grantedJ\x04\b\\\x10]\"\xb1\x02\n" +
+	"\b_grantedJ\x04\b\\\x10]\"\xd3\x02\n" +
 	"\x05Entry\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.tideline.v1.Entry.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -4454,7 +4473,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x16\n" +
 	"\x06unsure\x18\x06 \x01(\bR\x06unsure\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x18\n" +
-	"\aheaders\x18\b \x01(\fR\aheaders\"Z\n" +
+	"\aheaders\x18\b \x01(\fR\aheaders\"|\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EVENT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -4462,7 +4481,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\aUPDATED\x10\x02\x12\x10\n" +
 	"\fDEREGISTERED\x10\x03\x12\v\n" +
 	"\aEXPIRED\x10\x04\x12\v\n" +
-	"\aCOMMAND\x10\t\"\xef\x03\n" +
+	"\aCOMMAND\x10\t\x12\r\n" +
+	"\tVALUE_PUT\x10n\x12\x11\n" +
+	"\rVALUE_DELETED\x10o\"\xef\x03\n" +
 	"\bInstance\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +

@@ -153,20 +153,25 @@ const (
 	// The watch is alive and has missed nothing. It comes about every 2 seconds
 	// while the node hears from any watched shard, and speaks for the stalest.
 	Event_PROGRESS Event_Type = 8
+	// These have one of values.
+	Event_VALUE_PUT     Event_Type = 9
+	Event_VALUE_DELETED Event_Type = 10
 )
 
 // Enum value maps for Event_Type.
 var (
 	Event_Type_name = map[int32]string{
-		0: "TYPE_UNSPECIFIED",
-		1: "APPENDED",
-		2: "REGISTERED",
-		3: "UPDATED",
-		4: "DEREGISTERED",
-		5: "EXPIRED",
-		6: "SNAPSHOT",
-		7: "RESYNC",
-		8: "PROGRESS",
+		0:  "TYPE_UNSPECIFIED",
+		1:  "APPENDED",
+		2:  "REGISTERED",
+		3:  "UPDATED",
+		4:  "DEREGISTERED",
+		5:  "EXPIRED",
+		6:  "SNAPSHOT",
+		7:  "RESYNC",
+		8:  "PROGRESS",
+		9:  "VALUE_PUT",
+		10: "VALUE_DELETED",
 	}
 	Event_Type_value = map[string]int32{
 		"TYPE_UNSPECIFIED": 0,
@@ -178,6 +183,8 @@ var (
 		"SNAPSHOT":         6,
 		"RESYNC":           7,
 		"PROGRESS":         8,
+		"VALUE_PUT":        9,
+		"VALUE_DELETED":    10,
 	}
 )
 
@@ -380,7 +387,8 @@ type Conflict struct {
 	// The instance's live incarnation.
 	Incarnation  uint64        `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Registration *Registration `protobuf:"bytes,3,opt,name=registration,proto3" json:"registration,omitempty"`
-	Cursor       string        `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The saved cursor or the value, if it is text of at most 4 KiB.
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Set alone, if the write was fenced: the latest token of its lock.
 	FencingToken  uint64 `protobuf:"varint,5,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1333,6 +1341,7 @@ type WatchRequest struct {
 	//	*WatchRequest_Prefix
 	//	*WatchRequest_Shard
 	//	*WatchRequest_Streams
+	//	*WatchRequest_Values
 	Source isWatchRequest_Source `protobuf_oneof:"source"`
 	// Empty starts now: a service with a SNAPSHOT, a prefix with a SNAPSHOT of each
 	// shard, and the others with a PROGRESS. A service or a prefix takes only a
@@ -1428,6 +1437,15 @@ func (x *WatchRequest) GetStreams() string {
 	return ""
 }
 
+func (x *WatchRequest) GetValues() string {
+	if x != nil {
+		if x, ok := x.Source.(*WatchRequest_Values); ok {
+			return x.Values
+		}
+	}
+	return ""
+}
+
 func (x *WatchRequest) GetAfter() string {
 	if x != nil {
 		return x.After
@@ -1468,6 +1486,11 @@ type WatchRequest_Streams struct {
 	Streams string `protobuf:"bytes,6,opt,name=streams,proto3,oneof"`
 }
 
+type WatchRequest_Values struct {
+	// Every value whose key starts with this. It begins with a SNAPSHOT of each shard, as prefix does.
+	Values string `protobuf:"bytes,8,opt,name=values,proto3,oneof"`
+}
+
 func (*WatchRequest_Stream) isWatchRequest_Source() {}
 
 func (*WatchRequest_Service) isWatchRequest_Source() {}
@@ -1477,6 +1500,8 @@ func (*WatchRequest_Prefix) isWatchRequest_Source() {}
 func (*WatchRequest_Shard) isWatchRequest_Source() {}
 
 func (*WatchRequest_Streams) isWatchRequest_Source() {}
+
+func (*WatchRequest_Values) isWatchRequest_Source() {}
 
 // An Event is one step of a read or a watch.
 type Event struct {
@@ -1517,8 +1542,10 @@ type Event struct {
 	// goes back within a shard. It is 0 for an event from before cluster version 2.
 	TimeMs int64 `protobuf:"varint,13,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Only over HTTP: time_ms again, in RFC 3339.
-	Time          string            `protobuf:"bytes,31,opt,name=time,proto3" json:"time,omitempty"`
-	Headers       map[string]string `protobuf:"bytes,14,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Time    string            `protobuf:"bytes,31,opt,name=time,proto3" json:"time,omitempty"`
+	Headers map[string]string `protobuf:"bytes,14,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In a watch of values. In a SNAPSHOT or RESYNC, they replace all that you hold of this shard.
+	Values        []*Value `protobuf:"bytes,15,rep,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1702,13 @@ func (x *Event) GetTime() string {
 func (x *Event) GetHeaders() map[string]string {
 	if x != nil {
 		return x.Headers
+	}
+	return nil
+}
+
+func (x *Event) GetValues() []*Value {
+	if x != nil {
+		return x.Values
 	}
 	return nil
 }
@@ -3359,6 +3393,1515 @@ func (*BackupPart_Fence) isBackupPart_Part() {}
 
 func (*BackupPart_State_) isBackupPart_Part() {}
 
+// To use a group, a token needs the rights to read and write its name, and to read its streams.
+type Group struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The prefix of its streams' names. CreateGroup needs it, and empty is every stream.
+	Streams *string `protobuf:"bytes,2,opt,name=streams,proto3,oneof" json:"streams,omitempty"`
+	// "oldest", "now", a time in RFC 3339, or a duration ago such as "2h". ResetGroup needs it, and otherwise empty is "oldest".
+	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// An event that has failed so often is set aside, and its stream goes on. With 0 it is retried for ever.
+	ParkAfter     uint32 `protobuf:"varint,4,opt,name=park_after,json=parkAfter,proto3" json:"park_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Group) Reset() {
+	*x = Group{}
+	mi := &file_api_tideline_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Group) ProtoMessage() {}
+
+func (x *Group) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Group.ProtoReflect.Descriptor instead.
+func (*Group) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Group) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Group) GetStreams() string {
+	if x != nil && x.Streams != nil {
+		return *x.Streams
+	}
+	return ""
+}
+
+func (x *Group) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Group) GetParkAfter() uint32 {
+	if x != nil {
+		return x.ParkAfter
+	}
+	return 0
+}
+
+type GroupChanged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupChanged) Reset() {
+	*x = GroupChanged{}
+	mi := &file_api_tideline_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupChanged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupChanged) ProtoMessage() {}
+
+func (x *GroupChanged) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
+func (*GroupChanged) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{37}
+}
+
+type ConsumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These four are as in CreateGroup.
+	Group     string  `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Streams   *string `protobuf:"bytes,2,opt,name=streams,proto3,oneof" json:"streams,omitempty"`
+	From      string  `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	ParkAfter uint32  `protobuf:"varint,4,opt,name=park_after,json=parkAfter,proto3" json:"park_after,omitempty"`
+	// How long the member's streams wait for it if it falls silent. The default is 10 s.
+	TtlMs uint32 `protobuf:"varint,5,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// How many batches may be unacknowledged, and how many events each may have. The defaults are 32 and 100, and the limits 1,000.
+	MaxBatches    uint32 `protobuf:"varint,6,opt,name=max_batches,json=maxBatches,proto3" json:"max_batches,omitempty"`
+	MaxEvents     uint32 `protobuf:"varint,7,opt,name=max_events,json=maxEvents,proto3" json:"max_events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsumeRequest) Reset() {
+	*x = ConsumeRequest{}
+	mi := &file_api_tideline_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsumeRequest) ProtoMessage() {}
+
+func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
+func (*ConsumeRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ConsumeRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *ConsumeRequest) GetStreams() string {
+	if x != nil && x.Streams != nil {
+		return *x.Streams
+	}
+	return ""
+}
+
+func (x *ConsumeRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ConsumeRequest) GetParkAfter() uint32 {
+	if x != nil {
+		return x.ParkAfter
+	}
+	return 0
+}
+
+func (x *ConsumeRequest) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *ConsumeRequest) GetMaxBatches() uint32 {
+	if x != nil {
+		return x.MaxBatches
+	}
+	return 0
+}
+
+func (x *ConsumeRequest) GetMaxEvents() uint32 {
+	if x != nil {
+		return x.MaxEvents
+	}
+	return 0
+}
+
+// A Batch is consecutive events of one stream. No other of that stream comes until it is acknowledged, so
+// batches may be handled side by side. The call's first has no events, and nor has one after each 2 s, or quarter of the TTL, without another.
+type Batch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Id     uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// A RESYNC comes alone. It says that events of its shard may have been gone before the group got to them.
+	Events []*Event `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
+	// How often the first event has failed.
+	Failures uint32 `protobuf:"varint,4,opt,name=failures,proto3" json:"failures,omitempty"`
+	// The event is delivered again on request, out of its stream's order.
+	WasParked bool `protobuf:"varint,5,opt,name=was_parked,json=wasParked,proto3" json:"was_parked,omitempty"`
+	// The address of this node, for a caller behind a load balancer.
+	Node          string `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_api_tideline_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Batch) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *Batch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Batch) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *Batch) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *Batch) GetWasParked() bool {
+	if x != nil {
+		return x.WasParked
+	}
+	return false
+}
+
+func (x *Batch) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type AcknowledgeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// NOT_FOUND says that it has ended, or is at another node.
+	Member string `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The batches that have been handled. Naming one twice does no harm.
+	Ids      []uint64                      `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Failures []*AcknowledgeRequest_Failure `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
+	// The caller has stopped work. The member ends, and its streams pass on at once.
+	Leave         bool `protobuf:"varint,4,opt,name=leave,proto3" json:"leave,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeRequest) Reset() {
+	*x = AcknowledgeRequest{}
+	mi := &file_api_tideline_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeRequest) ProtoMessage() {}
+
+func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
+func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *AcknowledgeRequest) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *AcknowledgeRequest) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *AcknowledgeRequest) GetFailures() []*AcknowledgeRequest_Failure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+func (x *AcknowledgeRequest) GetLeave() bool {
+	if x != nil {
+		return x.Leave
+	}
+	return false
+}
+
+type AcknowledgeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No other member gets this one's batches for so long, counted from when you sent the call.
+	ValidMs       uint32 `protobuf:"varint,1,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeResponse) Reset() {
+	*x = AcknowledgeResponse{}
+	mi := &file_api_tideline_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeResponse) ProtoMessage() {}
+
+func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
+func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *AcknowledgeResponse) GetValidMs() uint32 {
+	if x != nil {
+		return x.ValidMs
+	}
+	return 0
+}
+
+type GroupsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Source:
+	//
+	//	*GroupsRequest_Group
+	//	*GroupsRequest_Prefix
+	Source        isGroupsRequest_Source `protobuf_oneof:"source"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupsRequest) Reset() {
+	*x = GroupsRequest{}
+	mi := &file_api_tideline_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupsRequest) ProtoMessage() {}
+
+func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
+func (*GroupsRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *GroupsRequest) GetGroup() string {
+	if x != nil {
+		if x, ok := x.Source.(*GroupsRequest_Group); ok {
+			return x.Group
+		}
+	}
+	return ""
+}
+
+func (x *GroupsRequest) GetPrefix() string {
+	if x != nil {
+		if x, ok := x.Source.(*GroupsRequest_Prefix); ok {
+			return x.Prefix
+		}
+	}
+	return ""
+}
+
+type isGroupsRequest_Source interface {
+	isGroupsRequest_Source()
+}
+
+type GroupsRequest_Group struct {
+	Group string `protobuf:"bytes,1,opt,name=group,proto3,oneof"`
+}
+
+type GroupsRequest_Prefix struct {
+	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3,oneof"`
+}
+
+func (*GroupsRequest_Group) isGroupsRequest_Source() {}
+
+func (*GroupsRequest_Prefix) isGroupsRequest_Source() {}
+
+type GroupsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []*GroupStatus         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupsResponse) Reset() {
+	*x = GroupsResponse{}
+	mi := &file_api_tideline_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupsResponse) ProtoMessage() {}
+
+func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
+func (*GroupsResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *GroupsResponse) GetGroups() []*GroupStatus {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type GroupStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Streams       string                 `protobuf:"bytes,2,opt,name=streams,proto3" json:"streams,omitempty"`
+	ParkAfter     uint32                 `protobuf:"varint,3,opt,name=park_after,json=parkAfter,proto3" json:"park_after,omitempty"`
+	Members       []string               `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Lag           *GroupLag              `protobuf:"bytes,5,opt,name=lag,proto3" json:"lag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupStatus) Reset() {
+	*x = GroupStatus{}
+	mi := &file_api_tideline_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupStatus) ProtoMessage() {}
+
+func (x *GroupStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
+func (*GroupStatus) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *GroupStatus) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *GroupStatus) GetStreams() string {
+	if x != nil {
+		return x.Streams
+	}
+	return ""
+}
+
+func (x *GroupStatus) GetParkAfter() uint32 {
+	if x != nil {
+		return x.ParkAfter
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetLag() *GroupLag {
+	if x != nil {
+		return x.Lag
+	}
+	return nil
+}
+
+type GroupLag struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Events that have not been acknowledged, and their streams.
+	Events  uint64 `protobuf:"varint,1,opt,name=events,proto3" json:"events,omitempty"`
+	Streams uint64 `protobuf:"varint,2,opt,name=streams,proto3" json:"streams,omitempty"`
+	// Records that the group has yet to look at. Any of them may be one more such event.
+	UnreadRecords uint64 `protobuf:"varint,3,opt,name=unread_records,json=unreadRecords,proto3" json:"unread_records,omitempty"`
+	// No event counted in events is older than this, in Unix milliseconds. 0 is unknown.
+	OldestMs int64 `protobuf:"varint,4,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	// Streams whose next event has failed.
+	FailingStreams uint64 `protobuf:"varint,5,opt,name=failing_streams,json=failingStreams,proto3" json:"failing_streams,omitempty"`
+	Parked         uint64 `protobuf:"varint,6,opt,name=parked,proto3" json:"parked,omitempty"`
+	// How often events may have been gone before the group got to them.
+	Gaps uint64 `protobuf:"varint,7,opt,name=gaps,proto3" json:"gaps,omitempty"`
+	// Shards whose window of streams is full, and shards that have no room to save progress.
+	FullWindows   uint32 `protobuf:"varint,8,opt,name=full_windows,json=fullWindows,proto3" json:"full_windows,omitempty"`
+	FullShards    uint32 `protobuf:"varint,9,opt,name=full_shards,json=fullShards,proto3" json:"full_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupLag) Reset() {
+	*x = GroupLag{}
+	mi := &file_api_tideline_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupLag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupLag) ProtoMessage() {}
+
+func (x *GroupLag) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
+func (*GroupLag) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *GroupLag) GetEvents() uint64 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
+}
+
+func (x *GroupLag) GetStreams() uint64 {
+	if x != nil {
+		return x.Streams
+	}
+	return 0
+}
+
+func (x *GroupLag) GetUnreadRecords() uint64 {
+	if x != nil {
+		return x.UnreadRecords
+	}
+	return 0
+}
+
+func (x *GroupLag) GetOldestMs() int64 {
+	if x != nil {
+		return x.OldestMs
+	}
+	return 0
+}
+
+func (x *GroupLag) GetFailingStreams() uint64 {
+	if x != nil {
+		return x.FailingStreams
+	}
+	return 0
+}
+
+func (x *GroupLag) GetParked() uint64 {
+	if x != nil {
+		return x.Parked
+	}
+	return 0
+}
+
+func (x *GroupLag) GetGaps() uint64 {
+	if x != nil {
+		return x.Gaps
+	}
+	return 0
+}
+
+func (x *GroupLag) GetFullWindows() uint32 {
+	if x != nil {
+		return x.FullWindows
+	}
+	return 0
+}
+
+func (x *GroupLag) GetFullShards() uint32 {
+	if x != nil {
+		return x.FullShards
+	}
+	return 0
+}
+
+type ParkedEvent struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Shard  uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// What its last failure said.
+	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// It is being delivered again.
+	Retrying      bool `protobuf:"varint,5,opt,name=retrying,proto3" json:"retrying,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParkedEvent) Reset() {
+	*x = ParkedEvent{}
+	mi := &file_api_tideline_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParkedEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParkedEvent) ProtoMessage() {}
+
+func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
+func (*ParkedEvent) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *ParkedEvent) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *ParkedEvent) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ParkedEvent) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ParkedEvent) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *ParkedEvent) GetRetrying() bool {
+	if x != nil {
+		return x.Retrying
+	}
+	return false
+}
+
+type ParkedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Only those of this stream, and with offset only that one.
+	Stream        string  `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	Offset        *uint64 `protobuf:"varint,3,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParkedRequest) Reset() {
+	*x = ParkedRequest{}
+	mi := &file_api_tideline_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParkedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParkedRequest) ProtoMessage() {}
+
+func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
+func (*ParkedRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *ParkedRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *ParkedRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *ParkedRequest) GetOffset() uint64 {
+	if x != nil && x.Offset != nil {
+		return *x.Offset
+	}
+	return 0
+}
+
+type ParkedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*ParkedEvent         `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParkedResponse) Reset() {
+	*x = ParkedResponse{}
+	mi := &file_api_tideline_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParkedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParkedResponse) ProtoMessage() {}
+
+func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
+func (*ParkedResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *ParkedResponse) GetEvents() []*ParkedEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+// To use a lock, a token needs the rights to read and write its name.
+type LockRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lock  string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
+	// The default is 10 s. Give the same in every call.
+	TtlMs uint32 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Shown to those who ask who holds it. Only the first call's counts.
+	Value string `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// From the first call's answer.
+	Ticket        string `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Token         uint64 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockRequest) Reset() {
+	*x = LockRequest{}
+	mi := &file_api_tideline_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockRequest) ProtoMessage() {}
+
+func (x *LockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
+func (*LockRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *LockRequest) GetLock() string {
+	if x != nil {
+		return x.Lock
+	}
+	return ""
+}
+
+func (x *LockRequest) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *LockRequest) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *LockRequest) GetTicket() string {
+	if x != nil {
+		return x.Ticket
+	}
+	return ""
+}
+
+func (x *LockRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+type LockResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ticket string                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The fencing token, which is higher than that of any earlier holder.
+	Token         uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Held          bool   `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockResponse) Reset() {
+	*x = LockResponse{}
+	mi := &file_api_tideline_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockResponse) ProtoMessage() {}
+
+func (x *LockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
+func (*LockResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *LockResponse) GetTicket() string {
+	if x != nil {
+		return x.Ticket
+	}
+	return ""
+}
+
+func (x *LockResponse) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *LockResponse) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+type GetLockRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lock          string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLockRequest) Reset() {
+	*x = GetLockRequest{}
+	mi := &file_api_tideline_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLockRequest) ProtoMessage() {}
+
+func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
+func (*GetLockRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *GetLockRequest) GetLock() string {
+	if x != nil {
+		return x.Lock
+	}
+	return ""
+}
+
+type LockQueue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The holder first. Empty if the lock is free.
+	Queue         []*LockQueue_Holder `protobuf:"bytes,1,rep,name=queue,proto3" json:"queue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockQueue) Reset() {
+	*x = LockQueue{}
+	mi := &file_api_tideline_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockQueue) ProtoMessage() {}
+
+func (x *LockQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
+func (*LockQueue) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *LockQueue) GetQueue() []*LockQueue_Holder {
+	if x != nil {
+		return x.Queue
+	}
+	return nil
+}
+
+type PutRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Up to 64 KiB, and perhaps empty.
+	//
+	// Types that are valid to be assigned to Data:
+	//
+	//	*PutRequest_Value
+	//	*PutRequest_Text
+	Data isPutRequest_Data `protobuf_oneof:"data"`
+	// The revision that it replaces, or 0 for none. Unset replaces any.
+	Revision      *uint64       `protobuf:"varint,4,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	Fence         *FencingToken `protobuf:"bytes,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutRequest) Reset() {
+	*x = PutRequest{}
+	mi := &file_api_tideline_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutRequest) ProtoMessage() {}
+
+func (x *PutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
+func (*PutRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *PutRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PutRequest) GetData() isPutRequest_Data {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *PutRequest) GetValue() []byte {
+	if x != nil {
+		if x, ok := x.Data.(*PutRequest_Value); ok {
+			return x.Value
+		}
+	}
+	return nil
+}
+
+func (x *PutRequest) GetText() string {
+	if x != nil {
+		if x, ok := x.Data.(*PutRequest_Text); ok {
+			return x.Text
+		}
+	}
+	return ""
+}
+
+func (x *PutRequest) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
+func (x *PutRequest) GetFence() *FencingToken {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type isPutRequest_Data interface {
+	isPutRequest_Data()
+}
+
+type PutRequest_Value struct {
+	Value []byte `protobuf:"bytes,2,opt,name=value,proto3,oneof"`
+}
+
+type PutRequest_Text struct {
+	Text string `protobuf:"bytes,3,opt,name=text,proto3,oneof"`
+}
+
+func (*PutRequest_Value) isPutRequest_Data() {}
+
+func (*PutRequest_Text) isPutRequest_Data() {}
+
+type DeleteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Revision      *uint64                `protobuf:"varint,2,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	Fence         *FencingToken          `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRequest) Reset() {
+	*x = DeleteRequest{}
+	mi := &file_api_tideline_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRequest) ProtoMessage() {}
+
+func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
+func (*DeleteRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *DeleteRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *DeleteRequest) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
+func (x *DeleteRequest) GetFence() *FencingToken {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type GetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRequest) Reset() {
+	*x = GetRequest{}
+	mi := &file_api_tideline_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRequest) ProtoMessage() {}
+
+func (x *GetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
+func (*GetRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *GetRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type ListValuesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListValuesRequest) Reset() {
+	*x = ListValuesRequest{}
+	mi := &file_api_tideline_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListValuesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListValuesRequest) ProtoMessage() {}
+
+func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
+func (*ListValuesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ListValuesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+type Value struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Rises with every change to the key.
+	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in Event.
+	Text          *string `protobuf:"bytes,4,opt,name=text,proto3,oneof" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Value) Reset() {
+	*x = Value{}
+	mi := &file_api_tideline_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Value) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Value) ProtoMessage() {}
+
+func (x *Value) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Value.ProtoReflect.Descriptor instead.
+func (*Value) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *Value) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Value) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Value) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Value) GetText() string {
+	if x != nil && x.Text != nil {
+		return *x.Text
+	}
+	return ""
+}
+
+type Values struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Values        []*Value               `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Values) Reset() {
+	*x = Values{}
+	mi := &file_api_tideline_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Values) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Values) ProtoMessage() {}
+
+func (x *Values) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Values.ProtoReflect.Descriptor instead.
+func (*Values) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *Values) GetValues() []*Value {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 type BackupPart_Header struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -3371,7 +4914,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +4926,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,14 +4972,16 @@ type BackupPart_SavedCursor struct {
 	// It came from an earlier restore, and has yet to say resync for events that were gone then.
 	Overtaken bool `protobuf:"varint,4,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// In place of shard and next, for a watch of all streams under a prefix: where it goes on in each shard.
-	Nexts         []uint64 `protobuf:"varint,5,rep,packed,name=nexts,proto3" json:"nexts,omitempty"`
+	Nexts []uint64 `protobuf:"varint,5,rep,packed,name=nexts,proto3" json:"nexts,omitempty"`
+	// Set alone with name, for a value that is no cursor of this cluster.
+	Value         []byte `protobuf:"bytes,6,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +4993,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,6 +5044,13 @@ func (x *BackupPart_SavedCursor) GetNexts() []uint64 {
 	return nil
 }
 
+func (x *BackupPart_SavedCursor) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // One entry of a state machine, which alone knows what its data means.
 type BackupPart_State struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3514,7 +5066,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +5078,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +5141,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +5153,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +5211,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +5223,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +5291,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +5303,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,6 +5324,119 @@ func (x *BackupPart_End) GetEvents() uint64 {
 		return x.Events
 	}
 	return 0
+}
+
+type AcknowledgeRequest_Failure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// So many of the batch's events have been handled. The next has failed, and is tried again or parked.
+	Handled       uint32 `protobuf:"varint,2,opt,name=handled,proto3" json:"handled,omitempty"`
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeRequest_Failure) Reset() {
+	*x = AcknowledgeRequest_Failure{}
+	mi := &file_api_tideline_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeRequest_Failure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeRequest_Failure) ProtoMessage() {}
+
+func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
+func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{40, 0}
+}
+
+func (x *AcknowledgeRequest_Failure) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AcknowledgeRequest_Failure) GetHandled() uint32 {
+	if x != nil {
+		return x.Handled
+	}
+	return 0
+}
+
+func (x *AcknowledgeRequest_Failure) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+type LockQueue_Holder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockQueue_Holder) Reset() {
+	*x = LockQueue_Holder{}
+	mi := &file_api_tideline_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockQueue_Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockQueue_Holder) ProtoMessage() {}
+
+func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
+func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{52, 0}
+}
+
+func (x *LockQueue_Holder) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *LockQueue_Holder) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
 }
 
 var File_api_tideline_proto protoreflect.FileDescriptor
@@ -3860,16 +5525,17 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12!\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04R\vstalenessMs\x12\x18\n" +
 	"\ahorizon\x182 \x01(\x04R\ahorizon\x12/\n" +
-	"\x14start_may_be_trimmed\x183 \x01(\bR\x11startMayBeTrimmed\"\xd7\x01\n" +
+	"\x14start_may_be_trimmed\x183 \x01(\bR\x11startMayBeTrimmed\"\xf1\x01\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
 	"\x06prefix\x18\x03 \x01(\tH\x00R\x06prefix\x12\x16\n" +
 	"\x05shard\x18\x04 \x01(\rH\x00R\x05shard\x12\x1a\n" +
-	"\astreams\x18\x06 \x01(\tH\x00R\astreams\x12\x14\n" +
+	"\astreams\x18\x06 \x01(\tH\x00R\astreams\x12\x18\n" +
+	"\x06values\x18\b \x01(\tH\x00R\x06values\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12#\n" +
 	"\rshort_cursors\x18\a \x01(\bR\fshortCursorsB\b\n" +
-	"\x06source\"\xaf\x06\n" +
+	"\x06source\"\xfd\x06\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -3890,10 +5556,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06unsure\x189 \x01(\bR\x06unsure\x12\x17\n" +
 	"\atime_ms\x18\r \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04time\x18\x1f \x01(\tR\x04time\x129\n" +
-	"\aheaders\x18\x0e \x03(\v2\x1f.tideline.v1.Event.HeadersEntryR\aheaders\x1a:\n" +
+	"\aheaders\x18\x0e \x03(\v2\x1f.tideline.v1.Event.HeadersEntryR\aheaders\x12*\n" +
+	"\x06values\x18\x0f \x03(\v2\x12.tideline.v1.ValueR\x06values\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bAPPENDED\x10\x01\x12\x0e\n" +
@@ -3905,7 +5572,10 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x06\x12\n" +
 	"\n" +
 	"\x06RESYNC\x10\a\x12\f\n" +
-	"\bPROGRESS\x10\bB\a\n" +
+	"\bPROGRESS\x10\b\x12\r\n" +
+	"\tVALUE_PUT\x10\t\x12\x11\n" +
+	"\rVALUE_DELETED\x10\n" +
+	"B\a\n" +
 	"\x05_text\"\xdf\x03\n" +
 	"\fRegistration\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
@@ -4042,7 +5712,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +
-	"\rBackupRequest\"\x89\b\n" +
+	"\rBackupRequest\"\xae\b\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -4054,14 +5724,16 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x1a\x8d\x01\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x1a\xb2\x01\n" +
 	"\vSavedCursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\x04H\x00R\x04next\x88\x01\x01\x12\x1c\n" +
 	"\tovertaken\x18\x04 \x01(\bR\tovertaken\x12\x14\n" +
-	"\x05nexts\x18\x05 \x03(\x04R\x05nextsB\a\n" +
-	"\x05_next\x1a\x96\x01\n" +
+	"\x05nexts\x18\x05 \x03(\x04R\x05nexts\x12\x19\n" +
+	"\x05value\x18\x06 \x01(\fH\x01R\x05value\x88\x01\x01B\a\n" +
+	"\x05_nextB\b\n" +
+	"\x06_value\x1a\x96\x01\n" +
 	"\x05State\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -4082,8 +5754,129 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\x04R\x03end\x1a\x1d\n" +
 	"\x03End\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\x04R\x06eventsB\x06\n" +
-	"\x04part2\xf0\n" +
+	"\x04part\"{\n" +
+	"\x05Group\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
+	"\astreams\x18\x02 \x01(\tH\x00R\astreams\x88\x01\x01\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
+	"park_after\x18\x04 \x01(\rR\tparkAfterB\n" +
+	"\n" +
+	"\b_streams\"\x0e\n" +
+	"\fGroupChanged\"\xdb\x01\n" +
+	"\x0eConsumeRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
+	"\astreams\x18\x02 \x01(\tH\x00R\astreams\x88\x01\x01\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x1d\n" +
+	"\n" +
+	"park_after\x18\x04 \x01(\rR\tparkAfter\x12\x15\n" +
+	"\x06ttl_ms\x18\x05 \x01(\rR\x05ttlMs\x12\x1f\n" +
+	"\vmax_batches\x18\x06 \x01(\rR\n" +
+	"maxBatches\x12\x1d\n" +
+	"\n" +
+	"max_events\x18\a \x01(\rR\tmaxEventsB\n" +
+	"\n" +
+	"\b_streams\"\xaa\x01\n" +
+	"\x05Batch\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12*\n" +
+	"\x06events\x18\x03 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x1a\n" +
+	"\bfailures\x18\x04 \x01(\rR\bfailures\x12\x1d\n" +
+	"\n" +
+	"was_parked\x18\x05 \x01(\bR\twasParked\x12\x12\n" +
+	"\x04node\x18\x06 \x01(\tR\x04node\"\xe4\x01\n" +
+	"\x12AcknowledgeRequest\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12C\n" +
+	"\bfailures\x18\x03 \x03(\v2'.tideline.v1.AcknowledgeRequest.FailureR\bfailures\x12\x14\n" +
+	"\x05leave\x18\x04 \x01(\bR\x05leave\x1aI\n" +
+	"\aFailure\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\ahandled\x18\x02 \x01(\rR\ahandled\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"0\n" +
+	"\x13AcknowledgeResponse\x12\x19\n" +
+	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\"K\n" +
+	"\rGroupsRequest\x12\x16\n" +
+	"\x05group\x18\x01 \x01(\tH\x00R\x05group\x12\x18\n" +
+	"\x06prefix\x18\x02 \x01(\tH\x00R\x06prefixB\b\n" +
+	"\x06source\"B\n" +
+	"\x0eGroupsResponse\x120\n" +
+	"\x06groups\x18\x01 \x03(\v2\x18.tideline.v1.GroupStatusR\x06groups\"\x9f\x01\n" +
+	"\vGroupStatus\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
+	"\astreams\x18\x02 \x01(\tR\astreams\x12\x1d\n" +
+	"\n" +
+	"park_after\x18\x03 \x01(\rR\tparkAfter\x12\x18\n" +
+	"\amembers\x18\x04 \x03(\tR\amembers\x12'\n" +
+	"\x03lag\x18\x05 \x01(\v2\x15.tideline.v1.GroupLagR\x03lag\"\x99\x02\n" +
+	"\bGroupLag\x12\x16\n" +
+	"\x06events\x18\x01 \x01(\x04R\x06events\x12\x18\n" +
+	"\astreams\x18\x02 \x01(\x04R\astreams\x12%\n" +
+	"\x0eunread_records\x18\x03 \x01(\x04R\runreadRecords\x12\x1b\n" +
+	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\x12'\n" +
+	"\x0ffailing_streams\x18\x05 \x01(\x04R\x0efailingStreams\x12\x16\n" +
+	"\x06parked\x18\x06 \x01(\x04R\x06parked\x12\x12\n" +
+	"\x04gaps\x18\a \x01(\x04R\x04gaps\x12!\n" +
+	"\ffull_windows\x18\b \x01(\rR\vfullWindows\x12\x1f\n" +
+	"\vfull_shards\x18\t \x01(\rR\n" +
+	"fullShards\"\x85\x01\n" +
+	"\vParkedEvent\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1a\n" +
+	"\bretrying\x18\x05 \x01(\bR\bretrying\"e\n" +
+	"\rParkedRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x1b\n" +
+	"\x06offset\x18\x03 \x01(\x04H\x00R\x06offset\x88\x01\x01B\t\n" +
+	"\a_offset\"B\n" +
+	"\x0eParkedResponse\x120\n" +
+	"\x06events\x18\x01 \x03(\v2\x18.tideline.v1.ParkedEventR\x06events\"|\n" +
+	"\vLockRequest\x12\x12\n" +
+	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x15\n" +
+	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\tR\x05value\x12\x16\n" +
+	"\x06ticket\x18\x04 \x01(\tR\x06ticket\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\x04R\x05token\"P\n" +
+	"\fLockResponse\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\tR\x06ticket\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\bR\x04held\"$\n" +
+	"\x0eGetLockRequest\x12\x12\n" +
+	"\x04lock\x18\x01 \x01(\tR\x04lock\"v\n" +
+	"\tLockQueue\x123\n" +
+	"\x05queue\x18\x01 \x03(\v2\x1d.tideline.v1.LockQueue.HolderR\x05queue\x1a4\n" +
+	"\x06Holder\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xb3\x01\n" +
+	"\n" +
+	"PutRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x12\x14\n" +
+	"\x04text\x18\x03 \x01(\tH\x00R\x04text\x12\x1f\n" +
+	"\brevision\x18\x04 \x01(\x04H\x01R\brevision\x88\x01\x01\x12/\n" +
+	"\x05fence\x18\x05 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fenceB\x06\n" +
+	"\x04dataB\v\n" +
+	"\t_revision\"\x80\x01\n" +
+	"\rDeleteRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
+	"\brevision\x18\x02 \x01(\x04H\x00R\brevision\x88\x01\x01\x12/\n" +
+	"\x05fence\x18\x03 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fenceB\v\n" +
+	"\t_revision\"\x1e\n" +
+	"\n" +
+	"GetRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"+\n" +
+	"\x11ListValuesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"m\n" +
+	"\x05Value\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x17\n" +
+	"\x04text\x18\x04 \x01(\tH\x00R\x04text\x88\x01\x01B\a\n" +
+	"\x05_text\"4\n" +
+	"\x06Values\x12*\n" +
+	"\x06values\x18\x01 \x03(\v2\x12.tideline.v1.ValueR\x06values2\x85\x14\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
@@ -4109,7 +5902,27 @@ const file_api_tideline_proto_rawDesc = "" +
 	"ListFences\x12\x1e.tideline.v1.ListFencesRequest\x1a\x1f.tideline.v1.ListFencesResponse\x12;\n" +
 	"\x04Mark\x12\x18.tideline.v1.MarkRequest\x1a\x19.tideline.v1.MarkResponse\x12A\n" +
 	"\x06Status\x12\x1a.tideline.v1.StatusRequest\x1a\x1b.tideline.v1.StatusResponse\x12?\n" +
-	"\x06Backup\x12\x1a.tideline.v1.BackupRequest\x1a\x17.tideline.v1.BackupPart0\x01B$Z\"github.com/harborline/tideline/apib\x06proto3"
+	"\x06Backup\x12\x1a.tideline.v1.BackupRequest\x1a\x17.tideline.v1.BackupPart0\x01\x12<\n" +
+	"\aConsume\x12\x1b.tideline.v1.ConsumeRequest\x1a\x12.tideline.v1.Batch0\x01\x12P\n" +
+	"\vAcknowledge\x12\x1f.tideline.v1.AcknowledgeRequest\x1a .tideline.v1.AcknowledgeResponse\x12A\n" +
+	"\x06Groups\x12\x1a.tideline.v1.GroupsRequest\x1a\x1b.tideline.v1.GroupsResponse\x12<\n" +
+	"\vCreateGroup\x12\x12.tideline.v1.Group\x1a\x19.tideline.v1.GroupChanged\x12<\n" +
+	"\vUpdateGroup\x12\x12.tideline.v1.Group\x1a\x19.tideline.v1.GroupChanged\x12;\n" +
+	"\n" +
+	"ResetGroup\x12\x12.tideline.v1.Group\x1a\x19.tideline.v1.GroupChanged\x12<\n" +
+	"\vDeleteGroup\x12\x12.tideline.v1.Group\x1a\x19.tideline.v1.GroupChanged\x12A\n" +
+	"\x06Parked\x12\x1a.tideline.v1.ParkedRequest\x1a\x1b.tideline.v1.ParkedResponse\x12F\n" +
+	"\vRetryParked\x12\x1a.tideline.v1.ParkedRequest\x1a\x1b.tideline.v1.ParkedResponse\x12H\n" +
+	"\rDiscardParked\x12\x1a.tideline.v1.ParkedRequest\x1a\x1b.tideline.v1.ParkedResponse\x12;\n" +
+	"\x04Lock\x12\x18.tideline.v1.LockRequest\x1a\x19.tideline.v1.LockResponse\x12>\n" +
+	"\x06Unlock\x12\x18.tideline.v1.LockRequest\x1a\x1a.tideline.v1.WriteResponse\x12>\n" +
+	"\aGetLock\x12\x1b.tideline.v1.GetLockRequest\x1a\x16.tideline.v1.LockQueue\x12B\n" +
+	"\tWatchLock\x12\x1b.tideline.v1.GetLockRequest\x1a\x16.tideline.v1.LockQueue0\x01\x12:\n" +
+	"\x03Put\x12\x17.tideline.v1.PutRequest\x1a\x1a.tideline.v1.WriteResponse\x12@\n" +
+	"\x06Delete\x12\x1a.tideline.v1.DeleteRequest\x1a\x1a.tideline.v1.WriteResponse\x122\n" +
+	"\x03Get\x12\x17.tideline.v1.GetRequest\x1a\x12.tideline.v1.Value\x12A\n" +
+	"\n" +
+	"ListValues\x12\x1e.tideline.v1.ListValuesRequest\x1a\x13.tideline.v1.ValuesB$Z\"github.com/harborline/tideline/apib\x06proto3"
 
 var (
 	file_api_tideline_proto_rawDescOnce sync.Once
@@ -4124,60 +5937,85 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_api_tideline_proto_goTypes = []any{
-	(Event_Type)(0),                // 0: tideline.v1.Event.Type
-	(*AppendRequest)(nil),          // 1: tideline.v1.AppendRequest
-	(*FencingToken)(nil),           // 2: tideline.v1.FencingToken
-	(*Conflict)(nil),               // 3: tideline.v1.Conflict
-	(*FenceRequest)(nil),           // 4: tideline.v1.FenceRequest
-	(*ListFencesRequest)(nil),      // 5: tideline.v1.ListFencesRequest
-	(*ListFencesResponse)(nil),     // 6: tideline.v1.ListFencesResponse
-	(*MarkRequest)(nil),            // 7: tideline.v1.MarkRequest
-	(*MarkResponse)(nil),           // 8: tideline.v1.MarkResponse
-	(*WriteResponse)(nil),          // 9: tideline.v1.WriteResponse
-	(*AppendManyRequest)(nil),      // 10: tideline.v1.AppendManyRequest
-	(*Outcomes)(nil),               // 11: tideline.v1.Outcomes
-	(*Outcome)(nil),                // 12: tideline.v1.Outcome
-	(*ReadRequest)(nil),            // 13: tideline.v1.ReadRequest
-	(*ReadLastRequest)(nil),        // 14: tideline.v1.ReadLastRequest
-	(*ReadResponse)(nil),           // 15: tideline.v1.ReadResponse
-	(*WatchRequest)(nil),           // 16: tideline.v1.WatchRequest
-	(*Event)(nil),                  // 17: tideline.v1.Event
-	(*Registration)(nil),           // 18: tideline.v1.Registration
-	(*RegisterRequest)(nil),        // 19: tideline.v1.RegisterRequest
-	(*RegisterResponse)(nil),       // 20: tideline.v1.RegisterResponse
-	(*LeaseRequest)(nil),           // 21: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),          // 22: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),       // 23: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),          // 24: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),        // 25: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),       // 26: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),      // 27: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),      // 28: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),     // 29: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),          // 30: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),         // 31: tideline.v1.StatusResponse
-	(*ShardSummary)(nil),           // 32: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),           // 33: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),            // 34: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),          // 35: tideline.v1.BackupRequest
-	(*BackupPart)(nil),             // 36: tideline.v1.BackupPart
-	nil,                            // 37: tideline.v1.AppendRequest.HeadersEntry
-	nil,                            // 38: tideline.v1.Event.HeadersEntry
-	nil,                            // 39: tideline.v1.Registration.MetaEntry
-	nil,                            // 40: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                            // 41: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),      // 42: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil), // 43: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),       // 44: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),       // 45: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),        // 46: tideline.v1.BackupPart.Page
-	(*BackupPart_End)(nil),         // 47: tideline.v1.BackupPart.End
+	(Event_Type)(0),                    // 0: tideline.v1.Event.Type
+	(*AppendRequest)(nil),              // 1: tideline.v1.AppendRequest
+	(*FencingToken)(nil),               // 2: tideline.v1.FencingToken
+	(*Conflict)(nil),                   // 3: tideline.v1.Conflict
+	(*FenceRequest)(nil),               // 4: tideline.v1.FenceRequest
+	(*ListFencesRequest)(nil),          // 5: tideline.v1.ListFencesRequest
+	(*ListFencesResponse)(nil),         // 6: tideline.v1.ListFencesResponse
+	(*MarkRequest)(nil),                // 7: tideline.v1.MarkRequest
+	(*MarkResponse)(nil),               // 8: tideline.v1.MarkResponse
+	(*WriteResponse)(nil),              // 9: tideline.v1.WriteResponse
+	(*AppendManyRequest)(nil),          // 10: tideline.v1.AppendManyRequest
+	(*Outcomes)(nil),                   // 11: tideline.v1.Outcomes
+	(*Outcome)(nil),                    // 12: tideline.v1.Outcome
+	(*ReadRequest)(nil),                // 13: tideline.v1.ReadRequest
+	(*ReadLastRequest)(nil),            // 14: tideline.v1.ReadLastRequest
+	(*ReadResponse)(nil),               // 15: tideline.v1.ReadResponse
+	(*WatchRequest)(nil),               // 16: tideline.v1.WatchRequest
+	(*Event)(nil),                      // 17: tideline.v1.Event
+	(*Registration)(nil),               // 18: tideline.v1.Registration
+	(*RegisterRequest)(nil),            // 19: tideline.v1.RegisterRequest
+	(*RegisterResponse)(nil),           // 20: tideline.v1.RegisterResponse
+	(*LeaseRequest)(nil),               // 21: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),              // 22: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),           // 23: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),              // 24: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),            // 25: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),           // 26: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),          // 27: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),          // 28: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),         // 29: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),              // 30: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),             // 31: tideline.v1.StatusResponse
+	(*ShardSummary)(nil),               // 32: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),               // 33: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                // 34: tideline.v1.NodeSummary
+	(*BackupRequest)(nil),              // 35: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                 // 36: tideline.v1.BackupPart
+	(*Group)(nil),                      // 37: tideline.v1.Group
+	(*GroupChanged)(nil),               // 38: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),             // 39: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                      // 40: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),         // 41: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),        // 42: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),              // 43: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),             // 44: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                // 45: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                   // 46: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                // 47: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),              // 48: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),             // 49: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                // 50: tideline.v1.LockRequest
+	(*LockResponse)(nil),               // 51: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),             // 52: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                  // 53: tideline.v1.LockQueue
+	(*PutRequest)(nil),                 // 54: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),              // 55: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                 // 56: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),          // 57: tideline.v1.ListValuesRequest
+	(*Value)(nil),                      // 58: tideline.v1.Value
+	(*Values)(nil),                     // 59: tideline.v1.Values
+	nil,                                // 60: tideline.v1.AppendRequest.HeadersEntry
+	nil,                                // 61: tideline.v1.Event.HeadersEntry
+	nil,                                // 62: tideline.v1.Registration.MetaEntry
+	nil,                                // 63: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                // 64: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),          // 65: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),     // 66: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),           // 67: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),           // 68: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),            // 69: tideline.v1.BackupPart.Page
+	(*BackupPart_End)(nil),             // 70: tideline.v1.BackupPart.End
+	(*AcknowledgeRequest_Failure)(nil), // 71: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),           // 72: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	2,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	37, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	60, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
 	18, // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	2,  // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	4,  // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
@@ -4188,72 +6026,118 @@ var file_api_tideline_proto_depIdxs = []int32{
 	0,  // 9: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
 	18, // 10: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
 	18, // 11: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	38, // 12: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	39, // 13: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	18, // 14: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	9,  // 15: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	21, // 16: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	18, // 17: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	40, // 18: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	18, // 19: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	2,  // 20: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	34, // 21: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	32, // 22: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	33, // 23: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	41, // 24: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	42, // 25: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	43, // 26: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	46, // 27: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	47, // 28: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	4,  // 29: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	44, // 30: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	45, // 31: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	17, // 32: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	1,  // 33: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	10, // 34: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	13, // 35: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	14, // 36: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	16, // 37: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	19, // 38: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	21, // 39: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	23, // 40: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	23, // 41: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	24, // 42: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	21, // 43: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	25, // 44: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	27, // 45: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	28, // 46: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	4,  // 47: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	4,  // 48: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	5,  // 49: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	7,  // 50: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	30, // 51: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	35, // 52: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	9,  // 53: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	11, // 54: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	15, // 55: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	15, // 56: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	17, // 57: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	20, // 58: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	22, // 59: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	11, // 60: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	11, // 61: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	9,  // 62: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	9,  // 63: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	26, // 64: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	9,  // 65: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	29, // 66: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	9,  // 67: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	9,  // 68: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	6,  // 69: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	8,  // 70: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	31, // 71: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	36, // 72: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	53, // [53:73] is the sub-list for method output_type
-	33, // [33:53] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	61, // 12: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	58, // 13: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	62, // 14: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	18, // 15: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	9,  // 16: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	21, // 17: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	18, // 18: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	63, // 19: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	18, // 20: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	2,  // 21: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	34, // 22: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	32, // 23: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	33, // 24: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	64, // 25: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	65, // 26: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	66, // 27: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	69, // 28: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	70, // 29: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	4,  // 30: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	67, // 31: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	17, // 32: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	71, // 33: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	45, // 34: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	46, // 35: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	47, // 36: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	72, // 37: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	2,  // 38: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	2,  // 39: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	58, // 40: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	68, // 41: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	17, // 42: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	1,  // 43: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	10, // 44: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	13, // 45: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	14, // 46: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	16, // 47: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	19, // 48: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	21, // 49: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	23, // 50: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	23, // 51: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	24, // 52: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	21, // 53: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	25, // 54: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	27, // 55: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	28, // 56: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	4,  // 57: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	4,  // 58: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	5,  // 59: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	7,  // 60: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	30, // 61: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	35, // 62: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	39, // 63: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	41, // 64: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	43, // 65: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	37, // 66: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	37, // 67: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	37, // 68: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	37, // 69: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	48, // 70: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	48, // 71: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	48, // 72: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	50, // 73: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	50, // 74: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	52, // 75: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	52, // 76: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	54, // 77: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	55, // 78: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	56, // 79: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	57, // 80: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	9,  // 81: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	11, // 82: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	15, // 83: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	15, // 84: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	17, // 85: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	20, // 86: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	22, // 87: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	11, // 88: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	11, // 89: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	9,  // 90: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	9,  // 91: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	26, // 92: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	9,  // 93: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	29, // 94: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	9,  // 95: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	9,  // 96: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	6,  // 97: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	8,  // 98: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	31, // 99: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	36, // 100: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	40, // 101: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	42, // 102: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	44, // 103: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	38, // 104: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	38, // 105: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	38, // 106: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	38, // 107: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	49, // 108: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	49, // 109: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	49, // 110: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	51, // 111: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	9,  // 112: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	53, // 113: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	53, // 114: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	9,  // 115: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	9,  // 116: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	58, // 117: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	59, // 118: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	81, // [81:119] is the sub-list for method output_type
+	43, // [43:81] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -4276,6 +6160,7 @@ func file_api_tideline_proto_init() {
 		(*WatchRequest_Prefix)(nil),
 		(*WatchRequest_Shard)(nil),
 		(*WatchRequest_Streams)(nil),
+		(*WatchRequest_Values)(nil),
 	}
 	file_api_tideline_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[17].OneofWrappers = []any{}
@@ -4293,14 +6178,27 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_Fence)(nil),
 		(*BackupPart_State_)(nil),
 	}
-	file_api_tideline_proto_msgTypes[42].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[38].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[42].OneofWrappers = []any{
+		(*GroupsRequest_Group)(nil),
+		(*GroupsRequest_Prefix)(nil),
+	}
+	file_api_tideline_proto_msgTypes[47].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{
+		(*PutRequest_Value)(nil),
+		(*PutRequest_Text)(nil),
+	}
+	file_api_tideline_proto_msgTypes[54].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

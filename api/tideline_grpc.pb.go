@@ -152,6 +152,24 @@ const (
 	Tideline_Mark_FullMethodName           = "/tideline.v1.Tideline/Mark"
 	Tideline_Status_FullMethodName         = "/tideline.v1.Tideline/Status"
 	Tideline_Backup_FullMethodName         = "/tideline.v1.Tideline/Backup"
+	Tideline_Consume_FullMethodName        = "/tideline.v1.Tideline/Consume"
+	Tideline_Acknowledge_FullMethodName    = "/tideline.v1.Tideline/Acknowledge"
+	Tideline_Groups_FullMethodName         = "/tideline.v1.Tideline/Groups"
+	Tideline_CreateGroup_FullMethodName    = "/tideline.v1.Tideline/CreateGroup"
+	Tideline_UpdateGroup_FullMethodName    = "/tideline.v1.Tideline/UpdateGroup"
+	Tideline_ResetGroup_FullMethodName     = "/tideline.v1.Tideline/ResetGroup"
+	Tideline_DeleteGroup_FullMethodName    = "/tideline.v1.Tideline/DeleteGroup"
+	Tideline_Parked_FullMethodName         = "/tideline.v1.Tideline/Parked"
+	Tideline_RetryParked_FullMethodName    = "/tideline.v1.Tideline/RetryParked"
+	Tideline_DiscardParked_FullMethodName  = "/tideline.v1.Tideline/DiscardParked"
+	Tideline_Lock_FullMethodName           = "/tideline.v1.Tideline/Lock"
+	Tideline_Unlock_FullMethodName         = "/tideline.v1.Tideline/Unlock"
+	Tideline_GetLock_FullMethodName        = "/tideline.v1.Tideline/GetLock"
+	Tideline_WatchLock_FullMethodName      = "/tideline.v1.Tideline/WatchLock"
+	Tideline_Put_FullMethodName            = "/tideline.v1.Tideline/Put"
+	Tideline_Delete_FullMethodName         = "/tideline.v1.Tideline/Delete"
+	Tideline_Get_FullMethodName            = "/tideline.v1.Tideline/Get"
+	Tideline_ListValues_FullMethodName     = "/tideline.v1.Tideline/ListValues"
 )
 
 // TidelineClient is the client API for Tideline service.
@@ -206,6 +224,46 @@ type TidelineClient interface {
 	// Backup streams the saved cursors and the retained events, while the cluster
 	// goes on working. It has every event that was acknowledged before the call.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error)
+	// Consume is one member of a consumer group, which it creates if need be. The members share the
+	// streams under a prefix: each goes to one at a time, in order, and at least once. There are two rules:
+	//  1. Acknowledge every batch, at the same node. One without events is to be acknowledged at once.
+	//  2. Work on a batch only while the call lasts, and the last Acknowledge's valid_ms has not run out.
+	//
+	// If the call ends, drop its batches and call any node again.
+	Consume(ctx context.Context, in *ConsumeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Batch], error)
+	Acknowledge(ctx context.Context, in *AcknowledgeRequest, opts ...grpc.CallOption) (*AcknowledgeResponse, error)
+	// Groups lists groups, with their members and lag.
+	Groups(ctx context.Context, in *GroupsRequest, opts ...grpc.CallOption) (*GroupsResponse, error)
+	// CreateGroup does nothing if the group exists. It is FAILED_PRECONDITION if that has other streams or another park_after.
+	CreateGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error)
+	// UpdateGroup changes only park_after.
+	UpdateGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error)
+	// ResetGroup has a group start again at from, and discards its parked events. Like
+	// DeleteGroup, it is FAILED_PRECONDITION while the group has members.
+	ResetGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error)
+	DeleteGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error)
+	// These list parked events, have them delivered again, or give them up. Each returns those that it picked.
+	Parked(ctx context.Context, in *ParkedRequest, opts ...grpc.CallOption) (*ParkedResponse, error)
+	RetryParked(ctx context.Context, in *ParkedRequest, opts ...grpc.CallOption) (*ParkedResponse, error)
+	DiscardParked(ctx context.Context, in *ParkedRequest, opts ...grpc.CallOption) (*ParkedResponse, error)
+	// Lock queues for a lock, or with a ticket and token renews that place. It answers once the lock is held,
+	// or after a third of the TTL, and 3 s at most. So call it again at once while it is not held, and
+	// every third of the TTL while it is, at any node. An answer with held is good for the TTL from
+	// when you sent the call. NOT_FOUND says that the place has expired. To elect a leader, have each candidate do this.
+	Lock(ctx context.Context, in *LockRequest, opts ...grpc.CallOption) (*LockResponse, error)
+	// Unlock gives up a place, held or not.
+	Unlock(ctx context.Context, in *LockRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// GetLock returns a lock's holder and those who wait, and WatchLock does so again after each change.
+	GetLock(ctx context.Context, in *GetLockRequest, opts ...grpc.CallOption) (*LockQueue, error)
+	WatchLock(ctx context.Context, in *GetLockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LockQueue], error)
+	// Put gives a key a value, which stays until it is replaced or deleted. A saved cursor is a value too.
+	// Without a revision, a Put or Delete that you have given up may still take effect after your next.
+	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Get is linearizable. It is NOT_FOUND if the key has no value.
+	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*Value, error)
+	// ListValues returns those under a prefix, in order of key. Watch follows them.
+	ListValues(ctx context.Context, in *ListValuesRequest, opts ...grpc.CallOption) (*Values, error)
 }
 
 type tidelineClient struct {
@@ -440,6 +498,204 @@ func (c *tidelineClient) Backup(ctx context.Context, in *BackupRequest, opts ...
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tideline_BackupClient = grpc.ServerStreamingClient[BackupPart]
 
+func (c *tidelineClient) Consume(ctx context.Context, in *ConsumeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Batch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[4], Tideline_Consume_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ConsumeRequest, Batch]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tideline_ConsumeClient = grpc.ServerStreamingClient[Batch]
+
+func (c *tidelineClient) Acknowledge(ctx context.Context, in *AcknowledgeRequest, opts ...grpc.CallOption) (*AcknowledgeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcknowledgeResponse)
+	err := c.cc.Invoke(ctx, Tideline_Acknowledge_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) Groups(ctx context.Context, in *GroupsRequest, opts ...grpc.CallOption) (*GroupsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupsResponse)
+	err := c.cc.Invoke(ctx, Tideline_Groups_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) CreateGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupChanged)
+	err := c.cc.Invoke(ctx, Tideline_CreateGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) UpdateGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupChanged)
+	err := c.cc.Invoke(ctx, Tideline_UpdateGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) ResetGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupChanged)
+	err := c.cc.Invoke(ctx, Tideline_ResetGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) DeleteGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupChanged)
+	err := c.cc.Invoke(ctx, Tideline_DeleteGroup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) Parked(ctx context.Context, in *ParkedRequest, opts ...grpc.CallOption) (*ParkedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ParkedResponse)
+	err := c.cc.Invoke(ctx, Tideline_Parked_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) RetryParked(ctx context.Context, in *ParkedRequest, opts ...grpc.CallOption) (*ParkedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ParkedResponse)
+	err := c.cc.Invoke(ctx, Tideline_RetryParked_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) DiscardParked(ctx context.Context, in *ParkedRequest, opts ...grpc.CallOption) (*ParkedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ParkedResponse)
+	err := c.cc.Invoke(ctx, Tideline_DiscardParked_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) Lock(ctx context.Context, in *LockRequest, opts ...grpc.CallOption) (*LockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LockResponse)
+	err := c.cc.Invoke(ctx, Tideline_Lock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) Unlock(ctx context.Context, in *LockRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tideline_Unlock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) GetLock(ctx context.Context, in *GetLockRequest, opts ...grpc.CallOption) (*LockQueue, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LockQueue)
+	err := c.cc.Invoke(ctx, Tideline_GetLock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) WatchLock(ctx context.Context, in *GetLockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LockQueue], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[5], Tideline_WatchLock_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[GetLockRequest, LockQueue]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tideline_WatchLockClient = grpc.ServerStreamingClient[LockQueue]
+
+func (c *tidelineClient) Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tideline_Put_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tideline_Delete_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*Value, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Value)
+	err := c.cc.Invoke(ctx, Tideline_Get_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) ListValues(ctx context.Context, in *ListValuesRequest, opts ...grpc.CallOption) (*Values, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Values)
+	err := c.cc.Invoke(ctx, Tideline_ListValues_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TidelineServer is the server API for Tideline service.
 // All implementations must embed UnimplementedTidelineServer
 // for forward compatibility.
@@ -492,6 +748,46 @@ type TidelineServer interface {
 	// Backup streams the saved cursors and the retained events, while the cluster
 	// goes on working. It has every event that was acknowledged before the call.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error
+	// Consume is one member of a consumer group, which it creates if need be. The members share the
+	// streams under a prefix: each goes to one at a time, in order, and at least once. There are two rules:
+	//  1. Acknowledge every batch, at the same node. One without events is to be acknowledged at once.
+	//  2. Work on a batch only while the call lasts, and the last Acknowledge's valid_ms has not run out.
+	//
+	// If the call ends, drop its batches and call any node again.
+	Consume(*ConsumeRequest, grpc.ServerStreamingServer[Batch]) error
+	Acknowledge(context.Context, *AcknowledgeRequest) (*AcknowledgeResponse, error)
+	// Groups lists groups, with their members and lag.
+	Groups(context.Context, *GroupsRequest) (*GroupsResponse, error)
+	// CreateGroup does nothing if the group exists. It is FAILED_PRECONDITION if that has other streams or another park_after.
+	CreateGroup(context.Context, *Group) (*GroupChanged, error)
+	// UpdateGroup changes only park_after.
+	UpdateGroup(context.Context, *Group) (*GroupChanged, error)
+	// ResetGroup has a group start again at from, and discards its parked events. Like
+	// DeleteGroup, it is FAILED_PRECONDITION while the group has members.
+	ResetGroup(context.Context, *Group) (*GroupChanged, error)
+	DeleteGroup(context.Context, *Group) (*GroupChanged, error)
+	// These list parked events, have them delivered again, or give them up. Each returns those that it picked.
+	Parked(context.Context, *ParkedRequest) (*ParkedResponse, error)
+	RetryParked(context.Context, *ParkedRequest) (*ParkedResponse, error)
+	DiscardParked(context.Context, *ParkedRequest) (*ParkedResponse, error)
+	// Lock queues for a lock, or with a ticket and token renews that place. It answers once the lock is held,
+	// or after a third of the TTL, and 3 s at most. So call it again at once while it is not held, and
+	// every third of the TTL while it is, at any node. An answer with held is good for the TTL from
+	// when you sent the call. NOT_FOUND says that the place has expired. To elect a leader, have each candidate do this.
+	Lock(context.Context, *LockRequest) (*LockResponse, error)
+	// Unlock gives up a place, held or not.
+	Unlock(context.Context, *LockRequest) (*WriteResponse, error)
+	// GetLock returns a lock's holder and those who wait, and WatchLock does so again after each change.
+	GetLock(context.Context, *GetLockRequest) (*LockQueue, error)
+	WatchLock(*GetLockRequest, grpc.ServerStreamingServer[LockQueue]) error
+	// Put gives a key a value, which stays until it is replaced or deleted. A saved cursor is a value too.
+	// Without a revision, a Put or Delete that you have given up may still take effect after your next.
+	Put(context.Context, *PutRequest) (*WriteResponse, error)
+	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
+	// Get is linearizable. It is NOT_FOUND if the key has no value.
+	Get(context.Context, *GetRequest) (*Value, error)
+	// ListValues returns those under a prefix, in order of key. Watch follows them.
+	ListValues(context.Context, *ListValuesRequest) (*Values, error)
 	mustEmbedUnimplementedTidelineServer()
 }
 
@@ -561,6 +857,60 @@ func (UnimplementedTidelineServer) Status(context.Context, *StatusRequest) (*Sta
 }
 func (UnimplementedTidelineServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPart]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
+}
+func (UnimplementedTidelineServer) Consume(*ConsumeRequest, grpc.ServerStreamingServer[Batch]) error {
+	return status.Error(codes.Unimplemented, "method Consume not implemented")
+}
+func (UnimplementedTidelineServer) Acknowledge(context.Context, *AcknowledgeRequest) (*AcknowledgeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Acknowledge not implemented")
+}
+func (UnimplementedTidelineServer) Groups(context.Context, *GroupsRequest) (*GroupsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Groups not implemented")
+}
+func (UnimplementedTidelineServer) CreateGroup(context.Context, *Group) (*GroupChanged, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateGroup not implemented")
+}
+func (UnimplementedTidelineServer) UpdateGroup(context.Context, *Group) (*GroupChanged, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateGroup not implemented")
+}
+func (UnimplementedTidelineServer) ResetGroup(context.Context, *Group) (*GroupChanged, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResetGroup not implemented")
+}
+func (UnimplementedTidelineServer) DeleteGroup(context.Context, *Group) (*GroupChanged, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteGroup not implemented")
+}
+func (UnimplementedTidelineServer) Parked(context.Context, *ParkedRequest) (*ParkedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Parked not implemented")
+}
+func (UnimplementedTidelineServer) RetryParked(context.Context, *ParkedRequest) (*ParkedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetryParked not implemented")
+}
+func (UnimplementedTidelineServer) DiscardParked(context.Context, *ParkedRequest) (*ParkedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DiscardParked not implemented")
+}
+func (UnimplementedTidelineServer) Lock(context.Context, *LockRequest) (*LockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Lock not implemented")
+}
+func (UnimplementedTidelineServer) Unlock(context.Context, *LockRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Unlock not implemented")
+}
+func (UnimplementedTidelineServer) GetLock(context.Context, *GetLockRequest) (*LockQueue, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLock not implemented")
+}
+func (UnimplementedTidelineServer) WatchLock(*GetLockRequest, grpc.ServerStreamingServer[LockQueue]) error {
+	return status.Error(codes.Unimplemented, "method WatchLock not implemented")
+}
+func (UnimplementedTidelineServer) Put(context.Context, *PutRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
+}
+func (UnimplementedTidelineServer) Delete(context.Context, *DeleteRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Delete not implemented")
+}
+func (UnimplementedTidelineServer) Get(context.Context, *GetRequest) (*Value, error) {
+	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
+}
+func (UnimplementedTidelineServer) ListValues(context.Context, *ListValuesRequest) (*Values, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListValues not implemented")
 }
 func (UnimplementedTidelineServer) mustEmbedUnimplementedTidelineServer() {}
 func (UnimplementedTidelineServer) testEmbeddedByValue()                  {}
@@ -907,6 +1257,316 @@ func _Tideline_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tideline_BackupServer = grpc.ServerStreamingServer[BackupPart]
 
+func _Tideline_Consume_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ConsumeRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(TidelineServer).Consume(m, &grpc.GenericServerStream[ConsumeRequest, Batch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tideline_ConsumeServer = grpc.ServerStreamingServer[Batch]
+
+func _Tideline_Acknowledge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcknowledgeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).Acknowledge(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_Acknowledge_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).Acknowledge(ctx, req.(*AcknowledgeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_Groups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GroupsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).Groups(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_Groups_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).Groups(ctx, req.(*GroupsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_CreateGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Group)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).CreateGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_CreateGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).CreateGroup(ctx, req.(*Group))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_UpdateGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Group)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).UpdateGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_UpdateGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).UpdateGroup(ctx, req.(*Group))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_ResetGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Group)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).ResetGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_ResetGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).ResetGroup(ctx, req.(*Group))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_DeleteGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Group)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).DeleteGroup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_DeleteGroup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).DeleteGroup(ctx, req.(*Group))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_Parked_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ParkedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).Parked(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_Parked_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).Parked(ctx, req.(*ParkedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_RetryParked_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ParkedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).RetryParked(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_RetryParked_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).RetryParked(ctx, req.(*ParkedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_DiscardParked_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ParkedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).DiscardParked(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_DiscardParked_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).DiscardParked(ctx, req.(*ParkedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_Lock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).Lock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_Lock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).Lock(ctx, req.(*LockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_Unlock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).Unlock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_Unlock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).Unlock(ctx, req.(*LockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_GetLock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).GetLock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_GetLock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).GetLock(ctx, req.(*GetLockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_WatchLock_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(GetLockRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(TidelineServer).WatchLock(m, &grpc.GenericServerStream[GetLockRequest, LockQueue]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tideline_WatchLockServer = grpc.ServerStreamingServer[LockQueue]
+
+func _Tideline_Put_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).Put(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_Put_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).Put(ctx, req.(*PutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_Delete_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).Delete(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_Delete_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).Delete(ctx, req.(*DeleteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_Get_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).Get(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_Get_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).Get(ctx, req.(*GetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_ListValues_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListValuesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).ListValues(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_ListValues_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).ListValues(ctx, req.(*ListValuesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Tideline_ServiceDesc is the grpc.ServiceDesc for Tideline service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -978,6 +1638,70 @@ var Tideline_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Status",
 			Handler:    _Tideline_Status_Handler,
 		},
+		{
+			MethodName: "Acknowledge",
+			Handler:    _Tideline_Acknowledge_Handler,
+		},
+		{
+			MethodName: "Groups",
+			Handler:    _Tideline_Groups_Handler,
+		},
+		{
+			MethodName: "CreateGroup",
+			Handler:    _Tideline_CreateGroup_Handler,
+		},
+		{
+			MethodName: "UpdateGroup",
+			Handler:    _Tideline_UpdateGroup_Handler,
+		},
+		{
+			MethodName: "ResetGroup",
+			Handler:    _Tideline_ResetGroup_Handler,
+		},
+		{
+			MethodName: "DeleteGroup",
+			Handler:    _Tideline_DeleteGroup_Handler,
+		},
+		{
+			MethodName: "Parked",
+			Handler:    _Tideline_Parked_Handler,
+		},
+		{
+			MethodName: "RetryParked",
+			Handler:    _Tideline_RetryParked_Handler,
+		},
+		{
+			MethodName: "DiscardParked",
+			Handler:    _Tideline_DiscardParked_Handler,
+		},
+		{
+			MethodName: "Lock",
+			Handler:    _Tideline_Lock_Handler,
+		},
+		{
+			MethodName: "Unlock",
+			Handler:    _Tideline_Unlock_Handler,
+		},
+		{
+			MethodName: "GetLock",
+			Handler:    _Tideline_GetLock_Handler,
+		},
+		{
+			MethodName: "Put",
+			Handler:    _Tideline_Put_Handler,
+		},
+		{
+			MethodName: "Delete",
+			Handler:    _Tideline_Delete_Handler,
+		},
+		{
+			MethodName: "Get",
+			Handler:    _Tideline_Get_Handler,
+		},
+		{
+			MethodName: "ListValues",
+			Handler:    _Tideline_ListValues_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -1000,6 +1724,16 @@ var Tideline_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Backup",
 			Handler:       _Tideline_Backup_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Consume",
+			Handler:       _Tideline_Consume_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "WatchLock",
+			Handler:       _Tideline_WatchLock_Handler,
 			ServerStreams: true,
 		},
 	},

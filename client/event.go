@@ -31,9 +31,12 @@ const (
 	Progress
 	// Changed is a record of a state machine. Only WatchState yields these.
 	Changed
+	// ValuePut and ValueDeleted come from WatchValues. Each has one of Values.
+	ValuePut
+	ValueDeleted
 )
 
-var eventTypeNames = [...]string{"event", "registered", "updated", "deregistered", "expired", "snapshot", "resync", "progress", "changed"}
+var eventTypeNames = [...]string{"event", "registered", "updated", "deregistered", "expired", "snapshot", "resync", "progress", "changed", "put", "deleted"}
 
 func (t EventType) String() string {
 	if int(t) >= len(eventTypeNames) {
@@ -71,6 +74,8 @@ type Event struct {
 	Unsure bool
 	// Instances, in a Snapshot or Resync, replace all that are known of Shard.
 	Instances []Instance
+	// Values is in place of Instances and Instance, for WatchValues.
+	Values []Value
 	// State is in place of Instances, for WatchState.
 	State [][]byte
 	// Staleness is set in a Snapshot, Resync or Progress. It reflects every write
@@ -118,6 +123,8 @@ func (c *Client) decodeEntry(shard uint32, history uint64, entry *api.Entry) (Ev
 		}
 	case entry.Kind == api.Entry_COMMAND:
 		e.Type, e.Data = Changed, slices.Clip(entry.Data)
+	case entry.Kind == api.Entry_VALUE_PUT || entry.Kind == api.Entry_VALUE_DELETED:
+		e.Type, e.Values = ValuePut+EventType(entry.Kind-api.Entry_VALUE_PUT), []Value{{entry.Name, slices.Clip(entry.Data), entry.Offset + 1}}
 	case entry.Kind < 0 || entry.Kind > api.Entry_EXPIRED:
 		return Event{}, fmt.Errorf("shard %d, offset %d: unknown kind of record %d; upgrade this client", shard, entry.Offset, entry.Kind)
 	default:

@@ -31,7 +31,12 @@ type SaveOptions struct {
 
 // SaveCursorWith is SaveCursor with options.
 func (c *Client) SaveCursorWith(ctx context.Context, name string, cursor Cursor, o SaveOptions) (Ack, error) {
-	if err := checkName("cursor", name); err != nil {
+	return c.store(ctx, "cursor", name, []byte(cursor), cursor != "", o)
+}
+
+// store gives a name a value, or deletes it if present is false. what is "key", or "cursor" for a value that must be one.
+func (c *Client) store(ctx context.Context, what, name string, data []byte, present bool, o SaveOptions) (Ack, error) {
+	if err := checkName(what, name); err != nil {
 		return Ack{}, refused(err)
 	}
 	fence, err := o.Fence.encode()
@@ -39,20 +44,20 @@ func (c *Client) SaveCursorWith(ctx context.Context, name string, cursor Cursor,
 		return Ack{}, refused(err)
 	}
 	deadline, err := c.begin(ctx)
-	if err == nil && cursor != "" {
-		_, err = c.cluster.locate(cursor)
+	if err == nil && present && what == "cursor" {
+		_, err = c.cluster.locate(Cursor(data))
 	}
 	if err != nil {
 		return Ack{}, refused(err)
 	}
 	// The field must not be nil even when it is empty, or it would not be sent.
-	w := &api.Write{Name: name, Cursor: append([]byte{}, cursor...), Fence: fence}
+	w := &api.Write{Name: name, Cursor: append([]byte{}, data...), EmptyValue: present && len(data) == 0, Fence: fence}
 	if o.IfRevision != nil {
 		w.Revision = new(*o.IfRevision)
 	} else if !o.OnlyForwards {
 		clientcore.Replacing(w)
 	}
-	return c.replaceAck(c.write(ctx, w, c.now(), deadline), cursor != "")
+	return c.replaceAck(c.write(ctx, w, c.now(), deadline), present)
 }
 
 // LoadCursor returns the cursor last saved under a name, or the empty cursor. It is
@@ -78,7 +83,7 @@ func (c *Client) LoadCursorRevision(ctx context.Context, name string) (Cursor, u
 	return Cursor(r.Response.Cursor), r.Response.Revision, nil
 }
 
-// SavedCursors returns every saved cursor, by name. It asks every shard, and fails
+// SavedCursors returns every saved cursor, and every other value, by name. It asks every shard, and fails
 // if one doesn't answer.
 func (c *Client) SavedCursors(ctx context.Context) (map[string]Cursor, error) {
 	answers, err := c.lookUpEverywhere(ctx, &api.Filter{Kind: api.Filter_CURSORS})

@@ -42,11 +42,11 @@ type WatchOptions struct {
 //
 // A watcher that is not read holds a bounded buffer and delays nobody.
 type Watcher struct {
-	client    *Client
-	registry  bool          // it begins with snapshots
-	ofMachine bool          // those are a state machine's, and not the registry's
-	wake      chan struct{} // the queue or err may have changed
-	begun     chan struct{} // closed when every shard has answered, or on an error
+	client   *Client
+	registry bool          // it begins with snapshots
+	machine  string        // whose those are, unless they are the registry's
+	wake     chan struct{} // the queue or err may have changed
+	begun    chan struct{} // closed when every shard has answered, or on an error
 
 	// room is nil except in a gateway.
 	room access.Room
@@ -152,7 +152,7 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 		shard = c.cluster.ShardOf(filter.Name)
 	}
 	w := &Watcher{
-		client: c, room: access.RoomOf(ctx), registry: filter.HasState(), ofMachine: filter.Machine != "",
+		client: c, room: access.RoomOf(ctx), registry: filter.HasState(), machine: filter.Machine,
 		wake: make(chan struct{}, 1), begun: make(chan struct{}), unhook: func() bool { return false },
 		place: place.Place{Cluster: c.cluster.ID, Source: sourceOf(filter), First: shard}, feeds: make([]feed, count),
 	}
@@ -169,7 +169,7 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 	}
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
-	if c.config.local != nil && filter.Kind == api.Filter_PREFIX {
+	if c.config.local != nil && filter.SpansShards() && filter.HasState() {
 		// A gateway's caller needs a pulse even while a shard is down. That shard's snapshot comes later.
 		defer time.AfterFunc(api.ProgressInterval/2, w.beginAnyway).Stop()
 	}
@@ -353,10 +353,13 @@ func (w *Watcher) decodeNotice(d clientcore.Delivery) (e Event, err error) {
 		if r.Restart == api.Restart_RESTART_FIRST && w.place.Missed == place.MissedNothing {
 			e.Type = Snapshot
 		}
-		if w.ofMachine {
-			e.State = r.Snapshot
-		} else {
+		switch w.machine {
+		case "":
 			e.Instances, err = decodeSnapshot(r.Snapshot)
+		case api.ValuesMachine:
+			e.Values, err = decodeValues(r.Snapshot)
+		default:
+			e.State = r.Snapshot
 		}
 	}
 	e.AsOf = w.client.born.Add(d.AsOf)

@@ -44,6 +44,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [`--max-bytes` is a ring for one tenant, and a cap for several](limit-and-tenants.md)
 - [Half-failed machines](limping.md)
 - [Links after a silent partition](links-after-a-partition.md)
+- [A lock is a queue in the registry, and a value is a saved cursor](locks-are-queues.md)
 - [Disks that fill, and runs that last](long-runs.md)
 - [Modelling a shard's recovery](modelling-recovery.md)
 - [Modelling the restart check](modelling-the-restart-check.md)

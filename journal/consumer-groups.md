@@ -61,6 +61,24 @@ That has a trap: a stream must not go on until the parking of its event is commi
 
 Parking is off by default, because it gives up a stream's order.
 
+## Measured
+
+`make measure WHAT=groups`, three runs on one 32-thread machine: five nodes, 256 shards, 1,000 members with a TTL of 5 s, and 150,000 appends a second with Harborline's skew.
+Every event also goes to a watcher of its stream. Waits are from when the append was due, in milliseconds.
+
+| | run 1 | run 2 | run 3, on a starved host |
+| --- | --- | --- | --- |
+| calm p50, watchers and members | 20 and 19 | 12 and 11 | 37 and 36 |
+| calm p99, watchers and members | 715 and 800 | 374 and 400 | 404 and 1,493 |
+| ten leave: longest wait of their streams, and of the others' | 112 and 91 | 267 and 326 | 322 and 552 |
+| ten die: longest wait of their streams | 4,950 | 5,011 | 4,688 |
+| ten die: longest wait of watchers, and of the other members | 1,040 and 1,037 | 760 and 766 | 1,410 and 1,457 |
+| a node is killed: longest wait of watchers and members | 241 and 259 | 641 and 650 | 279 and 270 |
+| events handled twice, of 3.6 million. None was missed or out of order | 154 | 42 | 65 |
+
+The servers took 11 to 12 cores. **These runs don't settle the targets for the p99 or for a leave.** Watchers and members alike stalled for hundreds of milliseconds, which would hide any difference between them.
+The likely cause is the generator, which is one process with 42,000 goroutines on a nearly full machine. That was not checked. Groups belong in `tideline bench`, which spreads its clients over processes.
+
 ## Wrong guesses
 
 - A member's streams were first woken at the next sweep after its connection had been congested. Stories with 40 streams then took 100 ms in place of 10.

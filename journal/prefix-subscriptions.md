@@ -22,6 +22,19 @@ One mark has a byte for each idle shard. A shard that is behind, stale or holds 
 
 The first answer is still one message for each shard, and the Go client still yields a `Progress` for each.
 
+## Measured
+
+300 watchers of a prefix on 4,096 shards and five nodes, with 1,000 appends a second. Three alternating runs on one 32-thread machine:
+
+| | before | after |
+| --- | --- | --- |
+| servers' cores | 6.8, 6.0, 6.4 | 3.5, 3.2, 3.7 |
+| clients' cores | 11.6, 6.5, 5.2 | 3.2, 3.3, 4.5 |
+| servers' memory, GB | 3.0, 3.2, 3.2 | 2.3, 2.3, 2.2 |
+
+The later commit also has socket threads and other changes. This change alone was run only on two shared cores, with 150 watchers of 1,024 shards:
+the servers went from 0.53 to 0.60 cores to 0.50 to 0.51. That is within the noise, since one watcher took 0.58.
+
 ## Options for the cursor
 
 An exact cursor needs an offset for each shard, so no short one can stand alone.

@@ -79,6 +79,9 @@ type line struct {
 	Unsure, Unheard                                           bool
 	Meta                                                      map[string]string
 	Instances                                                 []line
+	Lag, Parked, Gaps                                         uint64
+	Unread                                                    uint64 `json:"unread_records"`
+	Members                                                   []string
 	Problems                                                  []string
 	Nodes                                                     []struct{ Address, State string }
 }

@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -94,6 +95,17 @@ func (c secureCluster) sessionWays() (ways []way) {
 	add("watch streams", readsApp, func(cl *client.Client) error { return first(ctx)(cl.WatchStreams(ctx, "app/", watch)) })
 	add("watch more streams", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchStreams(ctx, "ap", watch)) })
 	add("watch shard", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchShard(ctx, 0, watch)) })
+	usesApp := client.Rights{Read: []string{"app/"}, Write: []string{"app/"}}
+	add("create group", usesApp, func(cl *client.Client) error {
+		return cl.CreateGroup(ctx, client.Group{Name: "app/" + rand.Text(), Streams: "app/"}, client.StartAt(time.Now()))
+	})
+	add("create wider group", client.Rights{Read: everyName, Write: usesApp.Write}, func(cl *client.Client) error {
+		return cl.CreateGroup(ctx, client.Group{Name: "app/" + rand.Text(), Streams: "ap"}, client.Start{})
+	})
+	add("values", readsApp, func(cl *client.Client) error { return errOf(cl.Values(ctx, "app/")) })
+	add("watch more values", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchValues(ctx, "ap", watch)) })
+	add("groups", readsApp, func(cl *client.Client) error { return errOf(cl.GroupStatuses(ctx, "app/")) })
+	add("all groups", readsAll, func(cl *client.Client) error { return errOf(cl.Groups(ctx, "")) })
 	add("status", runsAll, func(cl *client.Client) error { return errOf(cl.Status(ctx)) })
 	add("accept loss", runsAll, func(cl *client.Client) error { return cl.AcceptLoss(ctx, nil, client.LossOptions{}) })
 	add("create token", runsAll, func(cl *client.Client) error { return errOf(cl.CreateToken(ctx, "made", readsAll)) })
@@ -129,6 +141,16 @@ func (c secureCluster) grpcWays() (ways []way) {
 		return errOf(s.Append(ctx, &api.AppendRequest{Stream: "app/s", Events: [][]byte{{1}}}))
 	})
 	add("watch prefix", readsApp, watch(&api.WatchRequest{Source: &api.WatchRequest_Prefix{Prefix: "app/"}}))
+	add("watch values", readsApp, watch(&api.WatchRequest{Source: &api.WatchRequest_Values{Values: "app/"}}))
+	add("put", writesApp, func(ctx context.Context, s api.TidelineClient) error {
+		return errOf(s.Put(ctx, &api.PutRequest{Key: "app/k", Data: new(api.PutRequest_Text)}))
+	})
+	add("more values", readsAll, func(ctx context.Context, s api.TidelineClient) error {
+		return errOf(s.ListValues(ctx, &api.ListValuesRequest{Prefix: "ap"}))
+	})
+	add("create wider group", client.Rights{Read: everyName, Write: writesApp.Write}, func(ctx context.Context, s api.TidelineClient) error {
+		return errOf(s.CreateGroup(ctx, &api.Group{Group: "app/" + rand.Text(), Streams: new("ap")}))
+	})
 	add("watch streams", readsApp, watch(&api.WatchRequest{Source: &api.WatchRequest_Streams{Streams: "app/"}}))
 	add("watch shard", readsAll, watch(&api.WatchRequest{Source: &api.WatchRequest_Shard{}}))
 	add("backup", runsAll, func(ctx context.Context, s api.TidelineClient) error {

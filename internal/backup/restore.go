@@ -284,7 +284,11 @@ func (r *restoring) saveCursors(ctx context.Context) error {
 		}
 		cursor := r.cluster.RestoredCursorOf(old.Shard, nexts, overtaken || placeless)
 		saving.Go(func() error {
-			_, err := r.client.SaveCursor(ctx, old.Name, cursor)
+			value := old.Value
+			if value == nil {
+				value = []byte(cursor)
+			}
+			_, err := r.client.Put(ctx, old.Name, value, client.PutOptions{})
 			return err
 		})
 		r.result.Cursors++

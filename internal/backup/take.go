@@ -140,11 +140,13 @@ func (t *taking) cursors(ctx context.Context) error {
 	return nil
 }
 
-// locate fills in where a cursor goes on, if it is of one shard, or of the streams of all.
+// locate fills in where a cursor goes on, if it is of one shard, or of the streams of all. Any other value is kept as it is.
 func (t *taking) locate(ctx context.Context, cursor client.Cursor, saved *api.BackupPart_SavedCursor) error {
 	p, err := place.Parse(string(cursor))
 	switch {
-	case err != nil || p.Cluster != t.cluster.ID || slices.Contains(p.Next, place.NotBegun):
+	case err != nil || p.Cluster != t.cluster.ID:
+		p.Next, saved.Value = nil, append([]byte{}, cursor...)
+	case slices.Contains(p.Next, place.NotBegun):
 		p.Next = nil
 	case len(p.Next) == 1 && p.First < uint32(t.cluster.Shards):
 		saved.Shard, saved.Next = p.First, &p.Next[0]

@@ -25,7 +25,7 @@ func newBackupCommand() *cobra.Command {
 	return clientCommand(&cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy a running cluster's events and saved cursors to a file",
-		Long: `Copy the retained events and the saved cursors to a compressed, checksummed file,
+		Long: `Copy the retained events, saved cursors and groups to a compressed, checksummed file,
 while the cluster goes on working. It holds every event that was acknowledged
 before the command began. FILE appears only once it is complete and synced. If
 events are removed before they can be copied, as by --max-bytes, or are lost and

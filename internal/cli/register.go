@@ -243,12 +243,15 @@ func (r *registerCommand) print(out *output, change client.EventType, ack client
 // setDeadline tells COMMAND's supervisor how long the lease is sure to last. Without
 // --if-absent there is no deadline: a service should outlast an outage of the cluster.
 func (r *registerCommand) setDeadline(status client.LeaseStatus) {
-	if !r.ifAbsent {
-		return
+	if r.ifAbsent {
+		stopBeforeExpiry(r.deadlines, status, r.instance.TTL)
 	}
+}
+
+func stopBeforeExpiry(deadlines *supervisor.Deadlines, status client.LeaseStatus, ttl time.Duration) {
 	// SIGTERM leaves a renewal, due after a third of the TTL, over a third more to
 	// get through. SIGKILL leaves time to find the processes on a busy machine.
-	r.deadlines.Set(status.Until.Add(-r.instance.TTL/4), status.Until.Add(-r.instance.TTL/10))
+	deadlines.Set(status.Until.Add(-ttl/4), status.Until.Add(-ttl/10))
 }
 
 // work runs COMMAND, if there is one, until it or ctx ends.
@@ -258,9 +261,14 @@ func (r *registerCommand) work(ctx context.Context, in invocation, incarnation u
 		<-ctx.Done()
 		return nil
 	}
+	return supervise(ctx, in, command, incarnation, r.deadlines)
+}
+
+// supervise runs a command until it ends, ctx ends or a deadline passes.
+func supervise(ctx context.Context, in invocation, command []string, incarnation uint64, deadlines *supervisor.Deadlines) error {
 	env := append(os.Environ(), fmt.Sprintf("TIDELINE_INCARNATION=%d", incarnation))
 	child := supervisor.Command{Args: command, Env: env, Stdin: in.InOrStdin(), Stdout: in.OutOrStdout(), Stderr: in.ErrOrStderr()}
-	if err := supervisor.Run(ctx, child, r.deadlines); err != nil && ctx.Err() == nil {
+	if err := supervisor.Run(ctx, child, deadlines); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%s: %w", command[0], err)
 	}
 	return nil

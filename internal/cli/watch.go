@@ -264,6 +264,8 @@ func (w *watchCommand) print(out *output, e client.Event, before, after client.C
 			e.Type = client.Resync // The consumer may hold part of an earlier snapshot, and must drop that.
 		}
 		return printSnapshot(out, e, before, after)
+	case client.ValuePut, client.ValueDeleted:
+		return out.value(e.Type, e.Values[0], e.Shard, after)
 	default:
 		return out.record(e, after, w.verbose)
 	}
@@ -279,7 +281,12 @@ func printSnapshot(out *output, e client.Event, before, after client.Cursor) err
 		return after
 	}
 	if e.Type == client.Resync {
-		if err := out.resync(e.Shard, e.Offset, cursor(len(e.Instances)), e.AsOf); err != nil {
+		if err := out.resync(e.Shard, e.Offset, cursor(len(e.Instances)+len(e.Values)), e.AsOf); err != nil {
+			return err
+		}
+	}
+	for i, v := range e.Values {
+		if err := out.value(client.ValuePut, v, e.Shard, cursor(len(e.Values)-1-i)); err != nil {
 			return err
 		}
 	}

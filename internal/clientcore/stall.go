@@ -68,7 +68,7 @@ func (c *call) weight() (workKind, int) {
 		return readWork, backwardScanWeight
 	case c.scan != nil:
 		return readWork, scanWeight
-	case c.lookup.GetFilter().GetKind() == api.Filter_PREFIX, c.lookup.GetFilter().GetKind() == api.Filter_FENCES:
+	case c.lookup.GetFilter().SpansShards(), c.lookup.GetFilter().GetKind() == api.Filter_FENCES:
 		return readWork, prefixWeight
 	}
 	return readWork, 1

@@ -18,12 +18,12 @@ import (
 )
 
 // ErrNoSource is returned by Open for a Source with nothing set.
-var ErrNoSource = errors.New("say what to watch: a stream, streams, a service, a prefix or a shard")
+var ErrNoSource = errors.New("say what to watch: a stream, streams, a service, a prefix, values or a shard")
 
 // A Source is what to watch. It sets one field.
 type Source struct {
-	Stream, Streams, Service, Prefix *string
-	Shard                            *uint32
+	Stream, Streams, Service, Prefix, Values *string
+	Shard                                    *uint32
 }
 
 // A Feed is a client.Watcher with fewer progress marks. Only one goroutine may use it.
@@ -58,6 +58,9 @@ func Open(ctx context.Context, c *client.Client, s Source, options client.WatchO
 	case s.Prefix != nil:
 		f.shards = cluster.Shards
 		f.Watcher, err = c.WatchPrefix(ctx, *s.Prefix, options)
+	case s.Values != nil:
+		f.shards = cluster.Shards
+		f.Watcher, err = c.WatchValues(ctx, *s.Values, options)
 	case s.Shard != nil:
 		f.Watcher, err = c.WatchShard(ctx, *s.Shard, options)
 	default:

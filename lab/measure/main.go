@@ -9,6 +9,7 @@
 //	day         packing a day's log, and then restarts, first appends, cold reads and a refill
 //	epochs      a planned restart under load, and memory, with and without many closed epochs
 //	checkpoint  how long nodes pause to save, restore and send the largest checkpoint
+//	groups      a consumer group's deliveries beside watchers', while members leave and die
 package main
 
 import (
@@ -41,7 +42,7 @@ var (
 const startTimeout = 2 * time.Minute
 
 var measurements = map[string]func(context.Context) error{
-	"lone": lone, "callers": callers, "idle": idle, "churn": churn, "history": history, "day": day, "epochs": epochs, "checkpoint": checkpoint,
+	"lone": lone, "callers": callers, "idle": idle, "churn": churn, "history": history, "day": day, "epochs": epochs, "checkpoint": checkpoint, "groups": groups,
 }
 
 func main() {
@@ -49,7 +50,7 @@ func main() {
 	log.SetFlags(log.Ltime)
 	measure := measurements[flag.Arg(0)]
 	if measure == nil {
-		log.Fatal("name one of: lone, callers, idle, churn, history, day, epochs, checkpoint")
+		log.Fatal("name one of: lone, callers, idle, churn, history, day, epochs, checkpoint, groups")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -116,7 +117,12 @@ func sample(what string, n int, pause time.Duration, do func(i int) error) error
 		}
 		took[i] = time.Since(began).Round(time.Microsecond)
 	}
-	slices.Sort(took)
-	log.Printf("%s: p50 %v, p99 %v, longest %v of %d", what, took[n/2], took[n*99/100], took[n-1], n)
+	printWaits(what, took)
 	return nil
+}
+
+func printWaits(what string, took []time.Duration) {
+	slices.Sort(took)
+	n := len(took)
+	log.Printf("%s: p50 %v, p99 %v, longest %v of %d", what, took[n/2], took[n*99/100], took[n-1], n)
 }

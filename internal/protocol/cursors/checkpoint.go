@@ -60,7 +60,7 @@ func (m *Machine) Decode(data []byte) (restore func(), err error) {
 	}
 	decoded := state{saved: make(map[string]cursor, len(s.Cursors)), deleted: deletions{forgotten: s.LastDeletion}}
 	for i, c := range s.Cursors {
-		decoded.set(c.Name, cursor{data: c.Data, revision: s.Revisions[i], tenant: c.Tenant})
+		decoded.set(c.Name, cursor{data: c.Data, empty: len(c.Data) == 0, revision: s.Revisions[i], tenant: c.Tenant})
 	}
 	return func() { m.state = decoded }, nil
 }

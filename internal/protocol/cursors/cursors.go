@@ -1,4 +1,4 @@
-// Package cursors is the state machine of a shard's saved cursors.
+// Package cursors is the state machine of a shard's values, and so of its saved cursors, which are values too.
 //
 // A save that its caller gave up may arrive after the caller's next one. So each cursor
 // has a revision, and a save says which it replaces. One that doesn't may only move the
@@ -7,6 +7,7 @@ package cursors
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/harborline/tideline/api"
@@ -21,16 +22,18 @@ import (
 // as its offset grows, and a consumer in a full shard must still be able to save it.
 const smallCursorBytes = 64
 
-// A cursor is a saved one. Its data is empty if it is absent, or has been deleted.
+// A cursor is a saved one, or any other value.
 type cursor struct {
-	data     []byte
+	data []byte
+	// empty tells a value of no bytes from one that is absent, or has been deleted.
+	empty    bool
 	revision uint64
 	tenant   access.Tenant
 	// producer saved it, or is 0 if that was before the checkpoint that the state began from.
 	producer uint64
 }
 
-func (c cursor) exists() bool { return len(c.data) > 0 }
+func (c cursor) exists() bool { return len(c.data) > 0 || c.empty }
 
 // shownRevision is the revision that callers see and name, which is 0 for every absent cursor.
 func (c cursor) shownRevision() uint64 {
@@ -49,7 +52,9 @@ func (c cursor) charge(name string) machine.Charge {
 
 // state is what the committed records have built.
 type state struct {
-	saved   map[string]cursor
+	saved map[string]cursor
+	// names has those of saved, in order.
+	names   []string
 	used    fairshare.Account
 	deleted deletions
 }
@@ -58,7 +63,7 @@ func (s *state) set(name string, c cursor) {
 	replaced := s.saved[name].charge(name)
 	c.tenant = machine.Payer(replaced, c.charge(name))
 	machine.Exchange(&s.used, replaced, c.charge(name))
-	if c.exists() {
+	if s.index(name, c.exists()); c.exists() {
 		s.saved[name] = c
 	} else {
 		delete(s.saved, name)
@@ -67,12 +72,14 @@ func (s *state) set(name string, c cursor) {
 }
 
 // Definition is saved cursors as a kind of state machine.
-var Definition = &machine.Definition{Name: "cursors", Undivided: true, New: func(s machine.Shard) machine.Machine { return New(s.Room) }}
+var Definition = &machine.Definition{Name: api.ValuesMachine, Undivided: true, New: func(s machine.Shard) machine.Machine { return New(s.Room) }}
 
 // CheckSave says what is wrong with a request to save a cursor.
 func CheckSave(r *api.Request) error {
 	if size := len(r.Write.Cursor); size > api.MaxInstanceBytes {
 		return fmt.Errorf("the cursor has %d bytes: the limit is %d", size, api.MaxInstanceBytes)
+	} else if size > 0 && r.Write.EmptyValue {
+		return errors.New("a value that is said to be empty has bytes")
 	}
 	return nil
 }
@@ -108,12 +115,15 @@ func (m *Machine) Propose(w machine.Write) machine.Proposal {
 	if code := mayReplace(w, old); code != api.Code_OK {
 		return machine.Refuse(code)
 	}
-	saved := cursor{w.Cursor, machine.Revision(w.Offset), w.Tenant, w.Producer}
+	saved := cursor{w.Cursor, w.EmptyValue, machine.Revision(w.Offset), w.Tenant, w.Producer}
 	saved.tenant = machine.Payer(old.charge(w.Name), saved.charge(w.Name))
 	if !m.room.Reserve(old.charge(w.Name), saved.charge(w.Name)) {
 		return machine.Refuse(api.Code_STATE_FULL)
 	}
 	m.pending.Set(w.Name, w.Offset, saved)
+	if w.EmptyValue {
+		return machine.Proposal{Kind: record.Command} // A CursorSaved without data is a deletion.
+	}
 	return machine.Proposal{Kind: record.CursorSaved, Data: w.Cursor}
 }
 
@@ -147,7 +157,7 @@ func movesForwards(from, to []byte) bool {
 // Frees reports whether a write deletes a cursor that exists.
 func (m *Machine) Frees(w machine.Write) bool {
 	old := m.current(w.Name)
-	return len(w.Cursor) == 0 && old.exists() && mayReplace(w, old) == api.Code_OK
+	return len(w.Cursor) == 0 && !w.EmptyValue && old.exists() && mayReplace(w, old) == api.Code_OK
 }
 
 // Explain returns the explanation of a conflict.
@@ -162,7 +172,7 @@ func (m *Machine) Explain(w *api.Write) machine.Explanation {
 			refusal.Cursor = c.data
 		}
 		if named {
-			refusal.Message = fmt.Sprintf("the saved cursor has changed: to replace the present one, name revision %d", c.revision)
+			refusal.Message = fmt.Sprintf("the value or saved cursor has changed: to replace the present one, name revision %d", c.revision)
 		} else {
 			refusal.Message = fmt.Sprintf("without a revision, a saved cursor only moves forwards:"+
 				" to move it back or elsewhere, or to delete it, name revision %d", c.revision)
@@ -172,22 +182,26 @@ func (m *Machine) Explain(w *api.Write) machine.Explanation {
 
 // Apply implements machine.Machine.
 func (m *Machine) Apply(e record.Entry) {
-	if e.Record.Kind() != record.CursorSaved {
+	if !e.Record.IsCommandOf(api.ValuesMachine) {
 		return
 	}
 	// The record shares its memory with a whole batch, which a copy lets go of.
 	name, origin := string(e.Record.Name()), e.Record.Origin()
-	m.set(name, cursor{bytes.Clone(e.Record.Data()), machine.Revision(e.Offset), origin.Tenant, origin.Producer})
+	m.set(name, cursor{bytes.Clone(e.Record.Data()), e.Record.Kind() == record.Command, machine.Revision(e.Offset), origin.Tenant, origin.Producer})
 	m.pending.Applied(name, e.Offset)
 }
 
 // ForgetProposals implements machine.Machine.
 func (m *Machine) ForgetProposals() { m.pending.Clear() }
 
-// Lookup answers with the cursor that a filter names, or with all of them.
+// Lookup answers with the cursor that a filter names, with the values under a prefix, or with all of them.
 func (m *Machine) Lookup(l *api.Lookup, answer *api.Response) {
 	if f := l.Filter; f.Kind == api.Filter_CURSOR {
 		answer.Cursor, answer.Revision = m.saved[f.Name].data, m.saved[f.Name].revision
+		return
+	}
+	if l.Filter.Kind == api.Filter_STATE_PREFIX {
+		answer.Snapshot = m.Snapshot(record.Filter{Name: l.Filter.Name})
 		return
 	}
 	answer.Cursors = make(map[string][]byte, len(m.saved))

@@ -119,6 +119,11 @@ func Describe(out *api.Entry, e record.Entry, name string) *api.Entry {
 		out.TimeMs = fields.Time()
 		out.Headers, _ = fields.Get(record.TagHeaders)
 	}
+	if out.Kind != api.Entry_EVENT && e.Record.IsCommandOf(api.ValuesMachine) {
+		if out.Kind = api.Entry_VALUE_PUT; e.Record.Kind() == record.CursorSaved && len(out.Data) == 0 {
+			out.Kind = api.Entry_VALUE_DELETED
+		}
+	}
 	out.Epoch, out.Offset = uint64(e.Epoch), uint64(e.Offset)
 	return out
 }

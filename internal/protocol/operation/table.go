@@ -34,9 +34,13 @@ var table = append([]*Operation{
 	{Name: "discover a service", Is: lookup(api.Filter_SERVICE), Machine: registry.Definition, About: "service", Right: access.Read, Priority: Reads},
 	{Name: "discover a prefix", Is: lookup(api.Filter_PREFIX), Machine: registry.Definition, About: Prefix, Right: access.Read, Priority: Reads},
 
+	{Name: "put an empty value", Is: write(func(w *api.Write) bool { return w.Cursor != nil && w.EmptyValue }), Machine: cursors.Definition, Since: api.ClusterVersionHeaders,
+		About: "key", Right: access.Write, Priority: Changes, Takes: Revision | Fence, Restores: true, Check: cursors.CheckSave},
 	{Name: "save a cursor", Is: write(func(w *api.Write) bool { return w.Cursor != nil }), Machine: cursors.Definition,
 		About: "cursor", Right: access.Write, Priority: Changes, Takes: Revision | Fence, Restores: true, Check: cursors.CheckSave},
 	{Name: "load a cursor", Is: lookup(api.Filter_CURSOR), Machine: cursors.Definition, About: "cursor", Right: access.Read, Priority: Reads},
+	{Name: "list values", Is: lookup(api.Filter_STATE_PREFIX), Machine: cursors.Definition, About: Prefix, Right: access.Read, Priority: Reads},
+	{Name: "watch values", Is: WatchState(cursors.Definition, api.Filter_STATE_PREFIX), About: Prefix, Right: access.Read, Priority: Subscriptions},
 	{Name: "list cursors", Is: lookup(api.Filter_CURSORS), Machine: cursors.Definition, About: WholeShard, Right: access.Read, Priority: Reads},
 
 	{Name: "change a fence", Is: write(func(w *api.Write) bool { return w.FenceChange != nil }), Machine: fences.Definition,

@@ -1,5 +1,7 @@
 package record
 
+import "github.com/harborline/tideline/api"
+
 // Class is a set of records that a Filter can ask for.
 type Class uint8
 
@@ -51,10 +53,10 @@ func (f Filter) isPrefixOf(name []byte) bool {
 	return len(name) >= len(f.Name) && string(name[:len(f.Name)]) == f.Name
 }
 
-// IsCommandOf reports whether r is a Command of the state machine with this name.
+// IsCommandOf reports whether r is a Command of the state machine with this name, or of that machine's own kind.
 func (r Record) IsCommandOf(machine string) bool {
 	if r.Kind() != Command {
-		return false
+		return r.Kind() == CursorSaved && machine == api.ValuesMachine
 	}
 	owner, _ := r.Fields().Get(TagMachine)
 	return string(owner) == machine

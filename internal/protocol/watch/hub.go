@@ -80,7 +80,7 @@ func (h *Hub) Publish(e record.Entry) {
 		byName, byPrefix = record.Stream, record.Streams
 	case kind.IsChange():
 		byName, byPrefix = record.Service, record.Prefix
-	case kind == record.Command:
+	case kind == record.Command || kind == record.CursorSaved:
 		byName, byPrefix = record.State, record.StatePrefix
 	default:
 		return

@@ -1,6 +1,8 @@
 package calls
 
 import (
+	"cmp"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 )
@@ -17,7 +19,7 @@ var All = []*Call{
 	unary("Read", "GET /v1/read", service.Read, reads((*api.ReadRequest).GetStream)).large(),
 	unary("ReadLast", "GET /v1/read-last", service.ReadLast, reads((*api.ReadLastRequest).GetStream)).large(),
 	streaming("Watch", "GET /v1/watch", service.Watch, reads(func(r *api.WatchRequest) string {
-		return r.GetStream() + r.GetStreams() + r.GetService() + r.GetPrefix()
+		return r.GetStream() + r.GetStreams() + r.GetService() + r.GetPrefix() + r.GetValues()
 	})),
 
 	unary("Register", "POST /v1/register", service.Register, writes(serviceOf[*api.RegisterRequest])),
@@ -37,6 +39,28 @@ var All = []*Call{
 	unary("RemoveFence", "POST /v1/remove-fence", service.RemoveFence, writes(guardedBy)),
 	unary("ListFences", "GET /v1/fences", service.ListFences, reads((*api.ListFencesRequest).GetPrefix)),
 
+	unary("Put", "POST /v1/put", service.Put, writes((*api.PutRequest).GetKey)),
+	unary("Delete", "POST /v1/delete", service.Delete, writes((*api.DeleteRequest).GetKey)),
+	unary("Get", "GET /v1/get", service.Get, reads((*api.GetRequest).GetKey)),
+	unary("ListValues", "GET /v1/values", service.ListValues, reads((*api.ListValuesRequest).GetPrefix)).large(),
+
+	unary("Lock", "POST /v1/lock", service.Lock, uses((*api.LockRequest).GetLock)),
+	unary("Unlock", "POST /v1/unlock", service.Unlock, writes((*api.LockRequest).GetLock)),
+	unary("GetLock", "GET /v1/lock", service.GetLock, reads((*api.GetLockRequest).GetLock)).large(),
+	streaming("WatchLock", "GET /v1/watch-lock", service.WatchLock, reads((*api.GetLockRequest).GetLock)),
+
+	// Only a group's definition says which streams it has, so the nodes check the right to those.
+	streaming("Consume", "POST /v1/consume", service.Consume, uses((*api.ConsumeRequest).GetGroup)),
+	unary("Acknowledge", "POST /v1/acknowledge", service.Acknowledge, writes((*api.AcknowledgeRequest).GetMember)), // That begins with its group's name.
+	unary("Groups", "GET /v1/groups", service.Groups, reads(func(r *api.GroupsRequest) string { return r.GetGroup() + r.GetPrefix() })).large(),
+	unary("CreateGroup", "POST /v1/create-group", service.CreateGroup, uses((*api.Group).GetGroup)),
+	unary("UpdateGroup", "POST /v1/update-group", service.UpdateGroup, uses((*api.Group).GetGroup)),
+	unary("ResetGroup", "POST /v1/reset-group", service.ResetGroup, uses((*api.Group).GetGroup)),
+	unary("DeleteGroup", "POST /v1/delete-group", service.DeleteGroup, uses((*api.Group).GetGroup)),
+	unary("Parked", "GET /v1/parked", service.Parked, reads((*api.ParkedRequest).GetGroup)).large(),
+	unary("RetryParked", "POST /v1/retry-parked", service.RetryParked, uses((*api.ParkedRequest).GetGroup)).large(),
+	unary("DiscardParked", "POST /v1/discard-parked", service.DiscardParked, uses((*api.ParkedRequest).GetGroup)).large(),
+
 	// A mark has only offsets, which every session learns from its routes and pings.
 	unary("Mark", "GET /v1/mark", service.Mark, anyToken),
 	unary("Status", "GET /v1/status", service.Status, admins),
@@ -53,3 +77,10 @@ func guardedBy(r *api.FenceRequest) string { return r.GetStream() + r.GetCursorN
 
 func reads[R any](name func(R) string) rule[R]  { return needs(access.Read, name) }
 func writes[R any](name func(R) string) rule[R] { return needs(access.Write, name) }
+
+// uses needs the rights to read and to write.
+func uses[R any](name func(R) string) rule[R] {
+	return func(rights *access.Rights, request R) error {
+		return cmp.Or(reads(name)(rights, request), writes(name)(rights, request))
+	}
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"time"
+	"unicode/utf8"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -18,6 +19,8 @@ var eventTypes = map[client.EventType]api.Event_Type{
 	client.Expired:      api.Event_EXPIRED,
 	client.Snapshot:     api.Event_SNAPSHOT,
 	client.Resync:       api.Event_RESYNC,
+	client.ValuePut:     api.Event_VALUE_PUT,
+	client.ValueDeleted: api.Event_VALUE_DELETED,
 	client.Progress:     api.Event_PROGRESS,
 }
 
@@ -33,6 +36,8 @@ func toSource(r *api.WatchRequest) feed.Source {
 		return feed.Source{Service: &source.Service}
 	case *api.WatchRequest_Prefix:
 		return feed.Source{Prefix: &source.Prefix}
+	case *api.WatchRequest_Values:
+		return feed.Source{Values: &source.Values}
 	case *api.WatchRequest_Shard:
 		return feed.Source{Shard: &source.Shard}
 	}
@@ -74,8 +79,14 @@ func fromAck(a client.Ack) *api.WriteResponse {
 	return &api.WriteResponse{Shard: a.Shard, Epoch: a.Epoch, Offset: a.Offset, Cursor: string(a.Cursor()), Writer: a.Writer, WriterBoot: a.WriterBoot, Revision: a.Revision}
 }
 
+// maxDetailBytes bounds the value in a conflict. That travels in a trailer, and stock gRPC clients refuse 8 KiB of those.
+const maxDetailBytes = 4 << 10
+
 func fromConflict(e *client.ConflictError) *api.Conflict {
-	conflict := &api.Conflict{Revision: e.Revision, Incarnation: e.Incarnation, Cursor: string(e.Cursor), FencingToken: e.FencingToken}
+	conflict := &api.Conflict{Revision: e.Revision, Incarnation: e.Incarnation, FencingToken: e.FencingToken}
+	if len(e.Cursor) <= maxDetailBytes && utf8.ValidString(string(e.Cursor)) {
+		conflict.Cursor = string(e.Cursor)
+	}
 	if e.Instance != nil {
 		conflict.Registration = fromInstance(*e.Instance)
 	}
@@ -85,7 +96,7 @@ func fromConflict(e *client.ConflictError) *api.Conflict {
 func fromEvent(e client.Event, cursor client.Cursor) *api.Event {
 	event := &api.Event{
 		Type: eventTypes[e.Type], Cursor: string(cursor), Shard: e.Shard, Epoch: e.Epoch, Offset: e.Offset,
-		Instances: fromInstances(e.Instances), StalenessMs: feed.Millis(e.Staleness),
+		Instances: fromInstances(e.Instances), Values: fromValues(e.Values...), StalenessMs: feed.Millis(e.Staleness),
 		ExpiryHeld: e.ExpiryHeld, ExpiryHeldReason: string(e.ExpiryHeldReason), Unsure: e.Unsure,
 	}
 	if e.Type == client.Appended {

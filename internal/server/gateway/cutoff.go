@@ -76,7 +76,7 @@ func misleads(e client.Event, r *api.WatchRequest, shards int, reach node.Reach)
 	if e.Type != client.Progress || e.Staleness <= api.ProgressInterval {
 		return false
 	}
-	if source := toSource(r); source.Prefix != nil || source.Streams != nil {
+	if source := toSource(r); source.Prefix != nil || source.Streams != nil || source.Values != nil {
 		return len(reach.Beyond) == shards // Otherwise it keeps its pulse while some shards are down.
 	}
 	return slices.Contains(reach.Beyond, e.Shard)

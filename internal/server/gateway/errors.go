@@ -30,6 +30,8 @@ var errorCodes = []struct {
 	{client.ErrConflict, codes.FailedPrecondition},
 	{client.ErrFenced, codes.FailedPrecondition},
 	{client.ErrNoLease, codes.NotFound},
+	{client.ErrNoGroup, codes.NotFound},
+	{client.ErrNoValue, codes.NotFound},
 	{client.ErrReplaced, codes.AlreadyExists},
 	{client.ErrFull, codes.ResourceExhausted},
 	{client.ErrStateFull, codes.ResourceExhausted},

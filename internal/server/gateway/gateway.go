@@ -110,3 +110,19 @@ func (g *Gateway) Status(ctx context.Context, r *api.StatusRequest) (*api.Status
 		return summary, err
 	})
 }
+
+// follow runs a call with many answers, until the node sends its watchers elsewhere.
+func (g *Gateway) follow(ctx context.Context, work func(context.Context, *tenant) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(g.watching, cancel)()
+	t, err := g.enter(ctx)
+	if err == nil {
+		defer g.leave(t)
+		err = work(ctx, t)
+	}
+	if g.watching.Err() != nil {
+		err = errStopping
+	}
+	return toStatus(err)
+}

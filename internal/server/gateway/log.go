@@ -87,27 +87,16 @@ func (g *Gateway) ReadLast(ctx context.Context, r *api.ReadLastRequest) (*api.Re
 
 // Watch implements api.TidelineServer.
 func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) error {
-	ctx, cancel := context.WithCancel(stream.Context())
-	defer cancel()
-	defer context.AfterFunc(g.watching, cancel)()
-
 	called := time.Now()
-	err := guard.Gather(ctx, func(ctx context.Context) error { return g.watch(ctx, r, called, stream.Send) })
-	if g.watching.Err() != nil {
-		err = errStopping
-	}
-	return toStatus(err)
+	return g.follow(stream.Context(), func(ctx context.Context, t *tenant) error {
+		return guard.Gather(ctx, func(ctx context.Context) error { return g.watch(ctx, t, r, called, stream.Send) })
+	})
 }
 
 // watch ends only with an error. While send blocks, the client stops giving the
 // cluster credit, so a slow caller holds a bounded buffer and a cursor.
 // It leaves that cursor in r, so that another call goes on from there.
-func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, called time.Time, send func(*api.Event) error) error {
-	t, err := g.enter(ctx)
-	if err != nil {
-		return err
-	}
-	defer g.leave(t)
+func (g *Gateway) watch(ctx context.Context, t *tenant, r *api.WatchRequest, called time.Time, send func(*api.Event) error) error {
 	cluster, err := t.client.Cluster(ctx)
 	if err != nil {
 		return err

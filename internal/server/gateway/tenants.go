@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,8 @@ type tenant struct {
 	renewals atomic.Int64
 	// waitingBytes is the size of their messages that wait for room at a stalled shard.
 	waitingBytes atomic.Int64
+	// members has a *member for each of its calls of Consume, by name.
+	members sync.Map
 
 	// The gateway's lock guards the rest.
 	calls int

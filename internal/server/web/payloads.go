@@ -130,17 +130,36 @@ func addTexts(answer any) {
 		for _, e := range a.GetEvents() {
 			addText(e)
 		}
+	case *api.Value:
+		addValueTexts(a)
+	case *api.Values:
+		addValueTexts(a.Values...)
 	}
 }
 
-// addText gives an event its time and its payload as text. It leaves out a payload with control
-// characters, which is seldom text: JSON would take six bytes for each.
+// addText gives an event its time and its payload as text.
 func addText(e *api.Event) {
 	if e.TimeMs != 0 {
 		e.Time = time.UnixMilli(e.TimeMs).UTC().Format(api.TimeLayout)
 	}
-	control := func(r rune) bool { return r < ' ' && r != '\t' && r != '\n' && r != '\r' }
-	if e.Type == api.Event_APPENDED && utf8.Valid(e.Data) && !bytes.ContainsFunc(e.Data, control) {
-		e.Text = new(string(e.Data))
+	if e.Type == api.Event_APPENDED {
+		e.Text = textOf(e.Data)
+	} else if e.Type != api.Event_VALUE_DELETED {
+		addValueTexts(e.Values...)
 	}
+}
+
+func addValueTexts(values ...*api.Value) {
+	for _, v := range values {
+		v.Text = textOf(v.Value)
+	}
+}
+
+// textOf returns nil for bytes with control characters, which are seldom text: JSON would take six bytes for each.
+func textOf(data []byte) *string {
+	control := func(r rune) bool { return r < ' ' && r != '\t' && r != '\n' && r != '\r' }
+	if !utf8.Valid(data) || bytes.ContainsFunc(data, control) {
+		return nil
+	}
+	return new(string(data))
 }

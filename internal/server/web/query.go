@@ -28,7 +28,7 @@ var noFilter = utilities.NewDoubleArray(nil)
 
 // dropStar lets a prefix end in a star, as on the command line. It would otherwise match nothing, in silence.
 func dropStar(query url.Values) {
-	for _, given := range [][]string{query["prefix"], query["streams"]} {
+	for _, given := range [][]string{query["prefix"], query["streams"], query["values"]} {
 		if len(given) != 1 {
 			continue
 		}

@@ -151,6 +151,8 @@ func (e *entry) matches(f *api.Filter) bool {
 		return kind == record.Event && strings.HasPrefix(string(name), f.Name)
 	case api.Filter_STATE:
 		return e.Record.IsCommandOf(f.Machine) && string(name) == f.Name
+	case api.Filter_STATE_PREFIX:
+		return kind == record.CursorSaved && strings.HasPrefix(string(name), f.Name)
 	case api.Filter_CURSOR:
 		return kind == record.CursorSaved && string(name) == f.Name
 	default:

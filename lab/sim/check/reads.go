@@ -42,6 +42,10 @@ func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asO
 	if l.Filter.Kind == api.Filter_FENCES || l.Command != nil {
 		return // See fenced.go. A new machine needs a checker of its own.
 	}
+	if l.Filter.Kind == api.Filter_STATE_PREFIX {
+		c.values("P4", shard, l.Filter, r)
+		return
+	}
 	if l.Filter.Kind != api.Filter_CURSOR {
 		c.snapshot("P4", shard, l.Filter, l.IncludeUnheard, r)
 		return
@@ -54,6 +58,31 @@ func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asO
 	}
 	if !bytes.Equal(r.Cursor, want) {
 		c.failf("P4", "cursor %q was read as %q at offset %d, where it is %q", l.Filter.Name, r.Cursor, r.Next, want)
+	}
+}
+
+// values checks that r has exactly the values that there were at r.Next.
+func (c *reads) values(promise string, shard record.ShardID, f *api.Filter, r *api.Response) {
+	type value struct {
+		data     string
+		revision uint64
+	}
+	want, got := map[string]value{}, map[string]value{}
+	for _, e := range c.shards[shard].keyed {
+		if uint64(e.Offset) < r.Next && e.matches(f) {
+			want[string(e.Record.Name())] = value{string(e.Record.Data()), uint64(e.Offset) + 1}
+		}
+	}
+	maps.DeleteFunc(want, func(_ string, v value) bool { return v.data == "" })
+	var list api.Values
+	if err := list.UnmarshalVT(slices.Concat(r.Snapshot...)); err != nil {
+		c.failf(promise, "the values are garbled: %v", err)
+	}
+	for _, v := range list.Values {
+		got[v.Key] = value{string(v.Value), v.Revision}
+	}
+	if !maps.Equal(got, want) {
+		c.failf(promise, "the values under %q at %d/%d are %v, not %v", f.Name, shard, r.Next, got, want)
 	}
 }
 

@@ -275,5 +275,15 @@ func (call *Call) Refused(r *api.Response) {
 // same reports whether a client was shown exactly this entry.
 func (e *entry) same(shown *api.Entry) bool {
 	return shown.Offset == uint64(e.Offset) && shown.Epoch == uint64(e.Epoch) && shown.Name == string(e.Record.Name()) &&
-		record.Kind(shown.Kind) == e.Record.Kind() && bytes.Equal(shown.Data, e.Record.Data())
+		shown.Kind == e.shownKind() && bytes.Equal(shown.Data, e.Record.Data())
+}
+
+func (e *entry) shownKind() api.Entry_Kind {
+	switch {
+	case e.Record.Kind() != record.CursorSaved:
+		return api.Entry_Kind(e.Record.Kind())
+	case len(e.Record.Data()) == 0:
+		return api.Entry_VALUE_DELETED
+	}
+	return api.Entry_VALUE_PUT
 }

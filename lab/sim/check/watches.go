@@ -58,6 +58,8 @@ func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 	case r.Restart == api.Restart_RESTART_NONE && w.started:
 		w.reads.exact("P3", w.shard, w.filter, w.cursor, r.Next, r.Entries)
 	case w.filter.Kind == api.Filter_STATE: // Only its machine knows what the snapshot means.
+	case w.filter.Kind == api.Filter_STATE_PREFIX:
+		w.reads.values("P3", w.shard, w.filter, r)
 	case registry:
 		w.reads.snapshot("P3", w.shard, w.filter, true, r)
 	case r.Restart == api.Restart_RESTART_RESYNC && r.Next > uint64(w.shards[w.shard].horizon):

@@ -19,6 +19,8 @@ var (
 	services = []string{"port/cranes", "port/gates", "billing"}
 )
 
+var allValues = &api.Filter{Kind: api.Filter_STATE_PREFIX, Machine: api.ValuesMachine}
+
 const maxLeases, maxWatches, maxKeyed = 4, 3, 12
 
 // A user is a client that does random things.
@@ -257,6 +259,7 @@ func (u *user) scan() {
 
 func (u *user) lookUp() {
 	shard, filter := u.registryFilter()
+	filter = pick(u.s.Rand, filter, filter, filter, allValues)
 	u.LookupWith(shard, &api.Lookup{Filter: filter, MaxStalenessUs: uint64(u.staleness().Microseconds()), IncludeUnheard: u.s.Chance(0.5)})
 }
 
@@ -327,7 +330,7 @@ func (u *user) watchPrefix() {
 		}
 		u.byPrefix[0].Cancel()
 	}
-	filter := pick(s.Rand, &api.Filter{Kind: api.Filter_PREFIX, Name: "port/"}, &api.Filter{Kind: api.Filter_STREAMS}, &api.Filter{Kind: api.Filter_STREAMS, Name: "p"})
+	filter := pick(s.Rand, &api.Filter{Kind: api.Filter_PREFIX, Name: "port/"}, &api.Filter{Kind: api.Filter_STREAMS}, &api.Filter{Kind: api.Filter_STREAMS, Name: "p"}, allValues)
 	u.byPrefix = u.SubscribePrefix(clientcore.PrefixConfig{Filter: filter, Window: pick(s.Rand, 100, 1<<20), Follower: s.Chance(0.3)}, u.offset)
 }
 

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+)
+
+// Consume is a member of a consumer group until ctx ends. It creates the group if need be, for all streams whose
+// names start with the prefix streams. The members share those streams, and there may be any number of them.
+//
+// handle gets each stream's events one at a time, in order, and at least once. Different streams are handled side
+// by side. To return nil acknowledges the event. After an error it is tried again, after 100 ms and then twice as
+// long each time, up to 30 s, and only its own stream waits. handle's context ends with ctx, and when the member's
+// lease is at risk: another member may then be given the event.
+//
+// Consume outlasts any outage, and joins again if its lease has expired. When ctx ends it waits for handle,
+// passes its streams on, and returns nil. It fails with ErrConflict if the group is reset or deleted.
+func (c *Client) Consume(ctx context.Context, group, streams string, o ConsumeOptions, handle func(context.Context, Event) error) error {
+	return c.ConsumeBatches(ctx, group, streams, o, func(ctx context.Context, m *Member) error { return m.serve(ctx, o, handle) })
+}
+
+// ConsumeBatches is Consume for a caller that takes batches from the Member itself. serve is called each time that
+// it has joined. It must finish its batches, and return the error of Next.
+func (c *Client) ConsumeBatches(ctx context.Context, group, streams string, o ConsumeOptions, serve func(context.Context, *Member) error) error {
+	g, err := c.ensureGroup(ctx, Group{group, streams, o.ParkAfter}, o.Start)
+	for joined := false; ctx.Err() == nil; {
+		if err != nil && !(joined && passing(err)) {
+			return err
+		}
+		var m *Member
+		if m, err = c.join(ctx, g, o); err == nil {
+			joined, err = true, cmp.Or(serve(ctx, m), ErrClosed)
+			_ = m.Leave(context.WithoutCancel(ctx)) // If that fails, the lease expires.
+		}
+	}
+	return nil
+}
+
+// serve returns once the member or ctx has ended, and no handler runs.
+func (m *Member) serve(ctx context.Context, o ConsumeOptions, handle func(context.Context, Event) error) error {
+	defer context.AfterFunc(ctx, m.interrupt)()
+	errs := make([]error, max(cmp.Or(o.Concurrency, defaultConcurrency), 1))
+	var workers sync.WaitGroup
+	for i := range errs {
+		workers.Go(func() { errs[i] = m.work(ctx, o, handle) })
+	}
+	workers.Wait()
+	return errs[0]
+}
+
+// interrupt ends the context of the batches in hand.
+func (m *Member) interrupt() {
+	m.client.mu.Lock()
+	defer m.client.mu.Unlock()
+	if m.held != nil {
+		m.risk(context.Canceled)
+	}
+}
+
+func (m *Member) work(ctx context.Context, o ConsumeOptions, handle func(context.Context, Event) error) error {
+	for {
+		b, err := m.Next(ctx, 1)
+		if err != nil {
+			return err
+		}
+		switch e := b.Events[0]; {
+		case ctx.Err() != nil:
+			err = ctx.Err()
+		case e.Type != Resync:
+			err = handle(b.ctx, e)
+		case o.OnResync != nil:
+			o.OnResync(e)
+		default:
+			slog.Warn("tideline: events may have been gone before the group got to them", "member", m.name, "shard", e.Shard, "before", e.Offset)
+		}
+		switch {
+		case err == nil:
+			b.Ack()
+		case ctx.Err() != nil || b.ctx.Err() != nil:
+			b.Release(0) // It was interrupted, which is no fault of the event's.
+		default:
+			b.Fail(0, err)
+		}
+	}
+}

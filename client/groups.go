@@ -1,0 +1,318 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/tideline/api"
+)
+
+// ErrNoGroup means that there is no consumer group of that name.
+var ErrNoGroup = errors.New("no such group")
+
+// A Group shares the streams under a prefix among its members. See [Client.Consume].
+//
+// To use one, a token needs the rights to read and write the group's name, and to read the prefix.
+type Group struct {
+	Name string
+	// Streams is the prefix, which may be empty.
+	Streams string
+	// ParkAfter is how often an event may fail before it is parked, and its stream goes on without it.
+	//
+	// With 0 it is retried for ever. That is the default because parking gives up the stream's order: set it
+	// where a stream must not wait for one bad event (journal/consumer-groups.md).
+	ParkAfter int
+}
+
+func groupOf(g *api.GroupDefinition) Group {
+	return Group{Name: g.Name, Streams: g.Streams, ParkAfter: int(g.ParkAfter)}
+}
+
+func checkGroupName(name string) error {
+	if err := api.CheckGroupName(name); err != nil {
+		return invalid("%v", err)
+	}
+	return nil
+}
+
+func checkParkAfter(failures int) error {
+	if failures < 0 || failures > math.MaxInt32 {
+		return invalid("parking after %d failures: use 1 to %d, or 0 for never", failures, math.MaxInt32)
+	}
+	return nil
+}
+
+// CreateGroup creates a group, unless it exists. It fails with ErrConflict if that one has other
+// Streams, or another ParkAfter than a g.ParkAfter above 0. A member that joins does the same.
+func (c *Client) CreateGroup(ctx context.Context, g Group, start Start) error {
+	_, err := c.ensureGroup(ctx, g, start)
+	return err
+}
+
+func (c *Client) ensureGroup(ctx context.Context, want Group, start Start) (*api.GroupDefinition, error) {
+	if err := cmp.Or(checkPrefix(want.Streams), checkParkAfter(want.ParkAfter)); err != nil {
+		return nil, err
+	}
+	g, err := c.findGroup(ctx, want.Name)
+	if errors.Is(err, ErrNoGroup) {
+		g = &api.GroupDefinition{Name: want.Name, Streams: want.Streams, ParkAfter: uint32(want.ParkAfter)}
+		if err = c.startGroup(ctx, api.OpCreateGroup, g, start); errors.Is(err, ErrConflict) {
+			g, err = c.findGroup(ctx, want.Name) // Another member was first.
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case g.Streams != want.Streams:
+		return nil, fmt.Errorf("%w: the group %q consumes the streams under %q: use another name, or delete it", ErrConflict, g.Name, g.Streams)
+	case want.ParkAfter != 0 && int(g.ParkAfter) != want.ParkAfter:
+		return nil, fmt.Errorf("%w: the group %q exists, and doesn't park after %d failures: change that setting first", ErrConflict, g.Name, want.ParkAfter)
+	}
+	return g, nil
+}
+
+func (c *Client) findGroup(ctx context.Context, name string) (*api.GroupDefinition, error) {
+	if err := checkGroupName(name); err != nil {
+		return nil, err
+	}
+	encoded, err := c.Query(ctx, api.OpGetGroup, name, nil)
+	if err == nil && len(encoded) == 0 {
+		err = fmt.Errorf("%w: %q", ErrNoGroup, name)
+	}
+	g := new(api.GroupDefinition)
+	return g, cmp.Or(err, g.UnmarshalVT(encoded))
+}
+
+// startGroup begins a generation of g, and sets its number.
+func (c *Client) startGroup(ctx context.Context, operation string, g *api.GroupDefinition, start Start) (err error) {
+	if g.Start, err = c.offsetsOf(ctx, g.Streams, start); err != nil {
+		return err
+	}
+	ack, err := c.Command(ctx, operation, g.Name, marshal(g))
+	if err != nil {
+		return err
+	}
+	// This has each shard begin, so that it notices from now on what retention removes.
+	g.Generation = ack.Offset + 1
+	lag, err := c.lag(ctx, g)
+	if err != nil || lag.FullShards == 0 || operation != api.OpCreateGroup {
+		return err
+	}
+	_, err = c.Command(ctx, api.OpDeleteGroup, g.Name, marshal(g))
+	return cmp.Or(err, fmt.Errorf("%w, or for another group: a cluster has %d at most, and a tenant no more than it leaves free", ErrStateFull, api.MaxGroups))
+}
+
+// ResetGroup has a group start again, and discards its parked events. It fails with ErrConflict while the group has members.
+func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error {
+	g, err := c.findIdleGroup(ctx, name)
+	if err != nil {
+		return err
+	}
+	return c.startGroup(ctx, api.OpResetGroup, g, start)
+}
+
+// DeleteGroup removes a group and its progress. It fails with ErrConflict while the group has members.
+func (c *Client) DeleteGroup(ctx context.Context, name string) error {
+	g, err := c.findIdleGroup(ctx, name)
+	if err == nil {
+		_, err = c.Command(ctx, api.OpDeleteGroup, name, marshal(g))
+	}
+	return err
+}
+
+// SetParkAfter changes a group's ParkAfter, and nothing else. Its members go on.
+func (c *Client) SetParkAfter(ctx context.Context, name string, failures int) error {
+	g, err := c.findGroup(ctx, name)
+	if err = cmp.Or(checkParkAfter(failures), err); err == nil {
+		g.ParkAfter = uint32(failures)
+		_, err = c.Command(ctx, api.OpUpdateGroup, name, marshal(g))
+	}
+	return err
+}
+
+func (c *Client) findIdleGroup(ctx context.Context, name string) (*api.GroupDefinition, error) {
+	g, err := c.findGroup(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	members, err := c.members(ctx, g)
+	if len(members) > 0 {
+		return nil, fmt.Errorf("%w: the group %q has %d members: stop them first, and wait out the TTL of any that died", ErrConflict, name, len(members))
+	}
+	return g, err
+}
+
+func (c *Client) members(ctx context.Context, g *api.GroupDefinition) ([]Instance, error) {
+	listing, err := c.Discover(ctx, api.MembersOf(g.Name), DiscoverOptions{IncludeUnheard: true})
+	return slices.DeleteFunc(listing.Instances, func(in Instance) bool { return api.GenerationOf(in.Meta) != g.Generation }), err
+}
+
+// Groups lists the groups whose names start with prefix, in order of name.
+func (c *Client) Groups(ctx context.Context, prefix string) (groups []Group, _ error) {
+	lists, err := queryEverywhere[api.GroupDefinitions](ctx, c, api.OpListGroups, prefix, nil)
+	for _, list := range lists {
+		for _, g := range list.Groups {
+			groups = append(groups, groupOf(g))
+		}
+	}
+	slices.SortFunc(groups, func(a, b Group) int { return cmp.Compare(a.Name, b.Name) })
+	return groups, err
+}
+
+// GroupStatus is how a group is doing.
+type GroupStatus struct {
+	Group
+	Members []Instance
+	Lag     *api.GroupLag
+}
+
+// GroupStatus returns a group's members and its lag.
+func (c *Client) GroupStatus(ctx context.Context, name string) (status GroupStatus, _ error) {
+	g, err := c.findGroup(ctx, name)
+	if err != nil {
+		return status, err
+	}
+	status.Group = groupOf(g)
+	if status.Members, err = c.members(ctx, g); err == nil {
+		status.Lag, err = c.lag(ctx, g)
+	}
+	return status, err
+}
+
+// GroupStatuses returns that of each group whose name starts with prefix, in order of name.
+func (c *Client) GroupStatuses(ctx context.Context, prefix string) (all []GroupStatus, _ error) {
+	groups, err := c.Groups(ctx, prefix)
+	for _, g := range groups {
+		switch status, err := c.GroupStatus(ctx, g.Name); {
+		case err == nil:
+			all = append(all, status)
+		case !errors.Is(err, ErrNoGroup): // It may have been deleted meanwhile.
+			return nil, err
+		}
+	}
+	return all, err
+}
+
+func refTo(g *api.GroupDefinition) *api.GroupRef {
+	return &api.GroupRef{Generation: g.Generation, Streams: g.Streams}
+}
+
+func (c *Client) lag(ctx context.Context, g *api.GroupDefinition) (*api.GroupLag, error) {
+	sum := new(api.GroupLag)
+	lags, err := queryEverywhere[api.GroupLag](ctx, c, api.OpGroupLag, g.Name, marshal(refTo(g)))
+	for _, lag := range lags {
+		sum.Add(lag)
+	}
+	return sum, err
+}
+
+// A ParkedFilter picks parked events. The zero value picks all.
+type ParkedFilter struct {
+	Stream string
+	// Offset picks one event, and needs Stream.
+	Offset *uint64
+}
+
+func (c *Client) refToParked(ctx context.Context, group string, f ParkedFilter) ([]byte, error) {
+	if f.Offset != nil && f.Stream == "" {
+		return nil, invalid("an offset names a parked event only together with its stream")
+	}
+	g, err := c.findGroup(ctx, group)
+	if err != nil {
+		return nil, err
+	}
+	ref := refTo(g)
+	ref.Stream, ref.Offset = f.Stream, f.Offset
+	return marshal(ref), nil
+}
+
+// Parked lists a group's parked events, in order of shard and offset. Their payloads are in the log, for as long as it retains them.
+func (c *Client) Parked(ctx context.Context, group string, f ParkedFilter) ([]*api.ParkedEvent, error) {
+	ref, err := c.refToParked(ctx, group, f)
+	if err != nil {
+		return nil, err
+	}
+	return c.parked(ctx, group, ref)
+}
+
+func (c *Client) parked(ctx context.Context, group string, ref []byte) (events []*api.ParkedEvent, _ error) {
+	lists, err := queryEverywhere[api.ParkedEvents](ctx, c, api.OpListParked, group, ref)
+	for _, list := range lists {
+		events = append(events, list.Events...)
+	}
+	return events, err
+}
+
+// RetryParked has parked events delivered again, and returns them. One that fails as often again is parked again.
+func (c *Client) RetryParked(ctx context.Context, group string, f ParkedFilter) ([]*api.ParkedEvent, error) {
+	return c.unpark(ctx, api.OpRetryParked, group, f)
+}
+
+// DiscardParked gives up parked events, and returns them. They stay in their streams.
+func (c *Client) DiscardParked(ctx context.Context, group string, f ParkedFilter) ([]*api.ParkedEvent, error) {
+	return c.unpark(ctx, api.OpDiscardParked, group, f)
+}
+
+func (c *Client) unpark(ctx context.Context, operation, group string, f ParkedFilter) ([]*api.ParkedEvent, error) {
+	ref, err := c.refToParked(ctx, group, f)
+	if err != nil {
+		return nil, err
+	}
+	events, err := c.parked(ctx, group, ref)
+	if err != nil {
+		return nil, err
+	}
+	hasSome := map[uint32]bool{}
+	for _, e := range events {
+		hasSome[e.Shard] = true
+	}
+	_, err = eachShard(ctx, c, func(ctx context.Context, shard uint32) (_ struct{}, err error) {
+		if hasSome[shard] {
+			err = c.commandShard(ctx, shard, operation, group, ref)
+		}
+		return struct{}{}, err
+	})
+	return events, err
+}
+
+// shardsAtOnce is within what a node lets its own callers have waiting for shards that are down.
+const shardsAtOnce = 16
+
+// eachShard returns what ask does for every shard, or the first error and nothing else.
+func eachShard[T any](ctx context.Context, c *Client, ask func(context.Context, uint32) (T, error)) ([]T, error) {
+	if _, err := c.begin(ctx); err != nil {
+		return nil, err
+	}
+	results := make([]T, c.cluster.Shards)
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(shardsAtOnce)
+	for shard := range results {
+		asking.Go(func() (err error) {
+			results[shard], err = ask(ctx, uint32(shard))
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+type decodable[T any] interface {
+	*T
+	UnmarshalVT([]byte) error
+}
+
+func queryEverywhere[T any, P decodable[T]](ctx context.Context, c *Client, operation, name string, args []byte) ([]P, error) {
+	return eachShard(ctx, c, func(ctx context.Context, shard uint32) (P, error) {
+		encoded, err := c.queryShard(ctx, shard, operation, name, args)
+		result := P(new(T))
+		return result, cmp.Or(err, result.UnmarshalVT(encoded))
+	})
+}

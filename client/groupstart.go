@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/input"
+)
+
+// A Start is where a group begins. The zero Start is the oldest retained event.
+type Start struct {
+	now  bool
+	time time.Time
+}
+
+// StartNow is after every append that has been acknowledged when the group is created or reset.
+func StartNow() Start { return Start{now: true} }
+
+// StartAt is the first event whose Time is not before t. A time that is yet to come is like StartNow.
+func StartAt(t time.Time) Start { return Start{time: t} }
+
+// ParseStart reads "oldest", "now", a time in RFC 3339, or a duration ago.
+func ParseStart(text string) (Start, error) {
+	switch strings.ToLower(strings.TrimSpace(text)) {
+	case "oldest":
+		return Start{}, nil
+	case "now":
+		return StartNow(), nil
+	}
+	at, err := input.Moment(text, time.Now())
+	if err != nil {
+		return Start{}, invalid("a group starts at oldest, now or a time: %v", err)
+	}
+	return StartAt(at), nil
+}
+
+// offsetsOf returns a start as api.GroupDefinition has it.
+func (c *Client) offsetsOf(ctx context.Context, streams string, start Start) ([]uint64, error) {
+	if !start.now && start.time.IsZero() {
+		return nil, nil
+	}
+	return eachShard(ctx, c, func(ctx context.Context, shard uint32) (uint64, error) {
+		first := func(from, to uint64) clientcore.Result {
+			scan := &api.Scan{Filter: &api.Filter{Kind: api.Filter_STREAMS, Name: streams}, From: &from, To: &to, Limit: 1}
+			return c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
+				return c.session.Scan(shard, scan, deadline, done)
+			})
+		}
+		end, err := c.end(ctx, shard, streams)
+		if err != nil || start.now {
+			return end, err
+		}
+		return bisect(end, start.time.UnixMilli(), first)
+	})
+}
+
+// end returns the offset after all that a shard has acknowledged. Any linearizable look-up says
+// that, and this one is cheap and needs only the right to read the streams.
+func (c *Client) end(ctx context.Context, shard uint32, streams string) (uint64, error) {
+	r := c.lookUpIn(ctx, shard, api.OpListGroups, streams, nil)
+	return r.Response.GetNext(), r.Err
+}
+
+// bisect returns the offset of the first event below end whose time is not before unixMs, or
+// end. Times never go back within a shard. first reads towards the first event of a range.
+func bisect(end uint64, unixMs int64, first func(from, to uint64) clientcore.Result) (uint64, error) {
+	// Events below low are too early, and there are none from high up to found.
+	low, high, found := uint64(0), end, end
+	for low < high {
+		middle := low + (high-low)/2
+		r := first(middle, high)
+		for passed := r.Response; (r.Err == nil || passed.GetLossAccepted()) && len(passed.Entries) == 0 && passed.Next < high; passed = r.Response {
+			r = first(passed.Next, high)
+		}
+		switch answer := r.Response; {
+		case answer.GetCode() == api.Code_TRIMMED:
+			low = max(answer.Horizon, middle+1)
+		case r.Err != nil && !answer.GetLossAccepted():
+			return 0, r.Err
+		case len(answer.Entries) == 0:
+			high = middle
+		case answer.Entries[0].TimeMs < unixMs:
+			low = answer.Entries[0].Offset + 1
+		default:
+			high, found = middle, answer.Entries[0].Offset
+		}
+	}
+	return found, nil
+}

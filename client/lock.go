@@ -1,0 +1,195 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// A lock is a queue in the registry: each contender is an instance of the service api.QueueOf(name), and the
+// lowest incarnation holds it. That is its fencing token. See journal/locks-are-queues.md.
+
+// ErrAtRisk is why the context of a lock or of a batch has ended, if a TTL has passed without a renewal.
+var ErrAtRisk = errors.New("the lease is at risk, so another may take over")
+
+// LockOptions adjusts Lock. The zero value is fine.
+type LockOptions struct {
+	// TTL is how long the lock waits for a holder that dies. The default is DefaultTTL.
+	TTL time.Duration
+	// Value is shown to those who ask who holds it. For an election, give the leader's address.
+	Value string
+	// OnRenew is as in LeaseOptions. It is also called during the wait.
+	OnRenew func(LeaseStatus)
+}
+
+// A Lock is one turn at holding a name. It is safe for concurrent use.
+type Lock struct {
+	name  string
+	lease *Lease
+	ctx   context.Context
+}
+
+// Lock waits for its turn at a lock, through any outage, until ctx ends. Turns go in the order of arrival. To elect
+// a leader, have every candidate call it. It needs the rights to read and write the name.
+//
+// A holder can be paused just after checking that it is one. So give Fence to whatever the lock protects.
+func (c *Client) Lock(ctx context.Context, name string, o LockOptions) (*Lock, error) {
+	for queued := false; ; queued = true {
+		lease, err := c.queue(ctx, name, o)
+		if err == nil {
+			var l *Lock
+			if l, err = c.hold(ctx, name, lease); err == nil {
+				return l, nil
+			}
+			_, _ = lease.Deregister(context.WithoutCancel(ctx)) // If that fails, the lease expires.
+		}
+		if ctx.Err() != nil || !(queued || lease != nil) || !passing(err) {
+			return nil, err
+		}
+	}
+}
+
+// passing reports whether a holder that has met err should register again.
+func passing(err error) bool {
+	return errors.Is(err, ErrNoLease) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrOutcomeUnknown)
+}
+
+// Contender returns a new place in a lock's queue, for a caller that registers and renews it itself. See AwaitTurn.
+func Contender(lock string, ttl time.Duration, value string) (Instance, error) {
+	if err := api.CheckLockName(lock); err != nil {
+		return Instance{}, invalid("%v", err)
+	}
+	// With a linger of 0 it is never held on a guess. Its holder has stopped by then, so that would protect nobody.
+	return Instance{Service: api.QueueOf(lock), Name: uniqueName(""), TTL: ttl, Linger: new(time.Duration), Meta: map[string]string{api.LockValueKey: value}}, nil
+}
+
+func (c *Client) queue(ctx context.Context, name string, o LockOptions) (*Lease, error) {
+	in, err := Contender(name, o.TTL, o.Value)
+	if err != nil {
+		return nil, err
+	}
+	return c.Register(ctx, in, LeaseOptions{OnRenew: o.OnRenew})
+}
+
+// hold waits until a lease is first in its queue, and is not at risk.
+func (c *Client) hold(ctx context.Context, name string, lease *Lease) (*Lock, error) {
+	if err := c.AwaitTurn(ctx, name, lease.Incarnation()); err != nil {
+		return nil, err
+	}
+	held, end := context.WithCancelCause(context.Background())
+	begun := make(chan struct{})
+	c.mu.Lock()
+	holding := false
+	lease.watcher = func() {
+		switch status := lease.status; {
+		case status.State == Ended || holding && status.State == AtRisk:
+			end(cmp.Or(status.Err, ErrAtRisk))
+		case !holding && status.State == Held && c.now() < status.Until:
+			holding = true
+			close(begun)
+		}
+	}
+	lease.watcher()
+	c.unlock()
+	select {
+	case <-begun:
+		return &Lock{name, lease, held}, nil
+	case <-held.Done():
+		return nil, context.Cause(held)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// AwaitTurn waits until every earlier contender for a lock has ended. It fails with ErrNoLease if this one has.
+func (c *Client) AwaitTurn(ctx context.Context, lock string, incarnation uint64) error {
+	for queue, err := range c.WatchLock(ctx, lock) {
+		switch place := slices.IndexFunc(queue, func(h Holder) bool { return h.Token == incarnation }); {
+		case err != nil:
+			return err
+		case place < 0:
+			return fmt.Errorf("%w, while it waited for the lock %q", ErrNoLease, lock)
+		case place == 0:
+			return nil
+		}
+	}
+	panic("a watch has ended without an error")
+}
+
+// Token returns the fencing token, which is higher than that of any earlier holder.
+func (l *Lock) Token() uint64 { return l.lease.Incarnation() }
+
+// Fence returns the token as appends, saved cursors and values take it.
+func (l *Lock) Fence() Fence { return Fence{Lock: l.name, Token: l.Token()} }
+
+// Context ends before any other can hold the lock: when its lease is at risk, or at Unlock. That is final. Stop work, and call Unlock.
+func (l *Lock) Context() context.Context { return l.ctx }
+
+// LeaseStatus describes the holder's lease.
+func (l *Lock) LeaseStatus() LeaseStatus { return l.lease.Status() }
+
+// Unlock passes the lock to the next in line. If it fails, that happens after the TTL.
+func (l *Lock) Unlock(ctx context.Context) error { return l.lease.release(ctx) }
+
+// release is Deregister, for a holder to whom it is all the same if the lease has ended already.
+func (l *Lease) release(ctx context.Context) error {
+	if _, err := l.Deregister(ctx); !errors.Is(err, ErrNoLease) {
+		return err
+	}
+	return nil
+}
+
+// A Holder has a lock, or waits for it.
+type Holder struct {
+	Token uint64
+	Value string
+}
+
+func queueOf(contenders []Instance) (queue []Holder) {
+	for _, in := range contenders {
+		queue = append(queue, Holder{in.Incarnation, in.Meta[api.LockValueKey]})
+	}
+	slices.SortFunc(queue, func(a, b Holder) int { return cmp.Compare(a.Token, b.Token) })
+	return queue
+}
+
+// LockQueue returns a lock's holder, and then those who wait. It is empty if the lock is free.
+func (c *Client) LockQueue(ctx context.Context, name string) ([]Holder, error) {
+	if err := api.CheckLockName(name); err != nil {
+		return nil, invalid("%v", err)
+	}
+	listing, err := c.Discover(ctx, api.QueueOf(name), DiscoverOptions{IncludeUnheard: true})
+	return queueOf(listing.Instances), err
+}
+
+// WatchLock yields LockQueue now and after it changes, as to follow an election. It ends with an error, such as ctx's.
+func (c *Client) WatchLock(ctx context.Context, name string) iter.Seq2[[]Holder, error] {
+	return func(yield func([]Holder, error) bool) {
+		if err := api.CheckLockName(name); err != nil {
+			yield(nil, invalid("%v", err))
+			return
+		}
+		view, err := c.View(ctx, api.QueueOf(name))
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer view.Close()
+		for changed := view.Changed(); cmp.Or(view.Err(), ctx.Err()) == nil; changed = view.Changed() {
+			if !yield(queueOf(view.ListingWithUnheard().Instances), nil) {
+				return
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+		yield(nil, cmp.Or(view.Err(), ctx.Err()))
+	}
+}

@@ -1,0 +1,215 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+)
+
+const (
+	defaultMemberBuffer = 1 << 20
+	defaultConcurrency  = 32
+)
+
+// ConsumeOptions adjusts Consume and Join. The zero value is fine.
+type ConsumeOptions struct {
+	// Start and ParkAfter are for a group that doesn't exist yet. See CreateGroup.
+	Start     Start
+	ParkAfter int
+	// Name begins the member's name, which ends with random letters. The default is the host's name.
+	Name string
+	// TTL is how long the streams of a member that dies wait for it. The default is DefaultTTL.
+	TTL time.Duration
+	// Linger makes them wait that much longer, for a member that may only be cut off. It is 0 because the streams stand
+	// still meanwhile: set it if a member is costly to replace (journal/consumer-groups.md).
+	Linger time.Duration
+	// BufferBytes is how much each node sends ahead of the handling. One stream gets a quarter of it. The default is 1 MiB.
+	BufferBytes int
+
+	// Concurrency is how many streams Consume handles at a time. The default is 32.
+	Concurrency int
+	// OnResync is told by Consume that events of a shard may have been gone before the group got to them, as
+	// when retention has overtaken it. One member is told. By default it logs a warning with package slog.
+	OnResync func(Event)
+}
+
+// A Member is one registration in a consumer group. It is safe for concurrent use.
+type Member struct {
+	client *Client
+	name   string
+	lease  *Lease
+	wake   chan struct{} // there may be a batch or an error
+
+	// Guarded by the client's lock.
+	core *clientcore.Member
+	// held lasts until the lease is next at risk. It is nil until a batch needs it.
+	held context.Context
+	risk context.CancelCauseFunc
+}
+
+// Join makes a member of a group, which it creates if need be. It is for those who want batches, or to do
+// their own scheduling: most should use Consume. ctx covers only the joining.
+func (c *Client) Join(ctx context.Context, group, streams string, o ConsumeOptions) (*Member, error) {
+	g, err := c.ensureGroup(ctx, Group{group, streams, o.ParkAfter}, o.Start)
+	if err != nil {
+		return nil, err
+	}
+	return c.join(ctx, g, o)
+}
+
+func (c *Client) join(ctx context.Context, g *api.GroupDefinition, o ConsumeOptions) (*Member, error) {
+	m := &Member{client: c, name: uniqueName(o.Name), wake: make(chan struct{}, 1)}
+	in := Instance{
+		Service: api.MembersOf(g.Name), Name: m.name, TTL: o.TTL, Linger: &o.Linger,
+		Meta: map[string]string{api.GenerationKey: strconv.FormatUint(g.Generation, 10)},
+	}
+	lease, err := c.Register(ctx, in, LeaseOptions{})
+	if err == nil {
+		err = c.lock()
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer c.unlock()
+	config := clientcore.MemberConfig{Group: g.Name, Ref: refTo(g), Lease: lease.keeper, Window: max(cmp.Or(o.BufferBytes, defaultMemberBuffer), minBuffer)}
+	config.Ref.Incarnation = lease.Incarnation()
+	m.lease, lease.watcher = lease, m.changed
+	m.core = c.session.Join(config, m.changed)
+	m.changed()
+	return m, nil
+}
+
+// uniqueName returns an instance's name that begins with stem, or else the host's. A second
+// registration of a name would end the first at once, while its process was still at work.
+func uniqueName(stem string) string {
+	if host, _ := os.Hostname(); stem == "" && api.CheckName("host", host) == nil {
+		stem = host
+	}
+	return stem + "-" + strings.ToLower(rand.Text()[:12])
+}
+
+// changed runs under the client's lock, after anything has happened to the member or its lease.
+func (m *Member) changed() {
+	status := m.lease.status
+	if status.State == Ended {
+		m.core.End(status.Err)
+	}
+	if err := m.core.Err(); m.held != nil && (err != nil || status.State != Held) {
+		m.risk(cmp.Or(err, ErrAtRisk))
+		m.held = nil
+	}
+	signal(m.wake)
+}
+
+// Name returns the member's name, as GroupStatus lists it.
+func (m *Member) Name() string { return m.name }
+
+// LeaseStatus describes the member's lease.
+func (m *Member) LeaseStatus() LeaseStatus { return m.lease.Status() }
+
+// A Batch is consecutive events of one stream, or a single Resync. The member gets no more of
+// that stream, and nor does any other, until Ack, Fail or Release has been called, once.
+type Batch struct {
+	Events []Event
+	// Failures is how often the first event has failed.
+	Failures int
+	// WasParked says that the event is delivered again on request, out of its stream's order.
+	WasParked bool
+
+	ctx    context.Context
+	member *Member
+	core   *clientcore.Batch // nil once it is done
+}
+
+// Next waits for a batch of at most so many events. Any number of batches may be in hand at once.
+//
+// An error other than ctx's is final. ErrNoLease means that the member has been replaced, and
+// may Join again. ErrConflict means that the group was reset or deleted.
+func (m *Member) Next(ctx context.Context, most int) (*Batch, error) {
+	c := m.client
+	for ctx.Err() == nil {
+		c.mu.Lock()
+		core, err := m.core.Take(max(most, 1)), m.core.Err()
+		if core != nil && m.held == nil {
+			m.held, m.risk = context.WithCancelCause(context.Background())
+		}
+		if err != nil || core != nil && m.core.HasReady() {
+			signal(m.wake) // For the next goroutine that waits.
+		}
+		held := m.held
+		c.unlock()
+		if err != nil {
+			return nil, err
+		} else if core != nil {
+			return m.batchOf(held, core), nil
+		}
+		select {
+		case <-m.wake:
+		case <-ctx.Done():
+		}
+	}
+	signal(m.wake) // This call may have taken a signal that another needs.
+	return nil, ctx.Err()
+}
+
+func (m *Member) batchOf(held context.Context, core *clientcore.Batch) *Batch {
+	b := &Batch{Events: make([]Event, len(core.Entries)), Failures: int(core.Failures), WasParked: core.Kind == api.Run_PARKED, ctx: held, member: m, core: core}
+	for i, entry := range core.Entries {
+		b.Events[i], _ = m.client.decodeEntry(core.Shard, core.History, entry) // An event always decodes.
+	}
+	if core.Kind == api.Run_GAP {
+		b.Events[0].Type = Resync
+	}
+	return b
+}
+
+// Context ends when the member's lease is at risk or has ended. Another member may then get the batch, so work on it should stop.
+func (b *Batch) Context() context.Context { return b.ctx }
+
+// Ack says that all the events have been handled. It doesn't wait: if the member dies within a moment, they come again.
+func (b *Batch) Ack() { b.done(len(b.Events), nil) }
+
+// Fail says that the first so many events have been handled, and the next has failed. That one is tried again, or parked.
+func (b *Batch) Fail(handled int, why error) { b.done(handled, cmp.Or(why, errors.New("failed"))) }
+
+// Release says that the first so many events have been handled. The rest come again, and count as no failure.
+func (b *Batch) Release(handled int) { b.done(handled, nil) }
+
+func (b *Batch) done(handled int, failure error) {
+	c := b.member.client
+	c.mu.Lock()
+	defer c.unlock()
+	if b.core != nil {
+		b.member.core.Done(b.core, min(max(handled, 0), len(b.core.Entries)), failure)
+		b.core = nil
+	}
+}
+
+// Leave waits for the batches in hand, and then passes the member's streams to the others. Next returns ErrClosed
+// from then on. If ctx or Config.Timeout ends first, the streams pass on when the lease has expired.
+func (m *Member) Leave(ctx context.Context) error {
+	c, left := m.client, make(chan struct{})
+	ctx, cancel := c.until(ctx, c.deadline(ctx))
+	defer cancel()
+	c.mu.Lock()
+	m.core.Leave(func() { close(left) })
+	c.unlock()
+	select {
+	case <-left:
+	case <-ctx.Done():
+		m.Abandon()
+		return ctx.Err()
+	}
+	return m.lease.release(ctx)
+}
+
+// Abandon ends the member as a crash would. Its streams pass on when the lease has expired.
+func (m *Member) Abandon() { m.lease.Abandon() }

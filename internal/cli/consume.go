@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/client"
+)
+
+type consumeCommand struct {
+	streams, from string
+	options       client.ConsumeOptions
+	maxBatch      int
+	verbose       bool
+
+	out     *output
+	command batchCommand
+}
+
+func newConsumeCommand() *cobra.Command {
+	var c consumeCommand
+	cmd := clientCommand(&cobra.Command{
+		Use:   "consume GROUP --streams PREFIX [flags] -- COMMAND...",
+		Short: "Share the events of many streams with the other members of a group",
+		Long: `Be one member of a consumer group, until interrupted. The members share the streams under
+PREFIX. Each stream goes to one member at a time, in order, and at least once.
+
+COMMAND is run for each batch, with the batch as its input, and exit status 0 acknowledges
+it. After any other, its events are given to COMMAND one by one. One that fails alone is
+tried again, after 100 ms and then up to 30 s, and only its own stream waits for it.
+
+A group that doesn't exist is created, and starts at the oldest event unless --from says
+otherwise. If retention has overtaken the group, one member says "resync".`,
+		Example: `  tideline consume invoicer --streams orders/ --json -- ./make-invoices
+  tideline groups invoicer   # its members and lag`,
+		Args: argumentsBeforeCommand(1),
+	}, c.run)
+	addDefinitionFlags(cmd, &c.streams, &c.from, &c.options.ParkAfter)
+	cmd.Flags().DurationVar(&c.options.TTL, "ttl", client.DefaultTTL, "how long this member's streams wait for it, if it dies")
+	cmd.Flags().IntVar(&c.maxBatch, "max-batch", 1000, "give COMMAND at most `N` events at a time")
+	cmd.Flags().BoolVarP(&c.verbose, "verbose", "v", false, "give each event's shard/epoch/offset and stream before it")
+	return cmd
+}
+
+func (c *consumeCommand) run(ctx context.Context, in invocation) (err error) {
+	switch {
+	case len(in.args) < 2:
+		return usagef("give a COMMAND after --, such as `-- cat`: it gets each batch on its input, and exit 0 acknowledges it")
+	case c.maxBatch < 1:
+		return usagef("--max-batch must be at least 1")
+	}
+	if c.options.Start, err = parseStart(c.from); err != nil {
+		return err
+	}
+	if c.command, err = newBatchCommand(in.args[1:], in.out.stdout, in.out.stderr); err != nil {
+		return err
+	}
+	c.out = in.out
+	return in.client.ConsumeBatches(ctx, in.args[0], c.streams, c.options, c.serve)
+}
+
+// serve runs COMMAND until the member ends.
+func (c *consumeCommand) serve(ctx context.Context, m *client.Member) error {
+	for {
+		batches, err := c.gather(ctx, m)
+		if len(batches) == 0 {
+			return err
+		}
+		// An event that has failed before would probably fail the whole batch again.
+		var fresh []*client.Batch
+		for _, b := range batches {
+			if b.Failures > 0 || b.WasParked {
+				c.tryEach(ctx, b)
+			} else {
+				fresh = append(fresh, b)
+			}
+		}
+		c.tryTogether(ctx, fresh)
+	}
+}
+
+func (c *consumeCommand) tryTogether(ctx context.Context, batches []*client.Batch) {
+	var events []client.Event
+	for _, b := range batches {
+		events = append(events, b.Events...)
+	}
+	handled := len(events) > 1 && c.try(ctx, batches[0].Context(), events) == nil
+	for _, b := range batches {
+		if handled {
+			b.Ack()
+		} else {
+			c.tryEach(ctx, b)
+		}
+	}
+}
+
+// gather waits for a batch, and adds those that are just behind it.
+func (c *consumeCommand) gather(ctx context.Context, m *client.Member) (batches []*client.Batch, _ error) {
+	for events := 0; events < c.maxBatch; {
+		b, err := m.Next(ctx, c.maxBatch-events)
+		if err != nil {
+			return batches, err
+		}
+		if batches, events = append(batches, b), events+len(b.Events); len(batches) == 1 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, gatherFor)
+			defer cancel()
+		}
+	}
+	return batches, nil
+}
+
+// tryEach finds the event that fails, so that no other is blamed or held up for it.
+func (c *consumeCommand) tryEach(ctx context.Context, b *client.Batch) {
+	for i := range b.Events {
+		if err := c.try(ctx, b.Context(), b.Events[i:i+1]); err != nil {
+			c.fail(ctx, b, i, err)
+			return
+		}
+	}
+	b.Ack()
+}
+
+func (c *consumeCommand) fail(ctx context.Context, b *client.Batch, handled int, why error) {
+	if ctx.Err() != nil || b.Context().Err() != nil {
+		b.Release(handled)
+		return
+	}
+	c.out.note("offset %d of %s has failed: %v", b.Events[handled].Offset, b.Events[handled].Name, why)
+	b.Fail(handled, why)
+}
+
+// try runs COMMAND once. That is killed when held ends, since another member may then be given its events.
+func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) error {
+	if err := errors.Join(ctx.Err(), held.Err()); err != nil {
+		return err
+	}
+	var lines bytes.Buffer
+	out := &output{json: c.out.json, stdout: &lines, stderr: c.out.stderr}
+	for _, e := range events {
+		// Writing to memory can't fail.
+		if e.Type == client.Resync {
+			_ = out.resync(e.Shard, e.Offset, e.Cursor(), time.Time{})
+		} else {
+			_ = out.record(e, e.Cursor(), c.verbose)
+		}
+	}
+	if lines.Len() == 0 {
+		return nil
+	}
+	return c.command.run(ctx, held, lines.Bytes())
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
+)
+
+var errNoStreams = badRequest("say which streams the group consumes: a prefix of their names, which may be empty")
+
+// forbidden gives the right code to a caller that may not read a group's streams, which the guard can't know.
+func forbidden(err error) error {
+	if failure, _ := errors.AsType[*clientcore.Error](err); errors.Is(err, client.ErrDenied) && failure != nil && failure.Detail != api.TooManyWatches {
+		return status.Error(codes.PermissionDenied, err.Error())
+	}
+	return err
+}
+
+// Groups implements api.TidelineServer.
+func (g *Gateway) Groups(ctx context.Context, r *api.GroupsRequest) (*api.GroupsResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (_ *api.GroupsResponse, err error) {
+		statuses := make([]client.GroupStatus, 1)
+		if one, ok := r.Source.(*api.GroupsRequest_Group); ok {
+			statuses[0], err = c.GroupStatus(ctx, one.Group)
+		} else {
+			statuses, err = c.GroupStatuses(ctx, r.GetPrefix())
+		}
+		answer := new(api.GroupsResponse)
+		for _, s := range statuses {
+			status := &api.GroupStatus{Group: s.Name, Streams: s.Streams, ParkAfter: uint32(s.ParkAfter), Lag: s.Lag}
+			for _, in := range s.Members {
+				status.Members = append(status.Members, in.Name)
+			}
+			answer.Groups = append(answer.Groups, status)
+		}
+		return answer, err
+	})
+}
+
+func (g *Gateway) changeGroup(ctx context.Context, from string, change func(context.Context, *client.Client, client.Start) error) (*api.GroupChanged, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.GroupChanged, error) {
+		start, err := client.ParseStart(cmp.Or(from, "oldest"))
+		if err != nil {
+			return nil, err
+		}
+		return new(api.GroupChanged), forbidden(change(ctx, c, start))
+	})
+}
+
+// CreateGroup implements api.TidelineServer.
+func (g *Gateway) CreateGroup(ctx context.Context, r *api.Group) (*api.GroupChanged, error) {
+	return g.changeGroup(ctx, r.From, func(ctx context.Context, c *client.Client, start client.Start) error {
+		if r.Streams == nil {
+			return errNoStreams
+		}
+		return c.CreateGroup(ctx, client.Group{Name: r.Group, Streams: *r.Streams, ParkAfter: int(r.ParkAfter)}, start)
+	})
+}
+
+// UpdateGroup implements api.TidelineServer.
+func (g *Gateway) UpdateGroup(ctx context.Context, r *api.Group) (*api.GroupChanged, error) {
+	return g.changeGroup(ctx, "", func(ctx context.Context, c *client.Client, _ client.Start) error {
+		if r.Streams != nil || r.From != "" {
+			return badRequest("only park_after can be changed: reset the group, or make another")
+		}
+		return c.SetParkAfter(ctx, r.Group, int(r.ParkAfter))
+	})
+}
+
+// ResetGroup implements api.TidelineServer.
+func (g *Gateway) ResetGroup(ctx context.Context, r *api.Group) (*api.GroupChanged, error) {
+	return g.changeGroup(ctx, r.From, func(ctx context.Context, c *client.Client, start client.Start) error {
+		if r.From == "" || r.Streams != nil || r.ParkAfter != 0 {
+			return badRequest("a reset takes group and from, and nothing else")
+		}
+		return c.ResetGroup(ctx, r.Group, start)
+	})
+}
+
+// DeleteGroup implements api.TidelineServer.
+func (g *Gateway) DeleteGroup(ctx context.Context, r *api.Group) (*api.GroupChanged, error) {
+	return g.changeGroup(ctx, "", func(ctx context.Context, c *client.Client, _ client.Start) error { return c.DeleteGroup(ctx, r.Group) })
+}
+
+// Parked implements api.TidelineServer.
+func (g *Gateway) Parked(ctx context.Context, r *api.ParkedRequest) (*api.ParkedResponse, error) {
+	return g.parked(ctx, r, (*client.Client).Parked)
+}
+
+// RetryParked implements api.TidelineServer.
+func (g *Gateway) RetryParked(ctx context.Context, r *api.ParkedRequest) (*api.ParkedResponse, error) {
+	return g.parked(ctx, r, (*client.Client).RetryParked)
+}
+
+// DiscardParked implements api.TidelineServer.
+func (g *Gateway) DiscardParked(ctx context.Context, r *api.ParkedRequest) (*api.ParkedResponse, error) {
+	return g.parked(ctx, r, (*client.Client).DiscardParked)
+}
+
+func (g *Gateway) parked(ctx context.Context, r *api.ParkedRequest, do func(*client.Client, context.Context, string, client.ParkedFilter) ([]*api.ParkedEvent, error)) (*api.ParkedResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ParkedResponse, error) {
+		events, err := do(c, ctx, r.Group, client.ParkedFilter{Stream: r.Stream, Offset: r.Offset})
+		return &api.ParkedResponse{Events: events}, forbidden(err)
+	})
+}

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/server/guard"
+)
+
+// longestLockWait keeps a call of Lock within the timeouts of most callers and proxies.
+const longestLockWait = 3 * time.Second
+
+// Lock implements api.TidelineServer. The gateway keeps nothing between calls, so each may go to another node.
+func (g *Gateway) Lock(ctx context.Context, r *api.LockRequest) (*api.LockResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LockResponse, error) {
+		ttl := cmp.Or(duration(r.TtlMs), client.DefaultTTL)
+		waiting, cancel := context.WithTimeout(ctx, min(ttl/3, longestLockWait))
+		defer cancel()
+		place, err := queueOrRenew(ctx, c, r, ttl)
+		if err != nil {
+			return nil, err
+		}
+		// This is not bounded by the wait, or a slow answer would tell a holder that it is none.
+		queue, err := c.LockQueue(ctx, r.Lock)
+		if err == nil && (len(queue) == 0 || queue[0].Token != place.Token) {
+			err = c.AwaitTurn(waiting, r.Lock, place.Token)
+			if errors.Is(err, context.DeadlineExceeded) {
+				return place, nil
+			}
+		}
+		place.Held = true
+		return place, err
+	})
+}
+
+func queueOrRenew(ctx context.Context, c *client.Client, r *api.LockRequest, ttl time.Duration) (*api.LockResponse, error) {
+	if r.Ticket != "" || r.Token != 0 {
+		return &api.LockResponse{Ticket: r.Ticket, Token: r.Token}, c.Renew(ctx, api.QueueOf(r.Lock), r.Ticket, r.Token)
+	}
+	in, err := client.Contender(r.Lock, ttl, r.Value)
+	if err != nil {
+		return nil, err
+	}
+	ack, err := c.RegisterWith(ctx, in, client.RegisterOptions{Holder: in.Name})
+	return &api.LockResponse{Ticket: in.Name, Token: ack.Incarnation()}, err
+}
+
+// Unlock implements api.TidelineServer.
+func (g *Gateway) Unlock(ctx context.Context, r *api.LockRequest) (*api.WriteResponse, error) {
+	return g.Deregister(ctx, &api.LeaseRequest{Service: api.QueueOf(r.Lock), Instance: r.Ticket, Incarnation: r.Token})
+}
+
+// GetLock implements api.TidelineServer.
+func (g *Gateway) GetLock(ctx context.Context, r *api.GetLockRequest) (*api.LockQueue, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LockQueue, error) {
+		queue, err := c.LockQueue(ctx, r.Lock)
+		return fromQueue(queue), err
+	})
+}
+
+// WatchLock implements api.TidelineServer.
+func (g *Gateway) WatchLock(r *api.GetLockRequest, stream api.Tideline_WatchLockServer) error {
+	return g.follow(stream.Context(), func(ctx context.Context, t *tenant) error {
+		return guard.Gather(ctx, func(ctx context.Context) (failure error) {
+			t.client.WatchLock(ctx, r.Lock)(func(queue []client.Holder, err error) bool {
+				if failure = err; err == nil {
+					failure = stream.Send(fromQueue(queue))
+				}
+				return failure == nil
+			})
+			return failure
+		})
+	})
+}
+
+func fromQueue(queue []client.Holder) *api.LockQueue {
+	out := new(api.LockQueue)
+	for _, h := range queue {
+		out.Queue = append(out.Queue, &api.LockQueue_Holder{Token: h.Token, Value: h.Value})
+	}
+	return out
+}

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// Put implements api.TidelineServer.
+func (g *Gateway) Put(ctx context.Context, r *api.PutRequest) (*api.WriteResponse, error) {
+	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+		fence, err := toFence(r.Fence)
+		if err != nil {
+			return client.Ack{}, err
+		} else if r.Data == nil {
+			return client.Ack{}, badRequest("give a value or a text, which may be empty")
+		}
+		return c.Put(ctx, r.Key, append(r.GetValue(), r.GetText()...), client.PutOptions{IfRevision: r.Revision, Fence: fence})
+	})
+}
+
+// Delete implements api.TidelineServer.
+func (g *Gateway) Delete(ctx context.Context, r *api.DeleteRequest) (*api.WriteResponse, error) {
+	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+		fence, err := toFence(r.Fence)
+		if err != nil {
+			return client.Ack{}, err
+		}
+		return c.Delete(ctx, r.Key, client.PutOptions{IfRevision: r.Revision, Fence: fence})
+	})
+}
+
+// Get implements api.TidelineServer.
+func (g *Gateway) Get(ctx context.Context, r *api.GetRequest) (*api.Value, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.Value, error) {
+		v, err := c.Get(ctx, r.Key)
+		return fromValues(v)[0], err
+	})
+}
+
+// ListValues implements api.TidelineServer.
+func (g *Gateway) ListValues(ctx context.Context, r *api.ListValuesRequest) (*api.Values, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.Values, error) {
+		values, err := c.Values(ctx, r.Prefix)
+		return &api.Values{Values: fromValues(values...)}, err
+	})
+}
+
+func fromValues(values ...client.Value) (out []*api.Value) {
+	for _, v := range values {
+		out = append(out, &api.Value{Key: v.Key, Value: v.Data, Revision: v.Revision})
+	}
+	return out
+}

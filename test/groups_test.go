@@ -1,0 +1,49 @@
+package test
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// fussy is a COMMAND that prints its batch, unless that has a poisoned event.
+var fussy = []string{"--", "sh", "-c", `batch=$(cat); case "$batch" in *poison*) exit 3;; esac; printf '%s\n' "$batch"`}
+
+func TestAGroupsProgressAndParkedEventsOutliveARestore(t *testing.T) {
+	t.Parallel()
+	source, target := startCluster(t, localcluster.Config{}), startCluster(t, localcluster.Config{})
+	consume := []string{"consume", "workers", "--streams", "orders/", "--park-after", "1"}
+	poisoned := nameInShard("orders/", 0)
+	source.run("append", poisoned, "poison")
+	appendToEachShard(t, source.ownClient(), "first")
+	member := source.start(append(consume, fussy...)...)
+	expectFromEachShard(t, member, "first")
+	if groups := source.run("groups"); len(groups) != 1 || len(groups[0].Members) != 1 {
+		t.Errorf("the groups are %+v", groups)
+	}
+	source.start("group", "delete", "workers").fails("stop them first")
+	member.signal(syscall.SIGTERM).finish(0)
+	source.run("group", "create", "latecomers", "--streams", "orders/", "--from", "now")
+	appendToEachShard(t, source.ownClient(), "second")
+
+	file := source.backUp()
+	if saved, err := os.ReadFile(file); err != nil || !strings.HasPrefix(string(saved), "tideline backup 3\n") {
+		t.Errorf("a restore that knows no groups would take a backup that begins with %.18q: %v", saved, err)
+	}
+	target.run("restore", file)
+	if group := target.run("groups", "workers")[0]; group.Lag+group.Unread < shards || group.Parked != 1 || group.Gaps != 0 {
+		t.Errorf("the restored group is %+v", group)
+	}
+	expectFromEachShard(t, target.start("consume", "latecomers", "--streams", "orders/", "--", "cat"), "second")
+	member = target.start(append(consume, "--", "cat")...)
+	expectFromEachShard(t, member, "second")
+	if parked := target.run("group", "retry", "workers"); len(parked) != 1 || parked[0].Stream != poisoned {
+		t.Fatalf("the parked events are %+v", parked)
+	}
+	if l := member.next("event"); l.Data != "poison" {
+		t.Errorf("the retry gave %+v", l)
+	}
+}
