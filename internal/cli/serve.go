@@ -131,6 +131,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	// Shows where a running node's time and memory go. Off, since it exposes the process and a profile
 	// takes CPU: turn it on to look into a slow or large node. Not measured, and no journal entry
 	// covers it.
+	f.DurationVar(&c.StopDelay, "stop-delay", 0, "when told to stop, fail the probes and go on serving for this long first, so that a load balancer notices")
 	f.BoolVar(&c.Profiling, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
 	f.StringVar(&s.logLevel, "log-level", "info", "the least that is logged: `debug|info|warn|error`")
 	f.StringVar(&s.logFormat, "log-format", "text", "the log's format: `text|json`")

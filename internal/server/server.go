@@ -61,6 +61,10 @@ type Config struct {
 	HTTPHosts []string
 	// Limits are for each token.
 	Limits guard.Limits
+	// StopDelay is how long a node that is told to stop fails its probes and goes on serving, before it hands over.
+	// It is 0 because it lengthens every restart. Set it behind a load balancer that doesn't try another node
+	// after a refused connection, to spare callers those refusals (journal/behind-a-load-balancer.md).
+	StopDelay time.Duration
 	// Profiling serves /debug/pprof/ on the port.
 	Profiling bool
 	// Log defaults to slog.Default.
@@ -208,7 +212,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	defer port.close()
 
 	c.Log.Info("listening", "listen", c.Listen, "advertise", c.Node.Addr, "data", c.Dir, "tls", c.Certs != "")
-	return l.run(ctx)
+	return l.run(delayed(ctx, c.StopDelay))
 }
 
 func (c Config) dialer() net.Dialer { return net.Dialer{Control: c.Control, LocalAddr: c.LocalAddr} }

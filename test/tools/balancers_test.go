@@ -1,0 +1,138 @@
+//go:build tools
+
+package tools
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
+	"github.com/harborline/tideline/lab/bench/grpcclient"
+)
+
+// shippedConfig writes a file of deploy/ with the cluster's addresses, and returns its path.
+func (c cluster) shippedConfig(name string, replacements ...string) string {
+	text, err := os.ReadFile(filepath.Join(root, "deploy", name))
+	check(c.t, err)
+	for i, addr := range c.Addrs() {
+		replacements = append(replacements, fmt.Sprintf("node%d.example:7400", i+1), addr)
+	}
+	path := filepath.Join(c.t.TempDir(), name)
+	check(c.t, os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(text))), 0o600))
+	return path
+}
+
+func TestCallersBehindHAProxyOutlastARollingRestart(t *testing.T) {
+	t.Parallel()
+	c, addr := startCluster(t), ownHost()+":7400"
+	start(t, "haproxy", "-db", "-f", c.shippedConfig("haproxy.cfg", "bind :7400", "bind "+addr, "maxconn 8000", "maxconn 100"))
+	c.restartUnderCallers(addr, addr)
+}
+
+func TestCallersBehindNginxOutlastARollingRestart(t *testing.T) {
+	t.Parallel()
+	c, host, dir := startCluster(t), ownHost(), t.TempDir()
+	config := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off;"
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		config += fmt.Sprintf("%s_temp_path %s;", kind, filepath.Join(dir, kind))
+	}
+	config += "include " + c.shippedConfig("nginx.conf", "listen ", "listen "+host+":") + "; }"
+	check(t, os.WriteFile(filepath.Join(dir, "main.conf"), []byte(config), 0o600))
+	start(t, "nginx", "-e", "stderr", "-p", dir, "-c", "main.conf")
+	c.restartUnderCallers(host+":7401", host+":7402")
+}
+
+func TestAStoppingNodeFailsItsProbeWhileItStillServes(t *testing.T) {
+	t.Parallel()
+	n := clustertest.Start(t, localcluster.Config{Shards: 4, Args: []string{"--stop-delay", "1h"}}).Node(0)
+	probe := func() string { return attempt(t, "curl", "-s", "-w", "%{http_code}", "http://"+n.Addr+"/servingz") }
+	await(t, probe, "200")
+	check(t, syscall.Kill(n.PID(), syscall.SIGTERM))
+	await(t, probe, "stopping", "503")
+	caller, err := client.New(client.Config{Addrs: []string{n.Addr}, OnlyAddrs: true, Timeout: patience})
+	check(t, err)
+	defer caller.Close()
+	_, err = caller.Append(t.Context(), "orders", []byte("late"))
+	check(t, err)
+}
+
+// expectLongPipeline sends 3 MB in one call, with no retry to hide a proxy that resets it.
+func expectLongPipeline(t *testing.T, addr string) {
+	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	check(t, err)
+	defer conn.Close()
+	pipeline, err := api.NewTidelineClient(conn).AppendPipeline(t.Context())
+	check(t, err)
+	for range 100 {
+		check(t, pipeline.Send(&api.AppendManyRequest{Appends: []*api.AppendRequest{{Stream: "bulk", Events: [][]byte{make([]byte, 30_000)}}}}))
+		_, err := pipeline.Recv()
+		check(t, err)
+	}
+}
+
+// restartUnderCallers restarts each node in turn, while a gRPC pipeline appends and a browser's EventSource watches.
+func (c cluster) restartUnderCallers(grpcAddr, httpAddr string) {
+	t := c.t
+	await(t, func() string { return attempt(t, "curl", "-s", "http://"+httpAddr+"/servingz") }, "serving")
+	expectLongPipeline(t, grpcAddr)
+	page := openTab(t, "http://"+httpAddr+"/")
+	page.eval(`(() => { window.seen = {state: "waiting", count: 0};
+		new EventSource("/v1/watch?stream=orders").onmessage = m => {
+			const e = JSON.parse(m.data);
+			if (seen.state == "waiting") seen.state = "in order";
+			if (e.type == "APPENDED" && parseInt(atob(e.data)) != seen.count++) seen.state = "wrong";
+		} })()`)()
+	seen := page.eval(`seen.state + " " + seen.count + "."`)
+	await(t, seen, "in order 0.")
+
+	described, err := c.client.Cluster(t.Context())
+	check(t, err)
+	producer := grpcclient.New(grpcclient.Config{Addrs: []string{grpcAddr}, Timeout: 20 * time.Second, Cluster: described})
+	defer producer.Close()
+	var appends sync.WaitGroup
+	count, restarted := 0, make(chan struct{})
+	appends.Go(func() {
+		for tick := time.Tick(5 * time.Millisecond); ; count++ {
+			select {
+			case <-restarted:
+				return
+			case <-tick:
+			}
+			appends.Add(1)
+			done := func(_ client.Ack, err error) {
+				defer appends.Done()
+				if err != nil {
+					t.Error(err)
+				}
+			}
+			if err := producer.AppendAsync(t.Context(), "orders", done, fmt.Appendf(nil, "%d", count)); err != nil {
+				done(client.Ack{}, err)
+			}
+		}
+	})
+	stopAppending := sync.OnceFunc(func() {
+		close(restarted)
+		appends.Wait()
+	})
+	defer stopAppending()
+	for _, n := range c.Nodes() {
+		time.Sleep(time.Second)
+		check(t, n.Stop(t.Context()))
+		check(t, n.Start())
+		check(t, c.WaitRepaired(t.Context()))
+	}
+	stopAppending()
+	await(t, seen, fmt.Sprintf("in order %d.", count))
+}
