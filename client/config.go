@@ -21,7 +21,8 @@ type Config struct {
 	Addrs []string
 	// OnlyAddrs makes the client connect to no other address. Those nodes forward its
 	// requests, which costs a hop. It suits a client behind a load balancer or a firewall:
-	// if its work is stuck at a node that is cut off, it connects again.
+	// if its work is stuck at a node that is cut off, it connects again. Through a single
+	// address that is no member's, it keeps connections to two different nodes.
 	//
 	// It is off because forwarding loads those nodes: turn it on when the others can't be reached.
 	// With one connection for each client, a node received 0.8 to 1.9 packets for each append against
