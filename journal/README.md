@@ -20,6 +20,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A node's right to accept tokens is a lease](authority-lapses.md)
 - [Backup: copy the events, not the disks](backup.md)
 - [A node with a bad link loses its shards within a second](bad-links.md)
+- [A client behind one address keeps links to two nodes](behind-a-load-balancer.md)
 - [Bounding a shard's state](bounding-a-shards-state.md)
 - [Budgets: what a caller can make a node hold](budgets.md)
 - [Checking every record of a run, as it happens](checking-every-record.md)

@@ -202,7 +202,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Log:    c.Log,
 
 		ClientLag: l.clientLag, WriteLag: l.writeLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
-		Problems:  c.certProblems,
+		Problems:  c.problems(ctx),
 		TimeOfDay: time.Now,
 	})
 	port, err := openPort(c, listener, l, peers, store)

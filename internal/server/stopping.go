@@ -4,17 +4,19 @@ import (
 	"context"
 	"time"
 
-	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
 )
 
-// unreadyOnceStopping has a node fail its probes from when ctx ends, so that a load balancer sends it no new callers.
-func unreadyOnceStopping(ctx context.Context, status func() (*api.NodeStatus, error)) func() (*api.NodeStatus, error) {
-	return func() (*api.NodeStatus, error) {
-		s, err := status()
-		if err == nil && ctx.Err() != nil {
-			s.Ready, s.Problems = false, append(s.Problems, "this node is stopping")
+// problems returns node.World.Problems. From when ctx ends the node fails its probes, so that a load balancer sends it no new callers.
+func (c *Config) problems(ctx context.Context) func() []string {
+	return func() (problems []string) {
+		if ctx.Err() != nil {
+			problems = []string{node.Stopping}
 		}
-		return s, err
+		if c.certProblems != nil {
+			problems = append(problems, c.certProblems()...)
+		}
+		return problems
 	}
 }
 

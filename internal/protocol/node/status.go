@@ -70,7 +70,7 @@ func (n *Node) Status() *api.NodeStatus {
 	if n.worldsProblems != nil {
 		status.Problems = append(status.Problems, n.worldsProblems()...)
 	}
-	if n.log.HasUnusableCheckpoint() {
+	if n.log.HasUnusableCheckpoint() || slices.Contains(status.Problems, Stopping) {
 		status.Ready = false
 	}
 	if usage.Full {
@@ -180,3 +180,6 @@ func describeSegment(segment shardmap.Segment, m *shardmap.Map) *api.SegmentStat
 	}
 	return described
 }
+
+// Stopping is the problem by which a World says that the process has been told to stop. The node is then not ready.
+const Stopping = "this node is stopping"
