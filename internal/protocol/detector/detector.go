@@ -339,6 +339,9 @@ func (d *Detector) suspect(member shardmap.Member, why string, timeout time.Dura
 // noteChange has a new view made, and acted on at once.
 func (d *Detector) noteChange() { d.outdated, d.changed = true, true }
 
+// NoteOwnNews asks for a tick at once, since this node's health may have changed.
+func (d *Detector) NoteOwnNews() { d.noteChange() }
+
 // Pending reports whether Changed would be true.
 func (d *Detector) Pending() bool { return d.changed }
 

@@ -4,10 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
-	"go.etcd.io/raft/v3"
 )
 
 // campaign stands for election when it is this voter's turn and there is no leader.
@@ -48,6 +51,31 @@ func (s *Store) campaign(now time.Duration) {
 		s.host.Count(coverage.Campaigned)
 		_ = s.raft.Campaign() // It never fails.
 	}
+}
+
+// standInsteadOf has this voter stand at once if the one whose turn came first has too old a log to get its vote.
+func (s *Store) standInsteadOf(preVote *raftpb.Message) {
+	now := s.host.Now()
+	term, index := s.log.last()
+	awaitsTurn := s.campaignAt > now && s.campaignAt-s.leaderlessAt < timing.CampaignRetry
+	if awaitsTurn && older(preVote.GetLogTerm(), preVote.GetIndex(), term, index) {
+		s.campaignAt = now
+		s.detector.NoteOwnNews()
+	}
+}
+
+// announceWin has a new leader's heartbeat sent at once. Until they get it, the others propose no closes.
+func (s *Store) announceWin() {
+	if status := s.raft.BasicStatus(); status.RaftState == raft.StateLeader && status.GetTerm() != s.wonTerm {
+		s.wonTerm = status.GetTerm()
+		s.detector.NoteOwnNews()
+	}
+}
+
+// ExpectsLeader reports whether the store has only just lost its leader, and enough voters answer to elect another.
+func (s *Store) ExpectsLeader() bool {
+	canVote := func(m *health.Member) bool { return m.Reachable && m.Said.Term != 0 }
+	return s.host.Now()-s.availableAt < timing.AskGap+timing.CampaignStagger && s.view().Majority(votes, canVote)
 }
 
 // leaveTimeToVote puts off standing. A vote takes a sync at the candidate and then

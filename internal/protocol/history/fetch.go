@@ -43,6 +43,11 @@ func (s *Shard) Fetch(q record.Query, done func(record.Page, error)) {
 	s.search(q, nil, done)
 }
 
+// FetchMissing is Fetch for records that this node is known to lack, so it asks only peers.
+func (s *Shard) FetchMissing(q record.Query, done func(record.Page, error)) {
+	s.fetchFromPeers(peer.Fetch{Query: q}, func(answer peer.Fetched, err error) { done(answer.Page, err) })
+}
+
 // search is Fetch, but if nothing in q's range matches, the page may also cover some of the
 // stretches beyond it. They must follow on from that range, and from each other.
 func (s *Shard) search(q record.Query, beyond []record.Stretch, done func(record.Page, error)) {

@@ -235,9 +235,12 @@ func (n *Node) Flush() (next time.Duration) {
 		if n.log != nil {
 			next = min(next, cmp.Or(n.log.Flush(), next))
 		}
+		flushed := n.host.Map
 		n.store.Flush()
 		n.host.Flush(n.dispatch)
-		if len(n.loopback) == 0 {
+		if n.host.Map != flushed {
+			next = now // A new epoch has released parked writes, which the next pass sends, and records for watchers.
+		} else if len(n.loopback) == 0 {
 			break
 		}
 		own := n.loopback

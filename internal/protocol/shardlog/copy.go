@@ -41,8 +41,13 @@ func (s *Shard) sendCopies(now time.Duration) {
 // onCopy gets what this node lacks of a range, and answers once all of it is synced.
 func (s *Shard) onCopy(from peer.Sender, c peer.Copy) {
 	s.seal(c.At.Epoch)
-	if !s.copying {
-		s.copying = true
+	if s.copying {
+		return
+	}
+	s.copying = true
+	if s.isReplica && c.At == s.at() && s.synced == s.tail {
+		s.copy(from, c) // It has nothing of this epoch queued, so a sync would only wait for other shards.
+	} else {
 		s.log.sync(func() { s.copy(from, c) })
 	}
 }
@@ -79,14 +84,22 @@ func (s *Shard) addHolder(node shardmap.NodeID) {
 // bring fetches the first page of a range and appends it to this node's disk.
 func (s *Shard) bring(epoch record.Epoch, r record.Range, done func(record.Page, error)) {
 	q := record.Query{Shard: s.ID, Epoch: epoch, Range: r, MaxRecords: s.log.PageRecords, MaxBytes: history.PageBytes}
-	s.History.Fetch(q, func(page record.Page, err error) {
+	s.History.FetchMissing(q, func(page record.Page, err error) {
 		if err == nil {
 			run := record.Run{Shard: s.ID, Epoch: epoch, First: r.From, Records: make([]record.Record, 0, len(page.Entries))}
 			for _, e := range page.Entries {
 				run.Records = append(run.Records, e.Record)
 			}
 			s.log.Disk.Append(run)
+			s.keepCopied(run)
 		}
 		done(page, err)
 	})
+}
+
+// keepCopied adds a copied run to the window, so that the next epoch need not read it back from the disk before it serves.
+func (s *Shard) keepCopied(run record.Run) {
+	if s.isReplica && run.Epoch == s.segment.Epoch && run.First == s.window.end() {
+		s.window.add(run.Epoch, run.Records)
+	}
 }

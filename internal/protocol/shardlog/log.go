@@ -64,6 +64,7 @@ type App interface {
 type EpochStore interface {
 	Available() bool
 	HasDetour() bool
+	ExpectsLeader() bool
 	Leader() shardmap.NodeID
 	Propose(shardmap.Command)
 }

@@ -37,6 +37,8 @@ func (l *Log) review(now time.Duration, sweep bool) {
 	// A sealed shard is down until it is closed, so don't seal what can't be.
 	available := l.store.Available()
 	likely, sure := available || l.store.HasDetour(), l.isSureOfStore(now) && available
+	// A shard whose writer is silent is down already, so its recovery may run beside an election.
+	electing := !available && l.store.ExpectsLeader()
 	var moves int
 	if sweep {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
@@ -53,7 +55,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		if s.troubleSince == 0 {
 			s.troubleSince = now
 		}
-		closable := sure || (likely && !change.Paced)
+		closable := sure || (likely && !change.Paced) || (electing && change.Reason == shardmap.WriterUnreachable)
 		if !closable || now-s.troubleSince < change.Wait || (change.Paced && moves == 0) {
 			continue
 		}

@@ -46,6 +46,34 @@ var protocolHeuristics = []Heuristic{
 		story("TestEachNodeProposesItsClosesTogether"), []Edit{
 			{"protocol/shardlog/close.go", "now-l.closesSince >= timing.GatherCloses", "true"},
 		}},
+	{"takeover-copies-at-once", "a copy of the tail first waits for the sync of other shards' records",
+		story("TestATakeoverCostsAFewSyncs"), []Edit{
+			{"protocol/shardlog/copy.go", "s.isReplica && c.At == s.at() && s.synced == s.tail", "false"},
+		}},
+	{"takeover-keeps-copied", "a new writer reads the tail that it has just copied back from its disk",
+		story("TestATakeoverCostsAFewSyncs"), []Edit{
+			{"protocol/shardlog/copy.go", "s.keepCopied(run)", ""},
+		}},
+	{"takeover-publishes-early", "a committed close waits for the sync of each node that takes it up",
+		story("TestATakeoverCostsAFewSyncs"), []Edit{
+			{"protocol/epochstore/raft.go", "s.publishDuringSave()", ""},
+		}},
+	{"takeover-beside-election", "a dead leader's shards are sealed only after the election",
+		story("TestAnElectionAddsLittleToATakeover"), []Edit{
+			{"protocol/shardlog/policy.go", "!available && l.store.ExpectsLeader()", "false"},
+		}},
+	{"takeover-votes-beside-sync", "a voter begins its sync only after the candidate's",
+		story("TestAnElectionAddsLittleToATakeover"), []Edit{
+			{"protocol/epochstore/raft.go", "ready.Messages = s.sendBesideSync(ready.Messages, raftpb.MsgVote)", ""},
+		}},
+	{"takeover-announces-win", "a new leader says so only at its next tick",
+		story("TestAnElectionAddsLittleToATakeover"), []Edit{
+			{"protocol/epochstore/campaign.go", "status.GetTerm() != s.wonTerm", "false"},
+		}},
+	{"takeover-by-longer-log", "an election waits out the turn of a voter that can't win",
+		story("TestAVoterWithALongerLogStandsWithoutWaitingItsTurn"), []Edit{
+			{"protocol/epochstore/raft.go", "s.standInsteadOf(m)", ""},
+		}},
 	{"copy-timeout", "a shard stays down for as long as the only holder of its chosen tail is dead",
 		story("TestARecoveryStartsAgainWhenTheOnlyCopyOfItsTailDies"), []Edit{
 			{"protocol/shardlog/recover.go", "now-r.decidedAt > timing.CopyTimeout", "false"},
