@@ -12,12 +12,14 @@ const (
 	positionReused violation = iota + 1
 	offsetReused
 	operatorNeeded
+	endMoved
 )
 
 var violations = [...]error{
 	positionReused: errors.New("two records were written at one position"),
 	offsetReused:   errors.New("clients were told of two records at one offset"),
 	operatorNeeded: errors.New("the epoch can't close unless an operator accepts a loss"),
+	endMoved:       errors.New("the map has closed an epoch at another offset than its handover did"),
 }
 
 // check holds each record that a client may know of to the promises: it keeps its

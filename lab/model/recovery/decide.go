@@ -75,7 +75,11 @@ func (d *decision) repeats(other *decision) bool {
 func (m *shard) decisions(s *state) []*decision {
 	nodes, count := s.seats()
 	q := inquiry{start: s.start[s.open], committed: s.start[s.open], seats: count}
-	for q.committed < maxOffsets && s.promised[q.committed] == s.open {
+	last := s.open
+	if m.mutant == savedBeforeClose {
+		last = s.latest()
+	}
+	for q.committed < maxOffsets && s.open <= s.promised[q.committed] && s.promised[q.committed] <= last {
 		q.committed++
 	}
 	for i, n := range nodes[:count] {

@@ -25,7 +25,7 @@ func (m *shard) spoilDisk(s state, n nodeID, out *steps) {
 		return
 	}
 	node.bad, node.suspect = true, true
-	s.badDisks, s.spoiledIn = s.badDisks+1, s.open
+	s.badDisks, s.spoiledIn = s.badDisks+1, s.open+epoch(bit(s.planned))
 	out.Add(m.settle(s), "%v's disk goes bad", n)
 	if m.mutant == damageForgottenEarly && s.open <= m.epochs && m.active(*node.in(s.open)) {
 		node.suspect = false
@@ -43,7 +43,7 @@ func (n *node) mayHold(held, written offsets) bool {
 // with a node that has taken no part yet.
 func (m *shard) remove(s state, n nodeID, out *steps) {
 	if node := &s.nodes[n]; node.bad && !node.removed {
-		node.removed, s.spoiledIn = true, s.open
+		node.removed, s.spoiledIn = true, s.open+epoch(bit(s.planned))
 		out.Add(s, "the map removes %v", n)
 	}
 }
@@ -60,7 +60,7 @@ func (m *shard) repair(s state, n nodeID, out *steps) {
 		if !node.bad {
 			continue
 		}
-		tooSoon := s.spoiledIn == s.open || node.disk.of(s.open) != 0
+		tooSoon := s.spoiledIn >= s.open || node.disk.of(s.open)|node.disk.of(s.latest()) != 0
 		if tooSoon && m.mutant != repairedInOpenEpoch {
 			return
 		}

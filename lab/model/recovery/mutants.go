@@ -37,6 +37,17 @@ const (
 	// indexUncommitted builds an index from what a disk holds, rather than from what was applied.
 	indexUncommitted
 	forgetOnOneIndex
+
+	handoverBeforeCommit
+	closeIgnoresPlan
+	// savedBeforeClose lets a checkpoint, or a mark in the map, pass a handover's end before the map has
+	// that end. Neither names an epoch, so a recovery takes the offset for one of the old epoch.
+	savedBeforeClose
+	// replyAfterHandover is a replica that has taken up the next epoch, and so forgotten its tail, and still answers a seal.
+	replyAfterHandover
+	restartedWriterHandsOver
+	// followerHandsOver is a successor that begins the planned epoch in the place of a silent writer.
+	followerHandsOver
 )
 
 // mutantNames start with the simulator's number for the same mutant, if it has one.
@@ -67,6 +78,13 @@ var mutantNames = [...]string{
 
 	indexUncommitted: "index-uncommitted",
 	forgetOnOneIndex: "6c-forget-on-one-index",
+
+	handoverBeforeCommit:     "6d-handover-before-commit",
+	closeIgnoresPlan:         "6e-close-ignores-plan",
+	savedBeforeClose:         "6f-saved-before-close",
+	replyAfterHandover:       "6h-reply-after-handover",
+	restartedWriterHandsOver: "restarted-writer-hands-over",
+	followerHandsOver:        "follower-hands-over",
 }
 
 // resumes reports whether a replica goes on in its epoch after a restart.

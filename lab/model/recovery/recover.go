@@ -1,5 +1,10 @@
 package recovery
 
+import (
+	"fmt"
+	"iter"
+)
+
 // This file follows seal.go, copy.go and close.go of package shardlog, and the close in package shardmap.
 
 // seal has a replica of the open epoch receive a seal, which any node may send at any time.
@@ -40,6 +45,9 @@ func (m *shard) reply(s *state, n nodeID) {
 		}
 		if !r.restarted {
 			node.replies.add(reply{standing: running, held: held, tail: node.synced(s.open)})
+			if s.handedOver && m.mutant == replyAfterHandover {
+				node.replies.add(reply{standing: running, held: held})
+			}
 			continue
 		}
 		node.replies.add(reply{standing: restarted, held: held})
@@ -118,7 +126,11 @@ func (m *shard) close(s state, d *decision, out *steps) {
 	if m.mutant == endFinalBeforeClose {
 		out.Add(s, "%v, and its node delivers that much", d)
 	}
-	m.openNext(s, d.end, d, out)
+	if s.planned && m.mutant != closeIgnoresPlan {
+		m.openPlanned(s, d.end, d, out)
+	} else {
+		m.openNext(s, d.end, d, out)
+	}
 }
 
 // openNext opens an epoch, with each choice of a writer and one or two followers.
@@ -126,37 +138,57 @@ func (m *shard) close(s state, d *decision, out *steps) {
 // It names the boots that are running. Naming an earlier boot would give a replica
 // that takes nothing and whose reply counts for less, so it could close on no other end.
 func (m *shard) openNext(s state, start offset, why any, out *steps) {
-	s.open++
-	s.start[s.open] = start
-	var members []nodeID
-	for n := range nodeID(m.nodes) {
-		s.nodes[n].replies = 0
-		if !s.nodes[n].removed {
-			members = append(members, n)
-		}
-	}
+	s.leaveOpenEpoch()
+	s.start[s.open], s.planned, s.handedOver = start, false, false
 	if s.open > m.epochs {
 		out.Add(m.settle(s), "%v: epoch %d is closed", why, s.open-1)
 		return
 	}
-	for _, w := range members {
-		for i, first := range members {
-			if first == w {
-				continue
-			}
-			two := s.withReplica(w, writer).withReplica(first, follower)
-			out.Add(m.settle(two), "%v: epoch %d opens with the writer %v and the follower %v", why, s.open, w, first)
-			for _, second := range members[i+1:] {
-				if second != w {
-					three := two.withReplica(second, follower)
-					out.Add(m.settle(three), "%v: epoch %d opens with the writer %v and the followers %v and %v", why, s.open, w, first, second)
+	for next, cast := range m.casts(s, s.open) {
+		out.Add(m.settle(next), "%v: epoch %d opens with %v", why, s.open, cast)
+	}
+}
+
+func (s *state) leaveOpenEpoch() {
+	s.open++
+	for n := range s.nodes {
+		s.nodes[n].replies = 0
+	}
+}
+
+// A cast is an epoch's replicas. If there is only one follower, second equals first.
+type cast struct{ writer, first, second nodeID }
+
+func (c cast) String() string {
+	if c.second == c.first {
+		return fmt.Sprintf("the writer %v and the follower %v", c.writer, c.first)
+	}
+	return fmt.Sprintf("the writer %v and the followers %v and %v", c.writer, c.first, c.second)
+}
+
+// casts yields s with each choice of an epoch's replicas among the members.
+func (m *shard) casts(s state, e epoch) iter.Seq2[state, cast] {
+	var members []nodeID
+	for n := range nodeID(m.nodes) {
+		if !s.nodes[n].removed {
+			members = append(members, n)
+		}
+	}
+	return func(yield func(state, cast) bool) {
+		for _, w := range members {
+			for i, first := range members {
+				for _, second := range members[i:] {
+					next := s.withReplica(e, w, writer).withReplica(e, first, follower).withReplica(e, second, follower)
+					if w != first && w != second && !yield(next, cast{w, first, second}) {
+						return
+					}
 				}
 			}
 		}
 	}
 }
 
-func (s state) withReplica(n nodeID, role role) state {
-	*s.nodes[n].in(s.open) = replica{role: role, tail: s.start[s.open]}
+func (s state) withReplica(e epoch, n nodeID, role role) state {
+	*s.nodes[n].in(e) = replica{role: role, tail: s.start[e]}
 	return s
 }

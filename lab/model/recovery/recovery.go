@@ -4,6 +4,7 @@
 //	state.go      what the nodes, their disks and the map hold
 //	replicate.go  append, sync, acknowledge, commit
 //	recover.go    seal, reply, copy, close
+//	handover.go   plan the next epoch, and begin it before the map has the close
 //	reply.go      the answers to a seal
 //	decide.go     the ends that they allow
 //	index.go      checkpoints, and the map's forgetting of old epochs
@@ -43,7 +44,9 @@ type config struct {
 	badDisks uint8
 	// forgets lets the map forget closed epochs.
 	forgets bool
-	mutant  mutant
+	// handovers lets the map plan epochs, and writers begin them.
+	handovers bool
+	mutant    mutant
 }
 
 // A shard is the model within one config.
@@ -66,13 +69,14 @@ func (m *shard) next(s state, out *steps) {
 		return
 	}
 	for n := range nodeID(m.nodes) {
-		for e := epoch(1); e <= min(s.open, m.epochs); e++ {
+		for e := epoch(1); e <= min(s.latest(), m.epochs); e++ {
 			m.write(s, n, e, out)
 			m.take(s, n, e, out)
 			m.commit(s, n, e, out)
 		}
 		m.sync(s, n, out)
 		m.seal(s, n, out)
+		m.handOver(s, n, out)
 		m.restart(s, n, out)
 		m.spoilDisk(s, n, out)
 		m.remove(s, n, out)
@@ -80,6 +84,8 @@ func (m *shard) next(s state, out *steps) {
 		m.checkpoint(s, n, out)
 	}
 	m.recover(s, out)
+	m.plan(s, out)
+	m.recordHandover(s, out)
 	m.forgetEpoch(s, out)
 }
 
@@ -90,7 +96,7 @@ func (m *shard) settle(s state) state {
 		m.acknowledge(&s, n)
 		m.reply(&s, n)
 	}
-	for e := epoch(1); e <= min(s.open, m.epochs); e++ {
+	for e := epoch(1); e <= min(s.latest(), m.epochs); e++ {
 		m.forget(&s, e)
 	}
 	return s

@@ -13,10 +13,15 @@ var (
 		{nodes: 3, epochs: 2, appends: 2, badDisks: 0},
 		{nodes: 4, epochs: 2, appends: 1, badDisks: 1},
 		{nodes: 3, epochs: 2, appends: 1, badDisks: 1, forgets: true},
+		{nodes: 3, epochs: 2, appends: 1, badDisks: 1, handovers: true},
 	}
 	wideBounds = []config{
 		mutantBounds,
 		indexBounds,
+		handoverBounds,
+		{nodes: 3, epochs: 3, appends: 1, badDisks: 2, handovers: true},
+		{nodes: 3, epochs: 3, appends: 2, badDisks: 0, handovers: true},
+		{nodes: 4, epochs: 2, appends: 1, badDisks: 2, handovers: true},
 		{nodes: 3, epochs: 3, appends: 2, badDisks: 1, forgets: true},
 		{nodes: 3, epochs: 3, appends: 2, badDisks: 1},
 		{nodes: 3, epochs: 4, appends: 1, badDisks: 2},
@@ -33,6 +38,8 @@ var (
 	mutantBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 2}
 	// indexBounds are the same for the mutants from indexUncommitted on.
 	indexBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 2, forgets: true}
+	// handoverBounds are the same for those from handoverBeforeCommit on.
+	handoverBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 1, handovers: true}
 )
 
 // Searches returns those of the real rules, and then one for each mutant.
@@ -45,7 +52,8 @@ func Searches() (searches []model.Search) {
 	}
 	c := mutantBounds
 	for c.mutant = none + 1; int(c.mutant) < len(mutantNames); c.mutant++ {
-		c.forgets = c.mutant >= indexUncommitted
+		c.handovers = c.mutant >= handoverBeforeCommit
+		c.forgets = c.mutant >= indexUncommitted && !c.handovers
 		searches = append(searches, model.Search{Name: c.name(), Unsafe: true, Quick: true, Explore: c.explore})
 	}
 	return searches
@@ -58,6 +66,9 @@ func (c config) name() string {
 	name := fmt.Sprintf("recovery/%d-nodes-%d-epochs-%d-appends-%d-bad", c.nodes, c.epochs, c.appends, c.badDisks)
 	if c.forgets {
 		name += "-forgetting"
+	}
+	if c.handovers {
+		name += "-handovers"
 	}
 	return name
 }

@@ -32,6 +32,9 @@ type state struct {
 	// epoch after a config's last has no replicas, and only fixes the last one's end.
 	open  epoch
 	start [maxEpochs + 2]offset
+	// planned is set once the map has named the replicas of the epoch after the open one. handedOver
+	// is set once that epoch has begun, until the map has the close.
+	planned, handedOver bool
 	// forgotten is where the map's segments begin. Only an index gives an epoch to an offset below it.
 	forgotten offset
 
@@ -42,7 +45,7 @@ type state struct {
 	// been told of, by an acknowledgement or a delivery. It is 0 if there is none.
 	promised [maxOffsets]epoch
 
-	// badDisks counts those so far, and spoiledIn is the epoch that was open when
+	// badDisks counts those so far, and spoiledIn is the last epoch that had replicas when
 	// the last went bad or was removed, until it is repaired.
 	badDisks  uint8
 	spoiledIn epoch
@@ -140,9 +143,9 @@ func (set records) all() iter.Seq[position] {
 	}
 }
 
-// locate returns the epoch that the map gives an offset.
+// locate returns the epoch that the map, or a handover, gives an offset.
 func (s *state) locate(o offset) epoch {
-	e := s.open
+	e := s.latest()
 	for s.start[e] > o {
 		e--
 	}
