@@ -88,8 +88,8 @@ var clientHeuristics = []Heuristic{
 		story("TestStartingManyStreamsHoldsUpAClientsOtherWritesBriefly"), []Edit{
 			{"protocol/node/write.go", "s.prefetchHead(session, r.Write)", ""},
 		}},
-	{"routes-at-once", "a gRPC call waits 100 ms longer in each failover",
-		story("TestAGatewayWaitsNoLongerForAFailoverThanAClientOfEveryNode"), []Edit{
+	{"routes-at-once", "after a planned handover, gRPC calls first go to the old writer",
+		story("TestAGatewayHearsOfAPlannedHandoverAtOnce"), []Edit{
 			{"protocol/node/push.go", "{ return s.eager }", "{ return false }"},
 		}},
 	{"second-hop", "one cut link between two nodes expires the leases of the callers of either",

@@ -103,6 +103,15 @@ func TestAPlannedHandoverPushesNoRoutes(t *testing.T) {
 	atMost(s, "pushes", pushes(conns), 0)
 }
 
+func TestAGatewayHearsOfAPlannedHandoverAtOnce(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	home, gateway := s.Writer(0), s.NewGatewayOf(s.Leader())
+	home.Terminate()
+	s.until(func() bool { return s.Writer(0) != home })
+	s.Run(20 * time.Millisecond)
+	s.expect(gateway.RoutesPushed > 0, "the gateway has not heard of it")
+}
+
 func TestARequestThatIsAheadOfItsNodeWaitsForTheEpoch(t *testing.T) {
 	s := beginApart(t, sim.Config{})
 	writer, heir, _ := s.cast()

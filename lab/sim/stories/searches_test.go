@@ -38,7 +38,7 @@ func beginWithQuickEpochs(t *testing.T) *story {
 func TestASearchEndsWhenItsCallerHasGone(t *testing.T) {
 	for name, request := range map[string]*api.Request{
 		"a read":               {Scan: &api.Scan{Filter: sim.Stream("rare"), Backward: true}},
-		"a watch":              subscribe(sim.Stream("rare"), 0, 1<<20),
+		"a watch":              subscribe(&api.Filter{Kind: api.Filter_STREAMS, Name: "rare"}, 0, 1<<20), // One by name needs no search.
 		"a conditional append": startStream("rare"),
 	} {
 		t.Run(name, func(t *testing.T) {
