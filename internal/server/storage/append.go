@@ -28,6 +28,7 @@ const (
 type appender struct {
 	log     *recordLog
 	wake    signal
+	standby standby
 	janitor signal
 	stopped chan struct{}
 	// synced counts the runs that are synced. It belongs to the goroutine, and so does ready.
@@ -76,14 +77,14 @@ func (a *appender) sync(done func()) {
 	a.mu.Lock()
 	a.waiters = append(a.waiters, waiter{a.queued, done})
 	a.mu.Unlock()
-	a.wake.notify()
+	a.standby.notify(a.wake)
 }
 
 func (a *appender) testSync(done func()) {
 	a.mu.Lock()
 	a.tests = append(a.tests, done)
 	a.mu.Unlock()
-	a.wake.notify()
+	a.standby.notify(a.wake)
 }
 
 // wait returns once the Store is closing and what was queued has been written.
@@ -96,6 +97,9 @@ func (a *appender) run() {
 	var runs []record.Run
 	var records []record.Record
 	for last := false; !last; {
+		if len(runs) > 0 { // More usually follow a commit.
+			a.standby.await(a.wake)
+		}
 		select {
 		case <-a.wake:
 		case <-ticker.C:
