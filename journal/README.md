@@ -52,6 +52,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A disk may start at a new address, and a whole cluster that does so is a new history](moving-disks.md)
 - [One DNS name for each service](names-in-dns.md)
 - [Making old epochs cheap](old-epochs.md)
+- [One table of calls, and no gRPC connection in memory](one-front-end.md)
 - [Packs and the directory share one sorted file format of our own](pack-format.md)
 - [Long history goes into packs, below `disk.History`](packs.md)
 - [Pipelines and the pulse: a first-class way in for other languages](pipelines.md)

@@ -65,5 +65,5 @@ Passing answers to the token's client takes 3%. The trip that we removed was bat
 
 ## Not done
 
-- HTTP and DNS still call the service through a gRPC connection in memory. The guard's checks and charges are gRPC interceptors, and a direct call would need a second copy of them.
+- HTTP and DNS still call the service through a gRPC connection in memory. The guard's checks and charges are gRPC interceptors, and a direct call would need a second copy of them. That has [since been done](one-front-end.md).
 - A single `Renew` is still one of its token's calls, and a large `RenewMany` is charged for its bytes, so a token that has used those up can have them refused. A `RenewPipeline` that is open can't be.

@@ -42,6 +42,7 @@ func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
 				status, _ := admin.Status(deadline(t))
 				return len(status.Nodes) == 3 && status.Nodes[0].Ready && status.Nodes[1].Ready && status.Nodes[2].Ready
 			})
+			check(t, serve.Process.Signal(syscall.SIGHUP)) // As when its terminal closes.
 			check(t, serve.Process.Signal(syscall.SIGTERM))
 			check(t, serve.Wait())
 		})

@@ -62,7 +62,8 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// Go ends a program that writes to a broken standard error, unless it takes this signal.
-			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+			// SIGHUP would end it without a handover. It has nothing to reload, since it follows its certificates.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
 			log := newLogWriter(cmd.ErrOrStderr(), s.logFormat == "json")
 			defer log.flush()
 			config, err := s.build(log)
