@@ -188,3 +188,20 @@ func valuesOverHTTP(t *testing.T, c cluster) {
 	_, err := api.NewTidelineClient(dialGRPC(t, c.Node(1))).Get(deadline(t), &api.GetRequest{Key: "config/a"})
 	expectCode(t, err, codes.NotFound)
 }
+
+func TestAMemberIsSentAwayFromANodeThatCannotRenewItsLease(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	service := api.NewTidelineClient(dialGRPC(t, c.Node(0)))
+	call, err := service.Consume(deadline(t), &api.ConsumeRequest{Group: "workers", Streams: new(""), TtlMs: 3000})
+	check(t, err)
+	batch, err := call.Recv()
+	check(t, err)
+	localcluster.Kill(c.Nodes()[1:]...)
+	for uselessPulses := 0; err == nil && uselessPulses < 3; batch, err = call.Recv() {
+		if answer, _ := service.Acknowledge(deadline(t), &api.AcknowledgeRequest{Member: batch.Member}); answer.GetValidMs() == 0 {
+			uselessPulses++
+		}
+	}
+	expectCode(t, err, codes.Unavailable)
+}

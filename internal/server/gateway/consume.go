@@ -27,6 +27,7 @@ var (
 	errNoMember     = status.Error(codes.NotFound, "this node has no such member: its Consume call has ended, or is at another node")
 	errSilentMember = status.Error(codes.NotFound, "no Acknowledge has come for a whole TTL, so the member has ended")
 	errNoRoom       = status.Error(codes.ResourceExhausted, "the token has no room on this node for another member")
+	errCannotRenew  = status.Error(codes.Unavailable, "this node can't renew the member's lease: call another")
 	errLeft         = errors.New("the member has left")
 )
 
@@ -94,6 +95,9 @@ func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, end cont
 // relay sends batches until ctx or the member ends.
 func (m *member) relay(ctx context.Context, maxEvents int, send func(*api.Batch) error) error {
 	for id, next := uint64(1), new(api.Batch); ; id++ {
+		if m.LeaseStatus().State == client.AtRisk {
+			return errCannotRenew
+		}
 		if err := send(next); err != nil {
 			return err
 		}
