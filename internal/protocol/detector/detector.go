@@ -141,6 +141,9 @@ func (d *Detector) Tick() {
 	elapsed := now - d.lastTick
 	if elapsed > health.OneLate*d.Suspicion {
 		d.awakeSince = now
+		for _, member := range d.host.Map.Members {
+			d.state(member.ID).work.forgetPings(now)
+		}
 	}
 	// Its own stalls count like those that it sees. Before its first tick it only waited to become a member.
 	if d.clock > 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -19,27 +20,27 @@ const (
 func (d *Detector) period() time.Duration { return d.Suspicion / beatsPerSuspicion }
 
 // Beat sends heartbeats if they are due, or if there is news.
-func (d *Detector) Beat(health peer.Health) {
-	health.Busy, health.Overloaded, health.Congested = d.load.Busy(), d.load.Overloaded(), d.load.Congested()
-	if health != d.own.Health {
+func (d *Detector) Beat(said peer.Health) {
+	said.Busy, said.Overloaded, said.Congested = d.load.Busy(), d.load.Overloaded(), d.load.Congested()
+	if said != d.own.Health {
 		d.news = true
 		d.noteChange()
 	}
 	period := d.period()
-	if health.Rationing || d.queuedAtBeat || d.queueing.Longest >= timing.BackgroundDelay/2 {
+	if said.Rationing || d.queuedAtBeat || d.queueing.Longest >= timing.BackgroundDelay/2 {
 		period = min(period, timing.QueueSample) // A long Suspicion must not slow flow control down.
 	}
 	if !d.news && d.clock-d.lastBeat < period {
 		return
 	}
 	d.news, d.lastBeat, d.queuedAtBeat = false, d.clock, d.queueing.Longest >= timing.BackgroundDelay/2
-	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: health, DiskClock: d.host.Disk.Clock()}
+	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: said, DiskClock: d.host.Disk.Clock()}
 	beat.Syncing, beat.Paused = d.load.Syncing(), time.Duration(d.state(d.host.ID()).jitter)
 	beat.Use, beat.Streaming = float32(d.load.Use()), d.clock < d.streamUntil
 	beat.Unheard, beat.Slow = d.suspects(), d.latePartners()
 	beat.Stopped = slices.DeleteFunc(d.suspects(), func(id shardmap.NodeID) bool { return !d.state(id).stopped })
 	// Far nodes must hear of a stop too, or they would hold the leases that fall silent with it.
-	toAll := beat.Sequence%farSlowdown == 0 || health.Leaving != d.own.Health.Leaving
+	toAll := beat.Sequence%farSlowdown == 0 || said.Leaving != d.own.Health.Leaving
 	d.own = beat
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)
@@ -123,6 +124,9 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 	}
 	if s.suspected {
 		d.host.Log.Info("heard a suspected node", "peer", from.Addr, "restarted", restarted, "silence", d.clock-s.heard)
+	}
+	if d.clock-s.heard > health.LongestSilence(d.Suspicion, false) {
+		s.work.forgetPings(d.host.Now())
 	}
 	if restarted {
 		s.heard, s.stream = d.clock, stream{} // The time that it was down for was no stall.

@@ -39,6 +39,10 @@ func (d *Detector) ping(s *state) *peer.Ping {
 	return &peer.Ping{Boot: d.host.From.Boot, Stamp: now}
 }
 
+// forgetPings gives up on those sent before an outage ended. They waited for that, and not in a
+// queue, so a node that returns would otherwise find its link full, and ration appends.
+func (w *work) forgetPings(now time.Duration) { w.awaited, w.answered, w.took = 0, now-1, w.quickest }
+
 func (d *Detector) onPong(s *state, pong peer.Ping) {
 	if w := &s.work; pong.Boot == d.host.From.Boot && pong.Stamp > w.answered {
 		w.awaited, w.answered, w.took = 0, pong.Stamp, d.host.Now()-pong.Stamp
