@@ -127,6 +127,7 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 	}
 	if d.clock-s.heard > health.LongestSilence(d.Suspicion, false) {
 		s.work.forgetPings(d.host.Now())
+		s.work.excusedUntil = d.host.Now() + timing.ShortestProbation
 	}
 	if restarted {
 		s.heard, s.stream = d.clock, stream{} // The time that it was down for was no stall.

@@ -27,8 +27,10 @@ type work struct {
 	// quickest is the least that one has taken lately, which is the way there and back with no queue.
 	// nextQuickest is the least since renewedAt, and takes its place, in case the way has become longer.
 	quickest, nextQuickest, renewedAt time.Duration
-	lag                               health.Lag
-	loss                              health.Loss
+	// excusedUntil is how long it may be late with what piled up during an outage.
+	excusedUntil time.Duration
+	lag          health.Lag
+	loss         health.Loss
 }
 
 func (d *Detector) ping(s *state) *peer.Ping {
@@ -41,7 +43,9 @@ func (d *Detector) ping(s *state) *peer.Ping {
 
 // forgetPings gives up on those sent before an outage ended. They waited for that, and not in a
 // queue, so a node that returns would otherwise find its link full, and ration appends.
-func (w *work) forgetPings(now time.Duration) { w.awaited, w.answered, w.took = 0, now-1, w.quickest }
+func (w *work) forgetPings(now time.Duration) {
+	w.awaited, w.answered, w.took = 0, now-1, w.quickest
+}
 
 func (d *Detector) onPong(s *state, pong peer.Ping) {
 	if w := &s.work; pong.Boot == d.host.From.Boot && pong.Stamp > w.answered {
@@ -105,7 +109,7 @@ func (d *Detector) compareWork(now, step time.Duration) {
 			s.work = work{}
 			continue
 		}
-		if member.ID == d.host.ID() || !d.View().Reachable(member.ID) {
+		if member.ID == d.host.ID() || !d.View().Reachable(member.ID) || now < s.work.excusedUntil {
 			continue
 		}
 		delay := s.work.took
