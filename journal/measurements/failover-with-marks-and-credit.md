@@ -30,4 +30,4 @@ The same method. Again every append was acknowledged, with no violation and no l
 
 **The wait for a silent node is longer in every pair,** and its median is 1.9 times the old one. The host doesn't explain it. The other faults cost what they did, so look at what differs when packets are dropped.
 
-The cause was not looked for. The first suspects since 83076e6 are the changes to the detector and to rationing: 98f48dc, d07d2f4, 435b93a and d1df6d0. A silent node's resent packets may be taken for a full link, which holds back moves and starts rationing. That is a guess. Bisect with the `isolate` fault alone.
+[The cause](../bugs/one-stall-slows-every-failover.md) was found later.
