@@ -56,12 +56,17 @@ type pacedWriter struct {
 	file             vfs.File
 	pace             *throttle
 	written, flushed int64
+	copied           []byte
 }
 
 func (w *pacedWriter) Write(b []byte) (int, error) {
 	for piece := range slices.Chunk(b, flushBytes) {
 		if err := w.pace.rest(); err != nil {
 			return 0, err
+		}
+		if w.file != nil { // A vfs.File may change what it is given, and a pack is compared with its bytes afterwards.
+			w.copied = append(w.copied[:0], piece...)
+			piece = w.copied
 		}
 		if _, err := w.to.Write(piece); err != nil {
 			return 0, err
