@@ -16,6 +16,8 @@ Raw HTTP appends from 64 connections to one of three nodes, logs in memory, all 
 | 300 bytes | 373, 296, 309 µs | 190, 232, 216 µs |
 | 256 KiB | 7.7, 7.2, 8.1 ms | 6.3, 6.6, 7.7 ms |
 
+**A mistake on the way.** The first version gave an answer's room back from another goroutine. A page of 16 MiB was then charged twice for a moment, and its connection was closed. `TestACallerIsChargedForWhatItMakesANodeHold` caught it in 8 runs of 8.
+
 ## Not built: a front end without the Go client
 
 Each token still has one Go client, and its callers share that client's lock. Cursors, paging, views and the checks of requests live in package `client`, so a front end directly on `clientcore` would write them twice. This was reasoned, not tried, and the lock was not measured on many cores.

@@ -72,6 +72,8 @@ type call struct {
 	// hold counts the call among its account's Calls.
 	hold   *Reservation
 	cancel context.CancelCauseFunc
+	// answers is the room of its gathering, if it has one.
+	answers *Reservation
 	// wire is empty unless the call came by gRPC.
 	wire
 }

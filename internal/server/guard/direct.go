@@ -52,9 +52,18 @@ func (p *Pass) direct(ctx context.Context, kind *calls.Call, serve func(context.
 	if err != nil {
 		return err
 	}
-	defer c.cancel(nil)
-	defer c.hold.Close()
+	defer c.end()
 	return shortened(serve(ctx, c))
+}
+
+// end gives back the call's room before it returns. HTTP next charges the answer as
+// unread, and would lose its connection if a large one still counted here too.
+func (c *call) end() {
+	if c.answers != nil {
+		c.answers.Close()
+	}
+	c.hold.Close()
+	c.cancel(nil)
 }
 
 // crashOnPanic keeps net/http from recovering a panic of the service. The node would otherwise go

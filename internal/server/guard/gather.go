@@ -138,6 +138,7 @@ func (g *gathering) tryReserve(bytes int) bool {
 func Gather(ctx context.Context, attempt func(context.Context) error) error {
 	c := callOf(ctx)
 	g := c.pass.newGathering(c.evict)
+	c.answers = g.hold
 	context.AfterFunc(ctx, g.hold.Close)
 	return g.run(ctx, attempt)
 }
