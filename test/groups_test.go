@@ -47,3 +47,28 @@ func TestAGroupsProgressAndParkedEventsOutliveARestore(t *testing.T) {
 		t.Errorf("the retry gave %+v", l)
 	}
 }
+
+func TestAGroupGoesOnAfterARecoveryAndIsToldOfIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	member := c.start("consume", "workers", "--streams", "orders/", "--", "cat")
+	appendToEachShard(t, c.ownClient(), "before")
+	expectFromEachShard(t, member, "before")
+
+	lost := c.Nodes()[1:]
+	localcluster.Kill(lost...)
+	c.run("recover", lostFlag(lost))
+	for range lost {
+		check(t, errOf(c.Add()))
+	}
+	check(t, c.WaitRepaired(deadline(t)))
+	appendToEachShard(t, c.ownClient(), "after")
+	for told, handled := map[uint32]bool{}, map[uint32]bool{}; len(told) < shards || len(handled) < shards; {
+		switch l := member.parse(<-member.lines); {
+		case l.Type == "resync":
+			told[l.Shard] = true
+		case l.Data == "after":
+			handled[l.Shard] = true
+		}
+	}
+}
