@@ -42,3 +42,7 @@ These are from the simulator.
 Short runs at full load had 4 to 8, and logged no suspicion before the fault. They fit the balancer's first plan, 10 s after the start. The 54 to 274 of a whole `failover.json` were not traced. Shards that move home over 10 s after a fault, once their probation has doubled, count as calm there.
 
 The balancer also acted on chance: in an even load of bursts, a window now and then moved writers. Carrying half of each window over to the next left the first one unprotected. Each shard's load now has four typical standard errors added, which makes chance differences too small to act on.
+
+## The bench's own part
+
+At full load, `isolate` took 125 to 141 ms to attach its socket filters, which the kernel compiles one by one. The peers were cut within about 15 ms, but the rest of that work ran beside the failover. A connection that is wholly cut now gets a socket option instead. To compare with b18acb5, apply [this patch](measurements/quick-cut-for-b18acb5.patch) to its tree.
