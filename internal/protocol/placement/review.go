@@ -157,7 +157,7 @@ func (c *Cluster) reviewAsWriter(s Shard) Change {
 // heirOfBlockedWriter returns the follower that should take over if nothing is committed and
 // the others find this node slow, or 0. Other followers would then do no better, so this is an escape.
 func (c *Cluster) heirOfBlockedWriter(s Shard, self *health.Member) shardmap.NodeID {
-	if self.Fault != health.Slow || s.canCommit() {
+	if self.Fault != health.Slow || s.canCommit() || c.Overloaded() {
 		return 0
 	}
 	for i, r := range s.Open().Replicas[1:] {
