@@ -117,7 +117,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.Var(&s.maxBytes, "max-bytes", "keep this node's log under a size, like 500GiB: by shortening retention, or by refusing events if several tenants have history (default: no limit)")
 	f.DurationVar(&c.PackAfter, "pack-after", storage.DefaultPackAfter, "the longest that a record waits to be packed; a busy node packs sooner")
 	f.DurationVar(&c.Node.Tuning.ScrubPeriod, "scrub-period", 0, "check all data on the disk for damage this often (default: half the retention, from 6h to 7d)")
-	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 60ms)")
+	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 20ms for a node that takes appends, and 60ms for an idle one)")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
 	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node, like 100MiB/s")
 	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token")

@@ -4,6 +4,8 @@
 
 **How it shows.** [An independent review](../reviews/replaced-tests.md) delayed two of five simulated nodes by 25 to 60 ms. At 40% of the CPU, 43 epochs ended in 30 s before it settled. At 50% some still ended after a minute. It was not tried on real processes.
 
-**Cause.** Unknown. Nothing was tried.
+**Cause.** Traced in part. Each replacement of a slow follower gave a simulated node a turn of over 100 ms. It was suspected, the verdicts on the slow nodes lapsed for want of witnesses, and shards moved back. Nobody was relieved for the next 15 s, which is how long a link counts as full.
+
+**What was tried.** [Keepalives](../detecting-by-the-stream.md) now cover such turns. That was not enough for this test, and nor was taking the nodes' pauses off the measured queue.
 
 **Test.** `TestABusyClusterSoonSettlesWithTwoSlowNodes`, a slow story, is expected to fail. It wants no change after 15 s, which is what the stories of an idle cluster allow.

@@ -33,6 +33,8 @@ type link struct {
 	in, out   flow // Its places on the node's link.
 	snapshots int  // How many of the responses in down have a snapshot.
 	closed    bool // At the client's end.
+
+	reassuredAt time.Duration
 }
 
 // A pipe is one direction of a link.
@@ -45,6 +47,9 @@ type packet struct {
 
 // congestion is how many responses may wait in a link before the node is told to hold back.
 const congestion = 8
+
+// reassureEvery is as in the server.
+const reassureEvery = 200 * time.Millisecond
 
 func (c *Cluster) connect(l *link, n *Node) *link {
 	l.cluster, l.machine, l.exchanges = c, n, map[uint64]*check.Exchange{}
@@ -173,9 +178,19 @@ func (l *link) push(p *pipe, message interface{ SizeVT() int }, deliver func()) 
 		w.send(f, bytes, func() {
 			if last {
 				l.queue(p, deliver)
+			} else if p == &l.up {
+				l.reassure()
 			}
 		})
 	})
+}
+
+// reassure sends the sign of life with which the server answers a request that is still arriving.
+func (l *link) reassure() {
+	if now := l.cluster.Now(); now-l.reassuredAt > reassureEvery && l.session != nil && l.passable() && !l.process.paused {
+		l.reassuredAt = now
+		l.Send(new(api.Response))
+	}
 }
 
 func (l *link) queue(p *pipe, deliver func()) {

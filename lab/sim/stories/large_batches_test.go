@@ -11,13 +11,12 @@ import (
 	"github.com/harborline/tideline/lab/sim"
 )
 
+// sendLargestBatches returns how many failed, and the longest wait of a registration meanwhile.
 // Each batch takes a third of a second to cross a link. Together they are 8 s of the links' time, and each has 20 s.
-func TestTheLargestBatchesAreStoredWhenManyComeAtOnce(t *testing.T) {
-	if knownbug.Expect(t, "large-batches-collapse-a-full-link", `batches failed, and a registration waited`) {
-		return
-	}
+func sendLargestBatches(t *testing.T) (s *story, failed int, longest time.Duration) {
+	t.Helper()
 	const shards, clients, batchesEach, events = 32, 12, 2, 8
-	s := newStory(t, sim.Config{Seed: *seed, Shards: shards, LinkRate: 12_500_000})
+	s = newStory(t, sim.Config{Seed: *seed, Shards: shards, LinkRate: 12_500_000})
 	padding := strings.Repeat("x", api.MaxBatchBytes/events-100)
 	bystander := s.NewClient()
 	var batches, registrations []*sim.Op
@@ -31,7 +30,6 @@ func TestTheLargestBatchesAreStoredWhenManyComeAtOnce(t *testing.T) {
 			batches = append(batches, client.Append(s.NameIn(record.ShardID(len(batches))), batch...))
 		}
 	}
-	var longest time.Duration
 	for shard := range record.ShardID(shards) {
 		s.Run(200 * time.Millisecond)
 		sent := s.Now()
@@ -42,12 +40,24 @@ func TestTheLargestBatchesAreStoredWhenManyComeAtOnce(t *testing.T) {
 	for _, op := range registrations {
 		op.Wait()
 	}
-	failed := 0
 	for _, op := range batches {
 		if op.Wait().Err != nil {
 			failed++
 		}
 	}
+	return s, failed, longest
+}
+
+func TestTheLargestBatchesAreStoredWhenManyComeAtOnce(t *testing.T) {
+	s, failed, longest := sendLargestBatches(t)
 	// A registration may be behind all that was sent before the nodes could object.
-	s.expect(failed == 0 && longest <= 10*time.Second, "%d of %d batches failed, and a registration waited %v", failed, len(batches), longest)
+	s.expect(failed == 0 && longest <= 10*time.Second, "%d batches failed, and a registration waited %v", failed, longest)
+}
+
+func TestTheLargestBatchesHoldUpNoRegistrationForLong(t *testing.T) {
+	if knownbug.Expect(t, "large-batches-collapse-a-full-link", `a registration waited`) {
+		return
+	}
+	s, _, longest := sendLargestBatches(t)
+	s.expect(longest <= 2*time.Second, "a registration waited %v", longest)
 }
