@@ -97,11 +97,11 @@ var protocolHeuristics = []Heuristic{
 			{"protocol/node/routes.go", "is.Reason.IsHandover() &&", "false &&"},
 		}},
 	{"push-before-exit", "clients still send to a node that has stopped, until another node tells them",
-		story("TestAStoppingNodeTellsItsClientsWhereItsShardsWent"), []Edit{
+		story("TestAStoppingNodePushesRoutesBeforeItExits"), []Edit{
 			{"protocol/node/push.go", "case n.store.Retiring():", "case false:"},
 		}},
 	{"push-after-late-death", "clients wait on a dead node for a shard that it had already handed over",
-		story("TestClientsHearOfAHandoverWhoseOldWriterThenDies"), []Edit{
+		story("TestAHandoverIsPushedOnceItsOldWriterHasDied"), []Edit{
 			{"protocol/node/push.go", "n.planPush(now + timing.OthersPushAfter)", ""},
 		}},
 	{"parking", "a client that hears of an epoch before its writer does is turned away",

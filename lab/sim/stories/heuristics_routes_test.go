@@ -151,6 +151,30 @@ func TestClientsHearOfAHandoverWhoseOldWriterThenDies(t *testing.T) {
 	atMost(s, "longest wait", s.appendFromEach(clients), 300*time.Millisecond)
 }
 
+// The appends of the last two stories are also saved by their hedges. A watch or a large append has none.
+func TestAStoppingNodePushesRoutesBeforeItExits(t *testing.T) {
+	s := begin(t, sim.Config{})
+	conns := s.listen(s.Writer(0), 9)
+	s.Writer(0).Stop()
+	s.expect(pushes(conns) > 0, "no routes were pushed")
+}
+
+func TestAHandoverIsPushedOnceItsOldWriterHasDied(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	home := s.Writer(0)
+	home.Stop()
+	home.Start()
+	standIn := s.Writer(0)
+	conns := s.listen(s.Leader(), 9)
+	s.until(func() bool { return s.Writer(0) == home })
+	for _, conn := range conns {
+		conn.Pushed = nil
+	}
+	standIn.Crash()
+	s.Run(300 * time.Millisecond)
+	s.expect(pushes(conns) > 0, "no routes were pushed")
+}
+
 // appendFromEach has the clients append at the same time, and returns how long the last took.
 func (s *story) appendFromEach(clients []*sim.Client) time.Duration {
 	began := s.Now()
