@@ -81,6 +81,6 @@ The likely cause is the generator, which is one process with 42,000 goroutines o
 
 ## Wrong guesses
 
-- A member's streams were first woken at the next sweep after its connection had been congested. Stories with 40 streams then took 100 ms in place of 10.
+- A member's streams were first woken at the next sweep after its connection had been congested. Stories with 40 streams then took 100 ms in place of 10. Then every turn put the next look off by 2 ms, which a story showed once other timing had changed.
 - At most two notices of gaps were kept, on the idea that the unsent one spoke for later gaps. Two of 600 seeds had it handled just before a later gap was committed. A new notice now replaces the old.
 - A group saves its place after so many records of others. At first that was 1,024, with no limit on groups, so 1,024 idle ones would have kept each other writing. This was found by reading.

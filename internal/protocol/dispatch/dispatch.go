@@ -151,7 +151,7 @@ func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
 		return now + timing.CatchUpStep
 	}
 	if len(gs.blocked) > 0 {
-		return now + timing.CongestionCheck
+		return gs.unblockAt
 	}
 	return 0
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
@@ -125,6 +126,9 @@ func (s *Seat) admits(st *stream) bool {
 	}
 	if full && !s.blocked {
 		gs := s.group.groups
+		if len(gs.blocked) == 0 {
+			gs.unblockAt = gs.Now() + timing.CongestionCheck
+		}
 		s.blocked, gs.blocked = true, append(gs.blocked, s)
 	}
 	if st.waitsAt != s {
