@@ -110,6 +110,9 @@ func CheckName(what, name string) error {
 		return fmt.Errorf("%s name has %d bytes: use 1 to %d", what, len(name), MaxNameBytes)
 	}
 	for _, r := range name {
+		if '!' <= r && r <= '~' {
+			continue
+		}
 		if r == utf8.RuneError || unicode.IsSpace(r) || unicode.IsControl(r) {
 			return fmt.Errorf("%s name %q: use UTF-8 without spaces or control characters", what, name)
 		}

@@ -28,5 +28,10 @@ func Grow(b []byte, n int) []byte {
 	return grown[:copy(grown, b)]
 }
 
-// Clone returns a copy of b, made with Grow. It is never nil.
-func Clone(b []byte) []byte { return append(Grow([]byte{}, len(b)), b...) }
+// Clone returns a copy of b, made with Grow if it is large. It is never nil.
+func Clone(b []byte) []byte {
+	if len(b) <= largeBytes {
+		return append([]byte{}, b...) // Grow would clear the memory first.
+	}
+	return append(Grow(nil, len(b)), b...)
+}

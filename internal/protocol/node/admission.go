@@ -4,11 +4,12 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/operation"
+	"github.com/harborline/tideline/internal/reuse"
 )
 
 // An admissionCheck judges a write that is not a retry. It may charge the write to a budget,
 // but it neither answers nor appends: shard.write acts on its verdict.
-type admissionCheck func(*shard, write) verdict
+type admissionCheck func(*shard, *write) verdict
 
 // admission has the checks of a new write, in order. The first that doesn't admit it decides.
 // resources is the part that a refusal must pass too, since that is a record like any other.
@@ -29,28 +30,37 @@ func init() { // A check can handle its request again, so these can't be initial
 	}
 }
 
-// A verdict says what becomes of a write. At most one of code, refusal and deferred is set.
+// A verdict says what becomes of a write. It has at most one of a code, a refusal and handleAgain.
+// With a fifth field, Go would no longer keep it in registers.
 type verdict struct {
 	// code turns this attempt away, with message. Nothing is numbered.
 	code    api.Code
 	message string
-	// saysNext has that answer say how far the shard has been applied.
-	saysNext bool
 	// refusal is numbered in the write's place, which makes it final for every attempt.
 	refusal byte
-	// deferred says that the check has arranged for the request to be handled again.
-	deferred bool
+	then    sequel
 }
 
+type sequel uint8
+
+const (
+	// sayNext has the answer with a code say how far the shard has been applied.
+	sayNext sequel = iota + 1
+	// handleAgain says that the check has arranged for the request to be handled again.
+	handleAgain
+)
+
 var admitted verdict
+
+var writes reuse.Pool[write]
 
 func turnAway(code api.Code, message string) verdict { return verdict{code: code, message: message} }
 
 func refuse(code api.Code) verdict { return verdict{refusal: byte(code)} }
 
-func (s *shard) firstVerdict(checks []admissionCheck, w write) verdict {
+func (s *shard) firstVerdict(checks []admissionCheck, w *write) verdict {
 	for _, check := range checks {
-		if v := check(s, w); v.code != api.Code_OK || v.refusal != 0 || v.deferred {
+		if v := check(s, w); v.code != api.Code_OK || v.refusal != 0 || v.then != 0 {
 			return v
 		}
 	}
@@ -59,7 +69,13 @@ func (s *shard) firstVerdict(checks []admissionCheck, w write) verdict {
 
 // admit returns the verdict on a new write. A refusal holds no events, so a repeat
 // gets its first answer even while events are pushed back, as on a full disk.
-func (s *shard) admit(w write) verdict {
+func (s *shard) admit(given write) verdict {
+	w := writes.Get() // The checks are called through a table, so a local would be allocated.
+	*w = given
+	defer func() {
+		*w = write{}
+		writes.Put(w)
+	}()
 	v := s.firstVerdict(admission, w)
 	if v.refusal == 0 {
 		return v
@@ -73,7 +89,7 @@ func (s *shard) admit(w write) verdict {
 
 // checkLoss holds back a write that would be unsure, and whose outcome would then be unknown for good,
 // or that would be numbered below the floor.
-func (s *shard) checkLoss(write) verdict {
+func (s *shard) checkLoss(*write) verdict {
 	if s.WillEndOnAGuess() {
 		return turnAway(api.Code_RETRY, "the shard is about to go on after a loss")
 	}
@@ -83,14 +99,14 @@ func (s *shard) checkLoss(write) verdict {
 	return admitted
 }
 
-func (s *shard) checkDedupRoom(w write) verdict {
+func (s *shard) checkDedupRoom(w *write) verdict {
 	if !s.Dedup().HasRoom(w.attempt()) {
 		return turnAway(api.Code_RETRY, "the shard has too many writes whose answers have not been heard")
 	}
 	return admitted
 }
 
-func (s *shard) checkFence(w write) verdict {
+func (s *shard) checkFence(w *write) verdict {
 	if w.Fence == nil {
 		return admitted
 	}
@@ -107,7 +123,7 @@ const registryBacklog = 2
 const needsOtherReplicas = "the shard needs other replicas before it can take the write"
 
 // checkBacklog is backpressure. It turns events away first, so that the registry goes on under overload.
-func (s *shard) checkBacklog(w write) verdict {
+func (s *shard) checkBacklog(w *write) verdict {
 	return s.roomFor(w.SizeVT(), w.priority == operation.Appends)
 }
 

@@ -39,7 +39,7 @@ func (s *shard) awaitsRoomierReplicas() bool {
 }
 
 // checkDisks turns a write away while a disk of the shard is nearly full.
-func (s *shard) checkDisks(w write) verdict {
+func (s *shard) checkDisks(w *write) verdict {
 	switch {
 	case len(w.Events) > 0 && s.awaitsRoomierReplicas():
 		return s.pushBack(api.Code_RETRY, needsOtherReplicas)
@@ -51,7 +51,7 @@ func (s *shard) checkDisks(w write) verdict {
 
 // takeDiskRoom reports whether the disks of the shard's replicas have room for a
 // write. If one is nearly full, the write is charged to the allowance.
-func (s *shard) takeDiskRoom(w write) bool {
+func (s *shard) takeDiskRoom(w *write) bool {
 	if !slices.ContainsFunc(s.Info().Open().Replicas, func(r shardmap.Replica) bool { return s.node.hasFullDisk(r.Node) }) {
 		return true
 	}

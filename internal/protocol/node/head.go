@@ -96,7 +96,7 @@ func (s *shard) addHead(name string, added *head) {
 
 // checkHead refuses a conditional append unless it names its stream's head. If that is
 // not at hand, the request is handled again when it is.
-func (s *shard) checkHead(w write) verdict {
+func (s *shard) checkHead(w *write) verdict {
 	if w.IfNext == nil || len(w.Events) == 0 {
 		return admitted
 	}
@@ -129,7 +129,7 @@ func (s *shard) awaitHead(session *Session, r *api.Request) verdict {
 	if !started {
 		return turnAway(api.Code_BUSY, "the node is looking up too many streams for conditional appends")
 	}
-	return verdict{deferred: true}
+	return verdict{then: handleAgain}
 }
 
 // prefetchHead is for a write that came out of turn, as all do behind one that waits for its

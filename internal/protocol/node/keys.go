@@ -120,7 +120,7 @@ func (s *shard) renewRepeat(session *Session, service, instance string, arrived 
 }
 
 // checkKey refuses a write whose idempotency key is not new, or has no room.
-func (s *shard) checkKey(w write) verdict {
+func (s *shard) checkKey(w *write) verdict {
 	if w.key == nil {
 		return admitted
 	}
@@ -130,7 +130,7 @@ func (s *shard) checkKey(w write) verdict {
 	case dedup.KeyReused:
 		return refuse(api.Code_KEY_REUSED)
 	case dedup.KeyOutdated:
-		return verdict{code: api.Code_KEY_OUTDATED, message: keyOutdatedReason, saysNext: true}
+		return verdict{code: api.Code_KEY_OUTDATED, message: keyOutdatedReason, then: sayNext}
 	case dedup.KeyWithoutRoom:
 		if w.WaitForKey {
 			return turnAway(api.Code_AWAIT_KEY, "the shard has no room for more idempotency keys")

@@ -31,7 +31,7 @@ type limits struct {
 
 // checkLimit turns a tenant's write away if it must wait or be refused, and otherwise charges it.
 // Only events ever do either, so that the registry goes on.
-func (s *shard) checkLimit(w write) verdict {
+func (s *shard) checkLimit(w *write) verdict {
 	n, tenant := s.node, w.session.tenant
 	m := n.host.Map
 	safe, due := m.Protects(tenant)

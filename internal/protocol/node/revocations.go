@@ -130,7 +130,7 @@ func (w tokensWatch) Suspended() bool { return w.inDoubt() }
 
 // checkToken turns a write away unless its token may have one numbered.
 // Afterwards it is too late: a follower must take a record to take any later one, whatever it knows.
-func (s *shard) checkToken(w write) verdict {
+func (s *shard) checkToken(w *write) verdict {
 	switch {
 	case w.session.revoked():
 		return turnAway(api.Code_DENIED, tokenRevoked)

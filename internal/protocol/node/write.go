@@ -48,8 +48,8 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 		proposal, v = s.propose(w)
 	}
 	switch {
-	case v.deferred:
-	case v.saysNext:
+	case v.then == handleAgain:
+	case v.then == sayNext:
 		session.Send(&api.Response{Id: r.Id, Code: v.code, Message: v.message, Next: uint64(s.Applied())})
 	case v.code != api.Code_OK:
 		session.fail(r, v.code, v.message)
@@ -85,7 +85,7 @@ func (s *shard) propose(w write) (machine.Proposal, verdict) {
 	}
 	s.node.host.Count(coverage.Overtaken)
 	if w.MaxRevision == nil { // It has seen in place of that.
-		return proposal, verdict{code: api.Code_RETRY, message: "the name has just been written", saysNext: true}
+		return proposal, verdict{code: api.Code_RETRY, message: "the name has just been written", then: sayNext}
 	}
 	return proposal, refuse(api.Code_OVERTAKEN)
 }

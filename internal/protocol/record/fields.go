@@ -65,10 +65,13 @@ func (f Fields) wellFormed() bool {
 
 // cutTagged takes one byte, a length and that many bytes from the front of b.
 func cutTagged(b []byte) (tag byte, value, rest []byte, ok bool) {
-	if len(b) == 0 {
+	if len(b) < 2 {
 		return 0, nil, nil, false
 	}
-	size, n := binary.Uvarint(b[1:])
+	size, n := uint64(b[1]), 1
+	if size >= 0x80 { // Nearly every length is one byte.
+		size, n = binary.Uvarint(b[1:])
+	}
 	if n <= 0 || size > uint64(len(b)-1-n) {
 		return 0, nil, nil, false
 	}

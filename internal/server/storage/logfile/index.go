@@ -80,6 +80,8 @@ type Index struct {
 	Spans []Span
 	// latest is the span that each segment's last record went to.
 	latest map[Segment]int
+	// hints has, by shard, the last answer from latest. The map has left the CPU's cache by the next batch.
+	hints [256]int32
 }
 
 // Add indexes the file's next batch. It appends to grown the place in Spans of
@@ -107,13 +109,18 @@ func (x *Index) Add(b Batch, grown []int) []int {
 
 // spanEndingAt finds or starts the span that a record at offset would extend.
 func (x *Index) spanEndingAt(segment Segment, offset record.Offset) int {
+	hint := &x.hints[int(segment.Shard)%len(x.hints)]
+	if i := int(*hint); i < len(x.Spans) && x.Spans[i].Segment == segment && x.Spans[i].To == offset {
+		return i
+	}
 	if i, ok := x.latest[segment]; ok && x.Spans[i].To == offset {
+		*hint = int32(i)
 		return i
 	}
 	if x.latest == nil {
 		x.latest = make(map[Segment]int)
 	}
-	x.latest[segment] = len(x.Spans)
+	x.latest[segment], *hint = len(x.Spans), int32(len(x.Spans))
 	x.Spans = append(x.Spans, Span{Segment: segment, Range: record.Range{From: offset, To: offset}})
 	return len(x.Spans) - 1
 }
