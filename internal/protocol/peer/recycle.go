@@ -27,17 +27,23 @@ func (e *Envelope) AddReplicate(m Replicate) {
 
 // Recycle says that nothing points to the envelope any more: it has been encoded, or a node has
 // received it. Calling it is optional. So a handler of a packed message may keep the message's
-// records, but neither the envelope nor a list in it. One with any other message is left alone.
+// records, but neither the envelope nor a list in it. One with any other message, whose handler
+// may have kept it, gives up only the memory of those lists.
 func (e *Envelope) Recycle() {
-	if e.hasCodedMessages() || cap(e.records)+cap(e.Replicates)+cap(e.Acks) > maxRecycledItems {
+	if cap(e.records)+cap(e.Replicates)+cap(e.Acks) > maxRecycledItems {
 		return
 	}
 	clear(e.records)
 	clear(e.Replicates)
-	*e = Envelope{records: e.records[:0], ShardMessages: ShardMessages{
+	next := e
+	if e.hasCodedMessages() {
+		next = new(Envelope)
+		defer func() { e.records, e.Replicates, e.Acks, e.ReadIndexes, e.ReadIndexAcks = nil, nil, nil, nil, nil }()
+	}
+	*next = Envelope{records: e.records[:0], ShardMessages: ShardMessages{
 		Replicates: e.Replicates[:0], Acks: e.Acks[:0], ReadIndexes: e.ReadIndexes[:0], ReadIndexAcks: e.ReadIndexAcks[:0],
 	}}
-	envelopes.Put(e)
+	envelopes.Put(next)
 }
 
 // hasCodedMessages reports whether any field is set that the codec encodes. It

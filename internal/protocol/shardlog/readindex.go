@@ -105,20 +105,23 @@ func (s *Shard) sweepProbes(now time.Duration) {
 }
 
 func (s *Shard) onReadIndex(from peer.Sender, probe peer.ReadIndex) {
-	confirm := func(ok bool) {
-		if ok {
-			e := s.log.To(from.Addr, peer.Control)
-			e.ReadIndexAcks = append(e.ReadIndexAcks, peer.ReadIndexAck{
-				ReadIndex: probe, Applied: s.state.applied, Saved: s.saved(), Ready: s.Ready(),
-				ForkedIn: s.Info().Fork.Epoch,
-			})
-		}
-	}
 	if s.follower(from, probe.At) == nil {
-		confirm(s.accepts(from, probe.At))
+		s.answerReadIndex(from, probe, s.accepts(from, probe.At))
 	} else if s.Serving() {
-		s.AwaitReadIndex(confirm)
+		s.AwaitReadIndex(func(ok bool) { s.answerReadIndex(from, probe, ok) })
 	}
+}
+
+// answerReadIndex says yes, or else nothing.
+func (s *Shard) answerReadIndex(from peer.Sender, probe peer.ReadIndex, ok bool) {
+	if !ok {
+		return
+	}
+	e := s.log.To(from.Addr, peer.Control)
+	e.ReadIndexAcks = append(e.ReadIndexAcks, peer.ReadIndexAck{
+		ReadIndex: probe, Applied: s.state.applied, Saved: s.saved(), Ready: s.Ready(),
+		ForkedIn: s.Info().Fork.Epoch,
+	})
 }
 
 func (s *Shard) onReadIndexAck(from peer.Sender, c peer.ReadIndexAck) {
