@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -42,8 +43,19 @@ Without --yes it only lists what would be given up.`,
 	return cmd
 }
 
+// statusAfterElection outwaits an election, so that a status without a leader means that there is no quorum.
+func statusAfterElection(ctx context.Context, c *client.Client) (client.Status, error) {
+	const longestElection, pause = 3 * time.Second, 100 * time.Millisecond
+	for end := time.Now().Add(longestElection); ; time.Sleep(pause) {
+		status, err := c.Status(ctx)
+		if err != nil || overview.HasLeader(status) || time.Now().After(end) {
+			return status, err
+		}
+	}
+}
+
 func acceptLoss(ctx context.Context, in invocation, yes bool) error {
-	status, err := in.client.Status(ctx)
+	status, err := statusAfterElection(ctx, in.client)
 	if err != nil {
 		return err
 	}
