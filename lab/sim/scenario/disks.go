@@ -42,10 +42,14 @@ func (s *story) tendDisks() {
 	s.CheckProbes()
 	clean := s.MayLoseDisk()
 	if s.harmed && s.requests == 0 && (clean || s.Exposed() == nil) {
-		s.Tracef("the last harm to a disk is repaired")
+		hidden := slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return n.Disk.HasHiddenDamage() })
 		for _, n := range s.Nodes {
 			n.Disk.Scrub()
 		}
+		if hidden && !clean {
+			return // The damaged records were not needed, but their node can't know that until it has made up for them.
+		}
+		s.Tracef("the last harm to a disk is repaired")
 		s.harmed = false
 		if clean && s.Chance(0.3) {
 			s.harmDisk(s.target())
