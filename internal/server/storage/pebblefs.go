@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -68,8 +69,17 @@ func (p *pebbleFS) awaitChanges() {
 	defer p.changing.Unlock()
 }
 
+// Create syncs the directory before it makes a marker. Pebble syncs the names of a new manifest and of
+// the marker that points to it together, so a power cut could keep the marker alone.
 func (p *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return p.openToWrite(func() (vfs.File, error) { return p.FS.Create(name, category) })
+	return p.openToWrite(func() (vfs.File, error) {
+		if strings.HasPrefix(p.PathBase(name), "marker.") {
+			if err := (directory{p.FS, p.PathDir(name)}).sync(); err != nil {
+				return nil, err
+			}
+		}
+		return p.FS.Create(name, category)
+	})
 }
 
 func (p *pebbleFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
