@@ -1,0 +1,7 @@
+//go:build !amd64 && !arm64
+
+package reuse
+
+import "unsafe"
+
+func prefetch(unsafe.Pointer) {}
