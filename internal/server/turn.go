@@ -39,7 +39,6 @@ func (t *turnInputs) handle(b *inbox, began time.Duration, one func(*input)) (at
 			if c >= firstDeferrable && at-began >= turnSlice && t.spentOnClients() >= turnSlice/2 {
 				return inputs[i:]
 			}
-			prefetch(inputs[i+1:])
 			one(&inputs[i])
 			inputs[i] = input{}
 			t.spent[c].inputs++
@@ -62,14 +61,6 @@ func (t *turnInputs) handle(b *inbox, began time.Duration, one func(*input)) (at
 	}
 	t.deferred = each(t.deferred)
 	return at
-}
-
-// prefetch asks for the memory of the next appends, which is in a socket thread's cache.
-func prefetch(next []input) {
-	if len(next) > 1 && next[0].pooled != nil && next[1].pooled != nil {
-		next[0].pooled.PrefetchEvents()
-		next[1].pooled.PrefetchFields()
-	}
 }
 
 func (t *turnInputs) spentOnClients() (total time.Duration) {

@@ -3,8 +3,6 @@ package dedup
 import (
 	"iter"
 	"math/bits"
-
-	"github.com/harborline/tideline/internal/reuse"
 )
 
 // A producerTable is a hash table with linear probing. Every replica touches it
@@ -34,16 +32,6 @@ func (t *producerTable) slot(id uint64) *producer {
 		if p := &t.slots[i&uint64(len(t.slots)-1)]; p.id == id || p.id == 0 {
 			return p
 		}
-	}
-}
-
-// prefetch asks for the slot where the search for an id begins, and for the next two.
-func (t *producerTable) prefetch(id uint64) {
-	if len(t.slots) > 0 {
-		i, mask := t.hash(id), uint64(len(t.slots)-1)
-		reuse.Prefetch(&t.slots[i&mask])
-		reuse.Prefetch(&t.slots[(i+1)&mask])
-		reuse.Prefetch(&t.slots[(i+2)&mask])
 	}
 }
 

@@ -62,9 +62,6 @@ func (t *Table) Reset() { t.contents, t.tickedAt = contents{producers: newProduc
 // it. Idempotency keys from before the loss stay true, so they are kept.
 func (t *Table) ForgetProducers(next record.Offset) { t.producers = newProducers(next, t.Seed) }
 
-// Prefetch prepares for a look at a producer. See reuse.Prefetch.
-func (t *Table) Prefetch(producer uint64) { t.producers.byID.prefetch(producer) }
-
 // Apply takes each committed record, in order.
 func (t *Table) Apply(e record.Entry) {
 	t.producers.apply(e, t.Entries)

@@ -3,7 +3,6 @@ package flat
 import (
 	"math/bits"
 	"strings"
-	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -86,21 +85,3 @@ func hasWrite(b []byte) bool {
 
 // Recycle says that nothing points to the request any more. Calling it is optional.
 func (a *Append) Recycle() { appends[poolFor(cap(a.encoded))].Put(a) }
-
-// PrefetchFields asks for the request's own memory. See reuse.Prefetch.
-func (a *Append) PrefetchFields() {
-	prefetchAll((*[unsafe.Sizeof(Append{})]byte)(unsafe.Pointer(a))[:])
-}
-
-// PrefetchEvents asks for what those fields point to, so it should come a little later.
-func (a *Append) PrefetchEvents() {
-	reuse.Prefetch(unsafe.StringData(a.write.Name))
-	prefetchAll(a.encoded)
-}
-
-func prefetchAll(memory []byte) {
-	const cacheLineBytes = 64
-	for i := 0; i < len(memory); i += cacheLineBytes {
-		reuse.Prefetch(&memory[i])
-	}
-}

@@ -17,7 +17,6 @@ func (s *Session) HandleAppend(a *flat.Append) {
 		return
 	}
 	shard := shards[r.Shard]
-	shard.PrefetchProducer(s.producer(r.Write.Producer))
 	shard.unnumbered = r
 	if s.Handle(r); shard.unnumbered == nil {
 		a.Recycle()

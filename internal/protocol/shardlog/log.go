@@ -172,7 +172,6 @@ func (l *Log) MapChanged() {
 
 // Receive handles an envelope's messages for the log.
 func (l *Log) Receive(e *peer.Envelope) {
-	l.prefetch(e)
 	for _, m := range e.Replicates {
 		l.with(m.Run.Shard, func(s *Shard) { s.onReplicate(e.From, m) })
 	}

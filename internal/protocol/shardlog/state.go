@@ -46,7 +46,6 @@ type state struct {
 // applyWindow applies the committed records that are in memory.
 func (s *Shard) applyWindow() {
 	for s.state.loaded && s.state.applied < s.commit && s.window.has(s.state.applied) {
-		s.prefetchRecord(s.state.applied + prefetchAhead)
 		s.apply(s.window.at(s.state.applied), s.segment)
 	}
 	s.settleFreshness()
