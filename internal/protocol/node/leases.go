@@ -5,14 +5,20 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 )
 
 func (s *shard) renew(session *Session, r *api.Request, arrived time.Duration) {
 	s.renewAndConfirm(session, r.Renew, arrived, func(code api.Code) {
+		held := s.ExpiryHeld()
+		if code == api.Code_OK && held == "" {
+			session.SendFlat(s.node.watches.Slabs.Acks.New(flat.Ack{ID: r.Id}), flat.AckBytes)
+			return
+		}
 		answer := &api.Response{Id: r.Id, Code: code}
-		answer.SetExpiryHeld(s.ExpiryHeld())
+		answer.SetExpiryHeld(held)
 		session.Send(answer)
 	})
 }
@@ -51,10 +57,11 @@ func (s *shard) tryRenewal(r renewal) {
 		s.registry.Leases.RenewedBy(m.Incarnation, r.session.tenant)
 	}
 	s.confirm(r.session, m.SizeVT(), func(ok bool) {
-		if !ok {
-			code = api.Code_RETRY
+		if ok {
+			done(code)
+		} else {
+			done(api.Code_RETRY)
 		}
-		done(code)
 	})
 }
 
