@@ -95,6 +95,8 @@ type Envelope struct {
 
 	// records has the lists of records of all Replicates, end to end.
 	records []record.Record
+	// fromOutbox is set if an Outbox made it, which sends each envelope once and then forgets it.
+	fromOutbox bool
 }
 
 // Encode appends the envelope's bytes to dst: the packed messages, and then the
@@ -179,8 +181,10 @@ func (o *Outbox) To(addr string, lane Lane) *Envelope {
 			return p.envelope
 		}
 	}
-	o.parcels = append(o.parcels, parcel{addr, lane, envelopes.Get()})
-	return o.parcels[len(o.parcels)-1].envelope
+	e := envelopes.Get()
+	e.fromOutbox = true
+	o.parcels = append(o.parcels, parcel{addr, lane, e})
+	return e
 }
 
 // Flush passes each envelope to send, which may put more in the outbox.

@@ -25,7 +25,14 @@ func (e *Envelope) AddReplicate(m Replicate) {
 	e.Replicates = append(e.Replicates, m)
 }
 
-// Recycle says that nothing points to the envelope any more: it has been encoded, or a node has
+// Sent says that a link has encoded the envelope. Only an Outbox's is recycled, since whoever made any other may send it again.
+func (e *Envelope) Sent() {
+	if e.fromOutbox {
+		e.Recycle()
+	}
+}
+
+// Recycle says that nothing points to the envelope any more, as when a node has
 // received it. Calling it is optional. So a handler of a packed message may keep the message's
 // records, but neither the envelope nor a list in it. One with any other message, whose handler
 // may have kept it, gives up only the memory of those lists.

@@ -78,12 +78,12 @@ func (l *link) send(e *peer.Envelope) {
 	signal(l.wanted)
 }
 
-// sentOnce is an envelope that only one connection has, which encodes it once.
+// sentOnce is an envelope in a connection's outbox, which encodes it once.
 type sentOnce peer.Envelope
 
 func (s *sentOnce) Encode(dst []byte) []byte {
 	e := (*peer.Envelope)(s)
-	defer e.Recycle()
+	defer e.Sent()
 	return e.Encode(dst)
 }
 
