@@ -29,7 +29,7 @@ These are from the simulator.
 | Keepalives cover a turn of 300 ms, not 100 | With two slow nodes, healthy ones were suspected as followers were replaced, and 16 epochs ended in 30 s. | None, and 3 and 0 on two other seeds. The price is that a stuck event loop is found after 320 ms, not 60. |
 | A busy node sends one in 30 ms, and isn't timed | A p99 of 539 ms after a freeze. | 533 ms, which is within the noise. |
 | Pings from before an outage are forgotten | A node that thawed saw a queue of 2 s, and rationed appends. | That p99 was 531 ms. |
-| A node that returns has 500 ms before it is judged slow | It got no shard back for 2 s. | Under the story's limit of 520 ms. |
+| A node that returns within 3 s has 500 ms before it is judged slow | It got no shard back for 2 s. | Under the story's limit of 520 ms. Excusing any outage took the longest wait around a 12 s freeze from 162 to 2,206 ms. |
 
 ## Wrong guesses
 

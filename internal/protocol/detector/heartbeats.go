@@ -125,9 +125,11 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 	if s.suspected {
 		d.host.Log.Info("heard a suspected node", "peer", from.Addr, "restarted", restarted, "silence", d.clock-s.heard)
 	}
-	if d.clock-s.heard > health.LongestSilence(d.Suspicion, false) {
+	if outage := d.clock - s.heard; outage > health.LongestSilence(d.Suspicion, false) {
 		s.work.forgetPings(d.host.Now())
-		s.work.excusedUntil = d.host.Now() + timing.ShortestProbation
+		if outage < timing.KeepForFollower { // After a longer one, shards that came back would wait behind its backlog.
+			s.work.excusedUntil = d.host.Now() + timing.ShortestProbation
+		}
 	}
 	if restarted {
 		s.heard, s.stream = d.clock, stream{} // The time that it was down for was no stall.

@@ -27,7 +27,7 @@ type work struct {
 	// quickest is the least that one has taken lately, which is the way there and back with no queue.
 	// nextQuickest is the least since renewedAt, and takes its place, in case the way has become longer.
 	quickest, nextQuickest, renewedAt time.Duration
-	// excusedUntil is how long it may be late with what piled up during an outage.
+	// excusedUntil is how long it may be late with what piled up during a short outage.
 	excusedUntil time.Duration
 	lag          health.Lag
 	loss         health.Loss
