@@ -39,6 +39,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Forwarding, in place of tunnels](forwarding.md)
 - [Only `tideline init` founds a cluster](founding-by-command.md)
 - [A session in memory for each token](gateway.md)
+- [Waiting work goes to the successor, and one node tells each client](hedging-to-the-successor.md)
 - [The herd: 20,000 watchers that return at once](herd.md)
 - [A test for each heuristic](heuristics.md)
 - [Idempotency keys](idempotency-keys.md)
@@ -63,7 +64,6 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Producers in pipelines](producers-in-pipelines.md)
 - [Where the protocol departs from the paper design](protocol.md)
 - [Proving a disk after a crash](proving-a-disk-after-a-crash.md)
-- [Who tells clients of a new writer](pushing-routes.md)
 - [A reaction that is no worse than the fault](reacting.md)
 - [Every flag, variable and file is read by one package, and its help says how](reading-input.md)
 - [`tideline recover` begins a new history, which cursors name](recovering-by-command.md)
@@ -97,4 +97,5 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 
 - [One rule for when expiry waits](doubt.md). Superseded in part by [unheard leases](unheard-leases.md): a hold on a guess now delays only the expiry.
 - [Pacing writes in the client](pacing-writes.md). Superseded by [flow control](flow-control.md).
+- [Who tells clients of a new writer](pushing-routes.md). Superseded by [hedging-to-the-successor](hedging-to-the-successor.md).
 - [Going on after two voters' disks are lost](rebuilding-the-epoch-store.md). Superseded by [recovering by command](recovering-by-command.md), as to who decides and how. What becomes of the records and the tokens still holds.

@@ -22,7 +22,12 @@ A Hello's answer now names its node, so that a link which finds its twin's node 
 | 508 ms | Without `OnlyAddrs`, the client gave a direct dial of the new writer half a second before it asked for forwarding. It also forgot that it was behind a balancer when its only detour broke. |
 | 291 ms | Each failed direct dial counted as a false alarm, and raised the patience to 96 ms. |
 
-The story's waits are now 2 to 80 ms.
+The story's waits are now 2 to 80 ms. On real processes, `tideline bench workloads/silent.json --scale 0.04` on four cores, with logs in memory, gave these longest waits in turn. Full load was not measured.
+
+| | append, ms | delivery, ms |
+| --- | --- | --- |
+| direct | 49, 49, 50 | 32, 49, 53 |
+| `--balancer` | 72, 67, 74 | 87, 69, 79 |
 
 ## Stopping, and the shipped set-ups
 
