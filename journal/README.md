@@ -39,6 +39,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Forwarding, in place of tunnels](forwarding.md)
 - [Only `tideline init` founds a cluster](founding-by-command.md)
 - [A session in memory for each token](gateway.md)
+- [A planned handover without waiting for the epoch store](handover.md)
 - [Waiting work goes to the successor, and one node tells each client](hedging-to-the-successor.md)
 - [The herd: 20,000 watchers that return at once](herd.md)
 - [A test for each heuristic](heuristics.md)
@@ -84,6 +85,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Storage: one log, an index beside each file, one cure for damage](storage.md)
 - [The suspicion timeout](suspicion-timeout.md)
 - [Seeing the harm of a reaction in the simulator](sweep.md)
+- [Shortening a takeover, and why it still waits for Raft](takeover.md)
 - [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
 - [Tokens: where they live and who checks them](tokens.md)
 - [Two rules for sharing room](two-rules-for-room.md)

@@ -134,20 +134,35 @@ func historyProblems(s client.Status) (found []string) {
 	if shortOfHomes > 0 {
 		found = append(found, fmt.Sprintf("%d of %d shards have their history on fewer than 3 nodes: bring back or add a node before you wipe or remove another", shortOfHomes, len(shards)))
 	}
+	starts := latestStarts(s)
 	for _, n := range s.Nodes {
-		if slices.ContainsFunc(shards, func(shard *api.ShardStatus) bool { return isUnawareHome(n, shard) }) {
+		if slices.ContainsFunc(shards, func(shard *api.ShardStatus) bool { return isUnawareHome(n, shard, starts[shard.Shard]) }) {
 			found = append(found, n.Address+" has yet to hear of the newest map, and may lack history: don't wipe or remove another node until it has")
 		}
 	}
 	return found
 }
 
+// latestStarts returns where each shard's newest epoch begins. After a handover, a node
+// may know of a later epoch than another whose map has the same version.
+func latestStarts(s client.Status) map[uint32]uint64 {
+	starts, newest := map[uint32]uint64{}, Newest(s)
+	for _, n := range s.Nodes {
+		if sharesHistory(n, newest) {
+			for _, shard := range n.Shards {
+				starts[shard.Shard] = max(starts[shard.Shard], OpenSegment(shard).GetStart())
+			}
+		}
+	}
+	return starts
+}
+
 // isUnawareHome reports whether a node is a home of a shard, and doesn't know all that it should hold.
 // One that has no map says so itself.
-func isUnawareHome(n *api.NodeStatus, shard *api.ShardStatus) bool {
+func isUnawareHome(n *api.NodeStatus, shard *api.ShardStatus, latestStart uint64) bool {
 	if !slices.Contains(shard.Homes, n.Address) || int(shard.Shard) >= len(n.Shards) {
 		return false
 	}
 	said := n.Shards[shard.Shard]
-	return !slices.Contains(said.Homes, n.Address) || OpenSegment(said).GetStart() < OpenSegment(shard).GetStart()
+	return !slices.Contains(said.Homes, n.Address) || OpenSegment(said).GetStart() < latestStart
 }

@@ -400,6 +400,7 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 		c.Failf("%v has founded a second cluster", n)
 	}
 	if c.newest == nil || m.Version > c.newest.Version || !c.newest.Includes(m.History()) {
+		m := m.Recorded()
 		if c.newest != nil {
 			c.noteUnplannedChanges(m)
 		}

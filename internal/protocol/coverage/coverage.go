@@ -23,6 +23,9 @@ var (
 var (
 	Takeover         = branch("takeover")
 	Handover         = branch("handover")
+	HandedOver       = branch("handed_over_ahead_of_the_store")
+	HandoverRepeated = branch("handovers_close_repeated")
+	DrainGivenUp     = branch("drain_given_up")
 	SealedByRival    = branch("finished_anothers_seal")
 	WriterAlone      = branch("recovered_from_writer_alone")
 	HeardEveryone    = branch("recovered_from_restarted_replicas")

@@ -105,7 +105,7 @@ func (s *Store) begin(m *shardmap.Map, witnessed bool) {
 		clear(s.visits)
 		s.outlived = false
 		s.fence, s.fenceRequests, s.farewell, s.lastAsk, s.otherHistory = 0, nil, nil, 0, call{}
-		if s.publish(m); s.host.Map != m || !witnessed || m.IsLone() {
+		if s.publish(m); s.host.Map == nil || s.host.Map.Recorded() != m || !witnessed || m.IsLone() {
 			return
 		}
 		s.startRaft(m.Term)

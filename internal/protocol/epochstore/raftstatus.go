@@ -103,6 +103,7 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	}
 	if shown != nil {
 		standing.MapVersion, standing.History = shown.Version, shown.History()
+		standing.Handovers = shown.Handovers()
 	}
 	standing.Available = ask.Order != nil && s.host.Map != nil && s.Available()
 	standing.LastTerm, standing.LastIndex = s.log.last()
@@ -176,6 +177,7 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 		s.consider(m)
 	}
 	if s.host.Map != nil {
+		s.TakeUp(standing.Handovers)
 		s.check()
 	}
 }

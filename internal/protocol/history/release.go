@@ -86,7 +86,7 @@ func (s *Shard) onHistoryHeld(from peer.Sender, ask peer.HistoryAsk) {
 	if ask.Boot != s.all.From.Boot {
 		return // Its time is on another clock.
 	}
-	if ask.At != s.at() || s.keeps() || s.all.keeping.shards == nil || s.all.keeping.shards[s.ID] || slices.Contains(s.holders, from.Node) {
+	if ask.At != s.at() || s.all.Map.IsAhead(s.ID) || s.keeps() || s.all.keeping.shards == nil || s.all.keeping.shards[s.ID] || slices.Contains(s.holders, from.Node) {
 		return
 	}
 	s.holders, s.askedAt = append(s.holders, from.Node), min(s.askedAt, ask.Stamp)

@@ -31,6 +31,7 @@ func (n *Node) continueLeaving(now time.Duration) {
 	handedOver := !replaceable || !slices.ContainsFunc(n.shards, func(s *shard) bool { return s.IsReplica() })
 	needed := now-n.toldToStop < timing.HelpLimit && (n.store.NeededToReplaceVoter() || n.neededToDropAbsentReplica())
 	timersOwed := slices.ContainsFunc(n.shards, func(s *shard) bool { return s.awaitsHandover(now) })
+	handedOver = handedOver && (n.host.Map == n.host.Map.Recorded() || !n.store.Available())
 	if n.store.Retiring() || (handedOver && !needed && !timersOwed) {
 		n.store.Retire()
 	}

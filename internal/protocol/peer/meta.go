@@ -71,6 +71,8 @@ type RaftStatus struct {
 	Checked bool `cbor:"8,keyasint,omitempty"`
 	// Map is the sender's map, if that is newer than the asker's.
 	Map []byte `cbor:"9,keyasint,omitempty"`
+	// Handovers are those by which the sender is ahead of the epoch store.
+	Handovers []shardmap.Handover `cbor:"21,keyasint,omitempty"`
 	// Asked is the StatusRequest's Addr.
 	Asked string `cbor:"10,keyasint,omitempty"`
 	// Promoting has the members that the sender's log makes voters, in entries

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // ShardMessages is the part of an envelope that replicates shards' open epochs, and changes epochs.
@@ -16,10 +17,11 @@ type ShardMessages struct {
 	Deposed       []At           `cbor:"1,keyasint,omitempty"`
 
 	// Changing the epoch.
-	Seals  []At     `cbor:"2,keyasint,omitempty"`
-	Sealed []Sealed `cbor:"3,keyasint,omitempty"`
-	Copies []Copy   `cbor:"4,keyasint,omitempty"`
-	Copied []Copy   `cbor:"5,keyasint,omitempty"`
+	Seals     []At                `cbor:"2,keyasint,omitempty"`
+	Sealed    []Sealed            `cbor:"3,keyasint,omitempty"`
+	Copies    []Copy              `cbor:"4,keyasint,omitempty"`
+	Copied    []Copy              `cbor:"5,keyasint,omitempty"`
+	Handovers []shardmap.Handover `cbor:"10,keyasint,omitempty"`
 }
 
 // At names an epoch of a shard.

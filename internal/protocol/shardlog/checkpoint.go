@@ -82,7 +82,7 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 	// An unusable checkpoint is replaced as soon as the state has come as far as it had.
 	// So is any from before a fork, which the disk may have found again.
 	replace := (st.unusableOwn != nil || st.savedFork < st.forkedIn) && st.applied >= saved
-	if !st.loaded || s.tentative() || st.saving || (st.applied <= saved && !replace) {
+	if !st.loaded || s.tentative() || s.isAhead() || st.saving || (st.applied <= saved && !replace) {
 		return false
 	}
 	big := st.unsavedBytes >= max(s.log.CheckpointBytes, checkpointRatio*st.savedBytes)
@@ -159,7 +159,7 @@ func (s *Shard) canCopy(c *decodedCheckpoint) bool {
 }
 
 func (s *Shard) saveCopy(next record.Offset, data []byte) {
-	if !s.state.saving && next > s.log.Disk.Checkpointed(s.ID) {
+	if !s.state.saving && !s.isAhead() && next > s.log.Disk.Checkpointed(s.ID) {
 		s.state.saving = true
 		s.log.Disk.SaveCheckpoint(s.ID, next, data, func() { s.state.saving = false })
 	}

@@ -20,12 +20,7 @@ func (s *Shard) proposeClose() {
 		return
 	}
 	s.require(r.safe(), "a close is proposed only when its tail is on two disks")
-	if len(replicas) < shardmap.Copies {
-		s.log.Count(coverage.TwoReplicas)
-	}
-	if slices.ContainsFunc(replicas, func(r shardmap.Replica) bool { return !slices.Contains(s.Info().Homes, r.Node) }) {
-		s.log.Count(coverage.StandIn)
-	}
+	s.countReplicas(replicas)
 	if len(s.log.closes) == 0 {
 		s.log.closesSince = s.log.Now()
 	}
@@ -33,6 +28,15 @@ func (s *Shard) proposeClose() {
 		Shard: s.ID, Epoch: s.segment.Epoch, End: r.tail.To, Replicas: replicas, Reason: r.reason,
 		Confirmed: r.confirmed, Sure: s.knownCommit(),
 	})
+}
+
+func (s *Shard) countReplicas(replicas []shardmap.Replica) {
+	if len(replicas) < shardmap.Copies {
+		s.log.Count(coverage.TwoReplicas)
+	}
+	if slices.ContainsFunc(replicas, func(r shardmap.Replica) bool { return !slices.Contains(s.Info().Homes, r.Node) }) {
+		s.log.Count(coverage.StandIn)
+	}
 }
 
 // knownCommit returns how far the map, or a replica that has answered the seal, knows the log to be

@@ -9,8 +9,8 @@
 //	commit.go     commit what two replicas have synced
 //	state.go      apply it to the shard's App, and have the write answered
 //
-// An epoch ends when policy.go finds a reason. recover.go then always drives the
-// same four steps, and two more follow on every node that the new map reaches:
+// An epoch ends when policy.go finds a reason. A writer that can commit hands over (handover.go).
+// Otherwise recover.go drives four steps, and two more follow on every node that the new map reaches:
 //
 //	seal.go       stop the replicas and learn their tails
 //	end.go        choose the end
@@ -67,6 +67,8 @@ type EpochStore interface {
 	ExpectsLeader() bool
 	Leader() shardmap.NodeID
 	Propose(shardmap.Command)
+	TakeUp([]shardmap.Handover)
+	RecordHandovers()
 }
 
 // Config holds the log's limits.
@@ -97,6 +99,7 @@ type Log struct {
 	// dirty has the shards with records to store or send, untold those whose
 	// followers haven't heard the latest commit, and asking those that need a probe.
 	dirty, untold, asking worklist
+	handovers
 	// recovering has the shards whose epoch this node is changing.
 	recovering []*Shard
 	ended      []endedEpochs
@@ -166,6 +169,7 @@ func (l *Log) MapChanged() {
 		} else if changed {
 			s.catchUp()
 		}
+		s.followPlan()
 	}
 	l.logEnded()
 }
@@ -187,6 +191,7 @@ func (l *Log) Receive(e *peer.Envelope) {
 	for _, m := range e.Deposed {
 		l.with(m.Shard, func(s *Shard) { s.onDeposed(m) })
 	}
+	l.onHandovers(e.Handovers)
 	for _, m := range e.Seals {
 		l.with(m.Shard, func(s *Shard) { s.onSeal(e.From, m) })
 	}
@@ -256,6 +261,7 @@ func (l *Log) sweep(now time.Duration) {
 // Flush stores and sends what the inputs since the last call have led to. It
 // returns when it must be called again, or 0.
 func (l *Log) Flush() time.Duration {
+	l.flushHandovers()
 	l.storeAndSend()
 	l.proposeCloses()
 	l.proposeForks()

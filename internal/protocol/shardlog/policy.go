@@ -44,7 +44,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
 	}
 	for _, s := range l.shards {
-		if s.recovery != nil {
+		if s.recovery != nil || s.isDraining() {
 			continue
 		}
 		change := cluster.Review(s.view(now))
@@ -56,7 +56,11 @@ func (l *Log) review(now time.Duration, sweep bool) {
 			s.troubleSince = now
 		}
 		closable := sure || (likely && !change.Paced) || (electing && change.Reason == shardmap.WriterUnreachable)
-		if !closable || now-s.troubleSince < change.Wait || (change.Paced && moves == 0) {
+		if !closable || now-s.troubleSince < change.Wait {
+			continue
+		}
+		// A plan that may have been lost is proposed again, and has had its turn already.
+		if (s.handover.proposed && s.proposePlan(change)) || (change.Paced && moves == 0) {
 			continue
 		}
 		if change.Paced {
@@ -65,7 +69,9 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		if branch, counted := branches[change.Reason]; counted {
 			l.Count(branch)
 		}
-		s.startRecovery(change.Reason, change.Writer)
+		if !s.proposePlan(change) {
+			s.startRecovery(change.Reason, change.Writer)
+		}
 	}
 }
 
@@ -123,12 +129,15 @@ func (s *Shard) Moving() bool {
 	if r := s.recovery; r != nil {
 		return r.reason.IsPlanned() && now-r.began < timing.ReportWaitAfter
 	}
-	return s.isReplica && s.segment.Reason.IsPlanned() && now-s.enteredAt < timing.ReportWaitAfter
+	return s.isDraining() || s.isReplica && s.segment.Reason.IsPlanned() && now-s.enteredAt < timing.ReportWaitAfter
 }
 
 // successors returns the next epoch's replicas. Its writer is the one that the recovery
 // began with, or else a replica that has nothing to catch up on, this node if possible.
 func (s *Shard) successors() []shardmap.Replica {
+	if planned := s.Info().Planned; planned != nil && !s.Info().IsAbandoned() {
+		return planned.Replicas
+	}
 	r, self := s.recovery, s.log.ID()
 	candidates := []shardmap.NodeID{r.writer}
 	if s.Ready() {

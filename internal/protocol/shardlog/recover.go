@@ -31,9 +31,10 @@ type recovery struct {
 	evidence  Evidence
 }
 
-// WillEndOnAGuess reports whether the epoch is abandoned, and no replica has lately confirmed that it is open.
+// WillEndOnAGuess reports whether the epoch is abandoned, and may have been followed by another:
+// no replica has lately confirmed that it is open, or its writer may hand over at any time.
 func (s *Shard) WillEndOnAGuess() bool {
-	return s.Info().IsAbandoned() && s.Staleness() >= timing.RebuildDelay
+	return s.Info().IsAbandoned() && (s.Staleness() >= timing.RebuildDelay || s.Info().Planned != nil)
 }
 
 func (s *Shard) startRecovery(reason shardmap.Reason, writer shardmap.NodeID) {
@@ -45,41 +46,44 @@ func (s *Shard) startRecovery(reason shardmap.Reason, writer shardmap.NodeID) {
 	s.press(s.log.Now())
 }
 
-func (s *Shard) endRecovery(next shardmap.Segment) {
+// endChange ends the recovery or the handover of the epoch that next follows.
+func (s *Shard) endChange(next shardmap.Segment) {
 	if r := s.recovery; r != nil && r.decidedAt != 0 && next.Epoch == s.segment.Epoch+1 && next.Start != r.tail.To {
 		s.log.Count(coverage.RivalClosed)
 	}
-	if s.recovery != nil {
-		s.log.noteEnded(s)
+	if r := s.recovery; r != nil {
+		s.noteEnded(r.reason, r.evidence.String(), r.began)
+	} else if s.isDraining() {
+		s.noteEnded(next.Reason, "a handover", s.handover.drainingSince)
 	}
-	s.recovery = nil
+	s.recovery, s.handover = nil, handover{}
 }
 
-// endedEpochs sums up, for the log, the recoveries of one kind that a new map has ended.
+// endedEpochs sums up, for the log, the changes of one kind that a new map has ended.
 type endedEpochs struct {
 	reason   shardmap.Reason
 	writer   string
-	evidence Evidence
+	evidence string
 	shards   []record.ShardID
-	// longest is the most time that any took, from its seal.
+	// longest is the most time that any took, from its seal or the start of its drain.
 	longest time.Duration
 }
 
-func (l *Log) noteEnded(s *Shard) {
-	r := s.recovery
+func (s *Shard) noteEnded(reason shardmap.Reason, evidence string, began time.Duration) {
+	l := s.log
 	i := slices.IndexFunc(l.ended, func(e endedEpochs) bool {
-		return e.reason == r.reason && e.writer == s.segment.WriterAddr && e.evidence == r.evidence
+		return e.reason == reason && e.writer == s.segment.WriterAddr && e.evidence == evidence
 	})
 	if i < 0 {
-		i, l.ended = len(l.ended), append(l.ended, endedEpochs{reason: r.reason, writer: s.segment.WriterAddr, evidence: r.evidence})
+		i, l.ended = len(l.ended), append(l.ended, endedEpochs{reason: reason, writer: s.segment.WriterAddr, evidence: evidence})
 	}
 	e := &l.ended[i]
-	e.shards, e.longest = append(e.shards, s.ID), max(e.longest, l.Now()-r.began)
+	e.shards, e.longest = append(e.shards, s.ID), max(e.longest, l.Now()-began)
 }
 
 func (l *Log) logEnded() {
 	for _, e := range l.ended {
-		l.Log.Info("ended epochs", "reason", e.reason.String(), "writer", e.writer, "evidence", e.evidence.String(), "took", e.longest, "shards", e.shards)
+		l.Log.Info("ended epochs", "reason", e.reason.String(), "writer", e.writer, "evidence", e.evidence, "took", e.longest, "shards", e.shards)
 	}
 	l.ended = nil
 }

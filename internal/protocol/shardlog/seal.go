@@ -44,6 +44,9 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 		return
 	}
 	answer := func() {
+		if s.answersWithHandover(from, at) {
+			return
+		}
 		sealed := peer.Sealed{
 			At:      at,
 			Held:    s.log.Disk.Held(s.ID, at.Epoch),
@@ -108,6 +111,9 @@ func (s *Shard) findEpoch(done func()) {
 // be committed, so a gap there hides nothing. One whose loss was accepted is never filled.
 func (l *Log) HoldsItsOpenEpochs() bool {
 	for _, s := range l.shards {
+		if s.isAhead() {
+			return false // The epoch before may yet be sealed.
+		}
 		open := s.Info().Open()
 		if _, named := open.On(l.ID()); !named {
 			continue

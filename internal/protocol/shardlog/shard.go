@@ -48,6 +48,7 @@ type Shard struct {
 	writer *writer
 
 	recovery *recovery
+	handover handover
 	// enteredAt is when this node took up the open epoch.
 	enteredAt time.Duration
 	backoff   placement.Backoff
@@ -86,7 +87,7 @@ func (s *Shard) IsReplica() bool { return s.isReplica }
 func (s *Shard) IsWriter() bool { return s.writer != nil }
 
 // Serving reports whether this node takes the shard's writes.
-func (s *Shard) Serving() bool { return s.writer != nil && s.caughtUp && s.open() }
+func (s *Shard) Serving() bool { return s.writer != nil && s.caughtUp && s.open() && !s.isDraining() }
 
 // Ready reports whether this node is a replica whose state has reached the open epoch.
 func (s *Shard) Ready() bool {
@@ -102,7 +103,7 @@ func (s *Shard) at() peer.At { return peer.At{Shard: s.ID, Epoch: s.segment.Epoc
 func (s *Shard) enter(next shardmap.Segment) {
 	s.require(next.Epoch > s.segment.Epoch, "epochs only rise")
 	s.seal(s.segment.Epoch)
-	s.endRecovery(next)
+	s.endChange(next)
 	// A claim from a closed epoch must not release anyone who is waiting.
 	s.freshness.claim = claim{}
 	s.keepClosedRecords()

@@ -31,6 +31,8 @@ type Command struct {
 	Limited bool `cbor:"130,keyasint,omitempty"`
 	// Authors are tenants that are writing. See authors.go.
 	Authors []access.Tenant `cbor:"131,keyasint,omitempty"`
+	// Plans need api.ClusterVersionHeaders. See handover.go.
+	Plans []Plan `cbor:"10,keyasint,omitempty"`
 }
 
 // Heeds reports whether c may take effect at all. The node that proposed it has checked
@@ -76,14 +78,17 @@ type Loss struct {
 // from a snapshot of its own, so what an existing command does must never change. A new one must
 // wait for a cluster version, since a node of an older release would skip it.
 func (m *Map) Apply(index, term uint64, c Command) *Map {
-	next := *m
+	next := *m.Recorded()
 	next.Version, next.Term = index, term
 	if !m.Heeds(c) {
 		return &next
 	}
-	next.Shards, next.Limited = slices.Clone(m.Shards), m.Limited || c.Limited
+	next.Shards, next.Limited = slices.Clone(next.Shards), m.Limited || c.Limited
 	for _, change := range c.Closes {
 		next.close(change)
+	}
+	for _, p := range c.Plans {
+		next.plan(p)
 	}
 	if c.Member != nil {
 		next.changeMember(*c.Member)
@@ -125,17 +130,29 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 // HasShard reports whether id is one of the cluster's shards.
 func (m *Map) HasShard(id record.ShardID) bool { return int64(id) < int64(len(m.Shards)) }
 
+// canServe reports whether these replicas are enough for an epoch, and all on members.
+func (m *Map) canServe(replicas []Replica) bool {
+	return len(replicas) >= 2 && !slices.ContainsFunc(replicas, func(r Replica) bool { return !m.Has(r.Node) })
+}
+
 func (m *Map) close(c Close) {
-	if !m.HasShard(c.Shard) || len(c.Replicas) < 2 ||
-		slices.ContainsFunc(c.Replicas, func(r Replica) bool { return !m.Has(r.Node) }) {
+	if !m.HasShard(c.Shard) {
 		return
 	}
 	open := m.Shards[c.Shard].Open()
 	if c.Epoch != open.Epoch || c.End < open.Start {
 		return
 	}
+	if s := m.Shards[c.Shard]; s.Planned != nil && !s.IsAbandoned() {
+		m.openPlanned(Handover{c.Shard, s.PlannedFrom(c.End)})
+		return
+	}
+	if !m.canServe(c.Replicas) {
+		return
+	}
 	s, shared := m.edit(c.Shard), c.End
-	if m.endsOnAGuess(s) && !c.Confirmed {
+	// A writer needs no epoch store to begin a planned epoch, so no confirmation rules that out.
+	if m.endsOnAGuess(s) && (!c.Confirmed || s.Planned != nil) {
 		last, end := c.Epoch, c.End
 		if s.RebuiltIn == c.Epoch {
 			last, end = s.keepUnsure(c)
@@ -145,7 +162,7 @@ func (m *Map) close(c Close) {
 		shared = min(end, max(c.Sure, open.Start))
 		c.End, c.Epoch = lost.To, max(last+guessedEpochs, record.Epoch(m.Floor))
 	}
-	s.Found = nil
+	s.Found, s.Planned = nil, nil
 	m.noteBranch(s, record.Range{From: shared, To: c.End})
 	c.Epoch, c.End = s.skip(c.Epoch, c.End)
 	s.Add(Segment{

@@ -3,6 +3,8 @@ package shardmap
 import (
 	"errors"
 	"fmt"
+
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // Follows says why m can't be a later version of old, or returns nil. Every node
@@ -21,7 +23,12 @@ func (m *Map) Follows(old *Map) error {
 		if s == old.Shards[id] {
 			continue
 		}
-		if err := s.follows(old.Shards[id]); err != nil {
+		if was := old.Shards[id].Open(); old.IsAhead(record.ShardID(id)) {
+			if is, _, kept := s.Segment(was.Epoch); kept && len(is.Replicas) > 0 && (is.Start != was.Start || is.Writer() != was.Writer()) {
+				return fmt.Errorf("shard %d: a handover began %v, and the map has %v", id, was, is)
+			}
+		}
+		if err := s.follows(old.Recorded().Shards[id]); err != nil {
 			return fmt.Errorf("shard %d: %w", id, err)
 		}
 	}

@@ -111,6 +111,9 @@ type Map struct {
 	Newcomer NodeID `cbor:"29,keyasint,omitempty"`
 	// Pins keep events from ageing out. See pins.go.
 	Pins []RetentionPin `cbor:"64,keyasint,omitempty"`
+
+	// recorded is the map that this one is ahead of, or nil. See handover.go.
+	recorded *Map
 }
 
 // Found returns a new cluster's first map. Its shards are in epoch 0, which has
@@ -214,9 +217,9 @@ func (m *Map) index(id NodeID) int {
 	return -1
 }
 
-// Encode returns the map's bytes.
+// Encode returns the bytes of the recorded map.
 func (m *Map) Encode() []byte {
-	return codec.Append(nil, m)
+	return codec.Append(nil, m.Recorded())
 }
 
 // Decode parses and checks what Encode returned.

@@ -87,9 +87,10 @@ func (m *Map) WithSecond(history uint64, n Member) *Map {
 	return next
 }
 
-// branch returns a copy of m in a new history, whose shards may be edited.
+// branch returns a copy of m in a new history, whose shards may be edited. It has m's handovers for good.
 func (m *Map) branch(history uint64) *Map {
 	next := *m
+	next.recorded = nil
 	next.Histories, next.Shards = append(slices.Clip(m.Histories), History{ID: history, ForkedAt: m.Version}), slices.Clone(m.Shards)
 	return &next
 }

@@ -51,6 +51,8 @@ type Shard struct {
 	Homes []NodeID `cbor:"2,keyasint"`
 	// Usual is what Homes will be again once no member is away or awaits its successor, or nil if it is that now.
 	Usual []NodeID `cbor:"30,keyasint,omitempty"`
+	// Planned is the segment that will follow the open one, but for its Start, or nil. See handover.go.
+	Planned *Segment `cbor:"10,keyasint,omitempty"`
 
 	// Horizon is where the retained log begins: the lower of Aged and Saved.
 	Horizon record.Offset `cbor:"3,keyasint,omitempty"`

@@ -116,6 +116,8 @@ const (
 	ReseatGap = 20 * time.Second
 	// HandoverAfter lets clients hear of a follower, and connect to it, before it becomes the writer.
 	HandoverAfter = 2500 * time.Millisecond
+	// LongestDrain is how long a writer that is handing over waits for its last commit, before it seals the epoch instead.
+	LongestDrain = 200 * time.Millisecond
 	// NextHomeAfter separates the homes that could open an epoch for a shard with no replicas.
 	NextHomeAfter = time.Second
 	// MovesTake is about how long a node takes to make a change that no append waits

@@ -27,6 +27,10 @@ var protocolHeuristics = []Heuristic{
 		story("TestFirstEpochsWaitForAFounderThatHearsOfTheFoundingLate"), []Edit{
 			{"protocol/placement/review.go", "change.Wait += timing.NextHomeAfter", ""},
 		}},
+	{"planned-handover", "appends wait for the epoch store in every planned change",
+		story("TestAHandoverDoesNotWaitForTheEpochStore"), []Edit{
+			{"protocol/shardlog/handover.go", "change.Writer == 0 ||", "true ||"},
+		}},
 	{"paced-moves", "all of a stopping node's shards are down at once",
 		story("TestAStoppingNodeSealsAFewShardsAtATime"), []Edit{
 			{"protocol/shardlog/policy.go", "moves--", ""},

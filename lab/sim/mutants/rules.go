@@ -94,6 +94,22 @@ var All = append([]Mutant{
 		{"protocol/history/retention.go", "if h.Map.Wants(report) {", "if report.Indexed = report.Commit; h.Map.Wants(report) {"},
 		{"protocol/shardmap/invariants.go", "s.Start() > s.Saved", "false"},
 	}},
+	{"6d", "a writer hands over before its last record is committed", []Edit{
+		{"protocol/shardlog/handover.go", "case s.commit == s.window.end():", "case true:"},
+	}},
+	{"6e", "a close names other replicas than the plan", []Edit{
+		{"protocol/shardmap/command.go", "s.Planned != nil && !s.IsAbandoned()", "s == nil"},
+		{"protocol/shardlog/policy.go", "planned != nil && !s.Info().IsAbandoned()", "planned != nil && false"},
+	}},
+	{"6f", "a checkpoint is saved in an epoch that the epoch store lacks", []Edit{
+		{"protocol/shardlog/checkpoint.go", " || s.isAhead()", ""},
+	}},
+	{"6g", "a report of progress overtakes the close of a handover", []Edit{
+		{"protocol/epochstore/handover.go", "var closes []shardmap.Close", "if len(c.Progress) > 0 { return c }; var closes []shardmap.Close"},
+	}},
+	{"6h", "a replica answers the seal of an epoch that a handover has ended", []Edit{
+		{"protocol/shardlog/seal.go", "s.answersWithHandover(from, at)", "false"},
+	}},
 	{"7", "a restarted follower goes on in its epoch, having forgotten any seal", []Edit{
 		memberUnderAnyBoot,
 		{"protocol/shardlog/replicate.go", "f.Replica == from.Replica()", "f.Node == from.Node"},

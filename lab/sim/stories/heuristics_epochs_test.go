@@ -111,6 +111,9 @@ func TestAStoppingNodeSealsAFewShardsAtATime(t *testing.T) {
 		for _, at := range m.Seals {
 			sealed[at.Shard] = at.Epoch
 		}
+		for _, h := range m.Handovers {
+			sealed[h.Shard] = h.Next.Epoch - 1
+		}
 		down := 0
 		for shard, epoch := range sealed {
 			if s.Epoch(shard) == epoch {

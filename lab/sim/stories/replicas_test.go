@@ -15,7 +15,7 @@ import (
 )
 
 func TestNothingIsAcknowledgedOnReplicasThatTheMapLacks(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, withoutHandovers)
 	_, _, b := s.cast()
 	epoch := s.Epoch(0)
 	store := s.Hold(raft)
@@ -49,7 +49,7 @@ func TestAShardGoesOnWithoutTheEpochStore(t *testing.T) {
 }
 
 func TestAcksFromTheOldReplicasCommitNothingDuringAChange(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, withoutHandovers)
 	writer, _, b := s.cast()
 	held := s.Hold(acks)
 	call := s.offer(writer, "in between")
