@@ -40,9 +40,9 @@ const (
 	// shrinks e-fold in BackgroundShrinks. It grows as much in BackgroundGrows, or in BackgroundCaution
 	// for that long after it has yielded. They ask for BackgroundSpan of it at a time.
 	BackgroundDelay   = 8 * time.Millisecond
-	BackgroundShrinks = 200 * time.Millisecond
+	BackgroundShrinks = 400 * time.Millisecond
 	BackgroundGrows   = 100 * time.Millisecond
-	BackgroundCaution = time.Second
+	BackgroundCaution = 2 * time.Second
 	BackgroundSpan    = 10 * time.Millisecond
 )
 
