@@ -42,12 +42,14 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 		}
 		s := d.state(member.ID)
 		s.stream.gap += step
+		// A node that is told that it is far stops its heartbeats, and so can't take back its promise.
+		s.stream.timed = s.stream.timed && d.beatsFast(s)
 		if s.stream.arrived {
 			if s.stream.timed {
 				d.gaps.Note(s.stream.gap)
 			}
 			// The rush after a failover makes long turns. An alarm then would only add to them.
-			s.stream = stream{timed: s.beat.Streaming && !s.beat.Health.Busy && d.clock >= d.steadyAt}
+			s.stream = stream{timed: s.beat.Streaming && d.beatsFast(s) && !s.beat.Health.Busy && d.clock >= d.steadyAt}
 		}
 		shortest = min(shortest, s.stream.gap)
 	}
