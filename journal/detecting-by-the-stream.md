@@ -34,6 +34,7 @@ These are from the simulator.
 ## Wrong guesses
 
 - **That `--suspicion` should scale the short timeout too.** Then `--suspicion 1s` deposed a writer after a third of a second, and changed the sweep's control. A given value now turns the stream off.
+- **That a heartbeat always ends the promise.** A former stand-in becomes far, and gets no more heartbeats. It suspected the writer for half a second, which a random seed showed as a lease that expired late.
 - **That a node needn't learn from its own stalls any more.** Without that, a second stall cost twenty busy clusters 38 epochs, not 5.
 - **That a rush of work is taken for a full link,** and so keeps two slow nodes unsettled. Taking the nodes' own pauses off the measured queue gave 0, 1 and 26 epochs against 0, 3 and 0. Not kept.
 

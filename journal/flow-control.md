@@ -52,6 +52,7 @@ Unless a line says otherwise, real runs are `workloads/overload/*.json` on four 
 - **Dropping a `Want` when the line was empty for a moment** lost the client its place, again and again.
 - **A rationing node heeding its worst partner,** so as not to starve one that forwards. It showed no gain, and one weak partner could have throttled all. Removed.
 - **How much repair yields is a trade-off.** To copy 5 s of traffic with 37% of a link takes 8.5 s at best, with a full link. Yielding at any sample over 5 ms gave a calm p99 at once in the story, but 150 kB/s: five minutes with two copies. A mean of 8 ms gives 3.7 MB/s, and a p99 of 30 to 50 ms against 10 for 14 s. We kept the second.
+- **Repair that grew e-fold in 500 ms after yielding** overshot about once a second. Over four seeds of the story, the longest wait during repair was 40 to 54 ms. With 2 s, and shrinking half as fast, it was 28 to 39 ms, and repair took no longer.
 - **The quickest ping, remembered for good,** made a longer route look like a queue, and repair crawled from then on. It is now forgotten after 3 to 6 s, unless either end rations.
 - **Pings at the heartbeats' rate** made the controller useless with `--suspicion 1s`: a p99 of 3.7 s against 0.17 in one cell of the sweep. They are now at most 20 ms apart while there is a queue.
 

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,4 +75,17 @@ func TestAnIdleClusterSendsNoKeepalives(t *testing.T) {
 	*sent = nil
 	s.Run(2 * time.Second)
 	atMost(s, "keepalives", len(*sent), 0)
+}
+
+// A stand-in that is no longer needed becomes far, and the writer then stops streaming to it.
+func TestAFormerStandInDoesNotMissTheStream(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 12, Shards: 4})
+	s.trickle()
+	absent := s.Replicas(0)[1]
+	s.stall(6*time.Second, 3*time.Second, absent)
+	suspicions := s.overhear(func(m sim.Message) bool { return m.Heartbeat != nil && len(m.Heartbeat.Unheard) > 0 })
+	s.expect(!slices.Contains(s.Replicas(0), absent), "no node is standing in")
+	s.Settle()
+	s.Run(time.Second)
+	atMost(s, "heartbeats with a suspicion", len(*suspicions), 0)
 }
