@@ -61,12 +61,19 @@ func (cl *Client) start(begin func(time.Duration, func(clientcore.Result)) clien
 		}
 	})
 	cl.rearm()
-	c.After(cl.Timeout+overdue, func() {
-		if !op.Done && !cl.frozen && c.Now() > cl.thawedAt+overdue {
-			c.Failf("P4: an operation of %v hangs past its deadline", cl)
-		}
-	})
+	c.After(cl.Timeout+overdue, op.requireDone)
 	return op
+}
+
+// requireDone fails the test if the operation hangs. A client that is or was just frozen is checked again later.
+func (op *Op) requireDone() {
+	switch cl, c := op.client, op.client.cluster; {
+	case op.Done:
+	case cl.frozen || c.Now() <= cl.thawedAt+overdue:
+		c.After(overdue, op.requireDone)
+	default:
+		c.Failf("P4: an operation of %v hangs past its deadline", cl)
+	}
 }
 
 // Write starts any write. Unless w says what it replaces, it is sent as the Go client would
