@@ -68,17 +68,20 @@ func (s *Store) survey() (answers map[shardmap.NodeID]answer, complete bool) {
 
 // lastCopyOn returns a shard that might lose records with a node's disk. Either no other home
 // has all of its history, or the node is the second replica of its open epoch to go.
+// A planned epoch counts too, since a handover that no running node knows of may have begun it.
 func (s *Store) lastCopyOn(id shardmap.NodeID, answers map[shardmap.NodeID]answer) (record.ShardID, bool) {
 	m := s.host.Map
+	isSecondToGo := func(segment shardmap.Segment) bool {
+		_, isReplica := segment.On(id)
+		return isReplica && slices.ContainsFunc(segment.Replicas, func(r shardmap.Replica) bool { return !m.Has(r.Node) })
+	}
 	for i, info := range m.Shards {
-		shard, open := record.ShardID(i), info.Open()
+		shard := record.ShardID(i)
 		isWhole := func(home shardmap.NodeID) bool {
 			_, whole := slices.BinarySearch(answers[home].WholeShards, shard)
 			return whole && home != id && s.view().Reachable(home)
 		}
-		_, isReplica := open.On(id)
-		isGone := func(r shardmap.Replica) bool { return !m.Has(r.Node) }
-		if !slices.ContainsFunc(info.Homes, isWhole) || isReplica && slices.ContainsFunc(open.Replicas, isGone) {
+		if !slices.ContainsFunc(info.Homes, isWhole) || isSecondToGo(info.Open()) || info.Planned != nil && isSecondToGo(*info.Planned) {
 			return shard, true
 		}
 	}

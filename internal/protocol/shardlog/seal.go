@@ -114,6 +114,11 @@ func (l *Log) HoldsItsOpenEpochs() bool {
 		if s.isAhead() {
 			return false // The epoch before may yet be sealed.
 		}
+		if planned := s.Info().Planned; planned != nil {
+			if _, named := planned.On(l.ID()); named {
+				return false // An earlier boot may have acknowledged records in it, after a handover.
+			}
+		}
 		open := s.Info().Open()
 		if _, named := open.On(l.ID()); !named {
 			continue
