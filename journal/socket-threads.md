@@ -59,6 +59,18 @@ These ran side by side with b18acb5, on five shared cores.
 | three idle nodes: cores | 0.37 | 0.40 | 0.32 |
 
 Half of the context switches were Go's monitor thread. It sleeps while all processors are idle, and after each wake-up polls every 20 µs for a millisecond. A thread that keeps its processor never starts that. So a node now has two processors more than CPUs.
-Having the log's goroutine wait on a futex of its own cut the switches to 27, and saved no CPU.
+
+A lone append had become slower, probably because a finished sync now has to wake another thread, where the turn used to run on the same one. Having the log's goroutine wait on a futex between commits (`storage/standby_linux.go`) wins most of that back.
+We had first dropped it, since it saves no CPU. These are medians in ms, of three runs in turn, with one append in flight:
+
+| | b18acb5 | socket threads | and the futex |
+| --- | --- | --- | --- |
+| logs in memory | 0.39, 0.40, 0.44 | 0.56, 0.56, 0.58 | 0.43, 0.49, 0.57 |
+| on a disk | 0.8, 0.8, 0.8 | 0.9, 1.0, 1.1 | |
+| on a disk, later | 0.71, 0.85, 0.89 | | 0.78, 0.80, 0.83 |
+
+An append that follows 5 ms of quiet doesn't gain from the futex.
+
+At first, anything on a control link ended the protocol thread's nap, to spare a failover's messages the pace. Once peers sent keepalives, each of those cost a turn, so that is gone.
 
 On one CPU, three nodes took 86,000 appends a second from thin clients at b18acb5, 77,000 with a socket thread, 75,000 with none, and 96,000 with none and the two spare processors. So there is none on one CPU.
