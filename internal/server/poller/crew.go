@@ -97,7 +97,7 @@ func (p *Poller) countRound(t *thread, ran time.Duration, done bool) {
 		if !done {
 			p.employ(0, int64(min(1, p.crew.most)))
 		}
-		if elapsed := p.pace.update(t.lapAt); elapsed > 0 {
+		if elapsed := p.pace.update(t.lapAt, p.SocketThreads() > 0); elapsed > 0 {
 			p.resize(elapsed)
 		}
 	default:

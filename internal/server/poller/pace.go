@@ -29,7 +29,8 @@ const (
 	roundFrames     = 24
 	crowdGap        = 2 * time.Millisecond
 	// While socket threads are at work, there are turnsPerRound turns for each of their
-	// rounds. An append waits for four turns on its way, and for only two rounds.
+	// rounds. An append waits for four turns on its way, and for only two rounds. So a crowd's
+	// rounds are then always crowdGap apart (journal/socket-threads.md).
 	turnsPerRound = 2
 )
 
@@ -65,14 +66,15 @@ func (p *pace) add(l load) {
 }
 
 // update ends the window if it is over, sets the pace for the next, and returns its length. Otherwise it returns 0.
-func (p *pace) update(now time.Duration) (elapsed time.Duration) {
+// helped says whether socket threads are at work.
+func (p *pace) update(now time.Duration, helped bool) (elapsed time.Duration) {
 	if elapsed = now - p.began; elapsed <= countWindow {
 		return 0
 	}
 	windows := float64(elapsed) / float64(countWindow)
 	clients, occasional := float64(p.clients.Swap(0)), float64(p.occasional.Swap(0))
 	crowded := clients/windows >= crowdClients && occasional >= occasionalShare*clients
-	p.gap.Store(int64(gapFor(float64(p.frames.Swap(0))/windows, crowded)))
+	p.gap.Store(int64(gapFor(float64(p.frames.Swap(0))/windows, crowded, helped)))
 	p.window.Add(1)
 	p.began = now
 	return elapsed
@@ -88,8 +90,10 @@ func (p *Poller) turnGap() time.Duration {
 }
 
 // gapFor returns the time between rounds, given the frames of a countWindow.
-func gapFor(frames float64, crowded bool) time.Duration {
+func gapFor(frames float64, crowded, helped bool) time.Duration {
 	switch {
+	case crowded && helped:
+		return crowdGap
 	case crowded:
 		return min(max(time.Duration(roundFrames/max(frames, 1)*float64(countWindow)), longGap), crowdGap)
 	case frames <= lightFrames:

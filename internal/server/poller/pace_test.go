@@ -20,7 +20,7 @@ func TestOnlyClientsThatSendNowAndThenAreACrowd(t *testing.T) {
 			read := load{frames: 1}
 			read.countClient(&conns[frame%crowd.clients], p.window.Load())
 			if p.add(read); p.frames.Load() == framesPerWindow {
-				p.update(p.began + countWindow + time.Microsecond)
+				p.update(p.began+countWindow+time.Microsecond, false)
 			}
 		}
 		if got := time.Duration(p.gap.Load()); got != crowd.want {
