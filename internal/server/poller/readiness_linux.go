@@ -106,13 +106,3 @@ func transfer(call uintptr, bell int) {
 	count := uint64(1)
 	_, _, _ = unix.RawSyscall(call, uintptr(bell), uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
 }
-
-// askForPromptWakeUps asks for short time slices for the calling thread. That gives it no larger share of
-// a CPU, and needs no privilege. But from Linux 6.12, it wakes ahead of a thread that has the usual slice of
-// some milliseconds. Older kernels ignore it.
-func askForPromptWakeUps() {
-	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-		attr.Runtime = uint64(500 * time.Microsecond)
-		_ = unix.SchedSetAttr(0, attr, 0)
-	}
-}

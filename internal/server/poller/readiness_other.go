@@ -93,5 +93,3 @@ func newBell() (heard, pulled int, err error) {
 }
 
 func pull(bell int) { _, _ = unix.Write(bell, []byte{1}) } // A full pipe is as good.
-
-func askForPromptWakeUps() {}

@@ -50,8 +50,8 @@ func newThread(p *Poller) (t *thread, err error) {
 // run runs a thread's rounds until the poller is closed. Each reports whether it had time for all its work.
 func (t *thread) run(name string, round func(*thread) (done bool)) {
 	p := t.poller
-	runtime.LockOSThread() // The following are about the calling thread, which ends with the goroutine.
-	askForPromptWakeUps()
+	runtime.LockOSThread() // The watch asks the kernel about the calling thread.
+	defer runtime.UnlockOSThread()
 	watch := p.config.Stalls.Watch(name, p.now())
 	for !p.closed.Load() {
 		t.spent = spent{}
