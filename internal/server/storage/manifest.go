@@ -40,7 +40,7 @@ func (p *packs) saveManifest() error {
 	p.setUnsaved(false)
 	b := p.encodeManifest()
 	// The tables' names must be synced before a manifest has them.
-	err := ignoreMissing(p.dir.sub(tablesDir).sync())
+	err := ignoreMissing(p.dir.sub(p.tablesIn).sync())
 	if err == nil {
 		err = p.env.dir.replaceLarge(manifestName, b, &throttle{env: p.env, hurried: true, finishes: true})
 	}
@@ -99,7 +99,7 @@ func (p *packs) loadManifest() error {
 	for ok && len(b) > 0 {
 		kind, shard, id := next(), record.ShardID(next()), packID(next())
 		if kind == tableItem {
-			t := newTable(shard, id, next())
+			t := p.newTable(shard, id, next())
 			t.size = int64(next())
 			p.inspect(shard, func(s *shardPacks) { s.tables = append(s.tables, t) })
 			continue

@@ -25,7 +25,7 @@ func openPacks(e *env, h *handles) (*packs, error) {
 		return nil, err
 	}
 	p := &packs{
-		env: e, dir: dir, handles: h, opened: time.Now(), nextID: 1, indexerWake: newSignal(), keeperWake: newSignal(),
+		env: e, dir: dir, tablesIn: chooseTablesFolder(dir), handles: h, opened: time.Now(), nextID: 1, indexerWake: newSignal(), keeperWake: newSignal(),
 		shards: make(map[record.ShardID]*shardPacks), doomed: make(map[string]int64), freshTables: make(map[packID][]byte),
 	}
 	var folders []string

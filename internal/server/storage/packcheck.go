@@ -144,7 +144,7 @@ func (p *packs) stampOf(f packFile) uint32 {
 	if p.hasFileTimes && unix.Stat(p.dir.join(f.name()), &info) == nil {
 		return uint32(xxhash.Sum64(le.AppendUint64(nil, uint64(info.Ctim.Nano())))) | 1
 	}
-	if p.dir.sub(f.name()).isMissing() {
+	if _, err := p.dir.fs.Stat(p.dir.join(f.name())); err != nil {
 		return 2
 	}
 	return 1

@@ -40,8 +40,16 @@ type table struct {
 	opened atomic.Pointer[pack.Table]
 }
 
-func newTable(shard record.ShardID, end packID, salt uint64) *table {
-	return &table{shard: shard, end: end, salt: salt, name: fmt.Sprintf("%s/%d-%d-%016x.table", tablesDir, shard, end, salt)}
+func (p *packs) newTable(shard record.ShardID, end packID, salt uint64) *table {
+	return &table{shard: shard, end: end, salt: salt, name: fmt.Sprintf("%s/%d-%d-%016x.table", p.tablesIn, shard, end, salt)}
+}
+
+// chooseTablesFolder returns a spare if the usual one has a bad inode. Tables that are not found there are made again.
+func chooseTablesFolder(packs directory) string {
+	if packs.sub(tablesDir).listingDamage() != nil {
+		return tablesDir + spareSuffix
+	}
+	return tablesDir
 }
 
 // unindexed returns the packs that the directory lacks.
@@ -137,11 +145,13 @@ func (p *packs) removeStrayTables() error {
 			listed[t.name] = true
 		}
 	}
-	names, _ := p.dir.fs.List(p.dir.join(tablesDir)) // Any that is missed only takes room.
-	for _, name := range names {
-		if name = tablesDir + "/" + name; !listed[name] {
-			if err := p.dir.remove(name); err != nil {
-				return err
+	for _, folder := range []string{tablesDir, tablesDir + spareSuffix} {
+		names, _ := p.dir.fs.List(p.dir.join(folder)) // Any that is missed only takes room.
+		for _, name := range names {
+			if name = folder + "/" + name; !listed[name] {
+				if err := p.dir.remove(name); err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -209,7 +219,7 @@ func (p *packs) index(infos []packInfo, tables []*table, reader *fileReader, pac
 		p.suspectTables(shard, tables)
 		return false
 	}
-	merged := newTable(shard, infos[len(infos)-1].id+1, rand.Uint64())
+	merged := p.newTable(shard, infos[len(infos)-1].id+1, rand.Uint64())
 	if !p.writeTable(merged, append(merging, fresh...), tables, pace) {
 		return false
 	}

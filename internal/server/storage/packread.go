@@ -39,10 +39,11 @@ func (p *packs) openFile(info packInfo) (*pack.Pack, error) {
 func (p *packs) load(info packInfo, dir directory, reader *fileReader) (*pack.Pack, error) {
 	if info.damaged {
 		salvaged, err := info.salvage(dir)
-		if salvaged != nil {
-			err = nil
+		// A table made from less than the pack is listed with would hide the streams that it has lost since.
+		if listed := p.stretchesOf(info); salvaged == nil || countOf(commonTo(listed, salvaged)) < countOf(listed) {
+			return nil, cmp.Or(err, errNotAsListed)
 		}
-		return salvaged, err
+		return salvaged, nil
 	}
 	file, err := reader.readWhole(dir, info.name())
 	if err != nil {

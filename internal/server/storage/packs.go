@@ -101,6 +101,8 @@ type packs struct {
 	handles *handles
 	cache   packCache
 	opened  time.Time
+	// tablesIn is the folder of dir that has the tables.
+	tablesIn string
 
 	indexerWake, keeperWake signal
 
@@ -313,7 +315,7 @@ func (p *packs) store(checked checkedPack, written uint64, pace *throttle) error
 func (p *packs) prepare() error {
 	p.work.Lock()
 	defer p.work.Unlock()
-	if err := p.dir.sub(tablesDir).make(); err != nil || p.hasManifest {
+	if err := p.dir.sub(p.tablesIn).make(); err != nil || p.hasManifest {
 		return err
 	}
 	return p.saveManifest()

@@ -205,7 +205,13 @@ func largeRuns(shard record.ShardID, count int) (runs []record.Run) {
 
 // withOnePack returns a stopped machine whose records are in one pack of about 25 blocks.
 func withOnePack(t *testing.T, configure ...func(*machine)) (m *machine, runs []record.Run, path string) {
-	m, runs = newMachine(t, configure...), largeRuns(0, 200)
+	runs = largeRuns(0, 200)
+	m, path = withOnePackOf(t, runs, configure...)
+	return m, runs, path
+}
+
+func withOnePackOf(t *testing.T, runs []record.Run, configure ...func(*machine)) (m *machine, path string) {
+	m = newMachine(t, configure...)
 	m.await(func(done func()) { m.store.SaveCluster(7, done) })
 	for _, run := range runs {
 		m.store.Append(run)
@@ -219,7 +225,7 @@ func withOnePack(t *testing.T, configure ...func(*machine)) (m *machine, runs []
 	if m.stop(); len(paths) != 1 {
 		t.Fatalf("the packs are %v", paths)
 	}
-	return m, runs, paths[0]
+	return m, paths[0]
 }
 
 // lacking returns the runs that the disk doesn't serve. It must hold no part of those.

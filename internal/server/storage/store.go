@@ -18,7 +18,7 @@
 //	manifest                the list of packs and tables (manifest.go)
 //	checkpoints/SHARD.ckpt  each shard's checkpoint, and perhaps a spare (checkpoint.go)
 //	raft/                   the epoch store's Raft items, in Pebble
-//	log.spare/, packs.spare/, checkpoints.spare/
+//	log.spare/, packs.spare/, packs/tables.spare/, checkpoints.spare/
 //	                        in use while the usual one can't be listed (sparedir.go)
 //	successor/              the data directory of a new member, if the old one's files
 //	                        could not be set aside (orphans.go)

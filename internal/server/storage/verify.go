@@ -81,7 +81,7 @@ func Verify(path string, fsys vfs.FS, visit func(record.ShardID, record.Entry)) 
 
 // verifyPacks visits the packs that the manifest lists, and those that a start would adopt.
 func verifyPacks(root directory, visit func(record.ShardID, record.Entry), check func(directory, string, error)) error {
-	p := &packs{env: &env{dir: root}, dir: root.sub(packsDir), shards: make(map[record.ShardID]*shardPacks)}
+	p := &packs{env: &env{dir: root}, dir: root.sub(packsDir), tablesIn: chooseTablesFolder(root.sub(packsDir)), shards: make(map[record.ShardID]*shardPacks)}
 	folders, err := p.dir.fs.List(p.dir.path)
 	if ignoreMissing(err) != nil {
 		return err
