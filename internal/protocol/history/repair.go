@@ -307,9 +307,27 @@ func (r *shardRepair) dropBelow(horizon record.Offset) {
 	}
 }
 
-// lastOfGap returns the query for the last records of a shard's last gap.
+// longestBridge is how many records repair copies again, to get the gaps on both sides of them in one page.
+const longestBridge = 64
+
+// lastGaps returns a shard's last gap, joined with those just before it. A pack is sorted by stream, so a
+// bad block leaves hundreds of tiny gaps. A fetch and a sync for each would take minutes under load.
+func (r *shardRepair) lastGaps() gap {
+	joined := r.gaps[len(r.gaps)-1]
+	for _, g := range slices.Backward(r.gaps[:len(r.gaps)-1]) {
+		between := record.Range{From: g.To, To: joined.From}
+		if g.epoch != joined.epoch || between.To-between.From > longestBridge ||
+			joined.To-joined.From >= record.Offset(r.shard.all.PageRecords) || r.shard.Info().Lost.Overlaps(between) {
+			break
+		}
+		joined.From = g.From
+	}
+	return joined
+}
+
+// lastOfGap returns the query for the last records that a shard lacks.
 func (r *shardRepair) lastOfGap(records int) record.Query {
-	g := r.gaps[len(r.gaps)-1]
+	g := r.lastGaps()
 	pageBytes, _ := r.shard.all.RepairPace()
 	return record.Query{
 		Shard: r.shard.ID, Epoch: g.epoch, Range: g.Range, Backward: true, WholeWrites: true,
@@ -386,12 +404,14 @@ func (h *History) repairRate(limit int) int {
 	return min(cmp.Or(h.RepairBytesPerSecond, limit), spare)
 }
 
-// finishPage shortens the shard's last gap to end, and goes on to the next page.
+// finishPage forgets the shard's gaps from end on, and goes on to the next page.
 func (h *History) finishPage(r *shardRepair, end record.Offset) {
-	last := len(r.gaps) - 1
-	r.gaps[last].To = end
-	if end <= r.gaps[last].From {
-		r.gaps = r.gaps[:last]
+	for epoch := r.gaps[len(r.gaps)-1].epoch; len(r.gaps) > 0 && r.gaps[len(r.gaps)-1].epoch == epoch; {
+		last := &r.gaps[len(r.gaps)-1]
+		if last.To = min(last.To, end); last.From < last.To {
+			break
+		}
+		r.gaps = r.gaps[:len(r.gaps)-1]
 	}
 	h.repair.copying = false
 	h.replan(r)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -8,19 +9,24 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
+
+// runsOfOwnStreams is largeRuns with a stream for each write.
+func runsOfOwnStreams(count int) []record.Run {
+	runs := largeRuns(0, count)
+	for i, run := range runs {
+		for j, r := range run.Records {
+			run.Records[j] = record.New(record.Event, fmt.Sprintf("s%04d", i), r.Origin(), r.More(), r.Data())
+		}
+	}
+	return runs
+}
 
 // A search by name that goes through the directory never opens the pack. So a table that was made
 // without a held record's name would have that stream seem empty, and a conditional append begin it again.
 func TestADirectoryMadeFromAPackWithNewDamageHidesNoStream(t *testing.T) {
-	runs := largeRuns(0, 200)
-	for i, run := range runs {
-		for j, r := range run.Records {
-			run.Records[j] = record.New(record.Event, string(rune('Ā'+i)), r.Origin(), r.More(), r.Data())
-		}
-	}
+	runs := runsOfOwnStreams(200)
 	m, path := withOnePackOf(t, runs)
 	m.flip(path, 100_000)
 	m.start()
@@ -33,11 +39,7 @@ func TestADirectoryMadeFromAPackWithNewDamageHidesNoStream(t *testing.T) {
 	m.store.records.packs.checkTables(0, func(int) bool { return true })
 	m.awaitPacks()
 	for _, run := range runs {
-		q := record.Query{Epoch: 1, Range: record.Range{From: run.First, To: run.End()}, MaxRecords: 3, MaxBytes: 1 << 20}
-		q.Filter = record.Filter{Class: record.Stream, Name: string(run.Records[0].Name())}
-		if page := disktest.Read(t, m, q); page.Next != q.Start() && len(page.Entries) == 0 {
-			t.Fatalf("the disk says that the stream of the write at %d has no events there", run.First)
-		}
+		m.wantNoLie(run)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -85,4 +86,23 @@ func TestAPackWithRecordsPastAClosedEndIsNotCopied(t *testing.T) {
 	held := n.Disk.Intact(0, epoch)
 	s.expect(held.Count() == 5, "the new disk holds %v of an epoch that ended at 5", held)
 	s.end(events...)
+}
+
+// A pack is sorted by stream, so the records of one bad block lie all over it.
+func TestRepairMendsManySmallGapsWithFewPages(t *testing.T) {
+	const events, holes = 120, 60
+	s := begin(t, sim.Config{Shards: 1})
+	s.saveMany(events)
+	epoch := s.Epoch(0)
+	_, _, n := s.cast()
+	n.Crash()
+	for hole := range record.Offset(holes) {
+		n.Disk.DamageRun(0, epoch, 2*hole)
+	}
+	n.Disk.Scrub()
+	gaps := len(n.Disk.Intact(0, epoch).Gaps(record.Range{To: events}))
+	n.Start()
+	s.until(func() bool { return n.Disk.Intact(0, epoch).Count() >= events })
+	pages := s.Reached[string(coverage.Repaired)]
+	s.expect(gaps == holes && pages <= holes/4, "repair copied %d pages for %d gaps", pages, gaps)
 }
