@@ -61,7 +61,13 @@ func withStuckSocketThread(t *testing.T, onTurn func()) *Poller {
 	t.Cleanup(func() { close(s.release) })
 	p.hire()
 	p.hire()
-	adopt(t, p, accepted, Options{Renewals: true, Payer: 7}, s)
+	c := adopt(t, p, accepted, Options{Renewals: true, Payer: 7}, s)
+	// Until then the kernel calls it ready, and its set would never look quiet.
+	eventually(t, "the new connection stopped waiting for room", func() bool {
+		c.io.Lock()
+		defer c.io.Unlock()
+		return !c.blocked
+	})
 	sendFrame(t, client, nil)
 	<-s.entered
 	resume()
