@@ -17,6 +17,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 
 - [A named watch's cursor moves only when its consumer acknowledges a batch](acknowledged-batches.md)
 - [Amended promises](amended-promises.md)
+- [Appends without allocations](appends-without-allocations.md)
 - [A node's right to accept tokens is a lease](authority-lapses.md)
 - [Backup: copy the events, not the disks](backup.md)
 - [A node with a bad link loses its shards within a second](bad-links.md)
