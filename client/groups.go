@@ -51,7 +51,11 @@ func checkParkAfter(failures int) error {
 // CreateGroup creates a group, unless it exists. It fails with ErrConflict if that one has other
 // Streams, or another ParkAfter than a g.ParkAfter above 0. A member that joins does the same.
 func (c *Client) CreateGroup(ctx context.Context, g Group, start Start) error {
-	_, err := c.ensureGroup(ctx, g, start)
+	defined, err := c.ensureGroup(ctx, g, start)
+	if err == nil {
+		// An earlier call may have failed before the shards began, and they would then miss what retention removes.
+		_, err = c.lag(ctx, defined)
+	}
 	return err
 }
 

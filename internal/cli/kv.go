@@ -92,7 +92,7 @@ func listValues(ctx context.Context, in invocation) error {
 }
 
 func newKVWatchCommand() *cobra.Command {
-	var w watchCommand
+	w := watchCommand{ofValues: true}
 	cmd := clientCommand(&cobra.Command{
 		Use:   "watch PREFIX",
 		Short: "Print the values under a prefix, and then each change",

@@ -30,6 +30,8 @@ type watchCommand struct {
 	resumed bool
 	// warned is set from a note that expiry is on hold until a progress mark says that it isn't.
 	warned bool
+	// ofValues is set for a watch that has no instances to warn of.
+	ofValues bool
 }
 
 func newWatchCommand() *cobra.Command {
@@ -248,7 +250,7 @@ func (w *watchCommand) gather(ctx context.Context, f *feed.Feed, out *output, ba
 
 // warnOfHold tells a person once that expiry is on hold. JSON has that in its lines.
 func (w *watchCommand) warnOfHold(out *output, e client.Event) {
-	if e.ExpiryHeld && !w.warned && !out.json {
+	if e.ExpiryHeld && !w.warned && !w.ofValues && !out.json {
 		noteHold(out, e.ExpiryHeldReason)
 	}
 	w.warned = e.ExpiryHeld || w.warned && e.Type != client.Progress

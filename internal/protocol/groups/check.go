@@ -3,6 +3,7 @@ package groups
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/harborline/tideline/api"
 )
@@ -13,12 +14,25 @@ func CheckDefinition(r *api.Request) error {
 	switch err := g.UnmarshalVT(r.Write.Command.Args); {
 	case err != nil:
 		return err
-	case len(g.Streams) > api.MaxNameBytes:
-		return fmt.Errorf("the prefix has %d bytes: use at most %d", len(g.Streams), api.MaxNameBytes)
+	case strings.HasSuffix(g.Streams, "*"): // Lists show a prefix like that, and such a group would never get an event.
+		return fmt.Errorf("the streams %q are a prefix, and no pattern: leave out the *", g.Streams)
 	case (g.Generation == 0) != (r.Write.Command.Operation == api.OpCreateGroup):
 		return errors.New("a creation names no generation of the group, and any other change names one")
 	}
+	if err := api.CheckName("prefix", g.Streams); err != nil && g.Streams != "" {
+		return err
+	}
 	return api.CheckGroupName(r.Write.Name)
+}
+
+// CheckStart refuses a start that isn't one offset for each shard. With more, no backup of the cluster could be made.
+func CheckStart(r *api.Request, shards int) error {
+	var g api.GroupDefinition
+	_ = g.UnmarshalVT(r.Write.Command.Args) // CheckDefinition refuses what can't be decoded.
+	if len(g.Start) != 0 && len(g.Start) != shards {
+		return fmt.Errorf("the group's start has %d offsets, and this cluster %d shards", len(g.Start), shards)
+	}
+	return nil
 }
 
 // StreamsDefined returns the prefix of the streams that such a request names.

@@ -53,6 +53,11 @@ func Check(r *api.Request, m *shardmap.Map) error {
 	case r.Write == nil && r.SizeVT() > maxPlainBytes+maxPartBytes*len(r.Subscribe.GetParts()):
 		return fmt.Errorf("the request has %d bytes, and only a write may have over %d: a name has at most %d", r.SizeVT(), maxPlainBytes, api.MaxNameBytes)
 	}
+	if op.CheckShards != nil {
+		if err := op.CheckShards(r, len(m.Shards)); err != nil {
+			return err
+		}
+	}
 	if err := cmp.Or(op.checkWrite(r.Write, m), checkParts(r.Subscribe, m), op.checkName(r, len(m.Shards))); err != nil || op.Check == nil {
 		return err
 	}

@@ -33,7 +33,7 @@ var groupRows = slices.Concat([]*Operation{
 }, Backup(groups.Definitions, groupsSince), Backup(groups.Ledgers, groupsSince))
 
 func definesGroup(name, command string) *Operation {
-	return &Operation{Name: name, Is: Command(command), Machine: groups.Definitions, Since: groupsSince, Check: groups.CheckDefinition,
+	return &Operation{Name: name, Is: Command(command), Machine: groups.Definitions, Since: groupsSince, Check: groups.CheckDefinition, CheckShards: groups.CheckStart,
 		About: "group", Right: access.Write, Reads: groups.StreamsDefined, Priority: Changes, MaxArgs: 1 << 20}
 }
 

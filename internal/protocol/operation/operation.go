@@ -57,6 +57,8 @@ type Operation struct {
 	Since api.ClusterVersion
 	// Check, if set, says what else is wrong with a request. Whatever passes must be safe for Machine.
 	Check func(*api.Request) error
+	// CheckShards, unless it is nil, says how a request doesn't fit a cluster of so many shards.
+	CheckShards func(r *api.Request, shards int) error
 	// MaxArgs bounds the arguments of its command, if that is more than api.MaxInstanceBytes.
 	MaxArgs int
 	// forBackup is set in the rows of Backup.

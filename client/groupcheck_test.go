@@ -1,0 +1,65 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/knownbug"
+)
+
+// The first made every backup fail, and the second every list of groups over HTTP.
+func TestNodesRefuseAMalformedGroup(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	for _, g := range []*api.GroupDefinition{{Start: make([]uint64, testShards+1)}, {Streams: "\xff"}, {Streams: "orders/*"}} {
+		if _, err := c.Command(ctx, api.OpCreateGroup, newName(), must(g.MarshalVT())); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("a group of %q with %d offsets: %v", g.Streams, len(g.Start), err)
+		}
+	}
+}
+
+// Until a shard has a record of the group, it counts no gap for the events that retention removes.
+func TestCreatingAGroupAgainHasEachShardBegin(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name := newName()
+	must(c.Command(ctx, api.OpCreateGroup, name, must((&api.GroupDefinition{Streams: name}).MarshalVT()))) // Its caller dies here.
+	if err := c.CreateGroup(ctx, client.Group{Name: name, Streams: name}, client.Start{}); err != nil {
+		t.Fatal(err)
+	}
+	for shard := range uint32(testShards) {
+		begun := false
+		for _, entry := range must(c.ExportState(ctx, "progress", shard, "")) {
+			begun = begun || entry.Name == name
+		}
+		if !begun {
+			t.Errorf("shard %d has no progress of the group", shard)
+		}
+	}
+}
+
+func TestALargeEventInHandHoldsUpNoOtherStream(t *testing.T) {
+	if knownbug.Expect(t, "large-event-holds-up-its-member", "another stream's event did not come") {
+		return
+	}
+	ctx, c := connect(t, client.Config{})
+	cluster, name := must(c.Cluster(ctx)), newName()
+	other := name + "/"
+	for i := 0; cluster.ShardOf(other) != cluster.ShardOf(name); i++ {
+		other = fmt.Sprint(name, "/", i)
+	}
+	m := must(c.Join(ctx, name, name, client.ConsumeOptions{BufferBytes: cluster.MaxEventBytes}))
+	must(c.Append(ctx, name, make([]byte, cluster.MaxEventBytes)))
+	must(m.Next(ctx, 1))
+	must(c.Append(ctx, other, []byte("small")))
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if _, err := m.Next(ctx, 1); err != nil {
+		t.Errorf("another stream's event did not come: %v", err)
+	}
+}

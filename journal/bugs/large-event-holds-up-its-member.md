@@ -1,0 +1,9 @@
+# A large event in a slow handler holds up its member's other streams
+
+**Open.** Rank 354: While a member of a group handles an event as large as its buffer (1 MiB in Go, 128 KiB over gRPC and HTTP), it gets no other stream's events from that node. Nothing is lost. In Go, set `BufferBytes` to several times the largest event. Otherwise keep such handlers short.
+
+**How it shows.** A seat's credit comes back only when an event has been handled (`clientcore/seat.go`). A stream is held to a quarter of the window, but one event may exceed that.
+
+**What could be done.** Give the credit back when a batch is taken, since the caller already bounds those in hand.
+
+**Test.** `TestALargeEventInHandHoldsUpNoOtherStream` is expected to fail.
