@@ -211,6 +211,8 @@ func TestEveryWayInChecksItsToken(t *testing.T) {
 	for i, pair := range [][2]client.Rights{
 		{readsApp, {Read: []string{"app/x", "apq"}, Write: everyName, Admin: []string{"other/"}}},
 		{writesApp, {Read: everyName, Write: []string{"app/x", "apq"}, Admin: []string{"other/"}}},
+		{{Read: readsApp.Read, Write: writesApp.Write}, {Read: everyName, Write: []string{"app/x", "apq"}, Admin: []string{"other/"}}},
+		{{Read: everyName, Write: writesApp.Write}, {Write: everyName, Admin: []string{"app/"}}},
 		{readsAll, {Write: everyName, Admin: []string{"app/"}}},
 		{runsAll, {Read: everyName, Write: everyName, Admin: []string{"app/"}}},
 	} {
@@ -221,6 +223,9 @@ func TestEveryWayInChecksItsToken(t *testing.T) {
 	for _, ways := range [][]way{c.sessionWays(), c.grpcWays(), c.httpWays()} {
 		for _, w := range ways {
 			needs := fmt.Sprintf("%q", w.needs)
+			if enough[needs] == "" {
+				t.Fatalf("%s needs the rights %s, for which no token was made", w.name, needs)
+			}
 			bad["under-privileged"] = short[needs]
 			for kind, token := range bad {
 				if got := w.try(token); got != "denied" {
