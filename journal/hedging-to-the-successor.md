@@ -46,3 +46,5 @@ The second was 251 with no hedges at all. All three passed once the same day's c
 
 One profile of the second, over the 160 ms after the first new route, shows what is left of the rush. The clients spent 33 ms of CPU more than usual in decoding, 47 in cancelling and renewing subscriptions, mostly in system calls, and 48 in the rest of merging routes. The nodes' socket threads spent 80 more.
 Not tried: holding back the cancellations that go to a silent node, a packed encoding of routes, and sparing a client the push when routes have just followed its hedge's answer.
+
+**The cost with 10,000 clients is unknown.** At 2,000 appends/s on four shared cores, 1,500 clients waited 63, 95 and 105 ms. All three runs with 10,000 were ended after 70 s, before their report. The one whose output was kept had filled the cores.
