@@ -84,11 +84,7 @@ func (s *Shard) addHolder(node shardmap.NodeID) {
 // bring fetches the first page of a range and appends it to this node's disk.
 func (s *Shard) bring(epoch record.Epoch, r record.Range, done func(record.Page, error)) {
 	q := record.Query{Shard: s.ID, Epoch: epoch, Range: r, MaxRecords: s.log.PageRecords, MaxBytes: history.PageBytes}
-	fetch := s.History.FetchMissing
-	if epoch == s.segment.Epoch && s.window.has(r.From) {
-		fetch = s.History.Fetch // See sharetail.go.
-	}
-	fetch(q, func(page record.Page, err error) {
+	s.History.FetchMissing(q, func(page record.Page, err error) {
 		if err == nil {
 			run := record.Run{Shard: s.ID, Epoch: epoch, First: r.From, Records: make([]record.Record, 0, len(page.Entries))}
 			for _, e := range page.Entries {

@@ -192,9 +192,6 @@ func (l *Log) Receive(e *peer.Envelope) {
 		l.with(m.Shard, func(s *Shard) { s.onDeposed(m) })
 	}
 	l.onHandovers(e.Handovers)
-	for _, run := range e.Tails {
-		l.with(run.Shard, func(s *Shard) { s.onTail(run) })
-	}
 	for _, m := range e.Seals {
 		l.with(m.Shard, func(s *Shard) { s.onSeal(e.From, m) })
 	}
