@@ -47,6 +47,21 @@ The model leaves out a rebuilt epoch store. There the survivors pass on their ha
 
 In the simulator, with Raft's messages 20 ms late, the longest wait through a stop and a return is 3.2 ms, against 63 with sealing (`make heuristics NAMES=planned-handover`).
 
+With five simulated nodes, 60 shards, 20 clients and syncs of up to 5 ms, the calm longest wait is 6.4 ms. Through a stop or a return it is 6.3 to 6.6, against 11.5 to 15.1 with sealing.
+
+**On real processes the shards are down for less, but we couldn't show a shorter longest wait.** These are `workloads/planned.json` at scale 0.01, in turn, on four cores and the disk of a machine that was heavily loaded by other work. A shard's time is the old writer's, from its seal or drain until it has the next epoch.
+
+| ms, in three runs | sealing | handover |
+| --- | --- | --- |
+| a shard's time: median | 16.3, 9.3, 8.3 | 0.1, 0.1, 0.1 |
+| 90th percentile | 39, 21, 17 | 0.8, 0.7, 1.4 |
+| longest | 67, 32, 26 | 26, 38, 22 |
+| longest wait of an append | 133, 45, 40 | 68, 81, 67 |
+| calm p99.9 | 39, 27, 14 | 34, 58, 20 |
+
+At that scale most shards have nothing in flight to drain. At scale 0.05, with logs in memory, the longest waits were 171 to 192 against 181 to 213. The four cores were then full while replicas moved.
+Our guess is the rush: all other nodes together move about 120 replicas a second to or from the one node, and each brings a checkpoint and repair. That pace is unchanged. Taking up maps and Raft's flushes were under 3% of the profile.
+
 ## What it costs
 
 - Two Raft entries for each change in place of one, and a message to every member.

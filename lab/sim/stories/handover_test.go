@@ -17,6 +17,15 @@ import (
 // withoutHandovers is a cluster that has yet to be upgraded, whose writers seal their epochs for every change.
 var withoutHandovers = sim.Config{Tuning: node.Tuning{NewestVersion: api.FirstClusterVersion}}
 
+// withAndWithoutHandovers plays a story in an upgraded cluster, and in one whose writers seal their epochs.
+func withAndWithoutHandovers(t *testing.T, begin func(*testing.T, sim.Config) *story, config sim.Config, play func(*story)) {
+	t.Parallel()
+	sealing := config
+	sealing.Tuning.NewestVersion = withoutHandovers.Tuning.NewestVersion
+	t.Run("handing over", func(t *testing.T) { play(begin(t, config)) })
+	t.Run("sealing", func(t *testing.T) { play(begin(t, sealing)) })
+}
+
 // dropCloses loses every proposal that has a close. It also keeps handovers from the leader, which would propose to itself.
 func (s *story) dropCloses() *sim.Rule {
 	leader := s.Leader()

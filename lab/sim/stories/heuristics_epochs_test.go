@@ -60,31 +60,33 @@ func TestOnlyOneFollowerTakesOver(t *testing.T) {
 }
 
 func TestSealedFollowersLeaveASlowHandoverToTheWriter(t *testing.T) {
-	s := begin(t, five)
-	s.slowDisks(60 * time.Millisecond)
-	s.trickle()
-	s.bystander().Stop()
-	s.expectReached(coverage.Handover)
-	atMost(s, "recoveries that competed with the writer's", s.Reached[string(coverage.SealedByRival)], 0)
+	withAndWithoutHandovers(t, begin, five, func(s *story) {
+		s.slowDisks(60 * time.Millisecond)
+		s.trickle()
+		s.bystander().Stop()
+		s.expectReached(coverage.Handover)
+		atMost(s, "recoveries that competed with the writer's", s.Reached[string(coverage.SealedByRival)], 0)
+	})
 }
 
 func TestShardsGetWritersBeforeAnyFollowerIsReplaced(t *testing.T) {
-	s := begin(t, five)
-	s.slowDisks(60 * time.Millisecond)
-	dead := s.bystander()
-	orphans := s.writtenBy(dead)
-	sent := s.overhear(seals)
-	dead.Crash()
-	s.untilRelieved(dead)
-	stopped := map[record.ShardID]bool{}
-	for _, m := range *sent {
-		for _, at := range m.Seals {
-			if !slices.Contains(orphans, at.Shard) {
-				stopped[at.Shard] = true
+	withAndWithoutHandovers(t, begin, five, func(s *story) {
+		s.slowDisks(60 * time.Millisecond)
+		dead := s.bystander()
+		orphans := s.writtenBy(dead)
+		sent := s.overhear(seals)
+		dead.Crash()
+		s.untilRelieved(dead)
+		stopped := map[record.ShardID]bool{}
+		for _, m := range *sent {
+			for _, at := range m.Seals {
+				if !slices.Contains(orphans, at.Shard) {
+					stopped[at.Shard] = true
+				}
 			}
 		}
-	}
-	atMost(s, "working shards that were sealed during the failover", len(stopped), 0)
+		atMost(s, "working shards that were sealed during the failover", len(stopped), 0)
+	})
 }
 
 func TestClientsAreConnectedToAReturningNodeBeforeItWrites(t *testing.T) {

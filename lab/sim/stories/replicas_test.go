@@ -288,13 +288,14 @@ func TestStuckShardsLeaveRoomForTheOthers(t *testing.T) {
 
 // A follower that has restarted needs a new epoch, and the other two replicas can commit without it.
 func TestAShardIsNotSealedWithoutTheEpochStore(t *testing.T) {
-	s := beginApart(t, sim.Config{})
-	_, _, b := s.cast()
-	for _, n := range s.Voters() {
-		n.Crash()
-	}
-	s.untilSaid("the epoch store has no leader")
-	b.Restart()
-	s.Run(time.Second)
-	s.save("on two")
+	withAndWithoutHandovers(t, beginApart, sim.Config{}, func(s *story) {
+		_, _, b := s.cast()
+		for _, n := range s.Voters() {
+			n.Crash()
+		}
+		s.untilSaid("the epoch store has no leader")
+		b.Restart()
+		s.Run(time.Second)
+		s.save("on two")
+	})
 }

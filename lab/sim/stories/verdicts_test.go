@@ -108,18 +108,19 @@ func TestAStandInDoesNotWaitForALimpingSource(t *testing.T) {
 }
 
 func TestFollowersNeedFetchNothingAtAHandover(t *testing.T) {
-	s := beginApart(t, sim.Config{})
-	writer, a, b := s.cast()
-	s.delay(2*time.Millisecond, on(peer.Replication)) // Records queue in it, for less than a sync takes.
-	writer.SlowDisk(20 * time.Millisecond)
-	a.SlowDisk(100 * time.Millisecond)
-	b.SlowDisk(100 * time.Millisecond)
-	s.Every(time.Millisecond, func() { s.client.Append(orders, s.client.Unique()) })
-	asked := s.overhear(all(from(a, b), fetches))
-	s.Run(50 * time.Millisecond)
-	writer.Stop()
-	s.Run(300 * time.Millisecond)
-	s.expect(len(*asked) == 0, "the seal overtook records, which then had to be fetched")
+	withAndWithoutHandovers(t, beginApart, sim.Config{}, func(s *story) {
+		writer, a, b := s.cast()
+		s.delay(2*time.Millisecond, on(peer.Replication)) // Records queue in it, for less than a sync takes.
+		writer.SlowDisk(20 * time.Millisecond)
+		a.SlowDisk(100 * time.Millisecond)
+		b.SlowDisk(100 * time.Millisecond)
+		s.Every(time.Millisecond, func() { s.client.Append(orders, s.client.Unique()) })
+		asked := s.overhear(all(from(a, b), fetches))
+		s.Run(50 * time.Millisecond)
+		writer.Stop()
+		s.Run(300 * time.Millisecond)
+		s.expect(len(*asked) == 0, "the seal overtook records, which then had to be fetched")
+	})
 }
 
 func TestAnOverloadedClusterIsNotBalanced(t *testing.T) {
