@@ -18,6 +18,40 @@ A node promises such a stream only for a second after an append, so an idle clus
 
 The second node's agreement costs one message, since both followers time the same gap. Announcing a doubt at half the timeout would save under a millisecond, and was not built.
 
+## Where the longest wait goes
+
+`tideline bench workloads/silent.json --steps` at 8d919d43, with a few more lines logged, on a quiet 32-thread machine. The second column is the same with the epoch store's leader frozen. Each had three runs, and times are in ms after the fault.
+
+| | the busiest node silent | the leader frozen |
+| --- | --- | --- |
+| first suspicion | **81,** 36, 36 | 31, 28, 27 |
+| the median tail is on two disks | 109, 56, 56 | 62, 56, 57 |
+| the last epoch is closed | 142, 91, 93 | 96, 78, 87 |
+| the median shard acknowledges again | 145, 94, 96 | 112, 90, 101 |
+| longest wait of an append to a moved shard | **294,** 145, 147 | 171, 146, 156 |
+| longest wait of a delivery | 420, 167, 193 | 196, 147, 194 |
+
+**The aim of 60 ms is missed.** The learnt timeout was 20 to 35 ms. What follows it takes over 100 ms, half of that for the backlog. The machine is nearly full: with no fault, each second's longest wait was 40 to 230 ms, and once 383.
+
+In the slow run a node had counted as busy until a few seconds before the fault, and the suspicion came from the heartbeats' timeout or later. Another append waited 411 ms there, 2 s after the fault. Timing a busy node's gaps too is the first thing to try.
+
+No run had a false failover. One logged two suspicions in its warm-up. These are only 14 calm seconds each, so **ten calm minutes are untested.**
+
+## What it costs elsewhere
+
+`make sweep` fails 3 of 39 cells, as b18acb5 does, though not the same three. That was before the excuse for a backlog was limited to short outages. Two cells have much longer waits than at b18acb5:
+
+| cell | longest wait | at b18acb5 | the control's |
+| --- | --- | --- | --- |
+| 5n-3z-load50-stall60s-frozen, which fails | 1,950 ms | 980 ms | 1,443 ms |
+| 9n-3z-load70-calm-frozen, with the excuse limited | 2,014 ms | 809 ms | 4,040 ms |
+
+The second is the thaw, and not the failover, which takes about 100 ms. Neither keepalives for 150 ms nor a slower repair changed it.
+
+On four cores of an overloaded machine, one run each, side by side with b18acb5: `noisy.json` had a longest wait of 327 ms against 336, and 1,200 changes of epoch against 1,106. `hiccups.json` had waits of 68, 142 and 63 ms against 91, 93 and 92. `squeezed.json` was not run.
+
+**`limping.json` looks worse there,** at scale 0.02. Its flapping node cost 422 and 329 ms in two runs, against 217 and 102. There were 845 and 914 changes of epoch, against 603 and 612. That fault alone then cost 170 ms against 182, and the node got shards back three times against two. No link counted as full. This is untraced, and needs a quiet machine.
+
 ## What each later change gained
 
 These are from the simulator.
