@@ -95,3 +95,31 @@ It read the 28 changes to tests that came with flow control and with the proof a
 | `TestABusyNodeIsSparedForAllItsShards` | Its node had come to refuse `Want`s too, which is an easier fault. The first review missed that. | The old staging and limit are back as a second test, which [fails](../bugs/busy-node-that-answers-wants-is-not-spared.md). |
 | The bench's gRPC caller | Its messages had shrunk from 256 to 64 KiB in every workload. | Only where it sheds. There, P4e checks the caller and not the node, and [still fails](../bugs/grpc-appends-end-late-under-overload.md). |
 | Random scenarios | Only about half of the crashes still led to the restart check. | `TestFixedSeedsWithoutProofs` plays 300 seeds in which all do. |
+
+## A review of the tests that changed with hedges, packs and handovers
+
+It read the differences to existing tests and checkers from f4c5d16 to 0e03b942, and that commit's own. Verdicts that name no trial come from reading. The mutants and heuristics were not run again.
+
+| weaker | why | now |
+| --- | --- | --- |
+| The simulator's check that no call hangs | It was skipped for good if the client was frozen at the deadline. | It is made again after the thaw. |
+| `TestASearchForARareNameSkipsMostFiles`, and the skim | They now search packs. The product itself is slower on a log that is not packed. | [An open bug](../bugs/an-unpacked-log-is-searched-file-by-file.md) keeps the search's old limit. |
+| A repeated search visits no span twice. | The count went with the groups of files, and packs have no such test. | Not mended. The limit of ten reads bounds the disk's work only. |
+| The fixture of a table in format 1 | Its counts of records and bytes are no longer compared. | Not mended. `Find` ignores them. |
+
+| as strict | why |
+| --- | --- |
+| The dead lock behind waiting handshakes (f4c5d16) | It now stages the caller that it had relied on by chance. Its limit and assertions are the same. |
+| The bench cuts a connection by its least time to live. | The kernel drops the same packets as silently, and listeners keep their filters. The cut takes effect sooner, so waits from before that change don't compare with later ones. |
+| `socketio/conn_test.go` | Stricter: it adds TLS, and tests each direction by itself. |
+| The search of a watch whose caller has gone, now by prefix | It fails when the watch's read is made to go on. |
+| `TestAWriterDoesNotReplaceTheReasonForClosing` | It fails ten times of ten with that race put back. |
+| The poller's and the inbox's other tests | The same demands on the new threads, and two are stricter. One now waits for its connection to settle before it begins. |
+| Two stories in which a writer answers nothing during a change | They run unchanged at cluster version 1. A handover serves on by design, and has its own stories and mutants. Four more stories run both ways. |
+| The largest batches on a full link | The limits are the same. It passes because the simulator now sends the server's sign of life, so it shows no gain in the product. |
+| A scenario harms no second disk until hidden damage is made up for. | The failing seed had two bad disks at once, which is beyond the fault model. A clean status still allows the next at once. |
+| A group's progress is a record that no client sent. | The check of groups judges it. Clients' records are checked as before. |
+| A noisy run's crash must cost 12 ms, not 50. | That only shows that the harness crashed a node. |
+| Four more fields of a request need no right. | Each only qualifies a request, or steers the session's own routes, subscription or seat. |
+| HTTP's credentials, and the rights of every way in | Stricter: a real guard, and a token for every set of rights. |
+| The directory's deleted tests | Their code went too. Its model test now has overlaps. |
