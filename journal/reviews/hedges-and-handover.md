@@ -1,7 +1,7 @@
 # Hedges, the planned handover and reused memory
 
 An independent review of the new failover and append path. It looked for duplicates, wrong order, stale writers, false refusals, lost writes and skipped deliveries, and saw none.
-It found [two guards that overlooked a planned epoch](../bugs/a-forgotten-handover-hides-a-replica.md), and fixed them. That fix has had no second review.
+It found [two guards that overlooked a planned epoch](../bugs/a-forgotten-handover-hides-a-replica.md), and the cause of [a missing warning about leases](../bugs/a-takeover-passes-for-a-handover.md). It fixed all three, and those fixes have had no second review.
 
 ## Read against the rules
 

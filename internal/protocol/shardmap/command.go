@@ -144,7 +144,10 @@ func (m *Map) close(c Close) {
 		return
 	}
 	if s := m.Shards[c.Shard]; s.Planned != nil && !s.IsAbandoned() {
-		m.openPlanned(Handover{c.Shard, s.PlannedFrom(c.End)})
+		// A takeover must not pass for a handover, after which lease timers follow and no routes are pushed.
+		next := s.PlannedFrom(c.End)
+		next.Reason = c.Reason
+		m.openPlanned(Handover{c.Shard, next})
 		return
 	}
 	if !m.canServe(c.Replicas) {

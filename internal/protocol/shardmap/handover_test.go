@@ -27,6 +27,7 @@ func TestAnyCloseOpensThePlannedEpoch(t *testing.T) {
 	} {
 		m, h := planned()
 		m = m.Apply(4, 1, between).Apply(5, 1, Command{Closes: []Close{{Epoch: 1, End: 7, Replicas: oldReplicas, Reason: WriterUnreachable}}})
+		h.Next.Reason = WriterUnreachable // Only the reason is the close's own.
 		if s := m.Shards[0]; !reflect.DeepEqual(s.Open(), h.Next) || s.Planned != nil || s.SkipTo != between.Floor {
 			t.Errorf("after %s, the shard is %+v, want it in %+v", name, s, h.Next)
 		}

@@ -179,3 +179,18 @@ func TestDamageToAForgottenHandoverIsRemembered(t *testing.T) {
 	s.expectCode(s.Dial(standIn).Send(&api.Request{Admin: standIn.Vouching()}), api.Code_INVALID)
 	s.end("acknowledged")
 }
+
+// A new writer that takes its epoch for a planned one expects the old writer's timers, and meanwhile gives no warning.
+func TestATakeoverOfAPlannedEpochWarnsOfLeasesThatMayBeLate(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.client.Register(billing, "1", time.Minute).Must()
+	s.Run(time.Second)
+	writer, epoch := s.Writer(0), s.Epoch(0)
+	s.strand("keeps the drain from ending")
+	writer.Terminate()
+	s.untilPlanned()
+	writer.Kill()
+	s.untilClosed(epoch)
+	answer := s.client.Lookup(0, sim.Service(billing), 0).Must().Response
+	s.expect(answer.ExpiryHeld, "a writer that has no timers gave no warning")
+}
