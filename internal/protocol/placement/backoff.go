@@ -20,8 +20,8 @@ type Backoff struct {
 	// struckAt is when the last strike was, and away is set until the shard has moved back.
 	struckAt time.Duration
 	away     bool
-	// slowed is set if the last strike was for a slow writer.
-	slowed bool
+	// struckFor is the reason for the last strike.
+	struckFor shardmap.Reason
 	// excused is set if it was for a planned stop, and didn't double the probation.
 	excused bool
 }
@@ -35,7 +35,7 @@ func (b *Backoff) Note(reason shardmap.Reason, now time.Duration) {
 	default:
 		// One fault can take several changes, which count once. Slowness can drive a shard on without its coming back.
 		relapsed := !b.away && (b.strikes == 0 || now-b.struckAt >= timing.Probation)
-		if relapsed || (reason == shardmap.WriterSlow && b.over(now)) {
+		if relapsed || (reason == shardmap.WriterSlow && b.mayLeaveSlowWriter(now)) {
 			b.strike(reason, now)
 		}
 		// A follower that was left behind often keeps its place, so that is a return too.
@@ -49,7 +49,7 @@ func (b *Backoff) Note(reason shardmap.Reason, now time.Duration) {
 // second planned stop doubles it, which still brings to rest a node that is stopped in a loop.
 func (b *Backoff) strike(reason shardmap.Reason, now time.Duration) {
 	planned := reason == shardmap.WriterStopping || reason == shardmap.FollowerStopping
-	b.slowed, b.excused = reason == shardmap.WriterSlow, planned && !b.excused
+	b.struckFor, b.excused = reason, planned && !b.excused
 	forgiven := int(max(now-b.struckAt-b.probation(), 0) / timing.LongestProbation)
 	b.strikes, b.struckAt = max(b.strikes-forgiven, 0), now
 	if b.strikes == 0 || (!b.excused && b.probation() < timing.LongestProbation) {
@@ -62,9 +62,10 @@ func (b Backoff) probation() time.Duration { return b.doubled(timing.Probation) 
 // doubled doubles d for each strike after the first.
 func (b Backoff) doubled(d time.Duration) time.Duration { return d << max(b.strikes-1, 0) }
 
-// over reports whether a whole probation has passed since the last strike.
-func (b Backoff) over(now time.Duration) bool {
-	return b.strikes == 0 || now-b.struckAt >= b.probation()
+// mayLeaveSlowWriter reports whether a whole probation has passed since the last strike.
+// One for a slow follower doesn't count, since it left the shard's load where it was.
+func (b Backoff) mayLeaveSlowWriter(now time.Duration) bool {
+	return b.strikes == 0 || b.struckFor == shardmap.FollowerSlow || now-b.struckAt >= b.probation()
 }
 
 // ProbationLeft returns how much longer a member must be well before it may be given a
@@ -92,7 +93,7 @@ func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
 	switch {
 	case !c.Busy() && needier < c.Budget():
 		return left
-	case s.Backoff.slowed:
+	case s.Backoff.struckFor == shardmap.WriterSlow:
 		return max(timing.ShortestProbation-heardWellFor, 0)
 	}
 	return max(s.Backoff.doubled(timing.ShortestProbation)-heardWellFor, 0)

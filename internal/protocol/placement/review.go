@@ -103,7 +103,7 @@ func (c *Cluster) keepsAnotherFollower(s Shard, writer *health.Member) bool {
 // heard. Slowness may follow a shard wherever it goes, so that move is damped.
 func (c *Cluster) shouldRelieve(s Shard, writer, self *health.Member) bool {
 	if writer.IsRelievedAs(health.Slow) {
-		return self.Usable && self.Fault != health.Slow && s.Backoff.over(c.Now)
+		return self.Usable && self.Fault != health.Slow && s.Backoff.mayLeaveSlowWriter(c.Now)
 	}
 	return writer.Relieved && writer.Fault != health.Silent && self.Usable
 }

@@ -214,7 +214,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"needed-slow-node-waits-least", "a shard that slows its writer takes longer to come to rest",
 		story("TestAShardThatSlowsItsWriterComesToRest/three_nodes"), []Edit{
-			{"protocol/placement/backoff.go", "case s.Backoff.slowed:", "case false:"},
+			{"protocol/placement/backoff.go", "case s.Backoff.struckFor == shardmap.WriterSlow:", "case false:"},
 		}},
 	{"busy-hands-back", "a busy cluster waits for clients to connect to a node that they never left",
 		story("TestABusyClusterSoonGivesWorkBack"), []Edit{
@@ -252,7 +252,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"slow-moves-back-off", "a shard that slows its writer is passed round for ever",
 		story("TestAShardThatSlowsItsWriterComesToRest"), []Edit{
-			{"protocol/placement/review.go", " && s.Backoff.over(c.Now)", ""},
+			{"protocol/placement/review.go", " && s.Backoff.mayLeaveSlowWriter(c.Now)", ""},
 		}},
 
 	// Acting on a verdict.
