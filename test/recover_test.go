@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -90,6 +91,10 @@ func TestACursorFromASiblingHistoryGetsOneResync(t *testing.T) {
 		for _, n := range c.Nodes() {
 			check(t, n.Start())
 		}
+		eventually(t, "the survivor listens", func() bool { // The empty nodes can answer sooner.
+			conn, err := net.Dial("tcp", survivor.Addr)
+			return err == nil && conn.Close() == nil
+		})
 		c.run("recover", lostFlag(lost), "--above", above)
 		cursors = append(cursors, c.run("append", "s", "above "+above)[0].Cursor)
 	}
