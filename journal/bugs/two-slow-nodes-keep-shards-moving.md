@@ -8,6 +8,6 @@
 
 **What was tried.** [Keepalives](../detecting-by-the-stream.md) now cover such turns. That was not enough for this test, and nor was taking the nodes' pauses off the measured queue.
 
-A shard that had changed a slow follower also waited out that probation before it left a slow writer. In `TestTwoSlowNodesOfABusyClusterDoNotTakeTurns` one therefore left at 39 s, where the story allows 35. Such a strike no longer holds it. `make sweep` was not run on that change.
+A shard that had changed a slow follower also waited out that probation before it left a slow writer. In `TestTwoSlowNodesOfABusyClusterDoNotTakeTurns` one therefore left at 39 s, where the story allows 35. Such a strike no longer delays its first move from a slow writer. Excusing every move let a `Backoff` cycle through 1,965 changes in an hour, against 68, as an independent review showed. `make sweep` was not run on that change.
 
 **Test.** `TestABusyClusterSoonSettlesWithTwoSlowNodes`, a slow story, is expected to fail. It wants no change after 15 s, which is what the stories of an idle cluster allow.

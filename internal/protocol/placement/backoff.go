@@ -24,6 +24,8 @@ type Backoff struct {
 	struckFor shardmap.Reason
 	// excused is set if it was for a planned stop, and didn't double the probation.
 	excused bool
+	// leftSlowWriter is set by a strike for a slow writer, until all the strikes are forgiven.
+	leftSlowWriter bool
 }
 
 // Note takes the reason for which an epoch has just begun.
@@ -52,6 +54,7 @@ func (b *Backoff) strike(reason shardmap.Reason, now time.Duration) {
 	b.struckFor, b.excused = reason, planned && !b.excused
 	forgiven := int(max(now-b.struckAt-b.probation(), 0) / timing.LongestProbation)
 	b.strikes, b.struckAt = max(b.strikes-forgiven, 0), now
+	b.leftSlowWriter = reason == shardmap.WriterSlow || (b.leftSlowWriter && b.strikes > 0)
 	if b.strikes == 0 || (!b.excused && b.probation() < timing.LongestProbation) {
 		b.strikes++
 	}
@@ -63,9 +66,10 @@ func (b Backoff) probation() time.Duration { return b.doubled(timing.Probation) 
 func (b Backoff) doubled(d time.Duration) time.Duration { return d << max(b.strikes-1, 0) }
 
 // mayLeaveSlowWriter reports whether a whole probation has passed since the last strike.
-// One for a slow follower doesn't count, since it left the shard's load where it was.
+// One for a slow follower left the shard's load where it was, so it counts only once the shard
+// has left a slow writer. Otherwise the two kinds of strike could follow each other without rest.
 func (b Backoff) mayLeaveSlowWriter(now time.Duration) bool {
-	return b.strikes == 0 || b.struckFor == shardmap.FollowerSlow || now-b.struckAt >= b.probation()
+	return b.strikes == 0 || (b.struckFor == shardmap.FollowerSlow && !b.leftSlowWriter) || now-b.struckAt >= b.probation()
 }
 
 // ProbationLeft returns how much longer a member must be well before it may be given a

@@ -209,3 +209,15 @@ func TestBackoff(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFirstMoveFromASlowWriterSkipsAFollowersProbation(t *testing.T) {
+	var b Backoff
+	for round := range 5 {
+		b.Note(shardmap.FollowerSlow, now+time.Duration(round)*timing.Probation)
+		if got := b.mayLeaveSlowWriter(b.struckAt); got != (round == 0) {
+			t.Errorf("in round %d, may it leave? %v", round, got)
+		}
+		b.Note(shardmap.WriterSlow, b.struckAt)
+		b.Note(shardmap.ReplicaMovingHome, b.struckAt)
+	}
+}
