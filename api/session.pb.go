@@ -97,34 +97,37 @@ const (
 	Code_LOST Code = 13
 	// For an Offer: send the write itself.
 	Code_SEND Code = 40
+	// For a Subscribe with may_spread: subscribe without that, at a replica picked at random.
+	Code_CROWDED Code = 140
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0:  "OK",
-		1:  "MOVED",
-		2:  "RETRY",
-		3:  "BUSY",
-		72: "AWAIT_KEY",
-		4:  "INTERRUPTED",
-		14: "UNREACHABLE",
-		5:  "FORGOTTEN",
-		22: "KEY_OUTDATED",
-		6:  "CONFLICT",
-		20: "OVERTAKEN",
-		21: "FENCED",
-		7:  "NO_LEASE",
-		8:  "REPLACED",
-		45: "STATE_FULL",
-		70: "KEY_REUSED",
-		71: "KEYS_FULL",
-		9:  "INVALID",
-		10: "DENIED",
-		11: "FULL",
-		12: "TRIMMED",
-		13: "LOST",
-		40: "SEND",
+		0:   "OK",
+		1:   "MOVED",
+		2:   "RETRY",
+		3:   "BUSY",
+		72:  "AWAIT_KEY",
+		4:   "INTERRUPTED",
+		14:  "UNREACHABLE",
+		5:   "FORGOTTEN",
+		22:  "KEY_OUTDATED",
+		6:   "CONFLICT",
+		20:  "OVERTAKEN",
+		21:  "FENCED",
+		7:   "NO_LEASE",
+		8:   "REPLACED",
+		45:  "STATE_FULL",
+		70:  "KEY_REUSED",
+		71:  "KEYS_FULL",
+		9:   "INVALID",
+		10:  "DENIED",
+		11:  "FULL",
+		12:  "TRIMMED",
+		13:  "LOST",
+		40:  "SEND",
+		140: "CROWDED",
 	}
 	Code_value = map[string]int32{
 		"OK":           0,
@@ -150,6 +153,7 @@ var (
 		"TRIMMED":      12,
 		"LOST":         13,
 		"SEND":         40,
+		"CROWDED":      140,
 	}
 )
 
@@ -362,7 +366,7 @@ func (x Tokens_Descendants) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tokens_Descendants.Descriptor instead.
 func (Tokens_Descendants) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Entry_Kind int32
@@ -428,7 +432,7 @@ func (x Entry_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Entry_Kind.Descriptor instead.
 func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // A Request sets exactly one of the fields from hello on.
@@ -1578,7 +1582,14 @@ type Lookup struct {
 	// As in DiscoverRequest.
 	IncludeUnheard bool `protobuf:"varint,60,opt,name=include_unheard,json=includeUnheard,proto3" json:"include_unheard,omitempty"`
 	// With this, the filter gives only the name, and the answer has result.
-	Command       *Command `protobuf:"bytes,20,opt,name=command,proto3" json:"command,omitempty"`
+	Command *Command `protobuf:"bytes,20,opt,name=command,proto3" json:"command,omitempty"`
+	// A large snapshot may come in pages: see Response.more.
+	Pages bool `protobuf:"varint,140,opt,name=pages,proto3" json:"pages,omitempty"`
+	// By SERVICE: only these instances.
+	Subset *Arc `protobuf:"bytes,141,opt,name=subset,proto3" json:"subset,omitempty"`
+	// By SERVICE: the next and history of an earlier answer. This one may then have only_changes.
+	Since         *uint64 `protobuf:"varint,142,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	SinceHistory  uint64  `protobuf:"fixed64,143,opt,name=since_history,json=sinceHistory,proto3" json:"since_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1641,6 +1652,87 @@ func (x *Lookup) GetCommand() *Command {
 	return nil
 }
 
+func (x *Lookup) GetPages() bool {
+	if x != nil {
+		return x.Pages
+	}
+	return false
+}
+
+func (x *Lookup) GetSubset() *Arc {
+	if x != nil {
+		return x.Subset
+	}
+	return nil
+}
+
+func (x *Lookup) GetSince() uint64 {
+	if x != nil && x.Since != nil {
+		return *x.Since
+	}
+	return 0
+}
+
+func (x *Lookup) GetSinceHistory() uint64 {
+	if x != nil {
+		return x.SinceHistory
+	}
+	return 0
+}
+
+// An Arc is a Subset whose key has been hashed, by RingPoint.
+type Arc struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint64                 `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
+	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arc) Reset() {
+	*x = Arc{}
+	mi := &file_api_session_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arc) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arc) ProtoMessage() {}
+
+func (x *Arc) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arc.ProtoReflect.Descriptor instead.
+func (*Arc) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Arc) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Arc) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // Scan reads one page of the records in [from, to), by SHARD or STREAM. Its
 // answer has entries in the order of the scan, next, end, horizon and
 // staleness_us. Going forward, the page covers [from, next) and the scan is
@@ -1671,7 +1763,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1775,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1788,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13}
+	return file_api_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Scan) GetFilter() *Filter {
@@ -1788,14 +1880,20 @@ type Subscribe struct {
 	Parts []*Subscribe_Part `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
 	// With the filter GROUP. Answers then have run, or are mere signs of life. NO_LEASE ends a member whose
 	// registration has ended, and CONFLICT one whose generation has.
-	Group         *GroupRef `protobuf:"bytes,110,opt,name=group,proto3" json:"group,omitempty"`
+	Group *GroupRef `protobuf:"bytes,110,opt,name=group,proto3" json:"group,omitempty"`
+	// As in Lookup.
+	Pages bool `protobuf:"varint,140,opt,name=pages,proto3" json:"pages,omitempty"`
+	// By SERVICE: follow only these instances. Every change to them is a RESTART_FIRST, and from is ignored.
+	Subset *Arc `protobuf:"bytes,141,opt,name=subset,proto3" json:"subset,omitempty"`
+	// A writer that has many subscriptions with this filter may answer CROWDED.
+	MaySpread     bool `protobuf:"varint,142,opt,name=may_spread,json=maySpread,proto3" json:"may_spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1905,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1918,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14}
+	return file_api_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Subscribe) GetFilter() *Filter {
@@ -1872,6 +1970,27 @@ func (x *Subscribe) GetGroup() *GroupRef {
 	return nil
 }
 
+func (x *Subscribe) GetPages() bool {
+	if x != nil {
+		return x.Pages
+	}
+	return false
+}
+
+func (x *Subscribe) GetSubset() *Arc {
+	if x != nil {
+		return x.Subset
+	}
+	return nil
+}
+
+func (x *Subscribe) GetMaySpread() bool {
+	if x != nil {
+		return x.MaySpread
+	}
+	return false
+}
+
 // Admin sets exactly one field. Any node takes it, and shard is ignored. A
 // change is only proposed: ask again until status shows it.
 type Admin struct {
@@ -1916,7 +2035,7 @@ type Admin struct {
 
 func (x *Admin) Reset() {
 	*x = Admin{}
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2047,7 @@ func (x *Admin) String() string {
 func (*Admin) ProtoMessage() {}
 
 func (x *Admin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2060,7 @@ func (x *Admin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admin.ProtoReflect.Descriptor instead.
 func (*Admin) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15}
+	return file_api_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Admin) GetStatus() bool {
@@ -2067,7 +2186,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2198,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2211,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16}
+	return file_api_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2143,7 +2262,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2274,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2287,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17}
+	return file_api_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tokens) GetCreate() *Token {
@@ -2215,7 +2334,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2346,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2359,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18}
+	return file_api_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TokenList) GetIssued() uint64 {
@@ -2292,7 +2411,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2423,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2436,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19}
+	return file_api_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Token) GetSerial() uint64 {
@@ -2412,6 +2531,10 @@ type Response struct {
 	// is 1 more than its next has grown by since its last answer or mark.
 	Advances []uint64 `protobuf:"varint,112,rep,packed,name=advances,proto3" json:"advances,omitempty"`
 	Run      *Run     `protobuf:"bytes,113,opt,name=run,proto3" json:"run,omitempty"`
+	// This is a page: it has only the beginning of the snapshot of the next answer with this id and part.
+	More bool `protobuf:"varint,140,opt,name=more,proto3" json:"more,omitempty"`
+	// For a Lookup with since: entries has every change from there to next, and there is no snapshot.
+	OnlyChanges bool `protobuf:"varint,141,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"`
 	// With cursor, and with the CONFLICT of an instance or a cursor: its revision, or 0 if it is absent.
 	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	// With an instance's CONFLICT: the live incarnation, or the fence's token with FENCED.
@@ -2448,7 +2571,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2583,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2596,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20}
+	return file_api_session_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Response) GetId() uint64 {
@@ -2630,6 +2753,20 @@ func (x *Response) GetRun() *Run {
 	return nil
 }
 
+func (x *Response) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *Response) GetOnlyChanges() bool {
+	if x != nil {
+		return x.OnlyChanges
+	}
+	return false
+}
+
 func (x *Response) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
@@ -2756,7 +2893,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2905,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2918,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21}
+	return file_api_session_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Entry) GetKind() Entry_Kind {
@@ -2868,7 +3005,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +3017,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +3030,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22}
+	return file_api_session_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Instance) GetService() string {
@@ -3003,7 +3140,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3152,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3165,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{23}
+	return file_api_session_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Instances) GetInstances() []*Instance {
@@ -3060,7 +3197,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3209,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3222,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{24}
+	return file_api_session_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Routes) GetCluster() uint64 {
@@ -3155,7 +3292,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3304,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3317,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{25}
+	return file_api_session_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *History) GetId() uint64 {
@@ -3214,7 +3351,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3363,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3376,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{26}
+	return file_api_session_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -3357,7 +3494,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3506,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3519,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{27}
+	return file_api_session_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -3701,7 +3838,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3713,7 +3850,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3726,7 +3863,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{28}
+	return file_api_session_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -3831,7 +3968,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +3980,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +3993,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{29}
+	return file_api_session_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3936,7 +4073,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4085,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4098,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{30}
+	return file_api_session_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -4009,7 +4146,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4158,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4171,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{31}
+	return file_api_session_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -4084,7 +4221,7 @@ type Subscribe_Part struct {
 
 func (x *Subscribe_Part) Reset() {
 	*x = Subscribe_Part{}
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4233,7 @@ func (x *Subscribe_Part) String() string {
 func (*Subscribe_Part) ProtoMessage() {}
 
 func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4246,7 @@ func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe_Part.ProtoReflect.Descriptor instead.
 func (*Subscribe_Part) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Subscribe_Part) GetShard() uint32 {
@@ -4151,7 +4288,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4300,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4313,7 @@ func (x *Order_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order_Party.ProtoReflect.Descriptor instead.
 func (*Order_Party) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Order_Party) GetAddress() string {
@@ -4324,12 +4461,20 @@ const file_api_session_proto_rawDesc = "" +
 	"\aSTREAMS\x10\x06\x12\t\n" +
 	"\x05STATE\x10\a\x12\x10\n" +
 	"\fSTATE_PREFIX\x10\b\x12\t\n" +
-	"\x05GROUP\x10\t\"\xb8\x01\n" +
+	"\x05GROUP\x10\t\"\xc6\x02\n" +
 	"\x06Lookup\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12(\n" +
 	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\x12'\n" +
 	"\x0finclude_unheard\x18< \x01(\bR\x0eincludeUnheard\x12.\n" +
-	"\acommand\x18\x14 \x01(\v2\x14.tideline.v1.CommandR\acommand\"\xc5\x02\n" +
+	"\acommand\x18\x14 \x01(\v2\x14.tideline.v1.CommandR\acommand\x12\x15\n" +
+	"\x05pages\x18\x8c\x01 \x01(\bR\x05pages\x12)\n" +
+	"\x06subset\x18\x8d\x01 \x01(\v2\x10.tideline.v1.ArcR\x06subset\x12\x1a\n" +
+	"\x05since\x18\x8e\x01 \x01(\x04H\x00R\x05since\x88\x01\x01\x12$\n" +
+	"\rsince_history\x18\x8f\x01 \x01(\x06R\fsinceHistoryB\b\n" +
+	"\x06_since\"/\n" +
+	"\x03Arc\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xc5\x02\n" +
 	"\x04Scan\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -4343,7 +4488,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +
 	"\n" +
-	"\b_history\"\xa6\x03\n" +
+	"\b_history\"\x88\x04\n" +
 	"\tSubscribe\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
@@ -4351,7 +4496,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\ahistory\x18\xc8\x01 \x01(\x06H\x01R\ahistory\x88\x01\x01\x12%\n" +
 	"\x0ecounts_headers\x18\b \x01(\bR\rcountsHeaders\x121\n" +
 	"\x05parts\x18\t \x03(\v2\x1b.tideline.v1.Subscribe.PartR\x05parts\x12+\n" +
-	"\x05group\x18n \x01(\v2\x15.tideline.v1.GroupRefR\x05group\x1a\x7f\n" +
+	"\x05group\x18n \x01(\v2\x15.tideline.v1.GroupRefR\x05group\x12\x15\n" +
+	"\x05pages\x18\x8c\x01 \x01(\bR\x05pages\x12)\n" +
+	"\x06subset\x18\x8d\x01 \x01(\v2\x10.tideline.v1.ArcR\x06subset\x12\x1e\n" +
+	"\n" +
+	"may_spread\x18\x8e\x01 \x01(\bR\tmaySpread\x1a\x7f\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -4415,7 +4564,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05admin\x18\x06 \x03(\tR\x05admin\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xa2\n" +
+	"\x06_maker\"\xdb\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
@@ -4442,7 +4591,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"part_ended\x18o \x01(\x0e2\x11.tideline.v1.CodeR\tpartEnded\x12\x1a\n" +
 	"\badvances\x18p \x03(\x04R\badvances\x12\"\n" +
-	"\x03run\x18q \x01(\v2\x10.tideline.v1.RunR\x03run\x12\x1a\n" +
+	"\x03run\x18q \x01(\v2\x10.tideline.v1.RunR\x03run\x12\x13\n" +
+	"\x04more\x18\x8c\x01 \x01(\bR\x04more\x12\"\n" +
+	"\fonly_changes\x18\x8d\x01 \x01(\bR\vonlyChanges\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12 \n" +
 	"\vincarnation\x18\x15 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\binstance\x18\x16 \x01(\fR\binstance\x12\x1f\n" +
@@ -4617,7 +4768,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
 	"\vepoch_store\x18\x04 \x01(\bR\n" +
 	"epochStore\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xb8\x02\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xc6\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +
@@ -4646,7 +4797,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04FULL\x10\v\x12\v\n" +
 	"\aTRIMMED\x10\f\x12\b\n" +
 	"\x04LOST\x10\r\x12\b\n" +
-	"\x04SEND\x10(*B\n" +
+	"\x04SEND\x10(\x12\f\n" +
+	"\aCROWDED\x10\x8c\x01*B\n" +
 	"\aRestart\x12\x10\n" +
 	"\fRESTART_NONE\x10\x00\x12\x11\n" +
 	"\rRESTART_FIRST\x10\x01\x12\x12\n" +
@@ -4665,7 +4817,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),               // 0: tideline.v1.Code
 	(Restart)(0),            // 1: tideline.v1.Restart
@@ -4685,50 +4837,51 @@ var file_api_session_proto_goTypes = []any{
 	(*Renew)(nil),           // 15: tideline.v1.Renew
 	(*Filter)(nil),          // 16: tideline.v1.Filter
 	(*Lookup)(nil),          // 17: tideline.v1.Lookup
-	(*Scan)(nil),            // 18: tideline.v1.Scan
-	(*Subscribe)(nil),       // 19: tideline.v1.Subscribe
-	(*Admin)(nil),           // 20: tideline.v1.Admin
-	(*Order)(nil),           // 21: tideline.v1.Order
-	(*Tokens)(nil),          // 22: tideline.v1.Tokens
-	(*TokenList)(nil),       // 23: tideline.v1.TokenList
-	(*Token)(nil),           // 24: tideline.v1.Token
-	(*Response)(nil),        // 25: tideline.v1.Response
-	(*Entry)(nil),           // 26: tideline.v1.Entry
-	(*Instance)(nil),        // 27: tideline.v1.Instance
-	(*Instances)(nil),       // 28: tideline.v1.Instances
-	(*Routes)(nil),          // 29: tideline.v1.Routes
-	(*History)(nil),         // 30: tideline.v1.History
-	(*Route)(nil),           // 31: tideline.v1.Route
-	(*NodeStatus)(nil),      // 32: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),    // 33: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),     // 34: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil),   // 35: tideline.v1.SegmentStatus
-	(*Loss)(nil),            // 36: tideline.v1.Loss
-	(*Subscribe_Part)(nil),  // 37: tideline.v1.Subscribe.Part
-	(*Order_Party)(nil),     // 38: tideline.v1.Order.Party
-	nil,                     // 39: tideline.v1.Response.CursorsEntry
-	nil,                     // 40: tideline.v1.Instance.MetaEntry
-	nil,                     // 41: tideline.v1.NodeStatus.CountersEntry
-	(*RunAck)(nil),          // 42: tideline.v1.RunAck
-	(*GroupRef)(nil),        // 43: tideline.v1.GroupRef
-	(*Run)(nil),             // 44: tideline.v1.Run
+	(*Arc)(nil),             // 18: tideline.v1.Arc
+	(*Scan)(nil),            // 19: tideline.v1.Scan
+	(*Subscribe)(nil),       // 20: tideline.v1.Subscribe
+	(*Admin)(nil),           // 21: tideline.v1.Admin
+	(*Order)(nil),           // 22: tideline.v1.Order
+	(*Tokens)(nil),          // 23: tideline.v1.Tokens
+	(*TokenList)(nil),       // 24: tideline.v1.TokenList
+	(*Token)(nil),           // 25: tideline.v1.Token
+	(*Response)(nil),        // 26: tideline.v1.Response
+	(*Entry)(nil),           // 27: tideline.v1.Entry
+	(*Instance)(nil),        // 28: tideline.v1.Instance
+	(*Instances)(nil),       // 29: tideline.v1.Instances
+	(*Routes)(nil),          // 30: tideline.v1.Routes
+	(*History)(nil),         // 31: tideline.v1.History
+	(*Route)(nil),           // 32: tideline.v1.Route
+	(*NodeStatus)(nil),      // 33: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),    // 34: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),     // 35: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil),   // 36: tideline.v1.SegmentStatus
+	(*Loss)(nil),            // 37: tideline.v1.Loss
+	(*Subscribe_Part)(nil),  // 38: tideline.v1.Subscribe.Part
+	(*Order_Party)(nil),     // 39: tideline.v1.Order.Party
+	nil,                     // 40: tideline.v1.Response.CursorsEntry
+	nil,                     // 41: tideline.v1.Instance.MetaEntry
+	nil,                     // 42: tideline.v1.NodeStatus.CountersEntry
+	(*RunAck)(nil),          // 43: tideline.v1.RunAck
+	(*GroupRef)(nil),        // 44: tideline.v1.GroupRef
+	(*Run)(nil),             // 45: tideline.v1.Run
 }
 var file_api_session_proto_depIdxs = []int32{
 	7,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
 	8,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
 	15, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
 	17, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
-	18, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
-	19, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	42, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
-	20, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	22, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	19, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
+	20, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
+	43, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
+	21, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	23, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
 	13, // 9: tideline.v1.Request.want:type_name -> tideline.v1.Want
 	14, // 10: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
 	6,  // 11: tideline.v1.Request.informants:type_name -> tideline.v1.Informants
-	27, // 12: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	27, // 13: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	27, // 14: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	28, // 12: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	28, // 13: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	28, // 14: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
 	10, // 15: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
 	11, // 16: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
 	9,  // 17: tideline.v1.Write.command:type_name -> tideline.v1.Command
@@ -4736,42 +4889,44 @@ var file_api_session_proto_depIdxs = []int32{
 	2,  // 19: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
 	16, // 20: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
 	9,  // 21: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
-	16, // 22: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
-	16, // 23: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	37, // 24: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
-	43, // 25: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
-	36, // 26: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	21, // 27: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	21, // 28: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	38, // 29: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	24, // 30: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	3,  // 31: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	24, // 32: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 33: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	26, // 34: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 35: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	39, // 36: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	12, // 37: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	0,  // 38: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	44, // 39: tideline.v1.Response.run:type_name -> tideline.v1.Run
-	29, // 40: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	32, // 41: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	23, // 42: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 43: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	40, // 44: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	27, // 45: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	31, // 46: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	30, // 47: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	33, // 48: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	34, // 49: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	36, // 50: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	41, // 51: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	35, // 52: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	18, // 22: tideline.v1.Lookup.subset:type_name -> tideline.v1.Arc
+	16, // 23: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
+	16, // 24: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
+	38, // 25: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
+	44, // 26: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
+	18, // 27: tideline.v1.Subscribe.subset:type_name -> tideline.v1.Arc
+	37, // 28: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	22, // 29: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	22, // 30: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	39, // 31: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	25, // 32: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	3,  // 33: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
+	25, // 34: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 35: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	27, // 36: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 37: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	40, // 38: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	12, // 39: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	0,  // 40: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
+	45, // 41: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	30, // 42: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	33, // 43: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	24, // 44: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 45: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	41, // 46: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	28, // 47: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	32, // 48: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	31, // 49: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	34, // 50: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	35, // 51: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	37, // 52: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	42, // 53: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	36, // 54: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -4782,20 +4937,21 @@ func file_api_session_proto_init() {
 	file_api_groups_proto_init()
 	file_api_session_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[3].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[12].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[14].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[15].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[20].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

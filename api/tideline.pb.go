@@ -156,6 +156,9 @@ const (
 	// These have one of values.
 	Event_VALUE_PUT     Event_Type = 9
 	Event_VALUE_DELETED Event_Type = 10
+	// Only with pages: instances or values of the SNAPSHOT or RESYNC that comes next. Keep them aside,
+	// and add them to its own. Drop them if the call ends first. It has no cursor.
+	Event_PAGE Event_Type = 14
 )
 
 // Enum value maps for Event_Type.
@@ -172,6 +175,7 @@ var (
 		8:  "PROGRESS",
 		9:  "VALUE_PUT",
 		10: "VALUE_DELETED",
+		14: "PAGE",
 	}
 	Event_Type_value = map[string]int32{
 		"TYPE_UNSPECIFIED": 0,
@@ -185,6 +189,7 @@ var (
 		"PROGRESS":         8,
 		"VALUE_PUT":        9,
 		"VALUE_DELETED":    10,
+		"PAGE":             14,
 	}
 )
 
@@ -212,7 +217,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type AppendRequest struct {
@@ -1350,7 +1355,13 @@ type WatchRequest struct {
 	// For prefix and streams, whose cursors have an offset for every shard: most events then have a cursor of
 	// about ten bytes, which begins with a dot. Add such a one to the end of the cursor that you hold, and let
 	// any other replace it. It is off because it takes that rule. Set it for a busy watch (journal/prefix-subscriptions.md).
-	ShortCursors  bool `protobuf:"varint,7,opt,name=short_cursors,json=shortCursors,proto3" json:"short_cursors,omitempty"`
+	ShortCursors bool `protobuf:"varint,7,opt,name=short_cursors,json=shortCursors,proto3" json:"short_cursors,omitempty"`
+	// Send a SNAPSHOT or RESYNC of over 1 MiB in parts: see PAGE. A stock gRPC client needs this from about
+	// 10,000 instances on. It is off because a caller that ignored PAGE would miss instances (journal/large-services.md).
+	Pages bool `protobuf:"varint,140,opt,name=pages,proto3" json:"pages,omitempty"`
+	// With service: watch only this subset. Each change to it brings a new SNAPSHOT, in place of the
+	// changes themselves, and after is ignored. A caller that is slow skips to the latest.
+	Subset        *Subset `protobuf:"bytes,141,opt,name=subset,proto3" json:"subset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1471,20 @@ func (x *WatchRequest) GetShortCursors() bool {
 	return false
 }
 
+func (x *WatchRequest) GetPages() bool {
+	if x != nil {
+		return x.Pages
+	}
+	return false
+}
+
+func (x *WatchRequest) GetSubset() *Subset {
+	if x != nil {
+		return x.Subset
+	}
+	return nil
+}
+
 type isWatchRequest_Source interface {
 	isWatchRequest_Source()
 }
@@ -1502,6 +1527,62 @@ func (*WatchRequest_Shard) isWatchRequest_Source() {}
 func (*WatchRequest_Streams) isWatchRequest_Source() {}
 
 func (*WatchRequest_Values) isWatchRequest_Source() {}
+
+// A Subset is a caller's share of a service: the first instances after its key on a ring of hashes, of those
+// that are offered and not draining. It changes only where an instance joins or leaves that stretch of the ring.
+type Subset struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's own name, such as its host's. Different keys spread evenly over the instances.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// 1 to 1000. A service with fewer instances gives them all.
+	Size          uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subset) Reset() {
+	*x = Subset{}
+	mi := &file_api_tideline_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subset) ProtoMessage() {}
+
+func (x *Subset) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subset.ProtoReflect.Descriptor instead.
+func (*Subset) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Subset) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Subset) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
 
 // An Event is one step of a read or a watch.
 type Event struct {
@@ -1552,7 +1633,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tideline_proto_msgTypes[16]
+	mi := &file_api_tideline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1645,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[16]
+	mi := &file_api_tideline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1658,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{16}
+	return file_api_tideline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -1751,7 +1832,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_api_tideline_proto_msgTypes[17]
+	mi := &file_api_tideline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1844,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[17]
+	mi := &file_api_tideline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1857,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{17}
+	return file_api_tideline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Registration) GetService() string {
@@ -1889,7 +1970,7 @@ type RegisterRequest struct {
 
 func (x *RegisterRequest) Reset() {
 	*x = RegisterRequest{}
-	mi := &file_api_tideline_proto_msgTypes[18]
+	mi := &file_api_tideline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1982,7 @@ func (x *RegisterRequest) String() string {
 func (*RegisterRequest) ProtoMessage() {}
 
 func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[18]
+	mi := &file_api_tideline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1995,7 @@ func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterRequest.ProtoReflect.Descriptor instead.
 func (*RegisterRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{18}
+	return file_api_tideline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegisterRequest) GetRegistration() *Registration {
@@ -1963,7 +2044,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_api_tideline_proto_msgTypes[19]
+	mi := &file_api_tideline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2056,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[19]
+	mi := &file_api_tideline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2069,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{19}
+	return file_api_tideline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegisterResponse) GetIncarnation() uint64 {
@@ -2016,7 +2097,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2109,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2122,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{20}
+	return file_api_tideline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaseRequest) GetService() string {
@@ -2073,7 +2154,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2166,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2179,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{21}
+	return file_api_tideline_proto_rawDescGZIP(), []int{22}
 }
 
 type RenewManyRequest struct {
@@ -2113,7 +2194,7 @@ type RenewManyRequest struct {
 
 func (x *RenewManyRequest) Reset() {
 	*x = RenewManyRequest{}
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2206,7 @@ func (x *RenewManyRequest) String() string {
 func (*RenewManyRequest) ProtoMessage() {}
 
 func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2219,7 @@ func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewManyRequest.ProtoReflect.Descriptor instead.
 func (*RenewManyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{22}
+	return file_api_tideline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RenewManyRequest) GetLeases() []*LeaseRequest {
@@ -2166,7 +2247,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2259,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2272,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{23}
+	return file_api_tideline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpdateRequest) GetRegistration() *Registration {
@@ -2217,13 +2298,18 @@ type DiscoverRequest struct {
 	// List every unheard instance too. Otherwise some are listed only while over half of
 	// their service is unheard, so that a fault in the way to the cluster empties no list.
 	IncludeUnheard bool `protobuf:"varint,60,opt,name=include_unheard,json=includeUnheard,proto3" json:"include_unheard,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With service: only this subset, of the instances that have meta. Not with include_unheard or since.
+	Subset *Subset `protobuf:"bytes,141,opt,name=subset,proto3" json:"subset,omitempty"`
+	// With service: the cursor of the list that you hold. The answer then has only_changes, unless they
+	// are over 2 MiB or no longer retained. It implies include_unheard, so ask for the first list with that.
+	Since         string `protobuf:"bytes,142,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiscoverRequest) Reset() {
 	*x = DiscoverRequest{}
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2321,7 @@ func (x *DiscoverRequest) String() string {
 func (*DiscoverRequest) ProtoMessage() {}
 
 func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2334,7 @@ func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverRequest.ProtoReflect.Descriptor instead.
 func (*DiscoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{24}
+	return file_api_tideline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DiscoverRequest) GetSource() isDiscoverRequest_Source {
@@ -2304,6 +2390,20 @@ func (x *DiscoverRequest) GetIncludeUnheard() bool {
 	return false
 }
 
+func (x *DiscoverRequest) GetSubset() *Subset {
+	if x != nil {
+		return x.Subset
+	}
+	return nil
+}
+
+func (x *DiscoverRequest) GetSince() string {
+	if x != nil {
+		return x.Since
+	}
+	return ""
+}
+
 type isDiscoverRequest_Source interface {
 	isDiscoverRequest_Source()
 }
@@ -2335,13 +2435,17 @@ type DiscoverResponse struct {
 	// With expiry_held: "paused", "no_quorum", "minority", "overloaded", "new_writer", "backlog" or "clock_margin".
 	// docs/guarantees.md explains them. Others may be added.
 	ExpiryHeldReason string `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With since: instances are only those that are new or changed, and removed names those that are gone
+	// or no longer have meta. Without this, instances replace your list.
+	OnlyChanges   bool     `protobuf:"varint,142,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"`
+	Removed       []string `protobuf:"bytes,143,rep,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiscoverResponse) Reset() {
 	*x = DiscoverResponse{}
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2457,7 @@ func (x *DiscoverResponse) String() string {
 func (*DiscoverResponse) ProtoMessage() {}
 
 func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2470,7 @@ func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverResponse.ProtoReflect.Descriptor instead.
 func (*DiscoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{25}
+	return file_api_tideline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DiscoverResponse) GetInstances() []*Registration {
@@ -2411,6 +2515,20 @@ func (x *DiscoverResponse) GetExpiryHeldReason() string {
 	return ""
 }
 
+func (x *DiscoverResponse) GetOnlyChanges() bool {
+	if x != nil {
+		return x.OnlyChanges
+	}
+	return false
+}
+
+func (x *DiscoverResponse) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
 type SaveCursorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2426,7 +2544,7 @@ type SaveCursorRequest struct {
 
 func (x *SaveCursorRequest) Reset() {
 	*x = SaveCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2556,7 @@ func (x *SaveCursorRequest) String() string {
 func (*SaveCursorRequest) ProtoMessage() {}
 
 func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2569,7 @@ func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveCursorRequest.ProtoReflect.Descriptor instead.
 func (*SaveCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{26}
+	return file_api_tideline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SaveCursorRequest) GetName() string {
@@ -2491,7 +2609,7 @@ type LoadCursorRequest struct {
 
 func (x *LoadCursorRequest) Reset() {
 	*x = LoadCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2621,7 @@ func (x *LoadCursorRequest) String() string {
 func (*LoadCursorRequest) ProtoMessage() {}
 
 func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2634,7 @@ func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorRequest.ProtoReflect.Descriptor instead.
 func (*LoadCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{27}
+	return file_api_tideline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LoadCursorRequest) GetName() string {
@@ -2538,7 +2656,7 @@ type LoadCursorResponse struct {
 
 func (x *LoadCursorResponse) Reset() {
 	*x = LoadCursorResponse{}
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2668,7 @@ func (x *LoadCursorResponse) String() string {
 func (*LoadCursorResponse) ProtoMessage() {}
 
 func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2681,7 @@ func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorResponse.ProtoReflect.Descriptor instead.
 func (*LoadCursorResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28}
+	return file_api_tideline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LoadCursorResponse) GetCursor() string {
@@ -2590,7 +2708,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2720,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2733,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{29}
+	return file_api_tideline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -2656,7 +2774,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2786,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2799,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{30}
+	return file_api_tideline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -2797,7 +2915,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2927,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2940,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{31}
+	return file_api_tideline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -2896,7 +3014,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3026,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3039,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{32}
+	return file_api_tideline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -3007,7 +3125,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3137,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3150,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{33}
+	return file_api_tideline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -3218,7 +3336,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3348,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3361,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{34}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35}
 }
 
 // A backup is a header, the saved cursors, each shard's pages in order, the fences, and an end.
@@ -3264,7 +3382,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3394,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3407,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -3409,7 +3527,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3539,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3552,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36}
+	return file_api_tideline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Group) GetGroup() string {
@@ -3473,7 +3591,7 @@ type GroupChanged struct {
 
 func (x *GroupChanged) Reset() {
 	*x = GroupChanged{}
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3603,7 @@ func (x *GroupChanged) String() string {
 func (*GroupChanged) ProtoMessage() {}
 
 func (x *GroupChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3616,7 @@ func (x *GroupChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
 func (*GroupChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{37}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38}
 }
 
 type ConsumeRequest struct {
@@ -3519,7 +3637,7 @@ type ConsumeRequest struct {
 
 func (x *ConsumeRequest) Reset() {
 	*x = ConsumeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3649,7 @@ func (x *ConsumeRequest) String() string {
 func (*ConsumeRequest) ProtoMessage() {}
 
 func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3662,7 @@ func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38}
+	return file_api_tideline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ConsumeRequest) GetGroup() string {
@@ -3616,7 +3734,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3746,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3759,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{39}
+	return file_api_tideline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Batch) GetMember() string {
@@ -3701,7 +3819,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3713,7 +3831,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3726,7 +3844,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{40}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AcknowledgeRequest) GetMember() string {
@@ -3767,7 +3885,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +3897,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +3910,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41}
+	return file_api_tideline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AcknowledgeResponse) GetValidMs() uint32 {
@@ -3815,7 +3933,7 @@ type GroupsRequest struct {
 
 func (x *GroupsRequest) Reset() {
 	*x = GroupsRequest{}
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +3945,7 @@ func (x *GroupsRequest) String() string {
 func (*GroupsRequest) ProtoMessage() {}
 
 func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +3958,7 @@ func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
 func (*GroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{42}
+	return file_api_tideline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
@@ -3893,7 +4011,7 @@ type GroupsResponse struct {
 
 func (x *GroupsResponse) Reset() {
 	*x = GroupsResponse{}
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +4023,7 @@ func (x *GroupsResponse) String() string {
 func (*GroupsResponse) ProtoMessage() {}
 
 func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +4036,7 @@ func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
 func (*GroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{43}
+	return file_api_tideline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GroupsResponse) GetGroups() []*GroupStatus {
@@ -3941,7 +4059,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4071,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4084,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+	return file_api_tideline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -4027,7 +4145,7 @@ type GroupLag struct {
 
 func (x *GroupLag) Reset() {
 	*x = GroupLag{}
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4157,7 @@ func (x *GroupLag) String() string {
 func (*GroupLag) ProtoMessage() {}
 
 func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4170,7 @@ func (x *GroupLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
 func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{45}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GroupLag) GetEvents() uint64 {
@@ -4133,7 +4251,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4263,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4276,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -4208,7 +4326,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4338,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4233,7 +4351,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{47}
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -4266,7 +4384,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4396,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4409,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -4318,7 +4436,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4330,7 +4448,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4343,7 +4461,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -4393,7 +4511,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4405,7 +4523,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4418,7 +4536,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -4451,7 +4569,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4463,7 +4581,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4476,7 +4594,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -4496,7 +4614,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4508,7 +4626,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4521,7 +4639,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -4550,7 +4668,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4562,7 +4680,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4575,7 +4693,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -4651,7 +4769,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4781,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4794,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -4709,7 +4827,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4721,7 +4839,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4734,7 +4852,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -4753,7 +4871,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4883,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4896,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -4802,7 +4920,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4814,7 +4932,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4827,7 +4945,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Value) GetKey() string {
@@ -4867,7 +4985,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +4997,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +5010,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -4914,7 +5032,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +5044,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5057,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -4981,7 +5099,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4993,7 +5111,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5006,7 +5124,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -5066,7 +5184,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5078,7 +5196,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5091,7 +5209,7 @@ func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
 func (*BackupPart_State) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36, 2}
 }
 
 func (x *BackupPart_State) GetMachine() string {
@@ -5141,7 +5259,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5153,7 +5271,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5166,7 +5284,7 @@ func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
 func (*BackupPart_Place) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36, 3}
 }
 
 func (x *BackupPart_Place) GetShard() uint32 {
@@ -5211,7 +5329,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5223,7 +5341,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5236,7 +5354,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35, 4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -5291,7 +5409,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5303,7 +5421,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5316,7 +5434,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36, 5}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -5338,7 +5456,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5350,7 +5468,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5363,7 +5481,7 @@ func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{40, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *AcknowledgeRequest_Failure) GetId() uint64 {
@@ -5397,7 +5515,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5409,7 +5527,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5422,7 +5540,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -5525,7 +5643,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12!\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04R\vstalenessMs\x12\x18\n" +
 	"\ahorizon\x182 \x01(\x04R\ahorizon\x12/\n" +
-	"\x14start_may_be_trimmed\x183 \x01(\bR\x11startMayBeTrimmed\"\xf1\x01\n" +
+	"\x14start_may_be_trimmed\x183 \x01(\bR\x11startMayBeTrimmed\"\xb6\x02\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
@@ -5534,8 +5652,13 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\astreams\x18\x06 \x01(\tH\x00R\astreams\x12\x18\n" +
 	"\x06values\x18\b \x01(\tH\x00R\x06values\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12#\n" +
-	"\rshort_cursors\x18\a \x01(\bR\fshortCursorsB\b\n" +
-	"\x06source\"\xfd\x06\n" +
+	"\rshort_cursors\x18\a \x01(\bR\fshortCursors\x12\x15\n" +
+	"\x05pages\x18\x8c\x01 \x01(\bR\x05pages\x12,\n" +
+	"\x06subset\x18\x8d\x01 \x01(\v2\x13.tideline.v1.SubsetR\x06subsetB\b\n" +
+	"\x06source\".\n" +
+	"\x06Subset\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\x87\a\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -5560,7 +5683,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06values\x18\x0f \x03(\v2\x12.tideline.v1.ValueR\x06values\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xba\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bAPPENDED\x10\x01\x12\x0e\n" +
@@ -5575,7 +5698,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bPROGRESS\x10\b\x12\r\n" +
 	"\tVALUE_PUT\x10\t\x12\x11\n" +
 	"\rVALUE_DELETED\x10\n" +
-	"B\a\n" +
+	"\x12\b\n" +
+	"\x04PAGE\x10\x0eB\a\n" +
 	"\x05_text\"\xdf\x03\n" +
 	"\fRegistration\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
@@ -5617,18 +5741,20 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"N\n" +
 	"\rUpdateRequest\x12=\n" +
-	"\fregistration\x18\x01 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\"\xbe\x02\n" +
+	"\fregistration\x18\x01 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\"\x83\x03\n" +
 	"\x0fDiscoverRequest\x12\x1a\n" +
 	"\aservice\x18\x01 \x01(\tH\x00R\aservice\x12\x18\n" +
 	"\x06prefix\x18\x02 \x01(\tH\x00R\x06prefix\x12:\n" +
 	"\x04meta\x18\x03 \x03(\v2&.tideline.v1.DiscoverRequest.MetaEntryR\x04meta\x12(\n" +
 	"\x10max_staleness_ms\x18\x04 \x01(\rR\x0emaxStalenessMs\x12#\n" +
 	"\rallow_partial\x18\x05 \x01(\bR\fallowPartial\x12'\n" +
-	"\x0finclude_unheard\x18< \x01(\bR\x0eincludeUnheard\x1a7\n" +
+	"\x0finclude_unheard\x18< \x01(\bR\x0eincludeUnheard\x12,\n" +
+	"\x06subset\x18\x8d\x01 \x01(\v2\x13.tideline.v1.SubsetR\x06subset\x12\x15\n" +
+	"\x05since\x18\x8e\x01 \x01(\tR\x05since\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
-	"\x06source\"\xfc\x01\n" +
+	"\x06source\"\xbb\x02\n" +
 	"\x10DiscoverResponse\x127\n" +
 	"\tinstances\x18\x01 \x03(\v2\x19.tideline.v1.RegistrationR\tinstances\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12!\n" +
@@ -5636,7 +5762,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0emissing_shards\x18\x04 \x03(\rR\rmissingShards\x12\x1f\n" +
 	"\vexpiry_held\x18\x05 \x01(\bR\n" +
 	"expiryHeld\x12,\n" +
-	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\"\x9e\x01\n" +
+	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x12\"\n" +
+	"\fonly_changes\x18\x8e\x01 \x01(\bR\vonlyChanges\x12\x19\n" +
+	"\aremoved\x18\x8f\x01 \x03(\tR\aremoved\"\x9e\x01\n" +
 	"\x11SaveCursorRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1f\n" +
@@ -5876,7 +6004,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\tH\x00R\x04text\x88\x01\x01B\a\n" +
 	"\x05_text\"4\n" +
 	"\x06Values\x12*\n" +
-	"\x06values\x18\x01 \x03(\v2\x12.tideline.v1.ValueR\x06values2\x85\x14\n" +
+	"\x06values\x18\x01 \x03(\v2\x12.tideline.v1.ValueR\x06values2\xd5\x14\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
@@ -5890,7 +6018,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06Update\x12\x1a.tideline.v1.UpdateRequest\x1a\x1a.tideline.v1.WriteResponse\x12C\n" +
 	"\n" +
 	"Deregister\x12\x19.tideline.v1.LeaseRequest\x1a\x1a.tideline.v1.WriteResponse\x12G\n" +
-	"\bDiscover\x12\x1c.tideline.v1.DiscoverRequest\x1a\x1d.tideline.v1.DiscoverResponse\x12H\n" +
+	"\bDiscover\x12\x1c.tideline.v1.DiscoverRequest\x1a\x1d.tideline.v1.DiscoverResponse\x12N\n" +
+	"\rDiscoverPages\x12\x1c.tideline.v1.DiscoverRequest\x1a\x1d.tideline.v1.DiscoverResponse0\x01\x12H\n" +
 	"\n" +
 	"SaveCursor\x12\x1e.tideline.v1.SaveCursorRequest\x1a\x1a.tideline.v1.WriteResponse\x12M\n" +
 	"\n" +
@@ -5937,7 +6066,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_api_tideline_proto_goTypes = []any{
 	(Event_Type)(0),                    // 0: tideline.v1.Event.Type
 	(*AppendRequest)(nil),              // 1: tideline.v1.AppendRequest
@@ -5956,188 +6085,193 @@ var file_api_tideline_proto_goTypes = []any{
 	(*ReadLastRequest)(nil),            // 14: tideline.v1.ReadLastRequest
 	(*ReadResponse)(nil),               // 15: tideline.v1.ReadResponse
 	(*WatchRequest)(nil),               // 16: tideline.v1.WatchRequest
-	(*Event)(nil),                      // 17: tideline.v1.Event
-	(*Registration)(nil),               // 18: tideline.v1.Registration
-	(*RegisterRequest)(nil),            // 19: tideline.v1.RegisterRequest
-	(*RegisterResponse)(nil),           // 20: tideline.v1.RegisterResponse
-	(*LeaseRequest)(nil),               // 21: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),              // 22: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),           // 23: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),              // 24: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),            // 25: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),           // 26: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),          // 27: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),          // 28: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),         // 29: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),              // 30: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),             // 31: tideline.v1.StatusResponse
-	(*ShardSummary)(nil),               // 32: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),               // 33: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                // 34: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),              // 35: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                 // 36: tideline.v1.BackupPart
-	(*Group)(nil),                      // 37: tideline.v1.Group
-	(*GroupChanged)(nil),               // 38: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),             // 39: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                      // 40: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),         // 41: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),        // 42: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),              // 43: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),             // 44: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                // 45: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                   // 46: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                // 47: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),              // 48: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),             // 49: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                // 50: tideline.v1.LockRequest
-	(*LockResponse)(nil),               // 51: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),             // 52: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                  // 53: tideline.v1.LockQueue
-	(*PutRequest)(nil),                 // 54: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),              // 55: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                 // 56: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),          // 57: tideline.v1.ListValuesRequest
-	(*Value)(nil),                      // 58: tideline.v1.Value
-	(*Values)(nil),                     // 59: tideline.v1.Values
-	nil,                                // 60: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                // 61: tideline.v1.Event.HeadersEntry
-	nil,                                // 62: tideline.v1.Registration.MetaEntry
-	nil,                                // 63: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                // 64: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),          // 65: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),     // 66: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),           // 67: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),           // 68: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),            // 69: tideline.v1.BackupPart.Page
-	(*BackupPart_End)(nil),             // 70: tideline.v1.BackupPart.End
-	(*AcknowledgeRequest_Failure)(nil), // 71: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),           // 72: tideline.v1.LockQueue.Holder
+	(*Subset)(nil),                     // 17: tideline.v1.Subset
+	(*Event)(nil),                      // 18: tideline.v1.Event
+	(*Registration)(nil),               // 19: tideline.v1.Registration
+	(*RegisterRequest)(nil),            // 20: tideline.v1.RegisterRequest
+	(*RegisterResponse)(nil),           // 21: tideline.v1.RegisterResponse
+	(*LeaseRequest)(nil),               // 22: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),              // 23: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),           // 24: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),              // 25: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),            // 26: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),           // 27: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),          // 28: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),          // 29: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),         // 30: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),              // 31: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),             // 32: tideline.v1.StatusResponse
+	(*ShardSummary)(nil),               // 33: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),               // 34: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                // 35: tideline.v1.NodeSummary
+	(*BackupRequest)(nil),              // 36: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                 // 37: tideline.v1.BackupPart
+	(*Group)(nil),                      // 38: tideline.v1.Group
+	(*GroupChanged)(nil),               // 39: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),             // 40: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                      // 41: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),         // 42: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),        // 43: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),              // 44: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),             // 45: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                // 46: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                   // 47: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                // 48: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),              // 49: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),             // 50: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                // 51: tideline.v1.LockRequest
+	(*LockResponse)(nil),               // 52: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),             // 53: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                  // 54: tideline.v1.LockQueue
+	(*PutRequest)(nil),                 // 55: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),              // 56: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                 // 57: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),          // 58: tideline.v1.ListValuesRequest
+	(*Value)(nil),                      // 59: tideline.v1.Value
+	(*Values)(nil),                     // 60: tideline.v1.Values
+	nil,                                // 61: tideline.v1.AppendRequest.HeadersEntry
+	nil,                                // 62: tideline.v1.Event.HeadersEntry
+	nil,                                // 63: tideline.v1.Registration.MetaEntry
+	nil,                                // 64: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                // 65: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),          // 66: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),     // 67: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),           // 68: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),           // 69: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),            // 70: tideline.v1.BackupPart.Page
+	(*BackupPart_End)(nil),             // 71: tideline.v1.BackupPart.End
+	(*AcknowledgeRequest_Failure)(nil), // 72: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),           // 73: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	2,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	60, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
-	18, // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
+	61, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	19, // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	2,  // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	4,  // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
 	1,  // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
 	12, // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
 	9,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
-	17, // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
-	0,  // 9: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
-	18, // 10: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
-	18, // 11: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	61, // 12: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	58, // 13: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	62, // 14: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	18, // 15: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	9,  // 16: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	21, // 17: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	18, // 18: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	63, // 19: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	18, // 20: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	2,  // 21: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	34, // 22: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	32, // 23: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	33, // 24: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	64, // 25: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	65, // 26: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	66, // 27: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	69, // 28: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	70, // 29: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	4,  // 30: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	67, // 31: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	17, // 32: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	71, // 33: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	45, // 34: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	46, // 35: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	47, // 36: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	72, // 37: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	2,  // 38: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	2,  // 39: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	58, // 40: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	68, // 41: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	17, // 42: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	1,  // 43: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	10, // 44: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	13, // 45: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	14, // 46: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	16, // 47: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	19, // 48: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	21, // 49: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	23, // 50: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	23, // 51: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	24, // 52: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	21, // 53: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	25, // 54: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	27, // 55: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	28, // 56: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	4,  // 57: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	4,  // 58: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	5,  // 59: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	7,  // 60: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	30, // 61: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	35, // 62: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	39, // 63: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	41, // 64: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	43, // 65: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	37, // 66: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	37, // 67: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	37, // 68: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	37, // 69: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	48, // 70: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	48, // 71: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	48, // 72: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	50, // 73: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	50, // 74: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	52, // 75: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	52, // 76: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	54, // 77: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	55, // 78: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	56, // 79: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	57, // 80: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	9,  // 81: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	11, // 82: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	15, // 83: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	15, // 84: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	17, // 85: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	20, // 86: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	22, // 87: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	11, // 88: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	11, // 89: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	9,  // 90: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	9,  // 91: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	26, // 92: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	9,  // 93: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	29, // 94: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	9,  // 95: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	9,  // 96: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	6,  // 97: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	8,  // 98: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	31, // 99: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	36, // 100: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	40, // 101: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	42, // 102: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	44, // 103: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	38, // 104: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	38, // 105: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	38, // 106: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	38, // 107: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	49, // 108: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	49, // 109: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	49, // 110: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	51, // 111: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	9,  // 112: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	53, // 113: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	53, // 114: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	9,  // 115: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	9,  // 116: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	58, // 117: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	59, // 118: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	81, // [81:119] is the sub-list for method output_type
-	43, // [43:81] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	18, // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
+	17, // 9: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
+	0,  // 10: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
+	19, // 11: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
+	19, // 12: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
+	62, // 13: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	59, // 14: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	63, // 15: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	19, // 16: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	9,  // 17: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	22, // 18: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	19, // 19: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	64, // 20: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	17, // 21: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
+	19, // 22: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	2,  // 23: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	35, // 24: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	33, // 25: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	34, // 26: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	65, // 27: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	66, // 28: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	67, // 29: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	70, // 30: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	71, // 31: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	4,  // 32: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	68, // 33: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	18, // 34: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	72, // 35: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	46, // 36: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	47, // 37: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	48, // 38: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	73, // 39: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	2,  // 40: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	2,  // 41: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	59, // 42: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	69, // 43: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	18, // 44: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	1,  // 45: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	10, // 46: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	13, // 47: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	14, // 48: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	16, // 49: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	20, // 50: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	22, // 51: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	24, // 52: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	24, // 53: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	25, // 54: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	22, // 55: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	26, // 56: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	26, // 57: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	28, // 58: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	29, // 59: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	4,  // 60: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	4,  // 61: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	5,  // 62: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	7,  // 63: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	31, // 64: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	36, // 65: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	40, // 66: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	42, // 67: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	44, // 68: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	38, // 69: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	38, // 70: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	38, // 71: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	38, // 72: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	49, // 73: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	49, // 74: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	49, // 75: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	51, // 76: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	51, // 77: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	53, // 78: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	53, // 79: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	55, // 80: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	56, // 81: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	57, // 82: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	58, // 83: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	9,  // 84: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	11, // 85: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	15, // 86: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	15, // 87: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18, // 88: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	21, // 89: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	23, // 90: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	11, // 91: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	11, // 92: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	9,  // 93: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	9,  // 94: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	27, // 95: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	27, // 96: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	9,  // 97: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	30, // 98: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	9,  // 99: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	9,  // 100: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	6,  // 101: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	8,  // 102: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	32, // 103: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	37, // 104: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	41, // 105: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	43, // 106: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	45, // 107: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	39, // 108: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	39, // 109: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	39, // 110: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	39, // 111: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	50, // 112: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	50, // 113: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	50, // 114: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	52, // 115: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	9,  // 116: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	54, // 117: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	54, // 118: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	9,  // 119: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	9,  // 120: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	59, // 121: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	60, // 122: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	84, // [84:123] is the sub-list for method output_type
+	45, // [45:84] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -6162,15 +6296,15 @@ func file_api_tideline_proto_init() {
 		(*WatchRequest_Streams)(nil),
 		(*WatchRequest_Values)(nil),
 	}
-	file_api_tideline_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[24].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[25].OneofWrappers = []any{
 		(*DiscoverRequest_Service)(nil),
 		(*DiscoverRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[35].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[36].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
@@ -6178,27 +6312,27 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_Fence)(nil),
 		(*BackupPart_State_)(nil),
 	}
-	file_api_tideline_proto_msgTypes[36].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[38].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[42].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[37].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[39].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[43].OneofWrappers = []any{
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[47].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[48].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[54].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[54].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[57].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[65].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[55].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[58].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[66].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   72,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

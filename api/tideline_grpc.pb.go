@@ -144,6 +144,7 @@ const (
 	Tideline_Update_FullMethodName         = "/tideline.v1.Tideline/Update"
 	Tideline_Deregister_FullMethodName     = "/tideline.v1.Tideline/Deregister"
 	Tideline_Discover_FullMethodName       = "/tideline.v1.Tideline/Discover"
+	Tideline_DiscoverPages_FullMethodName  = "/tideline.v1.Tideline/DiscoverPages"
 	Tideline_SaveCursor_FullMethodName     = "/tideline.v1.Tideline/SaveCursor"
 	Tideline_LoadCursor_FullMethodName     = "/tideline.v1.Tideline/LoadCursor"
 	Tideline_RaiseFence_FullMethodName     = "/tideline.v1.Tideline/RaiseFence"
@@ -205,6 +206,9 @@ type TidelineClient interface {
 	Deregister(ctx context.Context, in *LeaseRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Discover lists live instances. It leaves out the unheard: see DiscoverRequest.
 	Discover(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (*DiscoverResponse, error)
+	// DiscoverPages is Discover in messages of about 1 MiB, since a stock gRPC client takes none over 4 MiB.
+	// Their instances together are one answer, of one state. Only the last has the other fields.
+	DiscoverPages(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DiscoverResponse], error)
 	// SaveCursor keeps a cursor in the cluster, for a consumer's own restarts.
 	SaveCursor(ctx context.Context, in *SaveCursorRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// LoadCursor returns what was last saved under a name.
@@ -409,6 +413,25 @@ func (c *tidelineClient) Discover(ctx context.Context, in *DiscoverRequest, opts
 	return out, nil
 }
 
+func (c *tidelineClient) DiscoverPages(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DiscoverResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[3], Tideline_DiscoverPages_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[DiscoverRequest, DiscoverResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tideline_DiscoverPagesClient = grpc.ServerStreamingClient[DiscoverResponse]
+
 func (c *tidelineClient) SaveCursor(ctx context.Context, in *SaveCursorRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
@@ -481,7 +504,7 @@ func (c *tidelineClient) Status(ctx context.Context, in *StatusRequest, opts ...
 
 func (c *tidelineClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[3], Tideline_Backup_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[4], Tideline_Backup_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -500,7 +523,7 @@ type Tideline_BackupClient = grpc.ServerStreamingClient[BackupPart]
 
 func (c *tidelineClient) Consume(ctx context.Context, in *ConsumeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Batch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[4], Tideline_Consume_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[5], Tideline_Consume_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -639,7 +662,7 @@ func (c *tidelineClient) GetLock(ctx context.Context, in *GetLockRequest, opts .
 
 func (c *tidelineClient) WatchLock(ctx context.Context, in *GetLockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LockQueue], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[5], Tideline_WatchLock_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tideline_ServiceDesc.Streams[6], Tideline_WatchLock_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -729,6 +752,9 @@ type TidelineServer interface {
 	Deregister(context.Context, *LeaseRequest) (*WriteResponse, error)
 	// Discover lists live instances. It leaves out the unheard: see DiscoverRequest.
 	Discover(context.Context, *DiscoverRequest) (*DiscoverResponse, error)
+	// DiscoverPages is Discover in messages of about 1 MiB, since a stock gRPC client takes none over 4 MiB.
+	// Their instances together are one answer, of one state. Only the last has the other fields.
+	DiscoverPages(*DiscoverRequest, grpc.ServerStreamingServer[DiscoverResponse]) error
 	// SaveCursor keeps a cursor in the cluster, for a consumer's own restarts.
 	SaveCursor(context.Context, *SaveCursorRequest) (*WriteResponse, error)
 	// LoadCursor returns what was last saved under a name.
@@ -833,6 +859,9 @@ func (UnimplementedTidelineServer) Deregister(context.Context, *LeaseRequest) (*
 }
 func (UnimplementedTidelineServer) Discover(context.Context, *DiscoverRequest) (*DiscoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Discover not implemented")
+}
+func (UnimplementedTidelineServer) DiscoverPages(*DiscoverRequest, grpc.ServerStreamingServer[DiscoverResponse]) error {
+	return status.Error(codes.Unimplemented, "method DiscoverPages not implemented")
 }
 func (UnimplementedTidelineServer) SaveCursor(context.Context, *SaveCursorRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SaveCursor not implemented")
@@ -1119,6 +1148,17 @@ func _Tideline_Discover_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Tideline_DiscoverPages_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(DiscoverRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(TidelineServer).DiscoverPages(m, &grpc.GenericServerStream[DiscoverRequest, DiscoverResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tideline_DiscoverPagesServer = grpc.ServerStreamingServer[DiscoverResponse]
 
 func _Tideline_SaveCursor_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SaveCursorRequest)
@@ -1720,6 +1760,11 @@ var Tideline_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Tideline_RenewPipeline_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "DiscoverPages",
+			Handler:       _Tideline_DiscoverPages_Handler,
+			ServerStreams: true,
 		},
 		{
 			StreamName:    "Backup",

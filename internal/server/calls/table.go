@@ -28,9 +28,8 @@ var All = []*Call{
 	pipeline("RenewPipeline", renewsMany),
 	unary("Update", "POST /v1/update", service.Update, writes(serviceOf[*api.UpdateRequest])),
 	unary("Deregister", "POST /v1/deregister", service.Deregister, writes((*api.LeaseRequest).GetService)),
-	unary("Discover", "GET /v1/discover", service.Discover, reads(func(r *api.DiscoverRequest) string {
-		return r.GetService() + r.GetPrefix()
-	})).large(),
+	unary("Discover", "GET /v1/discover", service.Discover, reads(discovered)).large(),
+	streaming("DiscoverPages", "GET /v1/discover-pages", service.DiscoverPages, reads(discovered)),
 
 	unary("SaveCursor", "POST /v1/save-cursor", service.SaveCursor, writes((*api.SaveCursorRequest).GetName)),
 	unary("LoadCursor", "GET /v1/load-cursor", service.LoadCursor, reads((*api.LoadCursorRequest).GetName)),
@@ -72,6 +71,8 @@ var renewsMany = each((*api.RenewManyRequest).GetLeases, writes((*api.LeaseReque
 func serviceOf[R interface{ GetRegistration() *api.Registration }](r R) string {
 	return r.GetRegistration().GetService()
 }
+
+func discovered(r *api.DiscoverRequest) string { return r.GetService() + r.GetPrefix() }
 
 func guardedBy(r *api.FenceRequest) string { return r.GetStream() + r.GetCursorName() }
 

@@ -123,6 +123,11 @@ func (g *Gateway) watch(ctx context.Context, t *tenant, r *api.WatchRequest, cal
 		if !e.AsOf.IsZero() {
 			event.AsOfMs = asOfMillis(e.AsOf, called)
 		}
+		if r.Pages {
+			if err := sendPages(event, e.AsOf, send); err != nil {
+				return err
+			}
+		}
 		if err := send(event); err != nil {
 			return err
 		}

@@ -84,7 +84,7 @@ func (s *eventStream) send(ctx context.Context, answer any) error {
 		return status.FromContextError(ctx.Err()).Err()
 	}
 	id := ""
-	if placed, ok := answer.(interface{ GetCursor() string }); ok {
+	if placed, ok := answer.(interface{ GetCursor() string }); ok && placed.GetCursor() != "" {
 		id = "id: " + placed.GetCursor() + "\n"
 	}
 	if _, err := fmt.Fprintf(s.w, "%sdata: %s\n\n", id, data); err != nil {
