@@ -2,6 +2,8 @@
 // a Queue that keeps its memory, a Slab that makes many values at once, and a Pool.
 package reuse
 
+import "math/bits"
+
 const (
 	// leastSlots is the size of a Queue's first buffer.
 	leastSlots = 4
@@ -94,6 +96,15 @@ func (q *Queue[T]) Reset() {
 	if q.KeepOldest(0); len(q.slots) > sparse {
 		*q = Queue[T]{}
 	}
+}
+
+// Clone returns a queue with the same items, in memory of its own.
+func (q *Queue[T]) Clone() (c Queue[T]) {
+	if q.length > 0 {
+		c = *q
+		c.resize(1 << bits.Len(uint(q.length-1)))
+	}
+	return c
 }
 
 func (q *Queue[T]) resize(size int) {

@@ -45,6 +45,16 @@ func newProducers(forgotten record.Offset, seed uint64) producers {
 	return producers{byID: producerTable{seed: seed}, forgotten: forgotten}
 }
 
+// clone returns a copy that shares no memory with t.
+func (t *producers) clone() *producers {
+	c := *t
+	c.byID.slots, c.unused, c.pipelines = slices.Clone(t.byID.slots), slices.Clone(t.unused), slices.Clone(t.pipelines)
+	for i := range c.pipelines {
+		c.pipelines[i] = c.pipelines[i].Clone()
+	}
+	return &c
+}
+
 func pastWriteOf(e record.Entry, sequence uint64) pastWrite {
 	w := pastWrite{sequence: sequence, epoch: e.Epoch, offset: e.Offset}
 	if e.Record.Kind() == record.Refused {

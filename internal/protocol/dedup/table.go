@@ -79,9 +79,14 @@ type Saved struct {
 	KeyExpiry keyExpiry   `cbor:"72,keyasint"`
 }
 
-// Save captures the table. Any goroutine may encode the result.
-func (t *Table) Save() Saved {
-	return Saved{Producers: t.producers.encode(), Keys: t.keys.save(), KeyExpiry: t.expiry}
+// Capture copies the table, which is quick. save sorts and encodes the copy, and may be called outside a turn.
+func (t *Table) Capture() (save func() Saved) {
+	producers := t.producers.clone()
+	saved := Saved{Producers: nil, Keys: t.keys.save(), KeyExpiry: t.expiry}
+	return func() Saved {
+		saved.Producers = producers.encode()
+		return saved
+	}
 }
 
 // RoughBytes returns about how long the encoding of s is.

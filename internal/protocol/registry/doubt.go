@@ -115,6 +115,12 @@ func (d *doubt) judge(now time.Duration, reason api.HoldReason) verdict {
 	return v
 }
 
+// leavesAlone reports whether apply would change nothing in a timer that nobody doubts. That is so for
+// nearly every lease in every sweep, and is several times quicker to find out.
+func (v *verdict) leavesAlone(t *timer) bool {
+	return v.reason == "" && v.lapseReason == "" && !v.grace && !v.lapseGrace && t.lapse.stopped == 0 && t.expiry.stopped == 0
+}
+
 // apply moves a timer's deadlines by what the verdict allows it, given the reason to doubt
 // that lease in particular, if there is one. It reports which of them are running.
 func (v verdict) apply(t *timer, own api.HoldReason) (lapsing, expiring bool) {

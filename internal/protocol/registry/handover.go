@@ -26,8 +26,8 @@ func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers 
 	timers := peer.Timers{DelayedBy: string(l.delayedBy), Leases: make([]peer.Timer, 0, len(l.leases))}
 	for i := range l.leases {
 		t := &l.leases[i]
-		t.advance(untilNow, "")
-		t.advance(ending, "")
+		t.advance(&untilNow, "")
+		t.advance(&ending, "")
 		timers.Leases = append(timers.Leases, peer.Timer{
 			Incarnation: t.Incarnation, Lapse: t.lapse.handOver(now), Expiry: t.expiry.handOver(now), Among: t.among,
 			Silence: peer.Silence{

@@ -41,6 +41,9 @@ type Leases struct {
 
 type lease struct {
 	*Registration
+	// Unheard and statesLinger are copies of the registration's, which follow keeps up. Every sweep
+	// reads them, and would otherwise wait for memory once for each lease.
+	Unheard, statesLinger bool
 	timer
 	// renewer is the tenant of the token that last renewed it, which needn't be its client's.
 	// That is only assumed until renewedHere, since no writer passes it on.
@@ -54,7 +57,14 @@ type lease struct {
 
 func newLease(reg *Registration, t timer, b silence.Basis) lease {
 	t.silence.Basis, t.silence.Client = b, reg.client()
-	return lease{Registration: reg, timer: t, renewer: reg.tenant}
+	l := lease{timer: t, renewer: reg.tenant}
+	l.follow(reg)
+	return l
+}
+
+// follow takes the latest form of the lease's registration.
+func (t *lease) follow(reg *Registration) {
+	t.Registration, t.Unheard, t.statesLinger = reg, reg.Unheard, reg.statesLinger
 }
 
 func (r *Registration) client() silence.Client {
@@ -63,8 +73,10 @@ func (r *Registration) client() silence.Client {
 
 // advance moves the lease's deadlines as verdict.apply does. Until a lease that states
 // a linger is marked, its expiry stays that long behind its lapse.
-func (t *lease) advance(v verdict, own api.HoldReason) (lapsing, expiring bool) {
-	lapsing, expiring = v.apply(&t.timer, own)
+func (t *lease) advance(v *verdict, own api.HoldReason) (lapsing, expiring bool) {
+	if lapsing, expiring = true, true; own != "" || !v.leavesAlone(&t.timer) {
+		lapsing, expiring = v.apply(&t.timer, own)
+	}
 	if t.statesLinger && !t.Unheard {
 		t.expiry.deadline = max(t.expiry.deadline, t.lapse.deadline+lingerTerm(t.linger))
 	}
@@ -121,7 +133,7 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 	}
 	if e.Record.Kind() == record.Updated {
 		if i, ok := l.index[reg.Incarnation]; ok {
-			l.leases[i].Registration = reg
+			l.leases[i].follow(reg)
 			l.warning.note(&l.leases[i]) // A revival that was slow to be committed may be late already.
 		}
 		return
@@ -192,7 +204,7 @@ func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, of
 	for i := range l.leases {
 		t := &l.leases[i]
 		own := e.reasonToHold(t, now)
-		lapsing, expiring := t.advance(v, own)
+		lapsing, expiring := t.advance(&v, own)
 		l.warning.note(t)
 		l.noteHold(t, own, now)
 		switch {

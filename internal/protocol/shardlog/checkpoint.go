@@ -56,13 +56,12 @@ type Section struct {
 func (s *Shard) checkpoint(done func(data []byte)) {
 	c := checkpoint{
 		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked, ForkedIn: s.state.forkedIn,
-		Index: s.History.Index(), Saved: s.dedup.Save(),
-		LatestTime: s.state.latestTime,
+		Index: s.History.Index(), LatestTime: s.state.latestTime,
 	}
-	encodeApp := s.app.Checkpoint()
+	saveDedup, encodeApp := s.dedup.Capture(), s.app.Checkpoint()
 	var data []byte
 	s.log.Background(func() {
-		c.Sections = encodeApp()
+		c.Saved, c.Sections = saveDedup(), encodeApp()
 		data = c.encode()
 	}, func() { done(data) })
 }

@@ -198,8 +198,12 @@ type suspect struct {
 // listClients begins each tenant's census, and returns the suspects.
 func (cs *Crowds) listClients(shards []Shard, now time.Duration) map[Client]suspect {
 	suspects := map[Client]suspect{}
+	var n *tenant
+	var id access.Tenant
 	eachLease(shards, func(t *Lease, hearing bool) {
-		n := cs.tenant(t.Client.Tenant, now)
+		if n == nil || id != t.Client.Tenant {
+			id, n = t.Client.Tenant, cs.tenant(t.Client.Tenant, now)
+		}
 		n.leases++
 		if !hearing {
 			n.doubted++
@@ -219,7 +223,14 @@ func (cs *Crowds) listClients(shards []Shard, now time.Duration) map[Client]susp
 
 // countSilent completes the censuses. A client that has merely dropped one of its leases is not silent.
 func (cs *Crowds) countSilent(shards []Shard, suspects map[Client]suspect, now time.Duration) {
+	var maybe [1 << 12]bool // By the low bits of a client's id. It spares most leases a look into the map.
+	for c := range suspects {
+		maybe[c.ID%uint64(len(maybe))] = true
+	}
 	eachLease(shards, func(t *Lease, _ bool) {
+		if !maybe[t.Client.ID%uint64(len(maybe))] {
+			return
+		}
 		if c, ok := suspects[t.Client]; ok && t.Basis != Guessed && t.Heard > c.heard {
 			suspects[t.Client] = suspect{heard: t.Heard}
 		}
