@@ -88,7 +88,7 @@ const (
 	Code_INVALID   Code = 9
 	Code_DENIED    Code = 10
 	// A disk is nearly full, so events are refused. So are other writes, once they
-	// have used the allowance that they have on a full disk.
+	// have used the allowance that they have on a full disk. With Response.limit, a namespace is at that limit instead.
 	Code_FULL Code = 11
 	// Retention has removed the start of the scan: see horizon. For a write, it has
 	// removed the event that if_next names, and this is as final as CONFLICT.
@@ -366,7 +366,56 @@ func (x Tokens_Descendants) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tokens_Descendants.Descriptor instead.
 func (Tokens_Descendants) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{20, 0}
+}
+
+type Response_Limit int32
+
+const (
+	Response_NO_LIMIT Response_Limit = 0
+	Response_QUOTA    Response_Limit = 1
+	Response_RATE     Response_Limit = 2
+)
+
+// Enum value maps for Response_Limit.
+var (
+	Response_Limit_name = map[int32]string{
+		0: "NO_LIMIT",
+		1: "QUOTA",
+		2: "RATE",
+	}
+	Response_Limit_value = map[string]int32{
+		"NO_LIMIT": 0,
+		"QUOTA":    1,
+		"RATE":     2,
+	}
+)
+
+func (x Response_Limit) Enum() *Response_Limit {
+	p := new(Response_Limit)
+	*p = x
+	return p
+}
+
+func (x Response_Limit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Response_Limit) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_session_proto_enumTypes[4].Descriptor()
+}
+
+func (Response_Limit) Type() protoreflect.EnumType {
+	return &file_api_session_proto_enumTypes[4]
+}
+
+func (x Response_Limit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Response_Limit.Descriptor instead.
+func (Response_Limit) EnumDescriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Entry_Kind int32
@@ -419,11 +468,11 @@ func (x Entry_Kind) String() string {
 }
 
 func (Entry_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_session_proto_enumTypes[4].Descriptor()
+	return file_api_session_proto_enumTypes[5].Descriptor()
 }
 
 func (Entry_Kind) Type() protoreflect.EnumType {
-	return &file_api_session_proto_enumTypes[4]
+	return &file_api_session_proto_enumTypes[5]
 }
 
 func (x Entry_Kind) Number() protoreflect.EnumNumber {
@@ -432,7 +481,7 @@ func (x Entry_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Entry_Kind.Descriptor instead.
 func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // A Request sets exactly one of the fields from hello on.
@@ -2029,8 +2078,11 @@ type Admin struct {
 	// answer is RETRY until the node's map has that, and CONFLICT while a member doesn't answer or doesn't know it.
 	// OK has a status with only cluster_version.
 	FinishUpgrade uint32 `protobuf:"varint,180,opt,name=finish_upgrade,json=finishUpgrade,proto3" json:"finish_upgrade,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Answered with a status that has only namespaces: those whose prefix starts with this. It takes only the right to read that.
+	ListNamespaces *string          `protobuf:"bytes,130,opt,name=list_namespaces,json=listNamespaces,proto3,oneof" json:"list_namespaces,omitempty"`
+	SetNamespace   *NamespaceChange `protobuf:"bytes,131,opt,name=set_namespace,json=setNamespace,proto3" json:"set_namespace,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Admin) Reset() {
@@ -2168,6 +2220,154 @@ func (x *Admin) GetFinishUpgrade() uint32 {
 	return 0
 }
 
+func (x *Admin) GetListNamespaces() string {
+	if x != nil && x.ListNamespaces != nil {
+		return *x.ListNamespaces
+	}
+	return ""
+}
+
+func (x *Admin) GetSetNamespace() *NamespaceChange {
+	if x != nil {
+		return x.SetNamespace
+	}
+	return nil
+}
+
+// A NamespaceChange is answered RETRY until the node's map has it, with the revision of the node's table.
+// It is CONFLICT if it needs confirm.
+type NamespaceChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and the same in every attempt.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// From the last answer. The change is made only to that table, so a late attempt can't undo a later change.
+	Revision      *uint64              `protobuf:"varint,2,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	Request       *SetNamespaceRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespaceChange) Reset() {
+	*x = NamespaceChange{}
+	mi := &file_api_session_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceChange) ProtoMessage() {}
+
+func (x *NamespaceChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceChange.ProtoReflect.Descriptor instead.
+func (*NamespaceChange) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *NamespaceChange) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NamespaceChange) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
+func (x *NamespaceChange) GetRequest() *SetNamespaceRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+// A NamespaceTable is the namespaces as one node knows them. Their use and totals are of that node alone, as a writer.
+type NamespaceTable struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Revision   uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Namespaces []*Namespace           `protobuf:"bytes,2,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
+	// The shards that the node writes, and how many the cluster has.
+	WrittenShards []uint32 `protobuf:"varint,3,rep,packed,name=written_shards,json=writtenShards,proto3" json:"written_shards,omitempty"`
+	Shards        uint32   `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespaceTable) Reset() {
+	*x = NamespaceTable{}
+	mi := &file_api_session_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceTable) ProtoMessage() {}
+
+func (x *NamespaceTable) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceTable.ProtoReflect.Descriptor instead.
+func (*NamespaceTable) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *NamespaceTable) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *NamespaceTable) GetNamespaces() []*Namespace {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
+}
+
+func (x *NamespaceTable) GetWrittenShards() []uint32 {
+	if x != nil {
+		return x.WrittenShards
+	}
+	return nil
+}
+
+func (x *NamespaceTable) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
 // An Order is an operator's word to begin a cluster or a history. It names the boot of each node
 // that takes part, so a copy that arrives late, after any of them has restarted, does nothing.
 type Order struct {
@@ -2186,7 +2386,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2398,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2411,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17}
+	return file_api_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2262,7 +2462,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2474,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2487,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18}
+	return file_api_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tokens) GetCreate() *Token {
@@ -2334,7 +2534,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2546,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2559,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19}
+	return file_api_session_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TokenList) GetIssued() uint64 {
@@ -2411,7 +2611,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2623,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2636,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20}
+	return file_api_session_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Token) GetSerial() uint64 {
@@ -2563,6 +2763,8 @@ type Response struct {
 	RationedBy string `protobuf:"bytes,40,opt,name=rationed_by,json=rationedBy,proto3" json:"rationed_by,omitempty"`
 	// With the answer to a Want, from a node that rations: credit for appends of this cost.
 	Granted *uint32 `protobuf:"varint,41,opt,name=granted,proto3,oneof" json:"granted,omitempty"`
+	// With FULL: the limit of its namespace that refused an append.
+	Limit Response_Limit `protobuf:"varint,130,opt,name=limit,proto3,enum=tideline.v1.Response_Limit" json:"limit,omitempty"`
 	// The history that this answer's offsets are of. A cluster's first is 0.
 	History       uint64 `protobuf:"fixed64,200,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2571,7 +2773,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2785,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2798,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21}
+	return file_api_session_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Response) GetId() uint64 {
@@ -2865,6 +3067,13 @@ func (x *Response) GetGranted() uint32 {
 	return 0
 }
 
+func (x *Response) GetLimit() Response_Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return Response_NO_LIMIT
+}
+
 func (x *Response) GetHistory() uint64 {
 	if x != nil {
 		return x.History
@@ -2893,7 +3102,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3114,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3127,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22}
+	return file_api_session_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Entry) GetKind() Entry_Kind {
@@ -3005,7 +3214,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3226,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3239,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{23}
+	return file_api_session_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Instance) GetService() string {
@@ -3140,7 +3349,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3361,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3374,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{24}
+	return file_api_session_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Instances) GetInstances() []*Instance {
@@ -3197,7 +3406,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3418,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3431,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{25}
+	return file_api_session_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Routes) GetCluster() uint64 {
@@ -3292,7 +3501,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3513,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3526,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{26}
+	return file_api_session_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *History) GetId() uint64 {
@@ -3351,7 +3560,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3572,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3585,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{27}
+	return file_api_session_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -3483,8 +3692,9 @@ type NodeStatus struct {
 	// As in NodeSummary.
 	OldestCheckMs uint64 `protobuf:"varint,161,opt,name=oldest_check_ms,json=oldestCheckMs,proto3" json:"oldest_check_ms,omitempty"`
 	ScrubPeriodMs uint64 `protobuf:"varint,162,opt,name=scrub_period_ms,json=scrubPeriodMs,proto3" json:"scrub_period_ms,omitempty"`
-	// Whether the log is at --max-bytes, and events are refused so that no tenant's history is shortened.
-	RefusingAtLimit bool `protobuf:"varint,163,opt,name=refusing_at_limit,json=refusingAtLimit,proto3" json:"refusing_at_limit,omitempty"`
+	// Whether the log is at --max-bytes, and events are refused since it may drop none early.
+	RefusingAtLimit bool            `protobuf:"varint,163,opt,name=refusing_at_limit,json=refusingAtLimit,proto3" json:"refusing_at_limit,omitempty"`
+	Namespaces      *NamespaceTable `protobuf:"bytes,164,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
 	// As in StatusResponse and NodeSummary.
 	ClusterVersion       uint32 `protobuf:"varint,180,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	NewestClusterVersion uint32 `protobuf:"varint,181,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
@@ -3494,7 +3704,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3716,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3729,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{28}
+	return file_api_session_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -3802,6 +4012,13 @@ func (x *NodeStatus) GetRefusingAtLimit() bool {
 	return false
 }
 
+func (x *NodeStatus) GetNamespaces() *NamespaceTable {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
@@ -3838,7 +4055,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +4067,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +4080,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{29}
+	return file_api_session_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -3968,7 +4185,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4197,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4210,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{30}
+	return file_api_session_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -4073,7 +4290,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4085,7 +4302,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4098,7 +4315,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{31}
+	return file_api_session_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -4146,7 +4363,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4375,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,7 +4388,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{32}
+	return file_api_session_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -4221,7 +4438,7 @@ type Subscribe_Part struct {
 
 func (x *Subscribe_Part) Reset() {
 	*x = Subscribe_Part{}
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4450,7 @@ func (x *Subscribe_Part) String() string {
 func (*Subscribe_Part) ProtoMessage() {}
 
 func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4505,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4300,7 +4517,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4313,7 +4530,7 @@ func (x *Order_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order_Party.ProtoReflect.Descriptor instead.
 func (*Order_Party) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Order_Party) GetAddress() string {
@@ -4334,7 +4551,7 @@ var File_api_session_proto protoreflect.FileDescriptor
 
 const file_api_session_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/session.proto\x12\vtideline.v1\x1a\x10api/groups.proto\"\xc0\x06\n" +
+	"\x11api/session.proto\x12\vtideline.v1\x1a\x10api/groups.proto\x1a\x12api/tideline.proto\"\xc0\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -4511,7 +4728,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\x9a\x04\n" +
+	"\b_history\"\xa1\x05\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -4529,8 +4746,23 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05found\x18\xc8\x01 \x01(\v2\x12.tideline.v1.OrderR\x05found\x12-\n" +
 	"\arecover\x18\xc9\x01 \x01(\v2\x12.tideline.v1.OrderR\arecover\x120\n" +
 	"\x11raise_floor_above\x18\xca\x01 \x01(\x04H\x00R\x0fraiseFloorAbove\x88\x01\x01\x12&\n" +
-	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgradeB\x14\n" +
-	"\x12_raise_floor_above\"\xa8\x01\n" +
+	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgrade\x12-\n" +
+	"\x0flist_namespaces\x18\x82\x01 \x01(\tH\x01R\x0elistNamespaces\x88\x01\x01\x12B\n" +
+	"\rset_namespace\x18\x83\x01 \x01(\v2\x1c.tideline.v1.NamespaceChangeR\fsetNamespaceB\x14\n" +
+	"\x12_raise_floor_aboveB\x12\n" +
+	"\x10_list_namespaces\"\x8b\x01\n" +
+	"\x0fNamespaceChange\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
+	"\brevision\x18\x02 \x01(\x04H\x00R\brevision\x88\x01\x01\x12:\n" +
+	"\arequest\x18\x03 \x01(\v2 .tideline.v1.SetNamespaceRequestR\arequestB\v\n" +
+	"\t_revision\"\xa3\x01\n" +
+	"\x0eNamespaceTable\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x126\n" +
+	"\n" +
+	"namespaces\x18\x02 \x03(\v2\x16.tideline.v1.NamespaceR\n" +
+	"namespaces\x12%\n" +
+	"\x0ewritten_shards\x18\x03 \x03(\rR\rwrittenShards\x12\x16\n" +
+	"\x06shards\x18\x04 \x01(\rR\x06shards\"\xa8\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.tideline.v1.Order.PartyR\x05nodes\x12\x12\n" +
@@ -4564,8 +4796,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05admin\x18\x06 \x03(\tR\x05admin\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xdb\n" +
-	"\n" +
+	"\x06_maker\"\xbb\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -4609,11 +4840,16 @@ const file_api_session_proto_rawDesc = "" +
 	"\rloss_accepted\x18_ \x01(\bR\flossAccepted\x12\x1f\n" +
 	"\vrationed_by\x18( \x01(\tR\n" +
 	"rationedBy\x12\x1d\n" +
-	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x12\x19\n" +
+	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x122\n" +
+	"\x05limit\x18\x82\x01 \x01(\x0e2\x1b.tideline.v1.Response.LimitR\x05limit\x12\x19\n" +
 	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"*\n" +
+	"\x05Limit\x12\f\n" +
+	"\bNO_LIMIT\x10\x00\x12\t\n" +
+	"\x05QUOTA\x10\x01\x12\b\n" +
+	"\x04RATE\x10\x02B\n" +
 	"\n" +
 	"\b_grantedJ\x04\b\\\x10]\"\xd3\x02\n" +
 	"\x05Entry\x12+\n" +
@@ -4676,7 +4912,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\xa3\f\n" +
+	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\xe1\f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -4727,7 +4963,10 @@ const file_api_session_proto_rawDesc = "" +
 	"incomplete\x12'\n" +
 	"\x0foldest_check_ms\x18\xa1\x01 \x01(\x04R\roldestCheckMs\x12'\n" +
 	"\x0fscrub_period_ms\x18\xa2\x01 \x01(\x04R\rscrubPeriodMs\x12+\n" +
-	"\x11refusing_at_limit\x18\xa3\x01 \x01(\bR\x0frefusingAtLimit\x12(\n" +
+	"\x11refusing_at_limit\x18\xa3\x01 \x01(\bR\x0frefusingAtLimit\x12<\n" +
+	"\n" +
+	"namespaces\x18\xa4\x01 \x01(\v2\x1b.tideline.v1.NamespaceTableR\n" +
+	"namespaces\x12(\n" +
 	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\x125\n" +
 	"\x16newest_cluster_version\x18\xb5\x01 \x01(\rR\x14newestClusterVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
@@ -4816,117 +5055,127 @@ func file_api_session_proto_rawDescGZIP() []byte {
 	return file_api_session_proto_rawDescData
 }
 
-var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_session_proto_goTypes = []any{
-	(Code)(0),               // 0: tideline.v1.Code
-	(Restart)(0),            // 1: tideline.v1.Restart
-	(Filter_Kind)(0),        // 2: tideline.v1.Filter.Kind
-	(Tokens_Descendants)(0), // 3: tideline.v1.Tokens.Descendants
-	(Entry_Kind)(0),         // 4: tideline.v1.Entry.Kind
-	(*Request)(nil),         // 5: tideline.v1.Request
-	(*Informants)(nil),      // 6: tideline.v1.Informants
-	(*Hello)(nil),           // 7: tideline.v1.Hello
-	(*Write)(nil),           // 8: tideline.v1.Write
-	(*Command)(nil),         // 9: tideline.v1.Command
-	(*Fence)(nil),           // 10: tideline.v1.Fence
-	(*FenceChange)(nil),     // 11: tideline.v1.FenceChange
-	(*KeptFence)(nil),       // 12: tideline.v1.KeptFence
-	(*Want)(nil),            // 13: tideline.v1.Want
-	(*Offer)(nil),           // 14: tideline.v1.Offer
-	(*Renew)(nil),           // 15: tideline.v1.Renew
-	(*Filter)(nil),          // 16: tideline.v1.Filter
-	(*Lookup)(nil),          // 17: tideline.v1.Lookup
-	(*Arc)(nil),             // 18: tideline.v1.Arc
-	(*Scan)(nil),            // 19: tideline.v1.Scan
-	(*Subscribe)(nil),       // 20: tideline.v1.Subscribe
-	(*Admin)(nil),           // 21: tideline.v1.Admin
-	(*Order)(nil),           // 22: tideline.v1.Order
-	(*Tokens)(nil),          // 23: tideline.v1.Tokens
-	(*TokenList)(nil),       // 24: tideline.v1.TokenList
-	(*Token)(nil),           // 25: tideline.v1.Token
-	(*Response)(nil),        // 26: tideline.v1.Response
-	(*Entry)(nil),           // 27: tideline.v1.Entry
-	(*Instance)(nil),        // 28: tideline.v1.Instance
-	(*Instances)(nil),       // 29: tideline.v1.Instances
-	(*Routes)(nil),          // 30: tideline.v1.Routes
-	(*History)(nil),         // 31: tideline.v1.History
-	(*Route)(nil),           // 32: tideline.v1.Route
-	(*NodeStatus)(nil),      // 33: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),    // 34: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),     // 35: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil),   // 36: tideline.v1.SegmentStatus
-	(*Loss)(nil),            // 37: tideline.v1.Loss
-	(*Subscribe_Part)(nil),  // 38: tideline.v1.Subscribe.Part
-	(*Order_Party)(nil),     // 39: tideline.v1.Order.Party
-	nil,                     // 40: tideline.v1.Response.CursorsEntry
-	nil,                     // 41: tideline.v1.Instance.MetaEntry
-	nil,                     // 42: tideline.v1.NodeStatus.CountersEntry
-	(*RunAck)(nil),          // 43: tideline.v1.RunAck
-	(*GroupRef)(nil),        // 44: tideline.v1.GroupRef
-	(*Run)(nil),             // 45: tideline.v1.Run
+	(Code)(0),                   // 0: tideline.v1.Code
+	(Restart)(0),                // 1: tideline.v1.Restart
+	(Filter_Kind)(0),            // 2: tideline.v1.Filter.Kind
+	(Tokens_Descendants)(0),     // 3: tideline.v1.Tokens.Descendants
+	(Response_Limit)(0),         // 4: tideline.v1.Response.Limit
+	(Entry_Kind)(0),             // 5: tideline.v1.Entry.Kind
+	(*Request)(nil),             // 6: tideline.v1.Request
+	(*Informants)(nil),          // 7: tideline.v1.Informants
+	(*Hello)(nil),               // 8: tideline.v1.Hello
+	(*Write)(nil),               // 9: tideline.v1.Write
+	(*Command)(nil),             // 10: tideline.v1.Command
+	(*Fence)(nil),               // 11: tideline.v1.Fence
+	(*FenceChange)(nil),         // 12: tideline.v1.FenceChange
+	(*KeptFence)(nil),           // 13: tideline.v1.KeptFence
+	(*Want)(nil),                // 14: tideline.v1.Want
+	(*Offer)(nil),               // 15: tideline.v1.Offer
+	(*Renew)(nil),               // 16: tideline.v1.Renew
+	(*Filter)(nil),              // 17: tideline.v1.Filter
+	(*Lookup)(nil),              // 18: tideline.v1.Lookup
+	(*Arc)(nil),                 // 19: tideline.v1.Arc
+	(*Scan)(nil),                // 20: tideline.v1.Scan
+	(*Subscribe)(nil),           // 21: tideline.v1.Subscribe
+	(*Admin)(nil),               // 22: tideline.v1.Admin
+	(*NamespaceChange)(nil),     // 23: tideline.v1.NamespaceChange
+	(*NamespaceTable)(nil),      // 24: tideline.v1.NamespaceTable
+	(*Order)(nil),               // 25: tideline.v1.Order
+	(*Tokens)(nil),              // 26: tideline.v1.Tokens
+	(*TokenList)(nil),           // 27: tideline.v1.TokenList
+	(*Token)(nil),               // 28: tideline.v1.Token
+	(*Response)(nil),            // 29: tideline.v1.Response
+	(*Entry)(nil),               // 30: tideline.v1.Entry
+	(*Instance)(nil),            // 31: tideline.v1.Instance
+	(*Instances)(nil),           // 32: tideline.v1.Instances
+	(*Routes)(nil),              // 33: tideline.v1.Routes
+	(*History)(nil),             // 34: tideline.v1.History
+	(*Route)(nil),               // 35: tideline.v1.Route
+	(*NodeStatus)(nil),          // 36: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),        // 37: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),         // 38: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil),       // 39: tideline.v1.SegmentStatus
+	(*Loss)(nil),                // 40: tideline.v1.Loss
+	(*Subscribe_Part)(nil),      // 41: tideline.v1.Subscribe.Part
+	(*Order_Party)(nil),         // 42: tideline.v1.Order.Party
+	nil,                         // 43: tideline.v1.Response.CursorsEntry
+	nil,                         // 44: tideline.v1.Instance.MetaEntry
+	nil,                         // 45: tideline.v1.NodeStatus.CountersEntry
+	(*RunAck)(nil),              // 46: tideline.v1.RunAck
+	(*GroupRef)(nil),            // 47: tideline.v1.GroupRef
+	(*SetNamespaceRequest)(nil), // 48: tideline.v1.SetNamespaceRequest
+	(*Namespace)(nil),           // 49: tideline.v1.Namespace
+	(*Run)(nil),                 // 50: tideline.v1.Run
 }
 var file_api_session_proto_depIdxs = []int32{
-	7,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
-	8,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
-	15, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
-	17, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
-	19, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
-	20, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	43, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
-	21, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	23, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
-	13, // 9: tideline.v1.Request.want:type_name -> tideline.v1.Want
-	14, // 10: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
-	6,  // 11: tideline.v1.Request.informants:type_name -> tideline.v1.Informants
-	28, // 12: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	28, // 13: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	28, // 14: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
-	10, // 15: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
-	11, // 16: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
-	9,  // 17: tideline.v1.Write.command:type_name -> tideline.v1.Command
-	10, // 18: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
+	8,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
+	9,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
+	16, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
+	18, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
+	20, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
+	21, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
+	46, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
+	22, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	26, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	14, // 9: tideline.v1.Request.want:type_name -> tideline.v1.Want
+	15, // 10: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
+	7,  // 11: tideline.v1.Request.informants:type_name -> tideline.v1.Informants
+	31, // 12: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	31, // 13: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	31, // 14: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	11, // 15: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
+	12, // 16: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
+	10, // 17: tideline.v1.Write.command:type_name -> tideline.v1.Command
+	11, // 18: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
 	2,  // 19: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
-	16, // 20: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
-	9,  // 21: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
-	18, // 22: tideline.v1.Lookup.subset:type_name -> tideline.v1.Arc
-	16, // 23: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
-	16, // 24: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	38, // 25: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
-	44, // 26: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
-	18, // 27: tideline.v1.Subscribe.subset:type_name -> tideline.v1.Arc
-	37, // 28: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	22, // 29: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	22, // 30: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	39, // 31: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	25, // 32: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	3,  // 33: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	25, // 34: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 35: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	27, // 36: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 37: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	40, // 38: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	12, // 39: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	0,  // 40: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	45, // 41: tideline.v1.Response.run:type_name -> tideline.v1.Run
-	30, // 42: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	33, // 43: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	24, // 44: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 45: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	41, // 46: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	28, // 47: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	32, // 48: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	31, // 49: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	34, // 50: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	35, // 51: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	37, // 52: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	42, // 53: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	36, // 54: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	17, // 20: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
+	10, // 21: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
+	19, // 22: tideline.v1.Lookup.subset:type_name -> tideline.v1.Arc
+	17, // 23: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
+	17, // 24: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
+	41, // 25: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
+	47, // 26: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
+	19, // 27: tideline.v1.Subscribe.subset:type_name -> tideline.v1.Arc
+	40, // 28: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	25, // 29: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	25, // 30: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	23, // 31: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
+	48, // 32: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
+	49, // 33: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
+	42, // 34: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	28, // 35: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	3,  // 36: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
+	28, // 37: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 38: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	30, // 39: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 40: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	43, // 41: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	13, // 42: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	0,  // 43: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
+	50, // 44: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	33, // 45: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	36, // 46: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	27, // 47: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 48: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
+	5,  // 49: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	44, // 50: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	31, // 51: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	35, // 52: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	34, // 53: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	37, // 54: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	38, // 55: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	40, // 56: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	45, // 57: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	24, // 58: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	39, // 59: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -4935,23 +5184,25 @@ func file_api_session_proto_init() {
 		return
 	}
 	file_api_groups_proto_init()
+	file_api_tideline_proto_init()
 	file_api_session_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[12].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[14].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[16].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[20].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   38,
+			NumEnums:      6,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -134,6 +134,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// WhenFull says what happens to a namespace that has reached its quota.
+type WhenFull int32
+
+const (
+	// As REFUSE. In a SetNamespaceRequest, it changes nothing.
+	WhenFull_WHEN_FULL_UNSET WhenFull = 0
+	// Its appends fail with RESOURCE_EXHAUSTED.
+	WhenFull_REFUSE WhenFull = 1
+	// Its oldest events are dropped before their time.
+	WhenFull_TRIM WhenFull = 2
+)
+
+// Enum value maps for WhenFull.
+var (
+	WhenFull_name = map[int32]string{
+		0: "WHEN_FULL_UNSET",
+		1: "REFUSE",
+		2: "TRIM",
+	}
+	WhenFull_value = map[string]int32{
+		"WHEN_FULL_UNSET": 0,
+		"REFUSE":          1,
+		"TRIM":            2,
+	}
+)
+
+func (x WhenFull) Enum() *WhenFull {
+	p := new(WhenFull)
+	*p = x
+	return p
+}
+
+func (x WhenFull) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WhenFull) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_tideline_proto_enumTypes[0].Descriptor()
+}
+
+func (WhenFull) Type() protoreflect.EnumType {
+	return &file_api_tideline_proto_enumTypes[0]
+}
+
+func (x WhenFull) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WhenFull.Descriptor instead.
+func (WhenFull) EnumDescriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{0}
+}
+
 type Event_Type int32
 
 const (
@@ -204,11 +257,11 @@ func (x Event_Type) String() string {
 }
 
 func (Event_Type) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_tideline_proto_enumTypes[0].Descriptor()
+	return file_api_tideline_proto_enumTypes[1].Descriptor()
 }
 
 func (Event_Type) Type() protoreflect.EnumType {
-	return &file_api_tideline_proto_enumTypes[0]
+	return &file_api_tideline_proto_enumTypes[1]
 }
 
 func (x Event_Type) Number() protoreflect.EnumNumber {
@@ -5020,6 +5073,404 @@ func (x *Values) GetValues() []*Value {
 	return nil
 }
 
+// A Namespace is the streams whose names start with a prefix, less those of any longer prefix that is one too.
+// The empty prefix is the default namespace, which always exists.
+type Namespace struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// How long its events are kept. It is 0 with forever.
+	RetentionMs uint64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	Forever     bool   `protobuf:"varint,3,opt,name=forever,proto3" json:"forever,omitempty"`
+	// The most bytes of one copy of its retained events, and the most events a second. 0 is no limit.
+	QuotaBytes uint64   `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	Rate       uint64   `protobuf:"varint,5,opt,name=rate,proto3" json:"rate,omitempty"`
+	WhenFull   WhenFull `protobuf:"varint,6,opt,name=when_full,json=whenFull,proto3,enum=tideline.v1.WhenFull" json:"when_full,omitempty"`
+	// What counts against the quota: the events with their names and headers, and about 30 bytes for each.
+	UsedBytes uint64 `protobuf:"varint,7,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// Some shards are missing from used_bytes, since their writers didn't answer or are still counting.
+	Partial bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
+	// These are totals since the nodes started.
+	AppendedEvents  uint64 `protobuf:"varint,9,opt,name=appended_events,json=appendedEvents,proto3" json:"appended_events,omitempty"`
+	AppendedBytes   uint64 `protobuf:"varint,10,opt,name=appended_bytes,json=appendedBytes,proto3" json:"appended_bytes,omitempty"`
+	RefusedForQuota uint64 `protobuf:"varint,11,opt,name=refused_for_quota,json=refusedForQuota,proto3" json:"refused_for_quota,omitempty"`
+	RefusedForRate  uint64 `protobuf:"varint,12,opt,name=refused_for_rate,json=refusedForRate,proto3" json:"refused_for_rate,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Namespace) Reset() {
+	*x = Namespace{}
+	mi := &file_api_tideline_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Namespace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Namespace) ProtoMessage() {}
+
+func (x *Namespace) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
+func (*Namespace) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *Namespace) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Namespace) GetRetentionMs() uint64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *Namespace) GetForever() bool {
+	if x != nil {
+		return x.Forever
+	}
+	return false
+}
+
+func (x *Namespace) GetQuotaBytes() uint64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *Namespace) GetRate() uint64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Namespace) GetWhenFull() WhenFull {
+	if x != nil {
+		return x.WhenFull
+	}
+	return WhenFull_WHEN_FULL_UNSET
+}
+
+func (x *Namespace) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *Namespace) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *Namespace) GetAppendedEvents() uint64 {
+	if x != nil {
+		return x.AppendedEvents
+	}
+	return 0
+}
+
+func (x *Namespace) GetAppendedBytes() uint64 {
+	if x != nil {
+		return x.AppendedBytes
+	}
+	return 0
+}
+
+func (x *Namespace) GetRefusedForQuota() uint64 {
+	if x != nil {
+		return x.RefusedForQuota
+	}
+	return 0
+}
+
+func (x *Namespace) GetRefusedForRate() uint64 {
+	if x != nil {
+		return x.RefusedForRate
+	}
+	return 0
+}
+
+// What is unset stays as it is. A new namespace begins with the retention that its streams had, and no limits.
+type SetNamespaceRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Types that are valid to be assigned to Retention:
+	//
+	//	*SetNamespaceRequest_RetentionMs
+	//	*SetNamespaceRequest_Forever
+	Retention  isSetNamespaceRequest_Retention `protobuf_oneof:"retention"`
+	QuotaBytes *uint64                         `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
+	Rate       *uint64                         `protobuf:"varint,5,opt,name=rate,proto3,oneof" json:"rate,omitempty"`
+	WhenFull   WhenFull                        `protobuf:"varint,6,opt,name=when_full,json=whenFull,proto3,enum=tideline.v1.WhenFull" json:"when_full,omitempty"`
+	// Gives its streams back to the enclosing namespace. Set nothing else but confirm.
+	Remove bool `protobuf:"varint,7,opt,name=remove,proto3" json:"remove,omitempty"`
+	// Without this, a change that would drop events sooner is FAILED_PRECONDITION.
+	Confirm       bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetNamespaceRequest) Reset() {
+	*x = SetNamespaceRequest{}
+	mi := &file_api_tideline_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetNamespaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetNamespaceRequest) ProtoMessage() {}
+
+func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
+func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *SetNamespaceRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *SetNamespaceRequest) GetRetention() isSetNamespaceRequest_Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *SetNamespaceRequest) GetRetentionMs() uint64 {
+	if x != nil {
+		if x, ok := x.Retention.(*SetNamespaceRequest_RetentionMs); ok {
+			return x.RetentionMs
+		}
+	}
+	return 0
+}
+
+func (x *SetNamespaceRequest) GetForever() bool {
+	if x != nil {
+		if x, ok := x.Retention.(*SetNamespaceRequest_Forever); ok {
+			return x.Forever
+		}
+	}
+	return false
+}
+
+func (x *SetNamespaceRequest) GetQuotaBytes() uint64 {
+	if x != nil && x.QuotaBytes != nil {
+		return *x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *SetNamespaceRequest) GetRate() uint64 {
+	if x != nil && x.Rate != nil {
+		return *x.Rate
+	}
+	return 0
+}
+
+func (x *SetNamespaceRequest) GetWhenFull() WhenFull {
+	if x != nil {
+		return x.WhenFull
+	}
+	return WhenFull_WHEN_FULL_UNSET
+}
+
+func (x *SetNamespaceRequest) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
+func (x *SetNamespaceRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
+type isSetNamespaceRequest_Retention interface {
+	isSetNamespaceRequest_Retention()
+}
+
+type SetNamespaceRequest_RetentionMs struct {
+	RetentionMs uint64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3,oneof"`
+}
+
+type SetNamespaceRequest_Forever struct {
+	Forever bool `protobuf:"varint,3,opt,name=forever,proto3,oneof"`
+}
+
+func (*SetNamespaceRequest_RetentionMs) isSetNamespaceRequest_Retention() {}
+
+func (*SetNamespaceRequest_Forever) isSetNamespaceRequest_Retention() {}
+
+type NamespaceChanged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespaceChanged) Reset() {
+	*x = NamespaceChanged{}
+	mi := &file_api_tideline_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceChanged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceChanged) ProtoMessage() {}
+
+func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
+func (*NamespaceChanged) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{62}
+}
+
+type NamespacesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only those whose prefix starts with this.
+	Prefix        string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespacesRequest) Reset() {
+	*x = NamespacesRequest{}
+	mi := &file_api_tideline_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespacesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespacesRequest) ProtoMessage() {}
+
+func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
+func (*NamespacesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *NamespacesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+type NamespacesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of prefix.
+	Namespaces    []*Namespace `protobuf:"bytes,1,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespacesResponse) Reset() {
+	*x = NamespacesResponse{}
+	mi := &file_api_tideline_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespacesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespacesResponse) ProtoMessage() {}
+
+func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
+func (*NamespacesResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *NamespacesResponse) GetNamespaces() []*Namespace {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
+}
+
 type BackupPart_Header struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -5032,7 +5483,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5044,7 +5495,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5099,7 +5550,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5111,7 +5562,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5635,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5196,7 +5647,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5259,7 +5710,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5271,7 +5722,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5329,7 +5780,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5341,7 +5792,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5409,7 +5860,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5421,7 +5872,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5456,7 +5907,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5468,7 +5919,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5515,7 +5966,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5527,7 +5978,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6004,7 +6455,48 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\tH\x00R\x04text\x88\x01\x01B\a\n" +
 	"\x05_text\"4\n" +
 	"\x06Values\x12*\n" +
-	"\x06values\x18\x01 \x03(\v2\x12.tideline.v1.ValueR\x06values2\xd5\x14\n" +
+	"\x06values\x18\x01 \x03(\v2\x12.tideline.v1.ValueR\x06values\"\xa8\x03\n" +
+	"\tNamespace\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
+	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x12\x18\n" +
+	"\aforever\x18\x03 \x01(\bR\aforever\x12\x1f\n" +
+	"\vquota_bytes\x18\x04 \x01(\x04R\n" +
+	"quotaBytes\x12\x12\n" +
+	"\x04rate\x18\x05 \x01(\x04R\x04rate\x122\n" +
+	"\twhen_full\x18\x06 \x01(\x0e2\x15.tideline.v1.WhenFullR\bwhenFull\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\a \x01(\x04R\tusedBytes\x12\x18\n" +
+	"\apartial\x18\b \x01(\bR\apartial\x12'\n" +
+	"\x0fappended_events\x18\t \x01(\x04R\x0eappendedEvents\x12%\n" +
+	"\x0eappended_bytes\x18\n" +
+	" \x01(\x04R\rappendedBytes\x12*\n" +
+	"\x11refused_for_quota\x18\v \x01(\x04R\x0frefusedForQuota\x12(\n" +
+	"\x10refused_for_rate\x18\f \x01(\x04R\x0erefusedForRate\"\xb9\x02\n" +
+	"\x13SetNamespaceRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12#\n" +
+	"\fretention_ms\x18\x02 \x01(\x04H\x00R\vretentionMs\x12\x1a\n" +
+	"\aforever\x18\x03 \x01(\bH\x00R\aforever\x12$\n" +
+	"\vquota_bytes\x18\x04 \x01(\x04H\x01R\n" +
+	"quotaBytes\x88\x01\x01\x12\x17\n" +
+	"\x04rate\x18\x05 \x01(\x04H\x02R\x04rate\x88\x01\x01\x122\n" +
+	"\twhen_full\x18\x06 \x01(\x0e2\x15.tideline.v1.WhenFullR\bwhenFull\x12\x16\n" +
+	"\x06remove\x18\a \x01(\bR\x06remove\x12\x18\n" +
+	"\aconfirm\x18\b \x01(\bR\aconfirmB\v\n" +
+	"\tretentionB\x0e\n" +
+	"\f_quota_bytesB\a\n" +
+	"\x05_rate\"\x12\n" +
+	"\x10NamespaceChanged\"+\n" +
+	"\x11NamespacesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"L\n" +
+	"\x12NamespacesResponse\x126\n" +
+	"\n" +
+	"namespaces\x18\x01 \x03(\v2\x16.tideline.v1.NamespaceR\n" +
+	"namespaces*5\n" +
+	"\bWhenFull\x12\x13\n" +
+	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
+	"\n" +
+	"\x06REFUSE\x10\x01\x12\b\n" +
+	"\x04TRIM\x10\x022\xd5\x14\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
@@ -6065,213 +6557,222 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 	return file_api_tideline_proto_rawDescData
 }
 
-var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_api_tideline_proto_goTypes = []any{
-	(Event_Type)(0),                    // 0: tideline.v1.Event.Type
-	(*AppendRequest)(nil),              // 1: tideline.v1.AppendRequest
-	(*FencingToken)(nil),               // 2: tideline.v1.FencingToken
-	(*Conflict)(nil),                   // 3: tideline.v1.Conflict
-	(*FenceRequest)(nil),               // 4: tideline.v1.FenceRequest
-	(*ListFencesRequest)(nil),          // 5: tideline.v1.ListFencesRequest
-	(*ListFencesResponse)(nil),         // 6: tideline.v1.ListFencesResponse
-	(*MarkRequest)(nil),                // 7: tideline.v1.MarkRequest
-	(*MarkResponse)(nil),               // 8: tideline.v1.MarkResponse
-	(*WriteResponse)(nil),              // 9: tideline.v1.WriteResponse
-	(*AppendManyRequest)(nil),          // 10: tideline.v1.AppendManyRequest
-	(*Outcomes)(nil),                   // 11: tideline.v1.Outcomes
-	(*Outcome)(nil),                    // 12: tideline.v1.Outcome
-	(*ReadRequest)(nil),                // 13: tideline.v1.ReadRequest
-	(*ReadLastRequest)(nil),            // 14: tideline.v1.ReadLastRequest
-	(*ReadResponse)(nil),               // 15: tideline.v1.ReadResponse
-	(*WatchRequest)(nil),               // 16: tideline.v1.WatchRequest
-	(*Subset)(nil),                     // 17: tideline.v1.Subset
-	(*Event)(nil),                      // 18: tideline.v1.Event
-	(*Registration)(nil),               // 19: tideline.v1.Registration
-	(*RegisterRequest)(nil),            // 20: tideline.v1.RegisterRequest
-	(*RegisterResponse)(nil),           // 21: tideline.v1.RegisterResponse
-	(*LeaseRequest)(nil),               // 22: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),              // 23: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),           // 24: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),              // 25: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),            // 26: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),           // 27: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),          // 28: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),          // 29: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),         // 30: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),              // 31: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),             // 32: tideline.v1.StatusResponse
-	(*ShardSummary)(nil),               // 33: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),               // 34: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                // 35: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),              // 36: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                 // 37: tideline.v1.BackupPart
-	(*Group)(nil),                      // 38: tideline.v1.Group
-	(*GroupChanged)(nil),               // 39: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),             // 40: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                      // 41: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),         // 42: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),        // 43: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),              // 44: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),             // 45: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                // 46: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                   // 47: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                // 48: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),              // 49: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),             // 50: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                // 51: tideline.v1.LockRequest
-	(*LockResponse)(nil),               // 52: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),             // 53: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                  // 54: tideline.v1.LockQueue
-	(*PutRequest)(nil),                 // 55: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),              // 56: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                 // 57: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),          // 58: tideline.v1.ListValuesRequest
-	(*Value)(nil),                      // 59: tideline.v1.Value
-	(*Values)(nil),                     // 60: tideline.v1.Values
-	nil,                                // 61: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                // 62: tideline.v1.Event.HeadersEntry
-	nil,                                // 63: tideline.v1.Registration.MetaEntry
-	nil,                                // 64: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                // 65: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),          // 66: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),     // 67: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),           // 68: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),           // 69: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),            // 70: tideline.v1.BackupPart.Page
-	(*BackupPart_End)(nil),             // 71: tideline.v1.BackupPart.End
-	(*AcknowledgeRequest_Failure)(nil), // 72: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),           // 73: tideline.v1.LockQueue.Holder
+	(WhenFull)(0),                      // 0: tideline.v1.WhenFull
+	(Event_Type)(0),                    // 1: tideline.v1.Event.Type
+	(*AppendRequest)(nil),              // 2: tideline.v1.AppendRequest
+	(*FencingToken)(nil),               // 3: tideline.v1.FencingToken
+	(*Conflict)(nil),                   // 4: tideline.v1.Conflict
+	(*FenceRequest)(nil),               // 5: tideline.v1.FenceRequest
+	(*ListFencesRequest)(nil),          // 6: tideline.v1.ListFencesRequest
+	(*ListFencesResponse)(nil),         // 7: tideline.v1.ListFencesResponse
+	(*MarkRequest)(nil),                // 8: tideline.v1.MarkRequest
+	(*MarkResponse)(nil),               // 9: tideline.v1.MarkResponse
+	(*WriteResponse)(nil),              // 10: tideline.v1.WriteResponse
+	(*AppendManyRequest)(nil),          // 11: tideline.v1.AppendManyRequest
+	(*Outcomes)(nil),                   // 12: tideline.v1.Outcomes
+	(*Outcome)(nil),                    // 13: tideline.v1.Outcome
+	(*ReadRequest)(nil),                // 14: tideline.v1.ReadRequest
+	(*ReadLastRequest)(nil),            // 15: tideline.v1.ReadLastRequest
+	(*ReadResponse)(nil),               // 16: tideline.v1.ReadResponse
+	(*WatchRequest)(nil),               // 17: tideline.v1.WatchRequest
+	(*Subset)(nil),                     // 18: tideline.v1.Subset
+	(*Event)(nil),                      // 19: tideline.v1.Event
+	(*Registration)(nil),               // 20: tideline.v1.Registration
+	(*RegisterRequest)(nil),            // 21: tideline.v1.RegisterRequest
+	(*RegisterResponse)(nil),           // 22: tideline.v1.RegisterResponse
+	(*LeaseRequest)(nil),               // 23: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),              // 24: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),           // 25: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),              // 26: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),            // 27: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),           // 28: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),          // 29: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),          // 30: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),         // 31: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),              // 32: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),             // 33: tideline.v1.StatusResponse
+	(*ShardSummary)(nil),               // 34: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),               // 35: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                // 36: tideline.v1.NodeSummary
+	(*BackupRequest)(nil),              // 37: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                 // 38: tideline.v1.BackupPart
+	(*Group)(nil),                      // 39: tideline.v1.Group
+	(*GroupChanged)(nil),               // 40: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),             // 41: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                      // 42: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),         // 43: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),        // 44: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),              // 45: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),             // 46: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                // 47: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                   // 48: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                // 49: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),              // 50: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),             // 51: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                // 52: tideline.v1.LockRequest
+	(*LockResponse)(nil),               // 53: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),             // 54: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                  // 55: tideline.v1.LockQueue
+	(*PutRequest)(nil),                 // 56: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),              // 57: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                 // 58: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),          // 59: tideline.v1.ListValuesRequest
+	(*Value)(nil),                      // 60: tideline.v1.Value
+	(*Values)(nil),                     // 61: tideline.v1.Values
+	(*Namespace)(nil),                  // 62: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),        // 63: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),           // 64: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),          // 65: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),         // 66: tideline.v1.NamespacesResponse
+	nil,                                // 67: tideline.v1.AppendRequest.HeadersEntry
+	nil,                                // 68: tideline.v1.Event.HeadersEntry
+	nil,                                // 69: tideline.v1.Registration.MetaEntry
+	nil,                                // 70: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                // 71: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),          // 72: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),     // 73: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),           // 74: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),           // 75: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),            // 76: tideline.v1.BackupPart.Page
+	(*BackupPart_End)(nil),             // 77: tideline.v1.BackupPart.End
+	(*AcknowledgeRequest_Failure)(nil), // 78: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),           // 79: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
-	2,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	61, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
-	19, // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
-	2,  // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
-	4,  // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
-	1,  // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
-	12, // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
-	9,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
-	18, // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
-	17, // 9: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
-	0,  // 10: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
-	19, // 11: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
-	19, // 12: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	62, // 13: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	59, // 14: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	63, // 15: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	19, // 16: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	9,  // 17: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	22, // 18: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	19, // 19: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	64, // 20: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	17, // 21: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
-	19, // 22: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	2,  // 23: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	35, // 24: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	33, // 25: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	34, // 26: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	65, // 27: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	66, // 28: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	67, // 29: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	70, // 30: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	71, // 31: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	4,  // 32: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	68, // 33: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	18, // 34: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	72, // 35: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	46, // 36: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	47, // 37: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	48, // 38: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	73, // 39: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	2,  // 40: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	2,  // 41: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	59, // 42: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	69, // 43: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	18, // 44: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	1,  // 45: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	10, // 46: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	13, // 47: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	14, // 48: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	16, // 49: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	20, // 50: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	22, // 51: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	24, // 52: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	24, // 53: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	25, // 54: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	22, // 55: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	26, // 56: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	26, // 57: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	28, // 58: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	29, // 59: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	4,  // 60: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	4,  // 61: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	5,  // 62: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	7,  // 63: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	31, // 64: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	36, // 65: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	40, // 66: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	42, // 67: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	44, // 68: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	38, // 69: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	38, // 70: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	38, // 71: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	38, // 72: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	49, // 73: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	49, // 74: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	49, // 75: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	51, // 76: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	51, // 77: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	53, // 78: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	53, // 79: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	55, // 80: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	56, // 81: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	57, // 82: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	58, // 83: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	9,  // 84: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	11, // 85: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	15, // 86: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	15, // 87: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18, // 88: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	21, // 89: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	23, // 90: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	11, // 91: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	11, // 92: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	9,  // 93: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	9,  // 94: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	27, // 95: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	27, // 96: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	9,  // 97: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	30, // 98: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	9,  // 99: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	9,  // 100: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	6,  // 101: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	8,  // 102: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	32, // 103: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	37, // 104: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	41, // 105: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	43, // 106: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	45, // 107: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	39, // 108: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	39, // 109: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	39, // 110: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	39, // 111: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	50, // 112: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	50, // 113: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	50, // 114: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	52, // 115: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	9,  // 116: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	54, // 117: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	54, // 118: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	9,  // 119: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	9,  // 120: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	59, // 121: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	60, // 122: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	84, // [84:123] is the sub-list for method output_type
-	45, // [45:84] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	3,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
+	67, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	20, // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
+	3,  // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
+	5,  // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
+	2,  // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
+	13, // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
+	10, // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
+	19, // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
+	18, // 9: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
+	1,  // 10: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
+	20, // 11: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
+	20, // 12: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
+	68, // 13: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	60, // 14: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	69, // 15: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	20, // 16: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	10, // 17: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	23, // 18: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	20, // 19: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	70, // 20: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	18, // 21: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
+	20, // 22: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	3,  // 23: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	36, // 24: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	34, // 25: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	35, // 26: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	71, // 27: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	72, // 28: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	73, // 29: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	76, // 30: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	77, // 31: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	5,  // 32: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	74, // 33: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	19, // 34: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	78, // 35: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	47, // 36: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	48, // 37: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	49, // 38: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	79, // 39: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,  // 40: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,  // 41: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	60, // 42: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,  // 43: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,  // 44: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	62, // 45: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	75, // 46: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	19, // 47: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	2,  // 48: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11, // 49: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14, // 50: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15, // 51: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17, // 52: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	21, // 53: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	23, // 54: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	25, // 55: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	25, // 56: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	26, // 57: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	23, // 58: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	27, // 59: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	27, // 60: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	29, // 61: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	30, // 62: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,  // 63: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,  // 64: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,  // 65: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,  // 66: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	32, // 67: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	37, // 68: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	41, // 69: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	43, // 70: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	45, // 71: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	39, // 72: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	39, // 73: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	39, // 74: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	39, // 75: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	50, // 76: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	50, // 77: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	50, // 78: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	52, // 79: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	52, // 80: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	54, // 81: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	54, // 82: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	56, // 83: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	57, // 84: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	58, // 85: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	59, // 86: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	10, // 87: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12, // 88: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16, // 89: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16, // 90: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	19, // 91: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	22, // 92: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	24, // 93: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12, // 94: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12, // 95: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10, // 96: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10, // 97: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	28, // 98: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	28, // 99: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10, // 100: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	31, // 101: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10, // 102: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10, // 103: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,  // 104: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,  // 105: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	33, // 106: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	38, // 107: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	42, // 108: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	44, // 109: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	46, // 110: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	40, // 111: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	40, // 112: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	40, // 113: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	40, // 114: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	51, // 115: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	51, // 116: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	51, // 117: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	53, // 118: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10, // 119: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	55, // 120: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	55, // 121: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10, // 122: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10, // 123: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	60, // 124: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	61, // 125: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	87, // [87:126] is the sub-list for method output_type
+	48, // [48:87] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -6325,14 +6826,18 @@ func file_api_tideline_proto_init() {
 	}
 	file_api_tideline_proto_msgTypes[55].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[58].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[66].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[61].OneofWrappers = []any{
+		(*SetNamespaceRequest_RetentionMs)(nil),
+		(*SetNamespaceRequest_Forever)(nil),
+	}
+	file_api_tideline_proto_msgTypes[71].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   73,
+			NumEnums:      2,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

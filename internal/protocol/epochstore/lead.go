@@ -112,6 +112,6 @@ func (s *Store) lead() {
 		s.Propose(shardmap.Command{Member: &change})
 	}
 	if now-s.agedAt >= host.Padded(m.AgeStep()) && m.Aging() {
-		s.Propose(shardmap.Command{Advance: &shardmap.Advance{From: m.Age}})
+		s.Propose(shardmap.Command{Advance: &shardmap.Advance{From: m.Age, Waited: m.AgeStep()}})
 	}
 }

@@ -47,7 +47,7 @@ func (h *History) MoveHorizons(now time.Duration) {
 	}
 }
 
-// excess returns the floors that this node's limit asks for, unless they would cost a second tenant its history.
+// excess returns the floors that this node's limit asks for, if the map lets a limit drop records.
 func (h *History) excess(usage disk.Usage) map[record.ShardID]disk.Floor {
 	if !h.Map.MayShorten() {
 		return nil
@@ -59,7 +59,7 @@ func (h *History) excess(usage disk.Usage) map[record.ShardID]disk.Floor {
 func (h *History) Trimming() bool {
 	excess := h.excess(h.Disk.Usage())
 	for _, s := range h.shards {
-		if max(s.Info().Aged, s.committedBelow(excess[s.ID])) > s.Horizon() {
+		if s.Info().Aged > s.Info().Saved || s.committedBelow(excess[s.ID]) > s.Horizon() {
 			return true
 		}
 	}

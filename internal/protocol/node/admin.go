@@ -29,6 +29,8 @@ func (s *Session) admin(r *api.Request) {
 		s.acceptLoss(r)
 	case m.FinishUpgrade != 0:
 		s.finishUpgrade(r)
+	case m.SetNamespace != nil:
+		s.setNamespace(r)
 	case m.Hold != 0:
 		s.changePin(r, shardmap.PinChange{ID: m.Hold, Release: m.ReleaseHold})
 	case m.Drain != "":

@@ -90,15 +90,14 @@ type Node struct {
 	congestionCheckAt time.Duration
 	// snapshotBytes has what each tenant has been sent in this turn.
 	snapshotBytes map[access.Tenant]int
-	// These record how much each token has used of the limits in confirm.go, congestion.go, head.go and fulldisk.go.
-	confirming, waitingReads, headLookups, writtenWhileFull fairshare.Account
+	// These record how much each token has used of the limits in confirm.go, congestion.go, head.go, fulldisk.go and limit.go.
+	confirming, waitingReads, headLookups, writtenWhileFull, writtenAtLimit fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
 	loopback []*peer.Envelope
 	counters map[string]uint64
 	served   served
 	waited   commitWaits
 	loads    loads
-	limits   limits
 
 	// clearingDamage is set while the disk has a ClearDamage under way.
 	clearingDamage bool

@@ -29,8 +29,9 @@ type Command struct {
 	UnixSeconds int64 `cbor:"29,keyasint,omitempty"`
 	// Limited says that a node has a limit on retained bytes.
 	Limited bool `cbor:"130,keyasint,omitempty"`
-	// Authors are tenants that are writing. See authors.go.
-	Authors []access.Tenant `cbor:"131,keyasint,omitempty"`
+	// Namespace and Trims need api.ClusterVersionHeaders.
+	Namespace *NamespaceChange `cbor:"132,keyasint,omitempty"`
+	Trims     []QuotaTrim      `cbor:"133,keyasint,omitempty"`
 	// Plans need api.ClusterVersionHeaders. See handover.go.
 	Plans []Plan `cbor:"10,keyasint,omitempty"`
 }
@@ -93,8 +94,11 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	if c.Member != nil {
 		next.changeMember(*c.Member)
 	}
-	if len(c.Authors) > 0 {
-		next.noteAuthors(c.Authors)
+	if c.Namespace != nil {
+		next.changeNamespace(*c.Namespace)
+	}
+	for _, t := range c.Trims {
+		next.trim(t)
 	}
 	for _, p := range c.Progress {
 		next.progress(p)

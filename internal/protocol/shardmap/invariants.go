@@ -49,5 +49,5 @@ func (s *Shard) follows(old *Shard) error {
 	if s.Horizon < old.Horizon || s.Horizon > s.Saved {
 		return fmt.Errorf("the horizon has moved from %d to %d, with checkpoints at %d", old.Horizon, s.Horizon, s.Saved)
 	}
-	return nil
+	return s.floorsFollow(old)
 }

@@ -75,8 +75,9 @@ type Tombstone struct {
 	Zone string `cbor:"20,keyasint,omitempty"`
 }
 
-// Settings are chosen when the cluster is founded, and only the Version changes later.
+// Settings are chosen when the cluster is founded, and MaxEventBytes never changes.
 type Settings struct {
+	// Retention is that of the default namespace.
 	Retention     time.Duration `cbor:"1,keyasint"`
 	MaxEventBytes int           `cbor:"2,keyasint"`
 	// Version is 0 in a map from before there were versions, so use Map.ClusterVersion.
@@ -104,9 +105,11 @@ type Map struct {
 	Histories []History `cbor:"200,keyasint,omitempty"`
 	// Limited is set once any node has had a limit on retained bytes. See limited.go.
 	Limited bool `cbor:"130,keyasint,omitempty"`
-	// Authors are the tenants that have history. AuthorsKnown is unset in a map from a release that kept no such list.
-	Authors      []Author `cbor:"131,keyasint,omitempty"`
-	AuthorsKnown bool     `cbor:"132,keyasint,omitempty"`
+	// Table has the namespaces, or is nil until one is set: use Namespaces. TableRevision counts
+	// its changes, and TableChanges has the ids of the latest. See namespaces.go.
+	Table         Namespaces `cbor:"133,keyasint,omitempty"`
+	TableRevision uint64     `cbor:"134,keyasint,omitempty"`
+	TableChanges  []uint64   `cbor:"135,keyasint,omitempty"`
 	// Newcomer is the member that was last given a vote.
 	Newcomer NodeID `cbor:"29,keyasint,omitempty"`
 	// Pins keep events from ageing out. See pins.go.
@@ -119,7 +122,7 @@ type Map struct {
 // Found returns a new cluster's first map. Its shards are in epoch 0, which has
 // no replicas and no records.
 func Found(cluster uint64, founders []Member, shards int, settings Settings) *Map {
-	m := &Map{Cluster: cluster, Version: 1, Term: 1, Settings: settings, AuthorsKnown: true, Members: slices.Clone(founders)}
+	m := &Map{Cluster: cluster, Version: 1, Term: 1, Settings: settings, Members: slices.Clone(founders)}
 	for range Voters {
 		next := m.NextVoter(func(Member) bool { return true })
 		m.Members[m.index(next)].Voter = true
@@ -232,6 +235,12 @@ func Decode(b []byte) (*Map, error) {
 		slices.ContainsFunc(m.Shards, func(s *Shard) bool { return s == nil || len(s.Segments) == 0 || slices.Contains(s.Past, nil) }) ||
 		slices.ContainsFunc(m.Members, func(n Member) bool { return n.ID == 0 || n.State > Draining }) {
 		return nil, errors.New("decode map: incomplete")
+	}
+	for _, s := range m.Shards {
+		if len(s.agedBy()) != len(m.Namespaces()) || len(s.agedBy()) == 0 || m.Namespaces()[0].Prefix != "" {
+			return nil, errors.New("decode map: the floors don't fit the namespaces")
+		}
+		s.floors = m.floorsOf(s)
 	}
 	return m, nil
 }

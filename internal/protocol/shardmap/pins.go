@@ -34,17 +34,17 @@ func (m *Map) Made(c PinChange) bool {
 	return slices.Contains(m.Pins, RetentionPin{c.ID, m.Age})
 }
 
-// HorizonsLag reports whether a horizon has yet to pass records that have aged out. No pin can stop it.
+// HorizonsLag reports whether a floor has yet to pass records that have aged out. No pin can stop it.
 func (m *Map) HorizonsLag() bool {
-	return slices.ContainsFunc(m.Shards, func(s *Shard) bool { return s.Horizon < s.Aged && !s.Shortened })
+	return slices.ContainsFunc(m.Shards, func(s *Shard) bool { return s.Saved < s.Aged && !s.Shortened })
 }
 
-// heldFor is how much longer than the retention records are kept now.
-func (m *Map) heldFor() time.Duration {
+// heldFor is how much longer than a retention records are kept now.
+func (m *Map) heldFor(retention time.Duration) time.Duration {
 	if len(m.Pins) == 0 {
 		return 0
 	}
-	return max(m.Settings.Retention/4, timing.LeastHoldLimit)
+	return max(retention/4, timing.LeastHoldLimit)
 }
 
 func (m *Map) changePin(c PinChange) {

@@ -16,7 +16,7 @@ func held() *Map {
 func pass(m *Map, d time.Duration, pin *PinChange) *Map {
 	for end := m.Age + d; m.Age < end; {
 		commit := 10 + record.Offset(m.Age/time.Second)
-		m = apply(m, Command{Progress: []Progress{{Commit: commit, Saved: commit}}, Advance: &Advance{m.Age}, Pin: pin})
+		m = apply(m, Command{Progress: []Progress{{Commit: commit, Saved: commit}}, Advance: &Advance{From: m.Age}, Pin: pin})
 	}
 	return m
 }
@@ -51,7 +51,7 @@ func TestHoldsAreBoundedAndLapseInAnIdleCluster(t *testing.T) {
 		t.Errorf("there are %d pins", len(m.Pins))
 	}
 	for m.Aging() {
-		m = apply(m, Command{Advance: &Advance{m.Age}})
+		m = apply(m, Command{Advance: &Advance{From: m.Age}})
 	}
 	if len(m.Pins) > 0 {
 		t.Errorf("%d pins are left", len(m.Pins))

@@ -2,8 +2,10 @@ package shardmap
 
 import (
 	"slices"
+	"sort"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -11,7 +13,7 @@ import (
 // Retention runs on the map's Age, not on wall clocks, which jump. The epoch
 // store's leader adds one AgeStep each time that much has passed on its own
 // monotonic clock, so Age can run slow but never fast. Writers leave marks of
-// how far their shards had got at each age, and the horizon follows the marks.
+// how far their shards had got at each age, and each namespace's floor follows the marks.
 
 // marksPerRetention trades the map's size against records kept too long.
 const marksPerRetention = 16
@@ -37,11 +39,14 @@ type Progress struct {
 // Advance adds an AgeStep to the map's age, if that is still From.
 type Advance struct {
 	From time.Duration `cbor:"1,keyasint"`
+	// Waited is the step that the leader waited for, or 0 in an old command. A change
+	// of namespaces may have lengthened the step since, and the age would then run fast.
+	Waited time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
 // AgeStep is how much the map's age grows at a time.
 func (m *Map) AgeStep() time.Duration {
-	return min(max(m.Settings.Retention/marksPerRetention, timing.ShortestAgeStep), timing.LongestAgeStep)
+	return min(max(m.ShortestRetention()/marksPerRetention, timing.ShortestAgeStep), timing.LongestAgeStep)
 }
 
 // Aging reports whether any mark or hold is waiting to grow old.
@@ -61,7 +66,37 @@ func (m *Map) needsMark(s *Shard, commit record.Offset) bool {
 		return commit > s.Aged
 	}
 	last := s.Marks[len(s.Marks)-1]
-	return commit > last.Offset && m.Age-last.Age >= max(m.Settings.Retention, m.heldFor())/marksPerRetention
+	return commit > last.Offset && m.Age-last.Age >= m.markGap()
+}
+
+// markGap is the least time between a shard's marks.
+func (m *Map) markGap() time.Duration {
+	shortest := m.ShortestRetention()
+	gap := max(shortest, m.heldFor(shortest)) / marksPerRetention
+	if m.Table == nil {
+		return gap // A Raft log from before namespaces must replay to the same marks.
+	}
+	return min(gap, timing.LongestUnmarked)
+}
+
+// thinMarks drops each mark whose neighbours are close enough together for the next retention that
+// will reach it. So a shard has a few dozen marks for each length of retention, however long that is.
+// Some stay at every age, so that a retention which is shortened later takes effect at once.
+func (m *Map) thinMarks(marks []Mark) []Mark {
+	kept, step := append(make([]Mark, 0, len(marks)), marks[0]), m.AgeStep()
+	for i := 1; i < len(marks); i++ {
+		age := m.Age - marks[i].Age
+		enough := age / 2
+		for j := range m.Table {
+			if n := &m.Table[j]; !n.Removed && !m.hasAgedOut(marks[i], n.Retention, step) {
+				enough = min(enough, n.Retention/marksPerRetention)
+			}
+		}
+		if i == len(marks)-1 || marks[i+1].Age-kept[len(kept)-1].Age > enough {
+			kept = append(kept, marks[i])
+		}
+	}
+	return kept
 }
 
 func (m *Map) progress(p Progress) {
@@ -70,39 +105,85 @@ func (m *Map) progress(p Progress) {
 	}
 	s := m.edit(p.Shard)
 	if m.needsMark(s, p.Commit) {
-		s.Marks = append(slices.Clip(s.Marks), Mark{m.Age, p.Commit})
+		if s.Marks = append(slices.Clip(s.Marks), Mark{m.Age, p.Commit}); m.Table != nil {
+			s.Marks = m.thinMarks(s.Marks)
+		}
 	}
-	if m.listsSeveralAuthors() {
-		p.Excess = 0 // Its node had yet to hear of the second tenant.
+	// The node had yet to hear of a token or a namespace. A Raft log from the first version must replay as it was applied.
+	if p.Excess > 0 && m.ClusterVersion() > api.FirstClusterVersion && !m.MayShorten() {
+		p.Excess = 0
 	}
-	s.Shortened = s.Shortened || p.Excess > s.Aged
-	s.Saved, s.Aged = max(s.Saved, p.Saved), max(s.Aged, p.Excess)
+	s.Shortened, s.Saved = s.Shortened || p.Excess > s.Aged, max(s.Saved, p.Saved)
 	s.ForgetBelow(p.Indexed)
-	s.moveHorizon()
+	aged := slices.Clone(s.agedBy())
+	for i := range aged {
+		aged[i] = max(aged[i], p.Excess)
+	}
+	m.setAged(s, aged)
 }
 
 func (m *Map) advance(a Advance) {
-	if a.From != m.Age {
+	if a.From != m.Age || a.Waited != 0 && a.Waited < m.AgeStep() {
 		return
 	}
 	m.Age += m.AgeStep()
 	m.dropLapsedHolds()
-	m.dropPastAuthors()
 	m.ageOut()
 }
 
-func (m *Map) ageOut() {
-	// A mark may have been left just before a step, so one step doesn't count.
-	// The retention stays out of this sum, which it could overflow.
-	counted := m.Age - m.AgeStep() - timing.CursorSlack - m.heldFor()
+// shortenStep makes the marks and pins younger by as much as the step has shrunk. The step that
+// followed each of them doesn't count, and from now on only a shorter one is taken off.
+func (m *Map) shortenStep(by time.Duration) {
+	if by <= 0 {
+		return
+	}
 	for id := range m.Shards {
-		for len(m.Shards[id].Marks) > 0 && counted-m.Shards[id].Marks[0].Age >= m.Settings.Retention {
-			s := m.edit(record.ShardID(id))
-			s.Shortened = s.Shortened && s.Marks[0].Offset < s.Aged && len(s.Marks) > 1
-			s.Aged, s.Marks = max(s.Aged, s.Marks[0].Offset), s.Marks[1:]
-			s.moveHorizon()
+		s := m.edit(record.ShardID(id))
+		s.Marks = slices.Clone(s.Marks)
+		for i := range s.Marks {
+			s.Marks[i].Age = min(s.Marks[i].Age+by, m.Age)
 		}
 	}
+	m.Pins = slices.Clone(m.Pins)
+	for i := range m.Pins {
+		m.Pins[i].Renewed = min(m.Pins[i].Renewed+by, m.Age)
+	}
+}
+
+func (m *Map) hasAgedOut(mark Mark, retention, step time.Duration) bool {
+	// A mark may have been left just before a step, so one step doesn't count.
+	// The retention stays out of this sum, which it could overflow.
+	counted := m.Age - step - timing.CursorSlack - m.heldFor(retention)
+	return counted-mark.Age >= retention
+}
+
+// ageOut raises each namespace's floors to the marks that are older than its retention, and drops the marks that all have passed.
+func (m *Map) ageOut() {
+	table, step := m.Namespaces(), m.AgeStep()
+	retentions := make([]time.Duration, len(table))
+	for i, n := range table {
+		retentions[i] = table[table.Of(n.Prefix)].Retention
+	}
+	var aged []record.Offset
+	for id, old := range m.Shards {
+		aged = append(aged[:0], old.agedBy()...)
+		passed := len(old.Marks)
+		for i, retention := range retentions {
+			n := sort.Search(len(old.Marks), func(j int) bool { return !m.hasAgedOut(old.Marks[j], retention, step) })
+			if passed = min(passed, n); n > 0 {
+				aged[i] = max(aged[i], old.Marks[n-1].Offset)
+			}
+		}
+		if passed == 0 && slices.Equal(aged, old.agedBy()) {
+			continue
+		}
+		s := m.edit(record.ShardID(id))
+		if s.Marks = s.Marks[passed:]; passed > 0 {
+			s.Shortened = s.Shortened && old.Marks[passed-1].Offset < s.Aged && len(s.Marks) > 0
+		}
+		m.setAged(s, slices.Clone(aged))
+	}
+	m.dropRemoved()
 }
 
 // Committed returns how far the map knows the log to have been committed. If
@@ -114,9 +195,4 @@ func (s *Shard) Committed() record.Offset {
 		return known
 	}
 	return max(known, s.Marks[len(s.Marks)-1].Offset)
-}
-
-func (s *Shard) moveHorizon() {
-	s.Horizon = min(s.Aged, s.Saved)
-	s.prune(s.Horizon)
 }

@@ -54,10 +54,13 @@ type Shard struct {
 	// Planned is the segment that will follow the open one, but for its Start, or nil. See handover.go.
 	Planned *Segment `cbor:"10,keyasint,omitempty"`
 
-	// Horizon is where the retained log begins: the lower of Aged and Saved.
+	// Horizon is where the retained log begins: the lowest of its Floors, none of which is above Saved.
 	Horizon record.Offset `cbor:"3,keyasint,omitempty"`
-	// Aged is where the records begin that retention still wants.
-	Aged record.Offset `cbor:"4,keyasint,omitempty"`
+	// Aged is where the records begin that retention still wants. Once the map has a table of
+	// namespaces, AgedBy has that for each of them, and Aged is the highest.
+	Aged   record.Offset   `cbor:"4,keyasint,omitempty"`
+	AgedBy []record.Offset `cbor:"131,keyasint,omitempty"`
+	floors record.Floors
 	// Shortened is set while Aged is where a limit on retained bytes has put it, ahead of the retention.
 	Shortened bool `cbor:"130,keyasint,omitempty"`
 	// Saved is an offset that the checkpoints of two replicas have reached.

@@ -185,7 +185,7 @@ var All = append([]Mutant{
 		{"protocol/epochstore/found.go", `if a.KnownCluster != "" {`, "if false {"},
 	}},
 	{"11a", "the horizon moves before the retention is over", []Edit{
-		{"protocol/shardmap/retention.go", "Marks[0].Age >= m.Settings.Retention", "Marks[0].Age >= m.Settings.Retention/2-timing.CursorSlack"},
+		{"protocol/shardmap/retention.go", "mark.Age >= retention", "mark.Age >= retention/2-timing.CursorSlack"},
 	}},
 	{"11b", "a node that is over its limit on retained bytes gives up all that is committed", []Edit{
 		{"protocol/history/retention.go", "min(floor.Offset, s.replica.Progress().Commit, ", "min(s.replica.Progress().Commit, "},
@@ -202,11 +202,11 @@ var All = append([]Mutant{
 	{"11f", "a node drops its copy on the strength of what the homes said long ago", []Edit{
 		{"protocol/history/release.go", " && s.all.Now()-s.releasedAt < timing.ReleaseLifetime", ""},
 	}},
-	{"11g", "a limit on retained bytes drops records while several tenants have history", []Edit{
-		{"protocol/shardmap/authors.go", "len(m.Authors) >= 2", "false"},
+	{"11g", "a limit on retained bytes drops records unasked in a cluster with tokens", []Edit{
+		{"protocol/shardmap/namespaces.go", "m.Tokens.Issued == 0 && ", ""},
 	}},
-	{"11h", "a tenant's events are taken before the map protects them", []Edit{
-		{"protocol/node/limit.go", "case !safe:", "case !safe && false:"},
+	{"11h", "a limit on retained bytes drops records while there are several namespaces", []Edit{
+		{"protocol/shardmap/namespaces.go", "slices.ContainsFunc(table[1:], ", "slices.ContainsFunc(table[:0], "},
 	}},
 	{"11i", "a node is ready while it lacks records", []Edit{
 		{"protocol/history/complete.go", "return !s.isKnownLost(g)", "return false"},

@@ -46,7 +46,7 @@ var Stories = map[string]Test{
 	"11e": story("TestAStandInFarBelowItsLimitKeepsItsCopy"),
 	"11f": story("TestAReleaseIsTakenBackIfAHomeLosesTheRecords"),
 	"11g": story("TestOneTenantsFloodDoesNotEraseAnothersHistory"),
-	"11h": story("TestATenantsFirstEventWaitsUntilTheMapProtectsIt"),
+	"11h": story("TestTheLimitIsARingOnlyOnRequestAndWithOneNamespace"),
 	"11i": story("TestReplacingEveryDiskByTheProbeLosesNothing"),
 	"11k": story("TestAPackWithRecordsPastAClosedEndIsNotCopied"),
 	"3x":  story("TestAHeadWhoseEventWasDroppedIsForgotten"),

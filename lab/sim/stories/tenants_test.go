@@ -99,29 +99,18 @@ func TestHistoryFromWhileThereWasNoTokenIsSafeFromTheNextOne(t *testing.T) {
 	s.expectList(s.client.Read("restored"), "kept for an hour")
 }
 
-func TestALoneTenantUsesTheLimitAsARingUntilAnotherWrites(t *testing.T) {
-	const retention = time.Minute
-	s := beginWithTenants(t, sim.Config{Retention: retention})
-	s.expect(s.flood(orders) == nil && s.Map().Shards[0].Shortened, "a token that has never written stopped the ring")
+func TestTheLimitIsARingOnlyOnRequestAndWithOneNamespace(t *testing.T) {
+	s := beginWithTenants(t, sim.Config{})
+	s.SetNamespace(&api.SetNamespaceRequest{WhenFull: api.WhenFull_TRIM})
+	s.expect(s.flood(orders) == nil && s.Map().Shards[0].Shortened, "the ring doesn't turn")
 
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "quiet"})
 	s.expect(s.appendAs(quietTenant, "quiet", "kept").Code == api.Code_OK, "the second tenant is refused")
 	s.expect(s.flood(orders) != nil, "the flood goes on")
 	s.expectList(s.client.Read("quiet"), "kept")
 
-	// The ring turns again once the second tenant's history has aged out.
-	for began := s.Now(); s.Now()-began < retention*3/2; s.Run(time.Second) {
-		s.appendAs(busyTenant, orders, "small")
-	}
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "quiet", Remove: true, Confirm: true})
 	s.expect(s.flood(orders) == nil, "the flood is still refused")
-}
-
-// If the writer died with the only knowledge of it, the event would be the flood's to erase.
-func TestATenantsFirstEventWaitsUntilTheMapProtectsIt(t *testing.T) {
-	s := beginWithTenants(t, sim.Config{})
-	s.appendAs(busyTenant, orders, "first")
-	answer := s.offerAs(quietTenant, orders, "second")
-	s.expect(answer.Code == api.Code_RETRY, "it got %v", answer)
-	s.expect(s.appendAs(quietTenant, orders, "second").Code == api.Code_OK && !s.Map().MayShorten(), "the map has authors %v", s.Map().Authors)
 }
 
 func TestALimitThatIsSetLaterSparesWhatWasWrittenBefore(t *testing.T) {

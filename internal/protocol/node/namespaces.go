@@ -1,0 +1,27 @@
+package node
+
+import (
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// setNamespace proposes a change to the table that the client has seen, and succeeds once the map has it.
+func (s *Session) setNamespace(r *api.Request) {
+	m, change := s.node.host.Map, r.Admin.SetNamespace
+	to, danger, err := m.Namespaces().Resolve(change.GetRequest())
+	switch {
+	case m.HasChange(change.Id):
+		s.Send(&api.Response{Id: r.Id, Revision: m.TableRevision})
+	case m.ClusterVersion() < api.ClusterVersionHeaders:
+		s.fail(r, api.Code_INVALID, "there are no namespaces until the cluster's upgrade is finished: run `tideline upgrade finish`")
+	case change.Revision == nil || *change.Revision != m.TableRevision:
+		s.Send(&api.Response{Id: r.Id, Code: api.Code_RETRY, Message: "the node has another revision of the namespaces", Revision: m.TableRevision})
+	case err != nil:
+		s.fail(r, api.Code_INVALID, err.Error())
+	case danger != "" && !change.Request.Confirm:
+		s.fail(r, api.Code_CONFLICT, danger)
+	default:
+		s.propose(shardmap.Command{Namespace: &shardmap.NamespaceChange{ID: change.Id, Revision: m.TableRevision, To: to}})
+		s.Send(&api.Response{Id: r.Id, Code: api.Code_RETRY, Message: "the map does not have the change yet", Revision: m.TableRevision})
+	}
+}

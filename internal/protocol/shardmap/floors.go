@@ -1,0 +1,97 @@
+package shardmap
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// Each shard has a floor for each namespace, below which that namespace's events are gone.
+// Retention (retention.go) and quotas raise them, and the horizon is the lowest.
+
+var noFloors = record.Floors{{}}
+
+// Floors returns where each namespace's retained events begin, in the order of Map.Namespaces.
+func (s *Shard) Floors() record.Floors {
+	if s.floors == nil {
+		return noFloors
+	}
+	return s.floors
+}
+
+// Floors returns those of one shard.
+func (m *Map) Floors(shard record.ShardID) record.Floors { return m.Shards[shard].Floors() }
+
+// AgedIn returns where a namespace's floor will be once the checkpoints allow it. It takes the place in Map.Namespaces.
+func (s *Shard) AgedIn(namespace int) record.Offset { return s.agedBy()[namespace] }
+
+func (s *Shard) agedBy() []record.Offset {
+	if s.AgedBy == nil {
+		return []record.Offset{s.Aged}
+	}
+	return s.AgedBy
+}
+
+// setAged takes an offset for each namespace, and keeps the slice.
+func (m *Map) setAged(s *Shard, aged []record.Offset) {
+	if s.Aged = slices.Max(aged); m.Table != nil {
+		s.AgedBy = aged
+	}
+	m.moveHorizon(s)
+}
+
+func (m *Map) moveHorizon(s *Shard) {
+	s.Horizon = min(slices.Min(s.agedBy()), s.Saved)
+	s.floors = m.floorsOf(s)
+	s.prune(s.Horizon)
+}
+
+func (m *Map) floorsOf(s *Shard) record.Floors {
+	if m.Table == nil && s.Horizon == 0 {
+		return nil
+	}
+	table := m.Namespaces()
+	floors := make(record.Floors, len(table))
+	for i, aged := range s.agedBy() {
+		floors[i] = record.Floor{Prefix: table[i].Prefix, Offset: max(min(aged, s.Saved), s.Horizon)}
+	}
+	return floors
+}
+
+// A QuotaTrim gives up the oldest events of a namespace that is over its quota, and chose to trim.
+type QuotaTrim struct {
+	// Revision is that of the table which its writer went by. With any other, the quota may have been raised.
+	Revision uint64         `cbor:"1,keyasint"`
+	Shard    record.ShardID `cbor:"2,keyasint,omitempty"`
+	// Entry is the prefix of the namespace, or of a removed one that it encloses.
+	Entry string        `cbor:"3,keyasint,omitempty"`
+	Below record.Offset `cbor:"4,keyasint"`
+}
+
+func (m *Map) trim(t QuotaTrim) {
+	at, exists := m.Table.Find(t.Entry)
+	if !exists || t.Revision != m.TableRevision || !m.HasShard(t.Shard) || m.Table[m.Table.Of(t.Entry)].WhenFull != api.WhenFull_TRIM {
+		return
+	}
+	s := m.edit(t.Shard)
+	aged := slices.Clone(s.AgedBy)
+	aged[at] = max(aged[at], t.Below)
+	m.setAged(s, aged)
+}
+
+// floorsFollow says which stream's floor is lower than it was, or returns nil.
+func (s *Shard) floorsFollow(old *Shard) error {
+	is, was := s.Floors(), old.Floors()
+	for i, floor := range is {
+		before := was[min(i, len(was)-1)]
+		if before.Prefix != floor.Prefix {
+			before = was[was.Index([]byte(floor.Prefix))]
+		}
+		if floor.Offset < before.Offset {
+			return fmt.Errorf("the floor of %q has fallen from %d to %d", floor.Prefix, before.Offset, floor.Offset)
+		}
+	}
+	return nil
+}
