@@ -1,11 +1,13 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
@@ -46,6 +48,24 @@ func TestAGroupsProgressAndParkedEventsOutliveARestore(t *testing.T) {
 	if l := member.next("event"); l.Data != "poison" {
 		t.Errorf("the retry gave %+v", l)
 	}
+}
+
+func TestARestoreKeepsAGroupsProgressThoughItsDefinitionComesLate(t *testing.T) {
+	t.Parallel()
+	source, target := startCluster(t, localcluster.Config{}), startCluster(t, localcluster.Config{})
+	c, group := source.ownClient(), nameInShard("workers", 0)
+	for i := range 50 { // The definition's shard has the most to restore.
+		check(t, errOf(c.Put(deadline(t), nameInShard(fmt.Sprint("key", i, "/"), 0), []byte("x"), client.PutOptions{})))
+		check(t, c.CreateGroup(deadline(t), client.Group{Name: nameInShard(fmt.Sprint("other", i, "/"), 0), Streams: "none/"}, client.Start{}))
+	}
+	consume := []string{"consume", group, "--streams", "orders/", "--", "cat"}
+	appendToEachShard(t, c, "first")
+	member := source.start(consume...)
+	expectFromEachShard(t, member, "first")
+	member.signal(syscall.SIGTERM).finish(0)
+	appendToEachShard(t, c, "second")
+	target.run("restore", source.backUp())
+	expectFromEachShard(t, target.start(consume...), "second")
 }
 
 func TestAGroupGoesOnAfterARecoveryAndIsToldOfIt(t *testing.T) {

@@ -39,10 +39,26 @@ func (t *taking) state(ctx context.Context, machine string, shard uint32) error 
 	}
 }
 
-// importStates restores the shards side by side, and each one's entries in order.
+// importStates restores one machine after another, in the file's order, because an entry may refer to one
+// of an earlier machine in another shard. A shard would drop the progress of a group that isn't defined yet.
 func (r *restoring) importStates(ctx context.Context) error {
+	for left := r.contents.States; len(left) > 0; {
+		n := 1
+		for n < len(left) && left[n].Machine == left[0].Machine {
+			n++
+		}
+		if err := r.importMachine(ctx, left[:n]); err != nil {
+			return err
+		}
+		left = left[n:]
+	}
+	return nil
+}
+
+// importMachine restores the shards side by side, and each one's entries in order.
+func (r *restoring) importMachine(ctx context.Context, states []*api.BackupPart_State) error {
 	byShard := make([][]*api.BackupPart_State, len(r.shards))
-	for _, old := range r.contents.States {
+	for _, old := range states {
 		entry := proto.CloneOf(old)
 		for _, p := range entry.Places {
 			p.Next, p.Overtaken = r.moved(p.Shard, p.Next)

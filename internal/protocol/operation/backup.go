@@ -21,7 +21,7 @@ func Backup(m *machine.Definition, since api.ClusterVersion) []*Operation {
 	}
 }
 
-// BackedUp returns the names of the machines that have those rows.
+// BackedUp returns the names of the machines that have those rows, in the order in which they are restored.
 func BackedUp() (names []string) {
 	for _, op := range table {
 		if op.forBackup && op.Restores {
