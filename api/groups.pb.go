@@ -40,7 +40,7 @@ const (
 	Run_RECALL Run_Kind = 3
 	// Start no more events from the shard's earlier epochs, and answer CLEARED once none is being handled.
 	Run_BARRIER Run_Kind = 4
-	// The acknowledgements of a member that is leaving have been saved.
+	// The acknowledgements of a member that is leaving have been saved, as far as this node can.
 	Run_SAVED Run_Kind = 5
 )
 

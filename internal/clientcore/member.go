@@ -59,7 +59,7 @@ func (s *Session) Join(config MemberConfig, notify func()) *Member {
 // Err returns why the member has ended, or nil. ErrConflict means that its generation of the group has.
 func (m *Member) Err() error { return m.err }
 
-// End ends the member at once. What it has handled and not yet acknowledged will be delivered again.
+// End ends the member at once. What it has handled and not yet acknowledged may be delivered again.
 func (m *Member) End(cause error) {
 	if m.err != nil {
 		return
@@ -100,7 +100,7 @@ func (m *Member) continueLeaving() {
 			}
 		}
 	}
-	if !slices.ContainsFunc(m.seats, func(seat *seat) bool { return seat.saving }) {
+	if !slices.ContainsFunc(m.seats, (*seat).delaysLeave) {
 		m.s.timers.set(&m.leaveBy, m.s.world.Now())
 	}
 }
@@ -152,6 +152,7 @@ func (m *Member) resume() {
 	for _, seat := range m.seats {
 		seat.resume()
 	}
+	m.continueLeaving()
 }
 
 func (m *Member) linkLost(l *link) {
@@ -160,11 +161,12 @@ func (m *Member) linkLost(l *link) {
 			seat.detach()
 		}
 	}
+	m.continueLeaving()
 }
 
 func (m *Member) redirect() {
 	for _, seat := range m.seats {
-		if seat.stuck() || seat.needlessDetour() {
+		if !seat.saving && (seat.stuck() || seat.needlessDetour()) {
 			seat.close()
 		}
 	}

@@ -57,6 +57,7 @@ func (t *seat) onAnswer(r *api.Response) {
 		t.detach()
 		t.tries++
 		m.s.backOff(&t.rest, r.Code, t.tries)
+		m.continueLeaving()
 	default:
 		t.detach()
 		m.End(answerError(r))
@@ -93,10 +94,14 @@ func (t *seat) say(acks ...*api.RunAck) {
 
 func (t *seat) flush() { t.say() }
 
-// close tells the node to stop, and detaches.
+// delaysLeave reports whether the node may yet save acknowledgements. It would refuse any that the member's deregistration overtook.
+func (t *seat) delaysLeave() bool { return t.saving && (t.writes || t.link.healthy()) }
+
+// close tells the node what has been handled, and to stop, and detaches.
 func (t *seat) close() {
 	t.m.s.timers.stop(&t.rest)
 	if t.link != nil {
+		t.flush()
 		t.m.s.steer(&t.attempt, &api.Request{Cancel: true})
 		t.detach()
 	}

@@ -84,6 +84,9 @@ func (d *dispatcher) close() {
 		s.endRun()
 		s.dropCache()
 	}
+	for ; len(d.waiters) > 0; d.waiters = d.waiters[1:] {
+		d.waiters[0].done()
+	}
 	delete(d.shard.byGroup, d.group.name)
 	d.group.dispatchers = slices.DeleteFunc(d.group.dispatchers, func(other *dispatcher) bool { return other == d })
 }

@@ -89,15 +89,13 @@ func (d *dispatcher) save() bool {
 	return true
 }
 
-// whenSaved calls done once all that has been acknowledged so far is committed. If that fails, it never does.
+// whenSaved calls done once all that has been acknowledged so far is committed, or this dispatcher can't commit it.
 func (d *dispatcher) whenSaved(done func()) {
-	switch {
-	case d.unsaved && !d.save():
-	case d.proposed == 0:
+	if d.unsaved && !d.save() || d.proposed == 0 {
 		done()
-	default:
-		d.waiters = append(d.waiters, waiter{d.proposed, done})
+		return
 	}
+	d.waiters = append(d.waiters, waiter{d.proposed, done})
 }
 
 // committed takes a record of the group's progress, which is its own or an operator's.

@@ -12,7 +12,8 @@ const (
 	FirstRetry   = 100 * time.Millisecond
 	LongestRetry = 30 * time.Second
 	// LongestLeave is how long a member that leaves waits to hear that its acknowledgements are saved.
-	LongestLeave = 150 * time.Millisecond
+	// It stops waiting for a silent writer sooner, once that has been replaced.
+	LongestLeave = 6 * time.Second
 	// UnusedGroup is how long a node follows a group that has neither a member nor a shard there.
 	UnusedGroup = 5 * time.Second
 )

@@ -128,6 +128,32 @@ func TestAJoinOrALeaveMovesOnlyThatMembersStreams(t *testing.T) {
 	s.expect(times == jobStreams, "the leaver's last events were repeated: %d were handled", times)
 }
 
+func TestALeaveWaitsForAWriterThatIsSlowToHearIt(t *testing.T) {
+	for slow := range 3 {
+		t.Run(fmt.Sprint(slow), func(t *testing.T) {
+			s := beginGroup(t, sim.Config{Nodes: 3, Shards: 4}, 0, 1)
+			s.round("a", 10*time.Millisecond)
+			s.machines[0].Cut(s.Nodes[slow])
+			s.members[0].Leave()
+			s.Run(300 * time.Millisecond)
+			s.machines[0].Mend()
+			s.Run(time.Second)
+			s.join()
+			s.AwaitConsumed(s.group)
+			_, times := s.handlers("a")
+			s.expect(times == jobStreams, "the leaver's last events were repeated: %d were handled", times)
+		})
+	}
+}
+
+func TestALeaveDoesNotWaitForAWriterThatHasBeenReplaced(t *testing.T) {
+	s := beginGroup(t, sim.Config{Shards: 4}, 0, 2)
+	s.round("a", 10*time.Millisecond)
+	s.Writer(0).Pause()
+	s.members[0].Leave()
+	s.round("b", time.Second)
+}
+
 func TestOnlyADeadMembersStreamsWaitForItsTTL(t *testing.T) {
 	s := beginGroup(t, sim.Config{Shards: 4}, 0, 3)
 	dead := s.members[0]
