@@ -1,7 +1,8 @@
 package api
 
 import (
-	"cmp"
+	"iter"
+	"math"
 	"slices"
 )
 
@@ -32,27 +33,42 @@ func (s Standing) Serving() bool { return !s.Unheard && !s.Draining }
 // Going by that size, and not by all that are listed, keeps the dead of a crash loop or of a deploy from
 // adding up to a majority. Draining instances don't count, and an unheard lock is never offered.
 func Offered[T any](service []T, standing func(T) Standing) []T {
+	if !slices.ContainsFunc(service, func(in T) bool { return standing(in).Unheard }) {
+		return service
+	}
+	refill := RefillOf(func(yield func(Standing) bool) {
+		for i := 0; i < len(service) && yield(standing(service[i])); i++ {
+		}
+	})
+	return slices.DeleteFunc(slices.Clone(service), func(in T) bool { return !refill.Offers(standing(in)) })
+}
+
+// A Refill says which unheard instances of a service are Offered. It is the earliest MarkedAt among them.
+type Refill uint64
+
+// NoRefill offers no unheard instance.
+const NoRefill Refill = math.MaxUint64
+
+// RefillOf returns the Refill of a service, given all its instances.
+func RefillOf(service iter.Seq[Standing]) Refill {
 	var heard, size int
 	var spares []uint64 // When each instance that may refill the list was marked.
-	anyUnheard := false
-	for _, in := range service {
-		s := standing(in)
-		anyUnheard = anyUnheard || s.Unheard
+	for s := range service {
 		if s.Serving() {
 			heard++
 		} else if s.isSpare() {
 			size, spares = max(size, int(s.HeardAmong), 1), append(spares, s.MarkedAt)
 		}
 	}
-	if !anyUnheard {
-		return service
+	refill := min(size, heard+len(spares)) - 2*heard
+	if refill <= 0 {
+		return NoRefill
 	}
-	refill := max(min(size, heard+len(spares))-2*heard, 0)
-	slices.SortFunc(spares, func(a, b uint64) int { return cmp.Compare(b, a) })
-	return slices.DeleteFunc(slices.Clone(service), func(in T) bool {
-		s := standing(in)
-		return s.Unheard && (refill == 0 || !s.isSpare() || s.MarkedAt < spares[refill-1])
-	})
+	slices.Sort(spares)
+	return Refill(spares[len(spares)-refill])
 }
+
+// Offers reports whether callers should be given an instance.
+func (r Refill) Offers(s Standing) bool { return !s.Unheard || s.isSpare() && s.MarkedAt >= uint64(r) }
 
 func (s Standing) isSpare() bool { return s.Unheard && !s.Draining && !s.Lock }

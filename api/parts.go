@@ -22,3 +22,6 @@ func (s *Subscribe) Shards() int { return max(len(s.GetParts()), 1) }
 func (r *Response) MarkFor(next uint64) *Response {
 	return &Response{Next: next, StalenessUs: r.StalenessUs, ExpiryHeld: r.ExpiryHeld, ExpiryHeldReason: r.ExpiryHeldReason, History: r.History}
 }
+
+// CrowdedAt is how many subscriptions with one filter a writer takes before it answers CROWDED.
+const CrowdedAt = 256

@@ -32,12 +32,21 @@ type DiscoverOptions struct {
 	// IncludeUnheard lists every unheard instance, and not only those that are Offered. It is for
 	// inspecting the registry: a list that routes calls would send them to the dead.
 	IncludeUnheard bool
+	// Subset lists only a share of a service's instances that have Meta. It excludes IncludeUnheard and Since.
+	Subset Subset
+	// Since is the Cursor of a service's list that the caller holds. The listing then has OnlyChanges, unless
+	// they are over 2 MiB or no longer retained. It implies IncludeUnheard, so ask for the first list with that too.
+	Since Cursor
 }
 
 // A Listing is the live instances of a service or a prefix.
 type Listing struct {
 	// Instances are in order of service, then of name.
 	Instances []Instance
+	// OnlyChanges says that Instances are only those that are new or changed after DiscoverOptions.Since.
+	// Removed then names those that are gone, or no longer have Meta. See AppliedTo.
+	OnlyChanges bool
+	Removed     []string
 	// Staleness bounds its age: it reflects every write that was acknowledged more
 	// than this long before the call.
 	Staleness time.Duration
@@ -96,10 +105,27 @@ func (c *Client) Discover(ctx context.Context, service string, o DiscoverOptions
 	if err != nil {
 		return Listing{}, err
 	}
-	filter := &api.Filter{Kind: api.Filter_SERVICE, Name: service}
+	lookup, err := c.newLookup(&api.Filter{Kind: api.Filter_SERVICE, Name: service}, o)
+	if err != nil {
+		return Listing{}, err
+	}
 	called := time.Now()
-	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: filter, MaxStalenessUs: micros(o.MaxStaleness), IncludeUnheard: o.IncludeUnheard})
-	return c.list(filter, []clientcore.Result{r}, called, o)
+	return c.list(lookup.Filter, []clientcore.Result{c.lookUp(ctx, deadline, lookup)}, called, o)
+}
+
+func (c *Client) newLookup(filter *api.Filter, o DiscoverOptions) (*api.Lookup, error) {
+	l := &api.Lookup{Filter: filter, MaxStalenessUs: micros(o.MaxStaleness), IncludeUnheard: o.IncludeUnheard}
+	switch arc, err := o.Subset.arc(filter); {
+	case err != nil:
+		return nil, err
+	case arc != nil && (o.IncludeUnheard || o.Since != ""):
+		return nil, invalid("a subset can't include the unheard, or be asked for changes since a cursor")
+	case o.Since != "":
+		return l, c.askSince(l, o.Since)
+	case len(o.Meta) == 0: // Nodes don't read metadata, so otherwise the subset is cut here.
+		l.Subset = arc
+	}
+	return l, nil
 }
 
 // DiscoverPrefix lists the live instances of every service whose name starts with
@@ -116,7 +142,10 @@ func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOp
 	if room := access.RoomOf(ctx); room != nil && !room.Take(c.cluster.Shards*lookupBytes) {
 		return Listing{}, errNoRoom
 	}
-	lookup := &api.Lookup{Filter: &api.Filter{Kind: api.Filter_PREFIX, Name: prefix}, MaxStalenessUs: micros(o.MaxStaleness), IncludeUnheard: o.IncludeUnheard}
+	lookup, err := c.newLookup(&api.Filter{Kind: api.Filter_PREFIX, Name: prefix}, o)
+	if err != nil {
+		return Listing{}, err
+	}
 	called := time.Now()
 	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Lookup(uint32(i), lookup, deadline, done)
@@ -145,6 +174,9 @@ func (c *Client) list(filter *api.Filter, results []clientcore.Result, called ti
 		}
 		r := result.Response
 		instances, err := decodeSnapshot(r.Snapshot)
+		if l.OnlyChanges = r.OnlyChanges; r.OnlyChanges {
+			instances, l.Removed, err = c.decodeChanges(result.Shard, r, o.Meta)
+		}
 		if err != nil {
 			return Listing{}, err
 		}
@@ -160,6 +192,9 @@ func (c *Client) list(filter *api.Filter, results []clientcore.Result, called ti
 		l.Staleness = max(l.Staleness, staleness)
 		l.ExpiryHeld = l.ExpiryHeld || r.ExpiryHeld
 		l.ExpiryHeldReason = cmp.Or(l.ExpiryHeldReason, api.HoldReason(r.ExpiryHeldReason))
+	}
+	if o.Subset != (Subset{}) {
+		l.Instances, l.source = o.Subset.of(l.Instances), subsetSource
 	}
 	switch {
 	case failure == nil || (o.AllowPartial && len(l.Shards) > 0):
@@ -188,16 +223,16 @@ func sortInstances(instances []Instance) {
 	})
 }
 
-func decodeSnapshot(services [][]byte) ([]Instance, error) {
-	var all api.Instances
-	for _, service := range services {
-		if err := all.UnmarshalVTUnsafe(service); err != nil { // This appends.
+func decodeSnapshot(pieces [][]byte) ([]Instance, error) {
+	instances := make([]Instance, 0, countItems(pieces))
+	for _, piece := range pieces {
+		var some api.Instances
+		if err := some.UnmarshalVTUnsafe(piece); err != nil {
 			return nil, fmt.Errorf("malformed snapshot: %w", err)
 		}
-	}
-	instances := make([]Instance, len(all.Instances))
-	for i, in := range all.Instances {
-		instances[i] = instanceOf(in)
+		for _, in := range some.Instances {
+			instances = append(instances, instanceOf(in))
+		}
 	}
 	return instances, nil
 }

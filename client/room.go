@@ -35,9 +35,16 @@ func memoryFor(r *api.Response) (bytes int) {
 			bytes += itemBytes + min(len(e.Headers)/3, api.MaxHeaders)*headerBytes // None is shorter than three bytes.
 		}
 	}
-	for _, service := range r.Snapshot {
-		bytes += answerCopies * len(service)
-		for rest := service; len(rest) > 0; bytes += itemBytes {
+	for _, piece := range r.Snapshot {
+		bytes += answerCopies * len(piece)
+	}
+	return bytes + itemBytes*countItems(r.Snapshot)
+}
+
+// countItems returns how many instances or values a snapshot has.
+func countItems(pieces [][]byte) (items int) {
+	for _, rest := range pieces {
+		for ; len(rest) > 0; items++ {
 			_, _, length := protowire.ConsumeField(rest)
 			if length < 0 {
 				break // Decoding will report it.
@@ -45,7 +52,7 @@ func memoryFor(r *api.Response) (bytes int) {
 			rest = rest[length:]
 		}
 	}
-	return bytes
+	return items
 }
 
 // memory returns about what a watch holds for a delivery. It passes entries on one at a time.

@@ -29,7 +29,12 @@ type View struct {
 
 // View returns a view of a service, once it has the first list. ctx covers only that.
 func (c *Client) View(ctx context.Context, service string) (*View, error) {
-	w, err := c.WatchService(ctx, service, WatchOptions{})
+	return c.ViewSubset(ctx, service, Subset{})
+}
+
+// ViewSubset is View for a share of a service.
+func (c *Client) ViewSubset(ctx context.Context, service string, subset Subset) (*View, error) {
+	w, err := c.WatchService(ctx, service, WatchOptions{Subset: subset})
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +86,9 @@ func (v *View) step() error {
 // maps and Lingers are shared, and must not be changed.
 func (v *View) Listing() Listing {
 	l := v.ListingWithUnheard()
-	l.Instances = Offered(l.Instances)
+	if v.watcher.subset == nil { // A subset is cut from those that are offered.
+		l.Instances = Offered(l.Instances)
+	}
 	return l
 }
 

@@ -28,12 +28,16 @@ type WatchOptions struct {
 	// That takes load off the writer, and delivers a little later.
 	//
 	// It is off because it saved no CPU that could be seen, and the p99 of delivery was 6 to 9 ms
-	// beyond the acknowledgement's, against about 1 ms. Set it for a shard with more watchers than its
-	// writer can feed. That gain wasn't measured (journal/who-serves-watches.md).
+	// beyond the acknowledgement's, against about 1 ms. Once a name has api.CrowdedAt watchers, further ones spread
+	// over the replicas by themselves. Set it for a shard whose many names together have more watchers than
+	// its writer can feed. That gain wasn't measured (journal/who-serves-watches.md).
 	Follower bool
 	// BufferBytes is roughly how much is fetched ahead of Next. The default is 4 MiB.
 	// A watch that is behind gains at most this much in each round trip.
 	BufferBytes int
+	// Subset watches only a share of a service. Each change to it yields a new Snapshot, in place of the
+	// changes themselves, and After is ignored. A reader that is slow skips to the latest.
+	Subset Subset
 }
 
 // A Watcher yields what happens to a stream, a service, a prefix or a shard. Within
@@ -44,6 +48,7 @@ type WatchOptions struct {
 type Watcher struct {
 	client   *Client
 	registry bool          // it begins with snapshots
+	subset   *api.Arc      // nil unless it has nothing but snapshots and marks
 	machine  string        // whose those are, unless they are the registry's
 	wake     chan struct{} // the queue or err may have changed
 	begun    chan struct{} // closed when every shard has answered, or on an error
@@ -156,6 +161,11 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 		wake: make(chan struct{}, 1), begun: make(chan struct{}), unhook: func() bool { return false },
 		place: place.Place{Cluster: c.cluster.ID, Source: sourceOf(filter), First: shard}, feeds: make([]feed, count),
 	}
+	if w.subset, err = o.Subset.arc(filter); err != nil {
+		return nil, err
+	} else if w.subset != nil {
+		o.After, w.place.Source = "", subsetSource
+	}
 	if o.After == "" {
 		w.place.Next, w.pending = slices.Repeat([]uint64{place.NotBegun}, count), count
 	} else if err := w.resumeAfter(o.After, filter); err != nil {
@@ -205,7 +215,7 @@ func (w *Watcher) subscribe(filter *api.Filter, o WatchOptions) error {
 		w.subscription = c.session.SubscribePrefix(clientcore.PrefixConfig{Filter: filter, Start: w.start, Window: window, Follower: o.Follower}, deliver)
 		return nil
 	}
-	config := clientcore.WatchConfig{Shard: w.place.First, Filter: filter, Window: window, Follower: o.Follower}
+	config := clientcore.WatchConfig{Shard: w.place.First, Filter: filter, Window: window, Follower: o.Follower, Subset: w.subset}
 	config.From, config.History = w.start(config.Shard)
 	w.subscription = c.session.Subscribe(config, deliver)
 	return nil
@@ -239,6 +249,9 @@ func (w *Watcher) deliver(d delivery) {
 		w.end(d.Err)
 		return
 	}
+	if w.subset != nil && d.Response.Restart != api.Restart_RESTART_NONE {
+		w.dropUnread() // Snapshots spend no credit, so they would pile up behind a reader that has stopped.
+	}
 	if w.room != nil {
 		d.charge = d.memory()
 	}
@@ -267,6 +280,14 @@ func (w *Watcher) deliver(d delivery) {
 		}
 		if w.pending--; w.pending == 0 {
 			close(w.begun)
+		}
+	}
+}
+
+func (w *Watcher) dropUnread() {
+	for d, ok := w.queue.pop(); ok; d, ok = w.queue.pop() {
+		if d.charge > 0 {
+			w.room.Give(d.charge)
 		}
 	}
 }

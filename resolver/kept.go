@@ -31,6 +31,7 @@ type keptView struct {
 type source struct {
 	client  *client.Client
 	service string
+	subset  client.Subset
 }
 
 // add takes over a view.

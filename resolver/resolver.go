@@ -37,9 +37,15 @@ const (
 )
 
 // New returns a builder of resolvers that use c, which must outlive them.
-func New(c *client.Client) resolver.Builder { return builder{c} }
+func New(c *client.Client) resolver.Builder { return builder{client: c} }
 
-type builder struct{ client *client.Client }
+// NewSubset is New for large services. Each connection uses only a share of its service's instances.
+func NewSubset(c *client.Client, subset client.Subset) resolver.Builder { return builder{c, subset} }
+
+type builder struct {
+	client *client.Client
+	subset client.Subset
+}
 
 func (builder) Scheme() string { return Scheme }
 
@@ -48,7 +54,7 @@ func (b builder) Build(target resolver.Target, conn resolver.ClientConn, _ resol
 		return nil, fmt.Errorf("the target is %q: use %s:///SERVICE, with three slashes", target.String(), Scheme)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &follower{source: source{b.client, target.Endpoint()}, conn: conn, cancel: cancel, done: make(chan struct{})}
+	f := &follower{source: source{b.client, target.Endpoint(), b.subset}, conn: conn, cancel: cancel, done: make(chan struct{})}
 	go f.run(ctx)
 	return f, nil
 }
@@ -101,7 +107,7 @@ func (f *follower) open(ctx context.Context) (*client.View, error) {
 	if last := kept.find(f.source); last != nil && !f.told {
 		soon, cancel := context.WithTimeout(ctx, firstListWait)
 		defer cancel()
-		if view, err := f.client.View(soon, f.service); err == nil || ctx.Err() != nil {
+		if view, err := f.client.ViewSubset(soon, f.service, f.subset); err == nil || ctx.Err() != nil {
 			return view, err
 		}
 		// An empty list would fail calls that can wait for a registration which it lacks.
@@ -109,7 +115,7 @@ func (f *follower) open(ctx context.Context) (*client.View, error) {
 			f.tell(last)
 		}
 	}
-	return f.client.View(ctx, f.service)
+	return f.client.ViewSubset(ctx, f.service, f.subset)
 }
 
 func (f *follower) tell(view *client.View) {

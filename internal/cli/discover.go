@@ -13,6 +13,7 @@ import (
 type discoverCommand struct {
 	prefix  string
 	meta    []string
+	subset  subsetFlags
 	options client.DiscoverOptions
 }
 
@@ -29,6 +30,7 @@ An instance that has not renewed for its TTL, but has not expired, is unheard. I
 is left out, unless over half of its service is unheard or you ask for it.`,
 		Example: `  tideline discover billing
   tideline discover billing --meta zone=a --max-staleness 1s
+  tideline discover billing --subset 20
   tideline discover --prefix ''       # everything`,
 		Args: arguments(0, 1),
 	}, d.run)
@@ -38,12 +40,17 @@ is left out, unless over half of its service is unheard or you ask for it.`,
 	cmd.Flags().DurationVar(&d.options.MaxStaleness, "max-staleness", 0, "let any replica answer that is at most this stale (default: linearizable)")
 	cmd.Flags().BoolVar(&d.options.AllowPartial, "allow-partial", false, "with --prefix: at the timeout, list the shards that answered")
 	cmd.Flags().BoolVar(&d.options.IncludeUnheard, "include-unheard", false, "list every unheard instance too")
-	withoutEnv(cmd, "prefix", "meta")
+	cmd.Flags().StringVar((*string)(&d.options.Since), "since", "", "only what has changed since the list with this `CURSOR`, the unheard included; --json shows cursors")
+	d.subset.add(cmd)
+	withoutEnv(cmd, "prefix", "meta", "since")
 	return cmd
 }
 
 func (d *discoverCommand) run(ctx context.Context, in invocation) (err error) {
 	if d.options.Meta, err = parsePairs("--meta", d.meta); err != nil {
+		return err
+	}
+	if d.options.Subset, err = d.subset.get(in.Command); err != nil {
 		return err
 	}
 	var listing client.Listing
@@ -70,13 +77,15 @@ func printListingJSON(out *output, l client.Listing) error {
 		instances[i] = toJSON(instance)
 	}
 	return out.object(struct {
-		Instances []instanceJSON `json:"instances"`
-		Staleness uint64         `json:"staleness_ms"`
-		Cursor    client.Cursor  `json:"cursor"`
-		Partial   bool           `json:"partial,omitempty"`
-		Missing   []uint32       `json:"missing_shards,omitempty"`
+		Instances   []instanceJSON `json:"instances"`
+		Staleness   uint64         `json:"staleness_ms"`
+		Cursor      client.Cursor  `json:"cursor"`
+		Partial     bool           `json:"partial,omitempty"`
+		Missing     []uint32       `json:"missing_shards,omitempty"`
+		OnlyChanges bool           `json:"only_changes,omitempty"`
+		Removed     []string       `json:"removed,omitempty"`
 		holdJSON
-	}{instances, feed.StalenessNow(l.AsOf), l.Cursor(), len(l.Missing) > 0, l.Missing, toHoldJSON(l.ExpiryHeldReason)})
+	}{instances, feed.StalenessNow(l.AsOf), l.Cursor(), len(l.Missing) > 0, l.Missing, l.OnlyChanges, l.Removed, toHoldJSON(l.ExpiryHeldReason)})
 }
 
 func printListing(out *output, l client.Listing) error {
@@ -91,10 +100,17 @@ func printListing(out *output, l client.Listing) error {
 		}
 		rows = append(rows, []any{in.Service, in.Name, in.Endpoint, state, in.Incarnation, in.TTL, formatMeta(in.Meta)})
 	}
+	for _, name := range l.Removed {
+		rows = append(rows, []any{"", name, "", "removed", "", "", ""})
+	}
 	if err := out.table(rows); err != nil {
 		return err
 	}
-	out.note("(%d live; at most %d ms stale)", len(l.Instances)-unheard, feed.StalenessNow(l.AsOf))
+	if l.OnlyChanges {
+		out.note("(%d changed and %d removed, up to cursor %s; at most %d ms stale)", len(l.Instances)-unheard, len(l.Removed), l.Cursor(), feed.StalenessNow(l.AsOf))
+	} else {
+		out.note("(%d live; at most %d ms stale)", len(l.Instances)-unheard, feed.StalenessNow(l.AsOf))
+	}
 	if unheard > 0 {
 		out.note("%d more have not renewed for their TTL, and may be dead.", unheard)
 	}

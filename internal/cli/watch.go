@@ -26,6 +26,7 @@ type watchCommand struct {
 	after, name                      string
 	maxBatch                         int
 	verbose                          bool
+	subset                           subsetFlags
 	// resumed is set if the watch began with a cursor.
 	resumed bool
 	// warned is set from a note that expiry is on hold until a progress mark says that it isn't.
@@ -81,6 +82,7 @@ each save. A pipe or a terminal can't say what has been handled, so it is refuse
 	addFenceFlag(cmd, "with --name, fail if the cursor has taken a later token of this lock, given as `LOCK=TOKEN`")
 	cmd.Flags().IntVar(&w.maxBatch, "max-batch", 1000, "give COMMAND at most `N` events at a time; a shard's live instances count as one")
 	cmd.Flags().BoolVarP(&w.verbose, "verbose", "v", false, "print each record's shard/epoch/offset and stream")
+	w.subset.add(cmd)
 	cmd.MarkFlagsOneRequired("stream", "service", "prefix", "shard", "streams")
 	cmd.MarkFlagsMutuallyExclusive("stream", "streams", "service", "prefix", "shard")
 	withoutEnv(cmd, "stream", "streams", "service", "prefix", "shard", "after", "name")
@@ -129,7 +131,11 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 		}
 	}
 	w.resumed = after != ""
-	f, err := feed.Open(ctx, in.client, source, client.WatchOptions{After: after})
+	subset, err := w.subset.get(in.Command)
+	if err != nil {
+		return err
+	}
+	f, err := feed.Open(ctx, in.client, source, client.WatchOptions{After: after, Subset: subset})
 	if err != nil {
 		return err
 	}

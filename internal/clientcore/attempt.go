@@ -20,6 +20,8 @@ type attempt struct {
 	sent    time.Duration
 	awaited bool // no answer has come yet
 	timed   bool // it is awaited, and counts towards its node's silence
+	// pages is nil until a page of a snapshot has come.
+	pages *api.PageBuffer
 }
 
 // attempts finds those in flight by id. Each has the slot that its id's low bits
@@ -97,7 +99,18 @@ func (s *Session) release(a *attempt) {
 	if a.link != nil {
 		a.settle()
 		s.attempts.remove(a)
-		a.link = nil
+		a.link, a.pages = nil, nil
+	}
+}
+
+// takePage keeps a page until its answer comes. The attempt stays awaited, so a node that falls silent meanwhile is left.
+func (s *Session) takePage(a *attempt, page *api.Response) {
+	if a.pages == nil {
+		a.pages = new(api.PageBuffer)
+	}
+	a.pages.Add(page)
+	if _, isCall := a.owner.(*call); !isCall {
+		a.link.arrivingAt = s.world.Now() // Other subscriptions' snapshots may be in line behind this one.
 	}
 }
 

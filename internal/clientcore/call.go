@@ -9,6 +9,9 @@ import (
 
 // Lookup reads live keys of one shard, from any replica if l allows staleness.
 func (s *Session) Lookup(shard uint32, l *api.Lookup, deadline time.Duration, done func(Result)) Op {
+	if !l.Pages { // A look-up by prefix shares l with requests that are being sent.
+		l.Pages = true
+	}
 	return s.start(&call{shard: &s.shards[shard], choice: readChoice(l.MaxStalenessUs), lookup: l, done: done}, deadline)
 }
 

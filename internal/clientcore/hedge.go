@@ -110,6 +110,7 @@ func (s *Session) adopt(a, hedge *attempt, n *node, l *link) bool {
 	if hedge.link != l || hedge.node != n {
 		return false
 	}
+	a.pages = hedge.pages
 	s.release(hedge)
 	a.link, a.node, a.id, a.epoch, a.sent = l, n, hedge.id, hedge.epoch, hedge.sent
 	s.attempts.add(a)

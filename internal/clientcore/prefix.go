@@ -177,7 +177,7 @@ func (u *PrefixSubscription) bundleHomeless() {
 func (b *bundle) subscribe() {
 	u := b.u
 	b.owner, b.credit, u.bundles = b, u.bundleWindow(), append(u.bundles, b)
-	m := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(b.credit), CountsHeaders: true}
+	m := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(b.credit), CountsHeaders: true, Pages: true}
 	for _, p := range b.parts {
 		from, history := p.from()
 		p.epoch = p.shard.epoch

@@ -219,6 +219,13 @@ func (s *Session) receiveAnswer(a *attempt, r *api.Response) {
 	if r.Code == api.Code_BUSY {
 		s.hedges.welcomeUntil = 0
 	}
+	if r.More {
+		s.takePage(a, r)
+		return
+	}
+	if a.pages != nil {
+		r.Snapshot = a.pages.Complete(r)
+	}
 	a.settle()
 	a.owner.onAnswer(r)
 	n.serveLine()

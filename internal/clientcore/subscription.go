@@ -27,6 +27,8 @@ type WatchConfig struct {
 	Window int
 	// Follower prefers a replica other than the writer.
 	Follower bool
+	// Subset is as in api.Subscribe.
+	Subset *api.Arc
 }
 
 // A Delivery is one answer to a subscription, or its end.
@@ -53,6 +55,7 @@ type Subscription struct {
 	config   WatchConfig
 	choice   choice
 	rotation int
+	crowded  bool           // it has been told to pick a replica at random
 	deliver  func(Delivery) // nil once it has ended
 
 	cursor
@@ -123,7 +126,8 @@ func (u *Subscription) resume() {
 		return
 	}
 	u.credit, u.missed = u.config.Window-u.held, 0
-	subscribe := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(u.credit), CountsHeaders: true}
+	subscribe := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(u.credit), CountsHeaders: true, Pages: true, Subset: u.config.Subset}
+	subscribe.MaySpread = u.choice == writerOnly && !u.crowded
 	subscribe.From, subscribe.History = u.from()
 	l.subscriptions++
 	u.s.send(&u.attempt, n, l, u.shard, &api.Request{Subscribe: subscribe})
@@ -133,6 +137,13 @@ func (u *Subscription) onAnswer(r *api.Response) {
 	switch {
 	case r.Code == api.Code_OK:
 		u.advance(r)
+	case r.Code == api.Code_CROWDED:
+		u.detach()
+		u.crowded, u.rotation = true, u.s.world.Rand.IntN(1<<16)
+		if u.s.world.Rand.IntN(max(len(u.shard.replicas), 1)) > 0 {
+			u.choice = preferFollower
+		}
+		u.resume()
 	case retryable(r.Code):
 		u.detach()
 		u.rotation++

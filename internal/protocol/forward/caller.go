@@ -208,6 +208,8 @@ func (e *forwarderEnd) take(c *channel, m *peer.Forwarded) {
 	case r.Id == 0: // These are routes, or word from the next hop that answers are arriving.
 	case !awaited:
 		return
+	case r.More && !p.subscription:
+		s.noteAnswer()
 	case p.subscription && r.Code == api.Code_OK:
 		if p.weight > 0 {
 			e.unanswered.Add(s.caller.tenant, -p.weight)

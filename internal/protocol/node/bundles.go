@@ -48,7 +48,7 @@ func (n *Node) startParts() {
 		n.startingBundles = append(n.startingBundles, b)
 		n.shards[p.Shard].handle(b.session, &api.Request{
 			Id: b.request.Id, Shard: p.Shard, Epoch: p.Epoch,
-			Subscribe: &api.Subscribe{Filter: whole.Filter, From: p.From, History: p.History, CountsHeaders: true},
+			Subscribe: &api.Subscribe{Filter: whole.Filter, From: p.From, History: p.History, CountsHeaders: true, Pages: whole.Pages},
 		})
 	}
 }

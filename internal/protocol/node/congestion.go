@@ -18,6 +18,8 @@ const (
 	maxWaitingReads     = 1024
 	maxWaitingReadBytes = 64 << 20
 	waitingReadOverhead = 512
+
+	tooManyWaiting = "too many answers are waiting for this connection"
 )
 
 type waitingRead struct {
@@ -51,13 +53,17 @@ func (s *Session) whenUncongested(r *api.Request, answer func()) {
 	n, read := s.node, waitingRead{answer, r.SizeVT() + waitingReadOverhead}
 	admitted := len(s.waiting) < maxWaitingReads && n.waitingReads.Take(s.tenant, read.bytes, maxWaitingReadBytes)
 	if !admitted {
-		s.fail(r, api.Code_BUSY, "too many answers are waiting for this connection")
+		s.fail(r, api.Code_BUSY, tooManyWaiting)
 		return
 	}
 	s.waiting = append(s.waiting, read)
+	s.listAsCongested()
+}
+
+func (s *Session) listAsCongested() {
 	if !s.listedAsCongested {
 		s.listedAsCongested = true
-		n.congested = append(n.congested, s)
+		s.node.congested = append(s.node.congested, s)
 	}
 }
 
@@ -81,7 +87,13 @@ func (n *Node) answerWaitingReads(now time.Duration) {
 		for len(s.waiting) > 0 && s.hasRoomForSnapshot() {
 			s.nextWaiting().answer()
 		}
-		s.listedAsCongested = len(s.waiting) > 0
 	}
-	n.congested = slices.DeleteFunc(n.congested, func(s *Session) bool { return !s.listedAsCongested })
+	for _, s := range n.congested { // Pages come second, so that a small look-up never waits for them.
+		for s.sendPage() {
+		}
+	}
+	n.congested = slices.DeleteFunc(n.congested, func(s *Session) bool {
+		s.listedAsCongested = len(s.waiting)+len(s.transfers.queue) > 0
+		return !s.listedAsCongested
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
 // This file joins a shard's log to its state machines.
@@ -128,10 +129,10 @@ func (l machineLog) Append(name string, data []byte) record.Offset {
 }
 
 // Snapshot implements watch.Log.
-func (s *shard) Snapshot(f record.Filter) [][]byte {
+func (s *shard) Snapshot(f record.Filter) watch.Snapshot {
 	for _, m := range s.machines {
 		if m.kind.Name == f.Machine {
-			return m.Machine.(machine.Watchable).Snapshot(f)
+			return watch.Encoded(m.Machine.(machine.Watchable).Snapshot(f))
 		}
 	}
 	return s.registry.Table.Snapshot(f)

@@ -8,7 +8,6 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
-	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
@@ -48,17 +47,6 @@ func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint6
 		} else {
 			session.fail(r, api.Code_RETRY, "the shard's replicas did not confirm its epoch")
 		}
-	})
-}
-
-func (s *shard) lookup(session *Session, r *api.Request) {
-	s.node.served.lookups++
-	s.whenFreshAndUncongested(session, r, r.Lookup.MaxStalenessUs, func() {
-		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness())}
-		answer.SetExpiryHeld(s.ExpiryHeld())
-		op := operation.Of(r)
-		op.Lookup(s.machine(op.Machine), r.Lookup, answer)
-		session.Send(answer)
 	})
 }
 

@@ -47,6 +47,7 @@ type Session struct {
 	// listedAsCongested is set while the session is in node.congested.
 	waiting           []waitingRead
 	listedAsCongested bool
+	transfers         transfers
 }
 
 // Open starts a session.
@@ -72,6 +73,9 @@ func (s *Session) Close() {
 	s.node.marking.dropStop()
 	for len(s.waiting) > 0 {
 		s.nextWaiting()
+	}
+	for len(s.transfers.queue) > 0 {
+		s.dropTransfer()
 	}
 	sessions := s.node.sessions
 	last := len(sessions) - 1

@@ -103,12 +103,19 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 	}
 	when(session, r, 0, func() {
 		next, diverges := s.diverges(m.History, m.From)
-		if conn := session.awaiting(r); conn != nil && (diverges || s.withinLog(session, r, m.GetFrom())) {
-			var sub *watch.Subscription
-			if diverges {
-				sub = s.hub.Resync(conn, session.tenant, r.Id, filterOf(m.Filter), next, int(m.Credit))
+		switch conn := session.awaiting(r); {
+		case conn == nil:
+		case m.MaySpread && s.hub.Alike(filterOf(m.Filter)) >= api.CrowdedAt:
+			session.fail(r, api.Code_CROWDED, "")
+		case diverges || s.withinLog(session, r, m.GetFrom()):
+			sub := s.hub.Add(conn, session.tenant, r.Id, filterOf(m.Filter), int(m.Credit))
+			if sub.SendPaged = session.snapshotSender(m.Pages); m.Subset != nil {
+				sub.Subset = s.registry.Subset(m.Filter.Name, m.Subset)
+			}
+			if diverges && m.Subset == nil {
+				sub.Resync(next)
 			} else {
-				sub = s.hub.Subscribe(conn, session.tenant, r.Id, filterOf(m.Filter), m.From, int(m.Credit))
+				sub.Start(m.From)
 			}
 			if !m.CountsHeaders {
 				sub.ChargeNoHeaders()

@@ -58,7 +58,7 @@ func Check(r *api.Request, m *shardmap.Map) error {
 			return err
 		}
 	}
-	if err := cmp.Or(op.checkWrite(r.Write, m), checkParts(r.Subscribe, m), op.checkName(r, len(m.Shards))); err != nil || op.Check == nil {
+	if err := cmp.Or(op.checkWrite(r.Write, m), checkParts(r.Subscribe, m), checkSelection(r), op.checkName(r, len(m.Shards))); err != nil || op.Check == nil {
 		return err
 	}
 	return op.Check(r)
@@ -150,6 +150,20 @@ func checkParts(s *api.Subscribe, m *shardmap.Map) error {
 		}
 	}
 	return nil
+}
+
+// checkSelection checks the options that ask for less than all of a service.
+func checkSelection(r *api.Request) error {
+	subset, since := cmp.Or(r.Lookup.GetSubset(), r.Subscribe.GetSubset()), r.Lookup != nil && r.Lookup.Since != nil
+	switch {
+	case subset == nil && !since:
+		return nil
+	case subset != nil && since, cmp.Or(r.Lookup.GetFilter(), r.Subscribe.GetFilter()).GetKind() != api.Filter_SERVICE:
+		return errors.New("only a service has subsets and changes since a cursor, and a request takes one of the two")
+	case since:
+		return nil
+	}
+	return api.CheckSubsetSize(int(subset.Size))
 }
 
 func checkOffer(r *api.Request) error {

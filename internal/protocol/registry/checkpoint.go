@@ -36,12 +36,15 @@ type savedTenant struct {
 // any goroutine may call. The result is no larger than api.MaxShardStateBytes, because every
 // entry is charged more than it takes there.
 func (t *Table) Capture() (encode func() []byte) {
-	var registrations []*Registration
+	var chunks [][]*Registration
 	for _, name := range t.names {
-		registrations = append(registrations, t.services[name].live...)
+		for _, c := range t.services[name].chunks {
+			c.shared, chunks = true, append(chunks, c.live)
+		}
 	}
 	used := t.used.Total()
 	return func() []byte {
+		registrations := slices.Concat(chunks...)
 		saved := savedTable{Registrations: make([]savedRegistration, 0, len(registrations))}
 		for _, reg := range registrations {
 			saved.Registrations = append(saved.Registrations, savedRegistration{Holder: reg.Holder, Tenant: reg.token, Data: reg.Data})

@@ -84,7 +84,7 @@ func TestAWriterHasALeaseForEachLiveRegistration(t *testing.T) {
 
 		var want []uint64
 		for _, s := range p.table.services {
-			want = append(want, s.live[0].Incarnation)
+			want = append(want, s.chunks[0].live[0].Incarnation)
 		}
 		slices.Sort(want)
 		restored, err := Decode(p.table.Capture()())

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
 // Definition is the registry as a kind of state machine.
@@ -104,17 +105,26 @@ func (m *Machine) ForgetProposals() {
 	}
 }
 
-// Lookup answers with the instances of a service, or of every service under a prefix.
+// Lookup answers with a subset of a service, or with all of List in one piece.
 func (m *Machine) Lookup(l *api.Lookup, answer *api.Response) {
+	if l.Subset == nil {
+		answer.Snapshot = watch.Whole(m.List(l))
+		return
+	}
+	encoded, _ := m.Subset(l.Filter.Name, l.Subset).Snapshot()
+	answer.Snapshot = [][]byte{encoded}
+}
+
+// List returns the instances of a service, or of every service under a prefix.
+func (m *Machine) List(l *api.Lookup) watch.Snapshot {
 	f := record.Filter{Class: record.Service, Name: l.Filter.Name}
 	if l.Filter.Kind == api.Filter_PREFIX {
 		f.Class = record.Prefix
 	}
 	if l.IncludeUnheard {
-		answer.Snapshot = m.Table.Snapshot(f)
-	} else {
-		answer.Snapshot = m.Table.Offered(f)
+		return m.Table.Snapshot(f)
 	}
+	return m.Table.Offered(f)
 }
 
 // Capture implements machine.Machine.

@@ -7,10 +7,8 @@
 package registry
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -90,16 +88,7 @@ type Table struct {
 	unheard int
 	// used is the room that they take. See room.go.
 	used fairshare.Account
-}
-
-type service struct {
-	// live is sorted by instance.
-	live []*Registration
-	// serving and unheard count those that take new work, and those that are marked.
-	serving, unheard int
-	// snapshot has them all, and offered has those of api.Offered. Each is shared by
-	// everyone who asks before the next change.
-	snapshot, offered []byte
+	last lastChange
 }
 
 // NewTable returns an empty table.
@@ -107,16 +96,10 @@ func NewTable() *Table {
 	return &Table{services: map[string]*service{}}
 }
 
-func (s *service) search(instance string) (int, bool) {
-	return slices.BinarySearchFunc(s.live, instance, func(r *Registration, name string) int { return cmp.Compare(r.Instance, name) })
-}
-
 // Get returns a key's live registration, or nil.
 func (t *Table) Get(key Key) *Registration {
 	if s := t.services[key.Service]; s != nil {
-		if i, ok := s.search(key.Instance); ok {
-			return s.live[i]
-		}
+		return s.get(key.Instance)
 	}
 	return nil
 }
@@ -143,6 +126,8 @@ func (t *Table) Apply(r record.Record) *Registration {
 	} else {
 		t.remove(reg.Key)
 	}
+	s := t.services[reg.Service]
+	t.last = lastChange{api.RingPoint(reg.Instance), s != nil && s.mayRefill()}
 	return reg
 }
 
@@ -172,13 +157,9 @@ func (t *Table) put(reg *Registration) {
 		i, _ := slices.BinarySearch(t.names, reg.Service)
 		t.names = slices.Insert(t.names, i, reg.Service)
 	}
-	t.count(s, reg, +1)
-	if i, ok := s.search(reg.Instance); ok {
-		t.count(s, s.live[i], -1)
-		s.live[i] = reg
-	} else {
-		s.live = slices.Insert(s.live, i, reg)
-	}
+	t.unheard -= s.unheard
+	s.put(reg)
+	t.unheard += s.unheard
 }
 
 func (t *Table) remove(key Key) {
@@ -187,25 +168,13 @@ func (t *Table) remove(key Key) {
 	if s == nil {
 		return
 	}
-	if i, ok := s.search(key.Instance); ok {
-		t.count(s, s.live[i], -1)
-		s.live = slices.Delete(s.live, i, i+1)
-	}
-	if len(s.live) == 0 {
+	t.unheard -= s.unheard
+	s.remove(key.Instance)
+	t.unheard += s.unheard
+	if len(s.chunks) == 0 {
 		delete(t.services, key.Service)
 		i, _ := slices.BinarySearch(t.names, key.Service)
 		t.names = slices.Delete(t.names, i, i+1)
-	}
-}
-
-// count adds a registration to a service's figures, or with -1 takes it out.
-func (t *Table) count(s *service, reg *Registration, n int) {
-	s.snapshot, s.offered = nil, nil
-	if reg.Serving() {
-		s.serving += n
-	} else if reg.Unheard {
-		s.unheard += n
-		t.unheard += n
 	}
 }
 
@@ -216,56 +185,4 @@ func (t *Table) serving(reg *Registration) uint32 {
 		n++
 	}
 	return uint32(n)
-}
-
-// Snapshot returns an encoded api.Instances for each service that a Service or
-// Prefix filter picks, in order of name.
-func (t *Table) Snapshot(f record.Filter) [][]byte { return t.encode(f, (*service).encodeAll) }
-
-// Offered is Snapshot with only the instances that callers should be given.
-func (t *Table) Offered(f record.Filter) [][]byte { return t.encode(f, (*service).encodeOffered) }
-
-func (t *Table) encode(f record.Filter, encode func(*service) []byte) (encoded [][]byte) {
-	first, _ := slices.BinarySearch(t.names, f.Name)
-	for _, name := range t.names[first:] {
-		picked := name == f.Name || (f.Class == record.Prefix && strings.HasPrefix(name, f.Name))
-		if !picked {
-			break
-		}
-		if instances := encode(t.services[name]); len(instances) > 0 {
-			encoded = append(encoded, instances)
-		}
-	}
-	return encoded
-}
-
-func (s *service) encodeAll() []byte {
-	if s.snapshot == nil {
-		s.snapshot = encodeInstances(s.live)
-	}
-	return s.snapshot
-}
-
-func (s *service) encodeOffered() []byte {
-	if s.unheard == 0 {
-		return s.encodeAll()
-	}
-	if s.offered == nil {
-		s.offered = encodeInstances(api.Offered(s.live, func(reg *Registration) api.Standing { return reg.Standing }))
-	}
-	return s.offered
-}
-
-// encodeInstances returns an encoded api.Instances, which is never nil.
-func encodeInstances(registrations []*Registration) []byte {
-	const instancesField = 1
-	size := 0
-	for _, reg := range registrations {
-		size += protowire.SizeTag(instancesField) + protowire.SizeBytes(len(reg.Data))
-	}
-	encoded := make([]byte, 0, size)
-	for _, reg := range registrations {
-		encoded = protowire.AppendBytes(protowire.AppendTag(encoded, instancesField, protowire.BytesType), reg.Data)
-	}
-	return encoded
 }

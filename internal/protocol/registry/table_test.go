@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
 // A full shard has tens of thousands of services, and a turn takes hundreds of look-ups.
@@ -24,9 +25,9 @@ func TestAPrefixLookUpCostsOnlyWhatItFinds(t *testing.T) {
 
 	var got, want [][]byte
 	for _, service := range []string{"b/1", "b/3"} {
-		want = append(want, table.Snapshot(record.Filter{Class: record.Service, Name: service})...)
+		want = append(want, watch.Whole(table.Snapshot(record.Filter{Class: record.Service, Name: service}))...)
 	}
-	allocations := testing.AllocsPerRun(1, func() { got = table.Snapshot(record.Filter{Class: record.Prefix, Name: "b/"}) })
+	allocations := testing.AllocsPerRun(1, func() { got = watch.Whole(table.Snapshot(record.Filter{Class: record.Prefix, Name: "b/"})) })
 	if len(got) != 2 || !reflect.DeepEqual(got, want) || allocations > 4 {
 		t.Errorf("got %q with %v allocations, want %q", got, allocations, want)
 	}

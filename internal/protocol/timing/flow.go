@@ -53,3 +53,6 @@ const (
 	// RetransmissionTimeout is TCP's least, and so what one costs a quiet connection.
 	RetransmissionTimeout = 200 * time.Millisecond
 )
+
+// StalledTransfer is how long a paged snapshot may find no room in its connection before it is given up.
+const StalledTransfer = 10 * time.Second

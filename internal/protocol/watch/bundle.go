@@ -63,7 +63,7 @@ func (b *Bundle) Mark() {
 	for i := range b.parts {
 		p := &b.parts[i]
 		s := p.sub
-		if s == nil || s.over() {
+		if s == nil || s.over() || s.transferring {
 			continue
 		}
 		s.settle()

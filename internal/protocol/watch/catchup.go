@@ -16,7 +16,7 @@ import (
 const patience = 50
 
 func (w *Watches) schedule(s *Subscription) {
-	if !s.live() && !s.scheduled && !s.over() {
+	if !s.live() && !s.scheduled && !s.transferring && !s.over() {
 		s.scheduled, s.credit.starved = true, append(s.credit.starved, s)
 	}
 	w.feed(s.credit)
@@ -61,6 +61,9 @@ func (w *Watches) serve(s *Subscription) {
 		} else {
 			w.stalled = append(w.stalled, s)
 		}
+	case s.Subset != nil:
+		w.pace.share(s.sendSubset(false))
+		w.reschedule(s)
 	case p == nil:
 		w.read(s)
 	case p.reading:

@@ -41,14 +41,18 @@ func (w *Watches) leave(p *payer) {
 
 // spend reports whether this turn's allowance covers one more record for s.
 func (p *payer) spend(s *Subscription) bool {
-	if turn := s.hub.watches.turn; p.turn != turn {
-		p.turn, p.work = turn, 0
-	}
-	p.work++
+	p.charge(s.hub.watches.turn, 1)
 	if len(s.batch) == 0 {
 		p.work += batchWork
 	}
 	return p.work <= workPerTurn
+}
+
+func (p *payer) charge(turn uint64, work int) {
+	if p.turn != turn {
+		p.turn, p.work = turn, 0
+	}
+	p.work += work
 }
 
 // exhausted reports whether the second allowance is spent too.

@@ -11,6 +11,7 @@
 // them gives way to other work. No turn visits more than so many (fanout.go, chores.go).
 //
 // A subscription to a prefix is a Bundle, with a part in each of its shards (bundle.go).
+// One to some state begins with a snapshot (snapshot.go), and one to a subset has nothing else (subset.go).
 package watch
 
 import (
@@ -30,7 +31,7 @@ type Log interface {
 	Horizon() record.Offset
 	Diverged(cursor record.Offset) bool
 	// Snapshot returns the state that a filter picks, at Applied.
-	Snapshot(record.Filter) [][]byte
+	Snapshot(record.Filter) Snapshot
 	// ExpiryHeld says why that may list instances that are dead, or is empty.
 	ExpiryHeld() api.HoldReason
 }
@@ -53,6 +54,9 @@ type Hub struct {
 func (w *Watches) NewHub(log Log) *Hub {
 	return &Hub{watches: w, log: log, alike: map[record.Filter]int{}, live: newIndex()}
 }
+
+// Alike returns how many subscriptions have a filter.
+func (h *Hub) Alike(f record.Filter) int { return h.alike[f] }
 
 // Publish gives a record that has just been applied to the live subscriptions.
 func (h *Hub) Publish(e record.Entry) {

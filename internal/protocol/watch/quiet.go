@@ -35,8 +35,8 @@ func (t *touched) note(e record.Entry) {
 	t.after[bucket(xxhash.Sum64(e.Record.Name()))] = t.covered.To
 }
 
-// missedNothing reports whether it is known that no record from the cursor on matches the filter.
-func (h *Hub) missedNothing(filter record.Filter, cursor record.Offset) bool {
+// MissedNothing reports whether it is known that no record from the cursor on matches the filter.
+func (h *Hub) MissedNothing(filter record.Filter, cursor record.Offset) bool {
 	t := &h.touched
 	byName := filter.Class == record.Stream || filter.Class == record.Service || filter.Class == record.State
 	return byName && t.after != nil && t.covered.From <= cursor && t.covered.To == h.log.Applied() &&

@@ -24,8 +24,17 @@ type Conn interface {
 // fall behind, and it must stay Backlogged for as long.
 type Suspender interface{ Suspended() bool }
 
+// Options are for a subscription to some state.
+type Options struct {
+	// SendPaged sends its snapshots. Without it, each is one answer.
+	SendPaged func(*Transfer)
+	// Subset, if set, is all of the state that it follows.
+	Subset Subset
+}
+
 // A Subscription has been sent every matching record before its cursor, and none after.
 type Subscription struct {
+	Options
 	hub  *Hub
 	conn Conn
 	// freeHeaders is set by ChargeNoHeaders.
@@ -58,6 +67,8 @@ type Subscription struct {
 	// scheduled is set while it waits for credit or a read, or is being read for.
 	scheduled bool
 	ended     bool
+	// transferring is set while its snapshot is being sent. It gets nothing else meanwhile, not even marks.
+	transferring bool
 	// inAll is its position in the hub's list of all subscriptions, and inAudience in its audience.
 	inAll, inAudience int
 }
@@ -66,32 +77,38 @@ type Subscription struct {
 // staleness must be known, and from must not be ahead of it. tenant is that of the
 // subscriber's token. A conn that is a Part brings its bundle's credit.
 func (h *Hub) Subscribe(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
-	sub := h.add(conn, tenant, id, filter, credit)
-	switch {
-	case from != nil && sub.hasState() && h.log.Diverged(record.Offset(*from)):
-		sub.resync(sub.next)
-	case from != nil && record.Offset(*from) < sub.next && !h.missedNothing(filter, record.Offset(*from)):
-		sub.next = record.Offset(*from)
-		sub.Mark()
-		h.watches.schedule(sub)
-	case from == nil && sub.hasState():
-		sub.restart(api.Restart_RESTART_FIRST, sub.next)
+	sub := h.Add(conn, tenant, id, filter, credit)
+	sub.Start(from)
+	return sub
+}
+
+// Start begins a subscription that has just been added, as Subscribe describes.
+func (s *Subscription) Start(from *uint64) {
+	switch h := s.hub; {
+	case s.Subset != nil:
+		s.sendSubset(true)
+	case from != nil && s.hasState() && h.log.Diverged(record.Offset(*from)):
+		s.resync(s.next)
+	case from != nil && record.Offset(*from) < s.next && !h.MissedNothing(s.filter, record.Offset(*from)):
+		s.next = record.Offset(*from)
+		s.Mark()
+		h.watches.schedule(s)
+	case from == nil && s.hasState():
+		s.restart(api.Restart_RESTART_FIRST, s.next)
 	default:
-		sub.goLive()
-		sub.Mark()
+		s.goLive()
+		s.Mark()
 	}
-	return sub
 }
 
-// Resync is Subscribe for a subscriber whose cursor is of no use. It is told to resync, and goes on at next.
-func (h *Hub) Resync(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, next record.Offset, credit int) *Subscription {
-	sub := h.add(conn, tenant, id, filter, credit)
-	sub.resync(next)
-	h.watches.schedule(sub)
-	return sub
+// Resync is Start for a subscriber whose cursor is of no use. It is told to resync, and goes on at next.
+func (s *Subscription) Resync(next record.Offset) {
+	s.resync(next)
+	s.hub.watches.schedule(s)
 }
 
-func (h *Hub) add(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, credit int) *Subscription {
+// Add returns a subscription whose Options the caller may set. It must then call Start or Resync.
+func (h *Hub) Add(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, credit int) *Subscription {
 	sub := &Subscription{hub: h, conn: conn, payer: h.watches.join(tenant), id: id, filter: filter, next: h.log.Applied()}
 	if part, ok := conn.(*Part); ok {
 		part.sub, sub.credit, conn = sub, &part.bundle.credit, part.Conn
@@ -228,7 +245,7 @@ func sendFlat(to Conn, d *flat.Delivery, bytes int) {
 
 // Mark sends a progress mark.
 func (s *Subscription) Mark() {
-	if s.over() {
+	if s.over() || s.transferring {
 		return
 	}
 	s.settle()
@@ -258,21 +275,6 @@ func (s *Subscription) position() *api.Response {
 	answer := &api.Response{Id: s.id, Next: uint64(s.cursor()), StalenessUs: staleness}
 	answer.SetExpiryHeld(held)
 	return answer
-}
-
-// restart tells the subscriber that its history begins again: with the present
-// state for the registry, and at next for events.
-func (s *Subscription) restart(why api.Restart, next record.Offset) {
-	var snapshot [][]byte
-	if s.next = next; s.hasState() {
-		s.next, snapshot = s.hub.log.Applied(), s.hub.log.Snapshot(s.filter)
-	}
-	if s.next == s.hub.log.Applied() {
-		s.goLive()
-	}
-	answer := s.position()
-	answer.Restart, answer.Snapshot, answer.Horizon = why, snapshot, uint64(s.hub.log.Horizon())
-	s.conn.Send(answer)
 }
 
 // Ended reports whether the subscription is over.

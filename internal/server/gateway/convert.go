@@ -44,6 +44,10 @@ func toSource(r *api.WatchRequest) feed.Source {
 	return feed.Source{}
 }
 
+func toSubset(s *api.Subset) client.Subset {
+	return client.Subset{Key: s.GetKey(), Size: int(s.GetSize())}
+}
+
 func toInstance(r *api.Registration) client.Instance {
 	in := client.Instance{
 		Service: r.GetService(), Name: r.GetInstance(), Incarnation: r.GetIncarnation(), Revision: r.GetRevision(),
@@ -139,5 +143,6 @@ func fromListing(l client.Listing, err error) (*api.DiscoverResponse, error) {
 	return &api.DiscoverResponse{
 		Instances: fromInstances(l.Instances), Cursor: string(l.Cursor()), StalenessMs: feed.StalenessNow(l.AsOf),
 		MissingShards: l.Missing, ExpiryHeld: l.ExpiryHeld, ExpiryHeldReason: string(l.ExpiryHeldReason),
+		OnlyChanges: l.OnlyChanges, Removed: l.Removed,
 	}, nil
 }

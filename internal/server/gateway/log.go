@@ -101,7 +101,7 @@ func (g *Gateway) watch(ctx context.Context, t *tenant, r *api.WatchRequest, cal
 	if err != nil {
 		return err
 	}
-	f, err := feed.Open(ctx, t.client, toSource(r), client.WatchOptions{After: client.Cursor(r.After), BufferBytes: watchBufferBytes})
+	f, err := feed.Open(ctx, t.client, toSource(r), client.WatchOptions{After: client.Cursor(r.After), BufferBytes: watchBufferBytes, Subset: toSubset(r.Subset)})
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,10 @@ func (g *Gateway) Deregister(ctx context.Context, r *api.LeaseRequest) (*api.Wri
 
 // Discover implements api.TidelineServer.
 func (g *Gateway) Discover(ctx context.Context, r *api.DiscoverRequest) (*api.DiscoverResponse, error) {
-	options := client.DiscoverOptions{MaxStaleness: duration(r.MaxStalenessMs), Meta: r.Meta, AllowPartial: r.AllowPartial, IncludeUnheard: r.IncludeUnheard}
+	options := client.DiscoverOptions{
+		MaxStaleness: duration(r.MaxStalenessMs), Meta: r.Meta, AllowPartial: r.AllowPartial, IncludeUnheard: r.IncludeUnheard,
+		Subset: toSubset(r.Subset), Since: client.Cursor(r.Since),
+	}
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.DiscoverResponse, error) {
 		switch source := r.Source.(type) {
 		case *api.DiscoverRequest_Service:

@@ -154,6 +154,7 @@ type Exchange struct {
 	sent     time.Duration
 	answered time.Duration // When it last was.
 	watches  []*Watch      // One for each of a subscription's shards.
+	pages    api.PageBuffer
 }
 
 // Sent notes that a client has sent a request.
@@ -209,6 +210,12 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 	if c.Waived() {
 		return
 	}
+	if r.More {
+		x.pages.Add(r)
+		return
+	}
+	defer func(last [][]byte) { r.Snapshot = last }(r.Snapshot) // The client has yet to get this answer.
+	r.Snapshot = x.pages.Complete(r)
 	// The staleness that is stated counts back from now, and the one that was
 	// asked for from the request.
 	asOf := before(c.ledger.Now(), r.StalenessUs)
