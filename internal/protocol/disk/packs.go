@@ -16,6 +16,8 @@ type Packs interface {
 	// AddPack checks that the pieces make a sound file with just the described stretches, syncs it,
 	// and then holds its records. If they don't, or there is no room, it adds nothing. Several may be under way.
 	AddPack(shard record.ShardID, described Pack, pieces [][]byte, done func(added bool))
+	// GiveWay asks the disk to put off packing for a time, so that a failover has the cores and the device.
+	GiveWay(time.Duration)
 }
 
 // A Pack is a file with whole writes of one shard. Like the log, it may have records that were never committed.

@@ -169,6 +169,7 @@ func (h *History) askNext(c *peerFetch) {
 
 // ExpireFetches asks another peer wherever an answer is overdue. It is called at each tick.
 func (h *History) ExpireFetches(now time.Duration) {
+	h.giveWayToFailovers()
 	var late []*peerFetch
 	h.fetches = slices.DeleteFunc(h.fetches, func(c *peerFetch) bool {
 		if pieces := h.detector.BulkPieces(c.sources[0]); pieces != c.pieces {

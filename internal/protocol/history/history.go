@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/detector"
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -131,7 +132,24 @@ func (h *History) Receive(from peer.Sender, e *peer.HistoryMessages) {
 }
 
 // Enter says that replication has taken up a new open epoch.
-func (s *Shard) Enter(open shardmap.Segment) { s.segment, s.holders = open, nil }
+func (s *Shard) Enter(open shardmap.Segment) {
+	if s.segment.Epoch != 0 {
+		s.all.Disk.GiveWay(giveWayFor)
+	}
+	s.segment, s.holders = open, nil
+}
+
+// giveWayFor is how long the appends that a failover has held up may take to drain.
+const giveWayFor = 300 * time.Millisecond
+
+// giveWayToFailovers has the disk put off its packing from the first sign that a partner has failed or is stopping.
+func (h *History) giveWayToFailovers() {
+	if h.detector.View().Any(func(m *health.Member) bool {
+		return m.Partner && (m.Reachable && m.Said.Leaving || !m.Punctual() && max(m.Silence, m.FaultFor) < giveWayFor)
+	}) {
+		h.Disk.GiveWay(giveWayFor)
+	}
+}
 
 // Info returns the map's entry for the shard.
 func (s *Shard) Info() *shardmap.Shard { return s.all.Map.Shards[s.ID] }

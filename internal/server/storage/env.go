@@ -30,8 +30,9 @@ type env struct {
 	// running is unset inside Open, while the node isn't running.
 	running atomic.Bool
 
-	sound soundness
-	note  note
+	sound    soundness
+	note     note
+	yielding yielding
 
 	failedMu sync.Mutex
 	failed   error

@@ -19,6 +19,8 @@ const (
 	gentleFiles = 2
 	shrinkBytes = 2 << 20
 	shrinkEvery = 5 * time.Millisecond
+	// Packed files go one in packedFileTicks, unless the log has grown beyond longLogPasses.
+	packedFileTicks, longLogPasses = 4, 3
 )
 
 // runJanitor does the log's slow chores, off the path of appends.
@@ -124,6 +126,10 @@ func (l *recordLog) drop(floors []disk.Floor) (more bool) {
 		if mayGo && !l.catalog.anySpan(f, needed) && !l.isClosing() {
 			usage := l.space.usage()
 			unhurried := l.catalog.anySpan(f, retained) && !usage.Low && !usage.NearLimit
+			if unhurried && !l.mayDeletePacked(f) {
+				f.work.Unlock()
+				continue
+			}
 			if freed += l.catalog.sizeOf(f); unhurried && freed >= gentleFiles*l.fileBytes {
 				needed, more = retained, true // The other packed files wait for the next walk.
 			}
@@ -133,6 +139,16 @@ func (l *recordLog) drop(floors []disk.Floor) (more bool) {
 		f.work.Unlock()
 	}
 	return more && l.failure() == nil
+}
+
+// mayDeletePacked spreads the deletion of a pass's files, which would otherwise free a gigabyte at once.
+func (l *recordLog) mayDeletePacked(f *file) bool {
+	short := int64(l.catalog.fileCount())*l.fileBytes < longLogPasses*l.passBytes
+	if short && (time.Now().Before(l.deletePackedAt) || l.yielding.left() > 0) {
+		return false
+	}
+	l.deletePackedAt = time.Now().Add(packedFileTicks * l.tick * time.Duration(min(l.catalog.sizeOf(f), l.fileBytes)) / time.Duration(l.fileBytes))
+	return true
 }
 
 // delete removes a closed file. It needn't be synced: a file that comes back

@@ -104,6 +104,8 @@ type recordLog struct {
 	kept   atomic.Pointer[keptShards]
 	// compactAt belongs to the janitor, and is when it may next compact a file.
 	compactAt time.Time
+	// deletePackedAt is when the janitor may delete the next file that has been packed.
+	deletePackedAt time.Time
 
 	// live takes what is appended, and backfill the old records that repair copies.
 	// A file goes only when all of its records may, so the two never share one.

@@ -19,6 +19,9 @@ import (
 // The packer works in passes. A pass takes some closed log files, and moves all their records into packs, one shard after
 // another. The janitor then finds that those files are no longer needed. So the log's length is bounded however quiet a shard is.
 //
+// A pass is spread over the time in which the next one's records arrive. Packing is thereby a small, steady
+// load, and never a burst that takes the cores and the device from appends (journal/steady-packing.md).
+//
 // A log from before there were packs is only a long backlog, and a crash in the middle of a pass only repeats the rest of it.
 
 // DefaultPackAfter is the longest that a record waits to be packed, unless Options says otherwise.
@@ -29,11 +32,19 @@ const (
 	// That bounds the number of packs by their bytes, and not by the time for which they are retained.
 	smallShare = 512
 	// gatherPageBytes is how much is read from the log between rests.
-	gatherPageBytes = 128 << 10
+	gatherPageBytes = 64 << 10
 	// entryOverhead is what a record takes in memory beside its bytes, which matters if it is tiny.
 	entryOverhead = 40
 	// A pass that fails is tried again after retryTicks.
 	retryTicks = 25
+
+	// The packer goes packAhead times as fast as the log grows. It also makes up for any
+	// backlog beyond one pass within about catchUpTime, and ends a pass within longestPass.
+	packAhead   = 1.1
+	catchUpTime = 30 * time.Second
+	longestPass = time.Minute
+	// These bound the share of the time for which it works.
+	leastPackShare, mostPackShare = 0.1, 0.9
 )
 
 // A packer belongs to its goroutine.
@@ -42,6 +53,38 @@ type packer struct {
 	pace throttle
 	// closedAt has when each log file was first seen to be closed.
 	closedAt map[*file]time.Time
+}
+
+// A passPace sets the packer's share of the time during one pass.
+type passPace struct {
+	began time.Time
+	// size is that of the pass's files. The rest are the packer's counts when it began.
+	size, backlog, written, packed float64
+	worked                         time.Duration
+}
+
+func (p *packer) beginPass(files []*file) passPace {
+	pass := passPace{
+		began: time.Now(), worked: p.pace.worked,
+		backlog: float64(p.unpackedBytes.Load()), written: float64(p.writtenBytes.Load()), packed: float64(p.packedBytes.Load()),
+	}
+	for _, f := range files {
+		pass.size += float64(p.records.catalog.sizeOf(f))
+	}
+	p.pace.resume()
+	return pass
+}
+
+// keepPace gives the packer the share of the time that it needs, going by what the pass has cost so far.
+func (p *packer) keepPace(pass passPace) {
+	written, packed := float64(p.writtenBytes.Load())-pass.written, float64(p.packedBytes.Load())-pass.packed
+	if packed == 0 {
+		return
+	}
+	behind := max(pass.backlog+written-packed-float64(p.passBytes), 0)
+	rate := packAhead*written/time.Since(pass.began).Seconds() + behind/catchUpTime.Seconds()
+	rate = max(rate, pass.size/min(p.packAfter/4, longestPass).Seconds())
+	p.pace.share = min(max(rate*(p.pace.worked-pass.worked).Seconds()/packed, leastPackShare), mostPackShare)
 }
 
 func (s *Store) runPacker() {
@@ -104,7 +147,7 @@ func (p *packer) choose(floors []disk.Floor) (chosen []*file) {
 			waiting, backlog, due = append(waiting, f), backlog+l.catalog.sizeOf(f), due || p.isDue(f)
 		}
 	}
-	p.closedAt, p.pace.hurried = closedAt, backlog > 2*p.passBytes
+	p.closedAt = closedAt
 	p.unpackedBytes.Store(uint64(backlog))
 	if !due && backlog < p.packAtBytes {
 		return nil
@@ -136,10 +179,10 @@ func (l *recordLog) needs(floors []disk.Floor) func(record.ShardID, entry) bool 
 
 // pass packs some files, of which the first is the newest, and reports whether it has packed all of them.
 func (p *packer) pass(files []*file, floors []disk.Floor) (whole bool) {
-	l, needed := p.records, p.records.needs(floors)
+	l, needed, pass := p.records, p.records.needs(floors), p.beginPass(files)
 	spans := make(map[record.ShardID][]record.Stretch)
 	for _, f := range files {
-		if f.created.IsZero() || p.pace.hurried {
+		if f.created.IsZero() || pass.backlog > float64(2*p.passBytes) {
 			p.readIntoCache(f)
 		}
 		for shard, e := range l.catalog.spansOf(f) {
@@ -159,6 +202,7 @@ func (p *packer) pass(files []*file, floors []disk.Floor) (whole bool) {
 	c, whole := cutter{packer: p, written: written}, true
 	for _, shard := range slices.Sorted(maps.Keys(spans)) {
 		whole = !p.space.isFull() && p.pace.rest() == nil && c.packShard(shard, spans[shard], floorOf(floors, shard)) && whole
+		p.keepPace(pass)
 	}
 	return whole
 }
@@ -294,7 +338,7 @@ func (p *packs) before(shard record.ShardID, at position) (info packInfo, ok boo
 
 // encode puts the cut's pack in c.file. The log's copy is about to go, so it decodes every record again and compares it.
 func (c *cutter) encode(shard record.ShardID) (checkedPack, error) {
-	cut, err := pack.NewCut(shard, c.stretches, c.entries)
+	cut, err := pack.NewPacedCut(shard, c.stretches, c.entries, func() { _ = c.pace.rest() }) // The next write meets any error.
 	if err != nil {
 		return checkedPack{}, err
 	}
@@ -310,7 +354,7 @@ func (c *cutter) encode(shard record.ShardID) (checkedPack, error) {
 		err = cut.Verify(opened, &table)
 	}
 	if err != nil {
-		return checkedPack{}, fmt.Errorf("%w: %v", errReadBack, err)
+		return checkedPack{}, fmt.Errorf("%w: %w", errReadBack, err)
 	}
 	return checkedPack{cut.Contents, c.file.Bytes(), table.Bytes()}, nil
 }

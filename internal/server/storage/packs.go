@@ -298,8 +298,8 @@ func (p *packs) store(checked checkedPack, written uint64, pace *throttle) error
 	}
 	info := infoOf(checked.Contents, len(checked.file), written)
 	info.checkedAt = time.Since(p.opened)
-	if err = p.dir.onDevice().compare(temp, checked.file); err != nil {
-		err = fmt.Errorf("%w: %v", errReadBack, err)
+	if err = p.dir.onDevice().compare(temp, checked.file, pace); err != nil {
+		err = fmt.Errorf("%w: %w", errReadBack, err)
 	} else {
 		p.work.Lock()
 		err = p.publish(p.dir.join(temp), info, checked.Stretches, checked.table)
@@ -353,9 +353,10 @@ func (p *packs) publish(path string, info packInfo, stretches []record.Stretch, 
 // or a descriptor, and be done again if they read back wrong. Any other failure stops the Store, as always.
 func (p *packs) tolerate(err error) (succeeded bool) {
 	switch {
+	case errors.Is(err, errClosing):
 	case errors.Is(err, errReadBack):
 		p.logger.Warn("packing will be tried again", "error", err)
-	case err != nil && !isNoRoom(err) && !isNoDescriptor(err) && !errors.Is(err, errClosing):
+	case err != nil && !isNoRoom(err) && !isNoDescriptor(err):
 		p.fail(err)
 	}
 	return err == nil

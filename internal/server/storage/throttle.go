@@ -7,6 +7,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,38 +17,88 @@ import (
 
 const (
 	// Background work rests after each workSlice, so that it never keeps a core from the node's turns for longer.
-	workSlice = time.Millisecond
+	workSlice = 500 * time.Microsecond
+	// longestRest keeps one slow step, such as a sync, from stopping the work for many times as long.
+	longestRest = 50 * time.Millisecond
 	// flushBytes is how much a large file may have that is not on its way to the device. The
 	// log's syncs wait behind whatever is flushed, so megabytes at once would delay appends.
-	flushBytes = 512 << 10
+	flushBytes = 256 << 10
 )
 
 var errClosing = errors.New("the store is closing")
 
-// A throttle holds one goroutine's background work to about half of its time.
+// A throttle holds one goroutine's background work to a share of its time, and stops it while the node gives way.
 type throttle struct {
 	env *env
-	// hurried has it only yield, for work that is falling behind.
+	// share is how much of the time it may work, or 0 for half.
+	share float64
+	// hurried has it only yield, for work that others wait for or that has a pace of its own.
 	hurried bool
 	// finishes has it go on while the Store is closing.
 	finishes bool
-	wokeAt   time.Time
+
+	wokeAt time.Time
+	// worked is the time between its rests so far. owed is the rest that is due, since sleeps are not exact.
+	worked, owed time.Duration
 }
+
+// resume follows a wait for more work, which must not count as work.
+func (t *throttle) resume() { t.wokeAt = time.Now() }
 
 // rest is called between small steps. It fails once the Store is closing or has failed.
 func (t *throttle) rest() error {
-	if time.Since(t.wokeAt) >= workSlice {
-		if t.hurried {
-			runtime.Gosched()
-		} else {
-			time.Sleep(workSlice)
+	step := time.Since(t.wokeAt)
+	switch {
+	case step < workSlice:
+	case t.hurried || t.wokeAt.IsZero():
+		runtime.Gosched()
+		t.resume()
+	default:
+		share := cmp.Or(t.share, 0.5)
+		t.worked += step
+		t.owed = min(max(t.owed, -workSlice)+time.Duration(float64(step)*(1-share)/share), longestRest)
+		began := time.Now()
+		time.Sleep(t.owed)
+		t.owed -= time.Since(began)
+		for t.env.yielding.left() > 0 && t.env.sleep(t.env.yielding.left()) {
 		}
-		t.wokeAt = time.Now()
+		t.resume()
 	}
 	if t.env.isClosing() && !t.finishes {
 		return errClosing
 	}
 	return t.env.failure()
+}
+
+// A yielding is a time for which background work stands still. Such times may add up to only a
+// share of all time, or a cluster in constant trouble would never pack its logs.
+type yielding struct {
+	until atomic.Pointer[time.Time]
+	// earnedAt is when the time so far given will have been earned. It belongs to the node's turns.
+	earnedAt time.Time
+}
+
+const (
+	// One part in yieldShare of the time may be given, and up to longestYield at once.
+	yieldShare   = 3
+	longestYield = 3 * time.Second
+)
+
+func (y *yielding) left() time.Duration {
+	if until := y.until.Load(); until != nil {
+		return max(time.Until(*until), 0)
+	}
+	return 0
+}
+
+// GiveWay implements disk.Packs.
+func (s *Store) GiveWay(d time.Duration) {
+	y, now := &s.yielding, time.Now()
+	added := d - y.left()
+	if debt := max(y.earnedAt.Sub(now), 0) + yieldShare*added; added >= workSlice && debt <= yieldShare*longestYield {
+		y.earnedAt = now.Add(debt)
+		y.until.Store(new(now.Add(d)))
+	}
 }
 
 // A pacedWriter rests between pieces. If it has a file, it sends each piece on to the device.
@@ -107,7 +158,7 @@ func (d directory) writeLarge(name string, contents []byte, pace *throttle) erro
 }
 
 // compare fails unless a file has just these bytes.
-func (d directory) compare(name string, want []byte) error {
+func (d directory) compare(name string, want []byte, pace *throttle) error {
 	f, size, err := d.open(name)
 	if err != nil {
 		return err
@@ -119,6 +170,9 @@ func (d directory) compare(name string, want []byte) error {
 	reader := fileReaders.Get().(*fileReader)
 	defer fileReaders.Put(reader)
 	for at := 0; at < len(want); at += flushBytes {
+		if err := pace.rest(); err != nil {
+			return err
+		}
 		piece := want[at:min(at+flushBytes, len(want))]
 		reader.whole = slices.Grow(reader.whole[:0], len(piece))[:len(piece)]
 		if n, err := f.ReadAt(reader.whole, int64(at)); !bytes.Equal(reader.whole[:n], piece) {

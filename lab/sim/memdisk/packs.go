@@ -108,3 +108,6 @@ func (d *Disk) AddPack(shard record.ShardID, described disk.Pack, pieces [][]byt
 		}
 	}, func() { done(added) })
 }
+
+// GiveWay implements disk.Packs. This disk's packing takes no time.
+func (d *Disk) GiveWay(time.Duration) {}

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -109,10 +110,24 @@ func checkStretches(stretches []record.Stretch) error {
 	return nil
 }
 
-func digest(entries []record.Entry) uint64 {
+// paced yields the entries with their indexes, and calls rest now and then.
+func paced(entries []record.Entry, rest func()) iter.Seq2[int, record.Entry] {
+	return func(yield func(int, record.Entry) bool) {
+		for i, e := range entries {
+			if i%entriesPerRest == 0 {
+				rest()
+			}
+			if !yield(i, e) {
+				return
+			}
+		}
+	}
+}
+
+func digest(entries []record.Entry, rest func()) uint64 {
 	h := xxhash.New()
 	var head [3 * 8]byte
-	for _, e := range entries {
+	for _, e := range paced(entries, rest) {
 		_, _ = h.Write(le.AppendUint64(le.AppendUint64(le.AppendUint64(head[:0], uint64(e.Epoch)), uint64(e.Offset)), uint64(len(e.Record))))
 		_, _ = h.Write(e.Record) // A hash never fails.
 	}
@@ -127,7 +142,11 @@ type Cut struct {
 	groups []group
 	// next has, for each entry, the index of the next with its name.
 	next []int32
+	rest func()
 }
+
+// entriesPerRest is how many entries a Cut works on between calls of its rest.
+const entriesPerRest = 256
 
 // A group is the entries with one stored name.
 type group struct {
@@ -138,15 +157,20 @@ type group struct {
 
 // NewCut sorts entries, which must be in order of offset and within the stretches. It keeps them, and doesn't modify them.
 func NewCut(shard record.ShardID, stretches []record.Stretch, entries []record.Entry) (*Cut, error) {
+	return NewPacedCut(shard, stretches, entries, func() {})
+}
+
+// NewPacedCut is NewCut for work in the background. It and the Cut's methods call rest between small steps.
+func NewPacedCut(shard record.ShardID, stretches []record.Stretch, entries []record.Entry, rest func()) (*Cut, error) {
 	if err := checkStretches(stretches); err != nil {
 		return nil, fmt.Errorf("a cut of shard %d: %w", shard, err)
 	}
-	c := &Cut{entries: entries, next: make([]int32, len(entries))}
-	c.Contents = Contents{Shard: shard, Stretches: stretches, Records: len(entries), Digest: digest(entries)}
+	c := &Cut{entries: entries, next: make([]int32, len(entries)), rest: rest}
+	c.Contents = Contents{Shard: shard, Stretches: stretches, Records: len(entries), Digest: digest(entries, rest)}
 	// A cut has far fewer names than records, so only the names are sorted.
 	byName := map[string]int{}
 	var name []byte
-	for i, e := range entries {
+	for i, e := range paced(entries, rest) {
 		if s, ok := c.stretchAt(e.Offset); !ok || s.Epoch != e.Epoch || i > 0 && e.Offset <= entries[i-1].Offset {
 			return nil, fmt.Errorf("a cut of shard %d: offset %d of epoch %d is out of order, or in none of its stretches", shard, e.Offset, e.Epoch)
 		}
@@ -192,8 +216,11 @@ func (c *Cut) Verify(p *Pack, table io.Writer) error {
 	if p.Shard != c.Shard || !slices.Equal(p.Stretches, c.Stretches) {
 		return differs
 	}
-	groups, left := c.groups, group{}
+	groups, left, seen := c.groups, group{}, 0
 	err := p.writeTable(table, tableLayout, func(stored entry) error {
+		if seen++; seen%entriesPerRest == 0 {
+			c.rest()
+		}
 		if left.count == 0 && len(groups) > 0 {
 			left, groups = groups[0], groups[1:]
 		}
