@@ -83,6 +83,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The simulator](simulator.md)
 - [Socket threads around a protocol thread](socket-threads.md)
 - [State machines plug in, behind one table and one list of checks](state-machines.md)
+- [Packing keeps pace with the log, and stands still during a failover](steady-packing.md)
 - [Stopping a lock's command in time](stopping-a-locks-command.md)
 - [Storage: one log, an index beside each file, one cure for damage](storage.md)
 - [The suspicion timeout](suspicion-timeout.md)

@@ -26,6 +26,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Config holds the limits of reading and repair, and the ways to the rest of the node.
@@ -134,20 +135,17 @@ func (h *History) Receive(from peer.Sender, e *peer.HistoryMessages) {
 // Enter says that replication has taken up a new open epoch.
 func (s *Shard) Enter(open shardmap.Segment) {
 	if s.segment.Epoch != 0 {
-		s.all.Disk.GiveWay(giveWayFor)
+		s.all.Disk.GiveWay(timing.GiveWay)
 	}
 	s.segment, s.holders = open, nil
 }
 
-// giveWayFor is how long the appends that a failover has held up may take to drain.
-const giveWayFor = 300 * time.Millisecond
-
 // giveWayToFailovers has the disk put off its packing from the first sign that a partner has failed or is stopping.
 func (h *History) giveWayToFailovers() {
 	if h.detector.View().Any(func(m *health.Member) bool {
-		return m.Partner && (m.Reachable && m.Said.Leaving || !m.Punctual() && max(m.Silence, m.FaultFor) < giveWayFor)
+		return m.Partner && (m.Reachable && m.Said.Leaving || !m.Punctual() && max(m.Silence, m.FaultFor) < timing.GiveWay)
 	}) {
-		h.Disk.GiveWay(giveWayFor)
+		h.Disk.GiveWay(timing.GiveWay)
 	}
 }
 

@@ -342,6 +342,8 @@ const (
 	PinLifetime = 30 * time.Second
 	// A hold keeps events longer by at most a quarter of the retention, or by LeastHoldLimit if that is more.
 	LeastHoldLimit = 10 * time.Minute
+	// GiveWay is how long packing stands still for a failover, so that the appends which it has held up can drain.
+	GiveWay = 300 * time.Millisecond
 	// LongestMarkGap is the most time between a node's looks at whether horizons can move.
 	// It keeps a node that is over its limit on retained bytes from waiting long.
 	LongestMarkGap = time.Second
