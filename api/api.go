@@ -194,5 +194,5 @@ const TooManyWatches = "the token has too many watches on this node"
 // InstanceBytes returns what counts against MaxInstanceBytes. It leaves out what an
 // update or the cluster adds, so that an instance that could be registered can be drained.
 func InstanceBytes(in *Instance) int {
-	return in.SizeVT() - (&Instance{Incarnation: in.Incarnation, Revision: in.Revision, Draining: in.Draining, LingerMs: in.LingerMs}).SizeVT()
+	return in.SizeVT() - (&Instance{Incarnation: in.Incarnation, Revision: in.Revision, Draining: in.Draining, Drained: in.Drained, LingerMs: in.LingerMs}).SizeVT()
 }

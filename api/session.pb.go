@@ -3199,6 +3199,10 @@ type Instance struct {
 	TtlMs       uint32            `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Set by the shard: the offset after the last update. 0 stands for the incarnation.
 	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in Registration. An update that has this changes nothing else.
+	Drained *bool `protobuf:"varint,21,opt,name=drained,proto3,oneof" json:"drained,omitempty"`
+	// Set by the shard, with drained: what the holder last said of draining.
+	HolderDraining bool `protobuf:"varint,22,opt,name=holder_draining,json=holderDraining,proto3" json:"holder_draining,omitempty"`
 	// Set by a proxy that registers for others: any number that tells them apart. A writer
 	// holds expiry when many holders fall silent together. 0 stands for the write's producer.
 	Holder uint64 `protobuf:"fixed64,55,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -3296,6 +3300,20 @@ func (x *Instance) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Instance) GetDrained() bool {
+	if x != nil && x.Drained != nil {
+		return *x.Drained
+	}
+	return false
+}
+
+func (x *Instance) GetHolderDraining() bool {
+	if x != nil {
+		return x.HolderDraining
+	}
+	return false
 }
 
 func (x *Instance) GetHolder() uint64 {
@@ -4870,7 +4888,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\aEXPIRED\x10\x04\x12\v\n" +
 	"\aCOMMAND\x10\t\x12\r\n" +
 	"\tVALUE_PUT\x10n\x12\x11\n" +
-	"\rVALUE_DELETED\x10o\"\xef\x03\n" +
+	"\rVALUE_DELETED\x10o\"\xc3\x04\n" +
 	"\bInstance\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -4879,9 +4897,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04meta\x18\x05 \x03(\v2\x1f.tideline.v1.Instance.MetaEntryR\x04meta\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x15\n" +
 	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x12\x1a\n" +
-	"\brevision\x18\x14 \x01(\x04R\brevision\x12\x16\n" +
+	"\brevision\x18\x14 \x01(\x04R\brevision\x12\x1d\n" +
+	"\adrained\x18\x15 \x01(\bH\x00R\adrained\x88\x01\x01\x12'\n" +
+	"\x0fholder_draining\x18\x16 \x01(\bR\x0eholderDraining\x12\x16\n" +
 	"\x06holder\x187 \x01(\x06R\x06holder\x12 \n" +
-	"\tlinger_ms\x18< \x01(\rH\x00R\blingerMs\x88\x01\x01\x12\x18\n" +
+	"\tlinger_ms\x18< \x01(\rH\x01R\blingerMs\x88\x01\x01\x12\x18\n" +
 	"\aunheard\x18= \x01(\bR\aunheard\x12\x12\n" +
 	"\x04lock\x18> \x01(\bR\x04lock\x12\x1f\n" +
 	"\vheard_among\x18? \x01(\rR\n" +
@@ -4889,7 +4909,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\tmarked_at\x18@ \x01(\x04R\bmarkedAt\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
+	"\n" +
+	"\b_drainedB\f\n" +
 	"\n" +
 	"_linger_ms\"@\n" +
 	"\tInstances\x123\n" +

@@ -1868,6 +1868,8 @@ type Registration struct {
 	// With 0 it expires at its TTL. If unset, it expires at its TTL unless it fell silent with
 	// a node or with many other clients, and is then unheard for up to about five minutes.
 	LingerMs *uint32 `protobuf:"varint,60,opt,name=linger_ms,json=lingerMs,proto3,oneof" json:"linger_ms,omitempty"`
+	// An operator has drained it. It is then draining, whatever its holder's updates say.
+	Drained bool `protobuf:"varint,21,opt,name=drained,proto3" json:"drained,omitempty"`
 	// A whole TTL has passed without a renewal. The instance keeps its incarnation and a renewal
 	// revives it, but look-ups leave it out, and a registration with if_absent may take its name.
 	// A watch gets both changes as UPDATED. See docs/guarantees.md.
@@ -1974,6 +1976,13 @@ func (x *Registration) GetLingerMs() uint32 {
 		return *x.LingerMs
 	}
 	return 0
+}
+
+func (x *Registration) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
 }
 
 func (x *Registration) GetUnheard() bool {
@@ -2139,6 +2148,119 @@ func (x *RegisterResponse) GetWrite() *WriteResponse {
 	return nil
 }
 
+type DrainInstanceRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Instance string                 `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	// Leave it to the holder again.
+	Undo          bool `protobuf:"varint,3,opt,name=undo,proto3" json:"undo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainInstanceRequest) Reset() {
+	*x = DrainInstanceRequest{}
+	mi := &file_api_tideline_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainInstanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainInstanceRequest) ProtoMessage() {}
+
+func (x *DrainInstanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainInstanceRequest.ProtoReflect.Descriptor instead.
+func (*DrainInstanceRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DrainInstanceRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *DrainInstanceRequest) GetInstance() string {
+	if x != nil {
+		return x.Instance
+	}
+	return ""
+}
+
+func (x *DrainInstanceRequest) GetUndo() bool {
+	if x != nil {
+		return x.Undo
+	}
+	return false
+}
+
+type EvictInstanceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Instance      string                 `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvictInstanceRequest) Reset() {
+	*x = EvictInstanceRequest{}
+	mi := &file_api_tideline_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvictInstanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvictInstanceRequest) ProtoMessage() {}
+
+func (x *EvictInstanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvictInstanceRequest.ProtoReflect.Descriptor instead.
+func (*EvictInstanceRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *EvictInstanceRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *EvictInstanceRequest) GetInstance() string {
+	if x != nil {
+		return x.Instance
+	}
+	return ""
+}
+
 type LeaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -2150,7 +2272,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2284,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2297,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{21}
+	return file_api_tideline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaseRequest) GetService() string {
@@ -2207,7 +2329,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2341,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2354,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{22}
+	return file_api_tideline_proto_rawDescGZIP(), []int{24}
 }
 
 type RenewManyRequest struct {
@@ -2247,7 +2369,7 @@ type RenewManyRequest struct {
 
 func (x *RenewManyRequest) Reset() {
 	*x = RenewManyRequest{}
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2381,7 @@ func (x *RenewManyRequest) String() string {
 func (*RenewManyRequest) ProtoMessage() {}
 
 func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2394,7 @@ func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewManyRequest.ProtoReflect.Descriptor instead.
 func (*RenewManyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{23}
+	return file_api_tideline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RenewManyRequest) GetLeases() []*LeaseRequest {
@@ -2300,7 +2422,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2434,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2447,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{24}
+	return file_api_tideline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UpdateRequest) GetRegistration() *Registration {
@@ -2362,7 +2484,7 @@ type DiscoverRequest struct {
 
 func (x *DiscoverRequest) Reset() {
 	*x = DiscoverRequest{}
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2496,7 @@ func (x *DiscoverRequest) String() string {
 func (*DiscoverRequest) ProtoMessage() {}
 
 func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2509,7 @@ func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverRequest.ProtoReflect.Descriptor instead.
 func (*DiscoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{25}
+	return file_api_tideline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DiscoverRequest) GetSource() isDiscoverRequest_Source {
@@ -2498,7 +2620,7 @@ type DiscoverResponse struct {
 
 func (x *DiscoverResponse) Reset() {
 	*x = DiscoverResponse{}
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2632,7 @@ func (x *DiscoverResponse) String() string {
 func (*DiscoverResponse) ProtoMessage() {}
 
 func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2645,7 @@ func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverResponse.ProtoReflect.Descriptor instead.
 func (*DiscoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{26}
+	return file_api_tideline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DiscoverResponse) GetInstances() []*Registration {
@@ -2597,7 +2719,7 @@ type SaveCursorRequest struct {
 
 func (x *SaveCursorRequest) Reset() {
 	*x = SaveCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2731,7 @@ func (x *SaveCursorRequest) String() string {
 func (*SaveCursorRequest) ProtoMessage() {}
 
 func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2744,7 @@ func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveCursorRequest.ProtoReflect.Descriptor instead.
 func (*SaveCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{27}
+	return file_api_tideline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SaveCursorRequest) GetName() string {
@@ -2662,7 +2784,7 @@ type LoadCursorRequest struct {
 
 func (x *LoadCursorRequest) Reset() {
 	*x = LoadCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2796,7 @@ func (x *LoadCursorRequest) String() string {
 func (*LoadCursorRequest) ProtoMessage() {}
 
 func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2809,7 @@ func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorRequest.ProtoReflect.Descriptor instead.
 func (*LoadCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28}
+	return file_api_tideline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LoadCursorRequest) GetName() string {
@@ -2709,7 +2831,7 @@ type LoadCursorResponse struct {
 
 func (x *LoadCursorResponse) Reset() {
 	*x = LoadCursorResponse{}
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2843,7 @@ func (x *LoadCursorResponse) String() string {
 func (*LoadCursorResponse) ProtoMessage() {}
 
 func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2856,7 @@ func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorResponse.ProtoReflect.Descriptor instead.
 func (*LoadCursorResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{29}
+	return file_api_tideline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LoadCursorResponse) GetCursor() string {
@@ -2761,7 +2883,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2895,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2908,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{30}
+	return file_api_tideline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -2827,7 +2949,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2961,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2974,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{31}
+	return file_api_tideline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -2968,7 +3090,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3102,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3115,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{32}
+	return file_api_tideline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -3067,7 +3189,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3201,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3214,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{33}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -3178,7 +3300,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3312,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3325,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{34}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -3389,7 +3511,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3523,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3536,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35}
+	return file_api_tideline_proto_rawDescGZIP(), []int{37}
 }
 
 // A backup is a header, the saved cursors, each shard's pages in order, the fences, and an end.
@@ -3435,7 +3557,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3569,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3582,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -3580,7 +3702,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3714,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3727,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{37}
+	return file_api_tideline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Group) GetGroup() string {
@@ -3644,7 +3766,7 @@ type GroupChanged struct {
 
 func (x *GroupChanged) Reset() {
 	*x = GroupChanged{}
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3778,7 @@ func (x *GroupChanged) String() string {
 func (*GroupChanged) ProtoMessage() {}
 
 func (x *GroupChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +3791,7 @@ func (x *GroupChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
 func (*GroupChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38}
+	return file_api_tideline_proto_rawDescGZIP(), []int{40}
 }
 
 type ConsumeRequest struct {
@@ -3690,7 +3812,7 @@ type ConsumeRequest struct {
 
 func (x *ConsumeRequest) Reset() {
 	*x = ConsumeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3824,7 @@ func (x *ConsumeRequest) String() string {
 func (*ConsumeRequest) ProtoMessage() {}
 
 func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3837,7 @@ func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{39}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ConsumeRequest) GetGroup() string {
@@ -3787,7 +3909,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3921,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3934,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{40}
+	return file_api_tideline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Batch) GetMember() string {
@@ -3872,7 +3994,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +4006,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +4019,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41}
+	return file_api_tideline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AcknowledgeRequest) GetMember() string {
@@ -3938,7 +4060,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +4072,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3963,7 +4085,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{42}
+	return file_api_tideline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AcknowledgeResponse) GetValidMs() uint32 {
@@ -3986,7 +4108,7 @@ type GroupsRequest struct {
 
 func (x *GroupsRequest) Reset() {
 	*x = GroupsRequest{}
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4120,7 @@ func (x *GroupsRequest) String() string {
 func (*GroupsRequest) ProtoMessage() {}
 
 func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4133,7 @@ func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
 func (*GroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{43}
+	return file_api_tideline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
@@ -4064,7 +4186,7 @@ type GroupsResponse struct {
 
 func (x *GroupsResponse) Reset() {
 	*x = GroupsResponse{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4198,7 @@ func (x *GroupsResponse) String() string {
 func (*GroupsResponse) ProtoMessage() {}
 
 func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4211,7 @@ func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
 func (*GroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GroupsResponse) GetGroups() []*GroupStatus {
@@ -4112,7 +4234,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4246,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4259,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{45}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -4198,7 +4320,7 @@ type GroupLag struct {
 
 func (x *GroupLag) Reset() {
 	*x = GroupLag{}
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4210,7 +4332,7 @@ func (x *GroupLag) String() string {
 func (*GroupLag) ProtoMessage() {}
 
 func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4345,7 @@ func (x *GroupLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
 func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46}
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GroupLag) GetEvents() uint64 {
@@ -4304,7 +4426,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4438,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4329,7 +4451,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{47}
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -4379,7 +4501,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4513,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4526,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -4437,7 +4559,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4449,7 +4571,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4462,7 +4584,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -4489,7 +4611,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4623,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +4636,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -4564,7 +4686,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4576,7 +4698,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4589,7 +4711,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -4622,7 +4744,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4634,7 +4756,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4647,7 +4769,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -4667,7 +4789,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4679,7 +4801,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4692,7 +4814,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -4721,7 +4843,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4733,7 +4855,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4746,7 +4868,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -4822,7 +4944,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4834,7 +4956,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4847,7 +4969,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -4880,7 +5002,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +5014,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +5027,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -4924,7 +5046,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4936,7 +5058,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4949,7 +5071,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -4973,7 +5095,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5107,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5120,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Value) GetKey() string {
@@ -5038,7 +5160,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5050,7 +5172,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5063,7 +5185,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59}
+	return file_api_tideline_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -5100,7 +5222,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5112,7 +5234,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5125,7 +5247,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{60}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Namespace) GetPrefix() string {
@@ -5234,7 +5356,7 @@ type SetNamespaceRequest struct {
 
 func (x *SetNamespaceRequest) Reset() {
 	*x = SetNamespaceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5246,7 +5368,7 @@ func (x *SetNamespaceRequest) String() string {
 func (*SetNamespaceRequest) ProtoMessage() {}
 
 func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5259,7 +5381,7 @@ func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{61}
+	return file_api_tideline_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SetNamespaceRequest) GetPrefix() string {
@@ -5353,7 +5475,7 @@ type NamespaceChanged struct {
 
 func (x *NamespaceChanged) Reset() {
 	*x = NamespaceChanged{}
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5365,7 +5487,7 @@ func (x *NamespaceChanged) String() string {
 func (*NamespaceChanged) ProtoMessage() {}
 
 func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5378,7 +5500,7 @@ func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
 func (*NamespaceChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{62}
+	return file_api_tideline_proto_rawDescGZIP(), []int{64}
 }
 
 type NamespacesRequest struct {
@@ -5391,7 +5513,7 @@ type NamespacesRequest struct {
 
 func (x *NamespacesRequest) Reset() {
 	*x = NamespacesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5403,7 +5525,7 @@ func (x *NamespacesRequest) String() string {
 func (*NamespacesRequest) ProtoMessage() {}
 
 func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5416,7 +5538,7 @@ func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
 func (*NamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63}
+	return file_api_tideline_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *NamespacesRequest) GetPrefix() string {
@@ -5436,7 +5558,7 @@ type NamespacesResponse struct {
 
 func (x *NamespacesResponse) Reset() {
 	*x = NamespacesResponse{}
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5448,7 +5570,7 @@ func (x *NamespacesResponse) String() string {
 func (*NamespacesResponse) ProtoMessage() {}
 
 func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5461,7 +5583,7 @@ func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
 func (*NamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{64}
+	return file_api_tideline_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *NamespacesResponse) GetNamespaces() []*Namespace {
@@ -5483,7 +5605,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5495,7 +5617,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5508,7 +5630,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -5550,7 +5672,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5562,7 +5684,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[71]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5575,7 +5697,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -5635,7 +5757,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5647,7 +5769,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5660,7 +5782,7 @@ func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
 func (*BackupPart_State) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38, 2}
 }
 
 func (x *BackupPart_State) GetMachine() string {
@@ -5710,7 +5832,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5722,7 +5844,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5735,7 +5857,7 @@ func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
 func (*BackupPart_Place) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38, 3}
 }
 
 func (x *BackupPart_Place) GetShard() uint32 {
@@ -5780,7 +5902,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5792,7 +5914,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5805,7 +5927,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36, 4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -5860,7 +5982,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5872,7 +5994,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5885,7 +6007,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38, 5}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -5907,7 +6029,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5919,7 +6041,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5932,7 +6054,7 @@ func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *AcknowledgeRequest_Failure) GetId() uint64 {
@@ -5966,7 +6088,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5978,7 +6100,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5991,7 +6113,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -6151,7 +6273,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\rVALUE_DELETED\x10\n" +
 	"\x12\b\n" +
 	"\x04PAGE\x10\x0eB\a\n" +
-	"\x05_text\"\xdf\x03\n" +
+	"\x05_text\"\xf9\x03\n" +
 	"\fRegistration\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -6162,6 +6284,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12 \n" +
 	"\tlinger_ms\x18< \x01(\rH\x00R\blingerMs\x88\x01\x01\x12\x18\n" +
+	"\adrained\x18\x15 \x01(\bR\adrained\x12\x18\n" +
 	"\aunheard\x18= \x01(\bR\aunheard\x12\x12\n" +
 	"\x04lock\x18> \x01(\bR\x04lock\x12\x1f\n" +
 	"\vheard_among\x18? \x01(\rR\n" +
@@ -6181,7 +6304,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\t_replaces\"f\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +
-	"\x05write\x18\x02 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"f\n" +
+	"\x05write\x18\x02 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"`\n" +
+	"\x14DrainInstanceRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
+	"\binstance\x18\x02 \x01(\tR\binstance\x12\x12\n" +
+	"\x04undo\x18\x03 \x01(\bR\x04undo\"L\n" +
+	"\x14EvictInstanceRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
+	"\binstance\x18\x02 \x01(\tR\binstance\"f\n" +
 	"\fLeaseRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -6496,7 +6626,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
 	"\n" +
 	"\x06REFUSE\x10\x01\x12\b\n" +
-	"\x04TRIM\x10\x022\xd5\x14\n" +
+	"\x04TRIM\x10\x022\xf5\x15\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
@@ -6509,7 +6639,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\rRenewPipeline\x12\x1d.tideline.v1.RenewManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12@\n" +
 	"\x06Update\x12\x1a.tideline.v1.UpdateRequest\x1a\x1a.tideline.v1.WriteResponse\x12C\n" +
 	"\n" +
-	"Deregister\x12\x19.tideline.v1.LeaseRequest\x1a\x1a.tideline.v1.WriteResponse\x12G\n" +
+	"Deregister\x12\x19.tideline.v1.LeaseRequest\x1a\x1a.tideline.v1.WriteResponse\x12N\n" +
+	"\rDrainInstance\x12!.tideline.v1.DrainInstanceRequest\x1a\x1a.tideline.v1.WriteResponse\x12N\n" +
+	"\rEvictInstance\x12!.tideline.v1.EvictInstanceRequest\x1a\x1a.tideline.v1.WriteResponse\x12G\n" +
 	"\bDiscover\x12\x1c.tideline.v1.DiscoverRequest\x1a\x1d.tideline.v1.DiscoverResponse\x12N\n" +
 	"\rDiscoverPages\x12\x1c.tideline.v1.DiscoverRequest\x1a\x1d.tideline.v1.DiscoverResponse0\x01\x12H\n" +
 	"\n" +
@@ -6558,7 +6690,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                      // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                    // 1: tideline.v1.Event.Type
@@ -6583,67 +6715,69 @@ var file_api_tideline_proto_goTypes = []any{
 	(*Registration)(nil),               // 20: tideline.v1.Registration
 	(*RegisterRequest)(nil),            // 21: tideline.v1.RegisterRequest
 	(*RegisterResponse)(nil),           // 22: tideline.v1.RegisterResponse
-	(*LeaseRequest)(nil),               // 23: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),              // 24: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),           // 25: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),              // 26: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),            // 27: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),           // 28: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),          // 29: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),          // 30: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),         // 31: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),              // 32: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),             // 33: tideline.v1.StatusResponse
-	(*ShardSummary)(nil),               // 34: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),               // 35: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                // 36: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),              // 37: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                 // 38: tideline.v1.BackupPart
-	(*Group)(nil),                      // 39: tideline.v1.Group
-	(*GroupChanged)(nil),               // 40: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),             // 41: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                      // 42: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),         // 43: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),        // 44: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),              // 45: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),             // 46: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                // 47: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                   // 48: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                // 49: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),              // 50: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),             // 51: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                // 52: tideline.v1.LockRequest
-	(*LockResponse)(nil),               // 53: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),             // 54: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                  // 55: tideline.v1.LockQueue
-	(*PutRequest)(nil),                 // 56: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),              // 57: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                 // 58: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),          // 59: tideline.v1.ListValuesRequest
-	(*Value)(nil),                      // 60: tideline.v1.Value
-	(*Values)(nil),                     // 61: tideline.v1.Values
-	(*Namespace)(nil),                  // 62: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),        // 63: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),           // 64: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),          // 65: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),         // 66: tideline.v1.NamespacesResponse
-	nil,                                // 67: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                // 68: tideline.v1.Event.HeadersEntry
-	nil,                                // 69: tideline.v1.Registration.MetaEntry
-	nil,                                // 70: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                // 71: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),          // 72: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),     // 73: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),           // 74: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),           // 75: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),            // 76: tideline.v1.BackupPart.Page
-	(*BackupPart_End)(nil),             // 77: tideline.v1.BackupPart.End
-	(*AcknowledgeRequest_Failure)(nil), // 78: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),           // 79: tideline.v1.LockQueue.Holder
+	(*DrainInstanceRequest)(nil),       // 23: tideline.v1.DrainInstanceRequest
+	(*EvictInstanceRequest)(nil),       // 24: tideline.v1.EvictInstanceRequest
+	(*LeaseRequest)(nil),               // 25: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),              // 26: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),           // 27: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),              // 28: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),            // 29: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),           // 30: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),          // 31: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),          // 32: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),         // 33: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),              // 34: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),             // 35: tideline.v1.StatusResponse
+	(*ShardSummary)(nil),               // 36: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),               // 37: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                // 38: tideline.v1.NodeSummary
+	(*BackupRequest)(nil),              // 39: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                 // 40: tideline.v1.BackupPart
+	(*Group)(nil),                      // 41: tideline.v1.Group
+	(*GroupChanged)(nil),               // 42: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),             // 43: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                      // 44: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),         // 45: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),        // 46: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),              // 47: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),             // 48: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                // 49: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                   // 50: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                // 51: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),              // 52: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),             // 53: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                // 54: tideline.v1.LockRequest
+	(*LockResponse)(nil),               // 55: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),             // 56: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                  // 57: tideline.v1.LockQueue
+	(*PutRequest)(nil),                 // 58: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),              // 59: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                 // 60: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),          // 61: tideline.v1.ListValuesRequest
+	(*Value)(nil),                      // 62: tideline.v1.Value
+	(*Values)(nil),                     // 63: tideline.v1.Values
+	(*Namespace)(nil),                  // 64: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),        // 65: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),           // 66: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),          // 67: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),         // 68: tideline.v1.NamespacesResponse
+	nil,                                // 69: tideline.v1.AppendRequest.HeadersEntry
+	nil,                                // 70: tideline.v1.Event.HeadersEntry
+	nil,                                // 71: tideline.v1.Registration.MetaEntry
+	nil,                                // 72: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                // 73: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),          // 74: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),     // 75: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),           // 76: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),           // 77: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),            // 78: tideline.v1.BackupPart.Page
+	(*BackupPart_End)(nil),             // 79: tideline.v1.BackupPart.End
+	(*AcknowledgeRequest_Failure)(nil), // 80: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),           // 81: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	67, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	69, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
 	20, // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	3,  // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	5,  // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
@@ -6655,40 +6789,40 @@ var file_api_tideline_proto_depIdxs = []int32{
 	1,  // 10: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
 	20, // 11: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
 	20, // 12: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	68, // 13: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	60, // 14: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	69, // 15: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	70, // 13: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	62, // 14: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	71, // 15: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
 	20, // 16: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
 	10, // 17: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	23, // 18: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	25, // 18: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
 	20, // 19: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	70, // 20: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	72, // 20: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
 	18, // 21: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
 	20, // 22: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
 	3,  // 23: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	36, // 24: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	34, // 25: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	35, // 26: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	71, // 27: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	72, // 28: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	73, // 29: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	76, // 30: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	77, // 31: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	38, // 24: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	36, // 25: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	37, // 26: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	73, // 27: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	74, // 28: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	75, // 29: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	78, // 30: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	79, // 31: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
 	5,  // 32: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	74, // 33: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	76, // 33: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
 	19, // 34: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	78, // 35: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	47, // 36: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	48, // 37: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	49, // 38: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	79, // 39: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	80, // 35: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	49, // 36: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	50, // 37: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	51, // 38: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	81, // 39: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
 	3,  // 40: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
 	3,  // 41: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	60, // 42: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	62, // 42: tideline.v1.Values.values:type_name -> tideline.v1.Value
 	0,  // 43: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
 	0,  // 44: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	62, // 45: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	75, // 46: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	64, // 45: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	77, // 46: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
 	19, // 47: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
 	2,  // 48: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
 	11, // 49: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
@@ -6696,80 +6830,84 @@ var file_api_tideline_proto_depIdxs = []int32{
 	15, // 51: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
 	17, // 52: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
 	21, // 53: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	23, // 54: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	25, // 55: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	25, // 56: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	26, // 57: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	23, // 58: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	27, // 59: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	27, // 60: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	29, // 61: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	30, // 62: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,  // 63: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,  // 64: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,  // 65: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,  // 66: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	32, // 67: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	37, // 68: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	41, // 69: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	43, // 70: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	45, // 71: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	39, // 72: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	39, // 73: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	39, // 74: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	39, // 75: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	50, // 76: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	50, // 77: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	50, // 78: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	52, // 79: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	52, // 80: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	54, // 81: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	54, // 82: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	56, // 83: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	57, // 84: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	58, // 85: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	59, // 86: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10, // 87: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12, // 88: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16, // 89: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16, // 90: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	19, // 91: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	22, // 92: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	24, // 93: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12, // 94: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12, // 95: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10, // 96: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10, // 97: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	28, // 98: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	28, // 99: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10, // 100: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	31, // 101: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10, // 102: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10, // 103: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,  // 104: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,  // 105: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	33, // 106: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	38, // 107: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	42, // 108: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	44, // 109: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	46, // 110: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	40, // 111: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	40, // 112: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	40, // 113: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	40, // 114: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	51, // 115: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	51, // 116: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	51, // 117: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	53, // 118: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10, // 119: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	55, // 120: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	55, // 121: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10, // 122: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10, // 123: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	60, // 124: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	61, // 125: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	87, // [87:126] is the sub-list for method output_type
-	48, // [48:87] is the sub-list for method input_type
+	25, // 54: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	27, // 55: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	27, // 56: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	28, // 57: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	25, // 58: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	23, // 59: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	24, // 60: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	29, // 61: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	29, // 62: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	31, // 63: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	32, // 64: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,  // 65: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,  // 66: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,  // 67: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,  // 68: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	34, // 69: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	39, // 70: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	43, // 71: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	45, // 72: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	47, // 73: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	41, // 74: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	41, // 75: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	41, // 76: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	41, // 77: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	52, // 78: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	52, // 79: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	52, // 80: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	54, // 81: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	54, // 82: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	56, // 83: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	56, // 84: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	58, // 85: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	59, // 86: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	60, // 87: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	61, // 88: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	10, // 89: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12, // 90: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16, // 91: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16, // 92: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	19, // 93: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	22, // 94: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	26, // 95: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12, // 96: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12, // 97: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10, // 98: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10, // 99: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10, // 100: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10, // 101: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	30, // 102: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	30, // 103: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10, // 104: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	33, // 105: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10, // 106: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10, // 107: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,  // 108: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,  // 109: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	35, // 110: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	40, // 111: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	44, // 112: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	46, // 113: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	48, // 114: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	42, // 115: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	42, // 116: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	42, // 117: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	42, // 118: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	53, // 119: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	53, // 120: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	53, // 121: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	55, // 122: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10, // 123: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	57, // 124: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	57, // 125: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10, // 126: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10, // 127: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	62, // 128: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	63, // 129: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	89, // [89:130] is the sub-list for method output_type
+	48, // [48:89] is the sub-list for method input_type
 	48, // [48:48] is the sub-list for extension type_name
 	48, // [48:48] is the sub-list for extension extendee
 	0,  // [0:48] is the sub-list for field type_name
@@ -6800,12 +6938,12 @@ func file_api_tideline_proto_init() {
 	file_api_tideline_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[25].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[27].OneofWrappers = []any{
 		(*DiscoverRequest_Service)(nil),
 		(*DiscoverRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[36].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[38].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
@@ -6813,31 +6951,31 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_Fence)(nil),
 		(*BackupPart_State_)(nil),
 	}
-	file_api_tideline_proto_msgTypes[37].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[39].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[43].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[41].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[45].OneofWrappers = []any{
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[48].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[54].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[56].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[55].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[58].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[61].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[60].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[63].OneofWrappers = []any{
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[71].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[73].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   78,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

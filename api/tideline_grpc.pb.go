@@ -143,6 +143,8 @@ const (
 	Tideline_RenewPipeline_FullMethodName  = "/tideline.v1.Tideline/RenewPipeline"
 	Tideline_Update_FullMethodName         = "/tideline.v1.Tideline/Update"
 	Tideline_Deregister_FullMethodName     = "/tideline.v1.Tideline/Deregister"
+	Tideline_DrainInstance_FullMethodName  = "/tideline.v1.Tideline/DrainInstance"
+	Tideline_EvictInstance_FullMethodName  = "/tideline.v1.Tideline/EvictInstance"
 	Tideline_Discover_FullMethodName       = "/tideline.v1.Tideline/Discover"
 	Tideline_DiscoverPages_FullMethodName  = "/tideline.v1.Tideline/DiscoverPages"
 	Tideline_SaveCursor_FullMethodName     = "/tideline.v1.Tideline/SaveCursor"
@@ -204,6 +206,10 @@ type TidelineClient interface {
 	Update(ctx context.Context, in *UpdateRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Deregister ends a lease at once.
 	Deregister(ctx context.Context, in *LeaseRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// DrainInstance keeps an instance draining until that is undone, or its incarnation ends.
+	DrainInstance(ctx context.Context, in *DrainInstanceRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// EvictInstance ends whichever incarnation an instance has. A holder that still runs may register again.
+	EvictInstance(ctx context.Context, in *EvictInstanceRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Discover lists live instances. It leaves out the unheard: see DiscoverRequest.
 	Discover(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (*DiscoverResponse, error)
 	// DiscoverPages is Discover in messages of about 1 MiB, since a stock gRPC client takes none over 4 MiB.
@@ -397,6 +403,26 @@ func (c *tidelineClient) Deregister(ctx context.Context, in *LeaseRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, Tideline_Deregister_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) DrainInstance(ctx context.Context, in *DrainInstanceRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tideline_DrainInstance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) EvictInstance(ctx context.Context, in *EvictInstanceRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tideline_EvictInstance_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -750,6 +776,10 @@ type TidelineServer interface {
 	Update(context.Context, *UpdateRequest) (*WriteResponse, error)
 	// Deregister ends a lease at once.
 	Deregister(context.Context, *LeaseRequest) (*WriteResponse, error)
+	// DrainInstance keeps an instance draining until that is undone, or its incarnation ends.
+	DrainInstance(context.Context, *DrainInstanceRequest) (*WriteResponse, error)
+	// EvictInstance ends whichever incarnation an instance has. A holder that still runs may register again.
+	EvictInstance(context.Context, *EvictInstanceRequest) (*WriteResponse, error)
 	// Discover lists live instances. It leaves out the unheard: see DiscoverRequest.
 	Discover(context.Context, *DiscoverRequest) (*DiscoverResponse, error)
 	// DiscoverPages is Discover in messages of about 1 MiB, since a stock gRPC client takes none over 4 MiB.
@@ -856,6 +886,12 @@ func (UnimplementedTidelineServer) Update(context.Context, *UpdateRequest) (*Wri
 }
 func (UnimplementedTidelineServer) Deregister(context.Context, *LeaseRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Deregister not implemented")
+}
+func (UnimplementedTidelineServer) DrainInstance(context.Context, *DrainInstanceRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DrainInstance not implemented")
+}
+func (UnimplementedTidelineServer) EvictInstance(context.Context, *EvictInstanceRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method EvictInstance not implemented")
 }
 func (UnimplementedTidelineServer) Discover(context.Context, *DiscoverRequest) (*DiscoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Discover not implemented")
@@ -1127,6 +1163,42 @@ func _Tideline_Deregister_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TidelineServer).Deregister(ctx, req.(*LeaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_DrainInstance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainInstanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).DrainInstance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_DrainInstance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).DrainInstance(ctx, req.(*DrainInstanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_EvictInstance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EvictInstanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).EvictInstance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_EvictInstance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).EvictInstance(ctx, req.(*EvictInstanceRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1645,6 +1717,14 @@ var Tideline_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Deregister",
 			Handler:    _Tideline_Deregister_Handler,
+		},
+		{
+			MethodName: "DrainInstance",
+			Handler:    _Tideline_DrainInstance_Handler,
+		},
+		{
+			MethodName: "EvictInstance",
+			Handler:    _Tideline_EvictInstance_Handler,
 		},
 		{
 			MethodName: "Discover",

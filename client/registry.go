@@ -24,6 +24,7 @@ type Instance struct {
 	Incarnation uint64
 	// Revision is set by the cluster. It begins as the Incarnation, and rises with every update.
 	Revision uint64
+	// Endpoint is usually HOST:PORT, or a URL. One that nobody could call, such as ":8080" or "0.0.0.0:8080", is refused.
 	Endpoint string
 	Meta     map[string]string
 	// Draining asks callers to start nothing new at this instance.
@@ -37,6 +38,8 @@ type Instance struct {
 
 	// The rest are set by the cluster.
 
+	// Drained says that DrainInstance keeps it Draining, whatever its holder's updates say.
+	Drained bool
 	// Unheard says that a whole TTL has passed without a renewal. The instance keeps its incarnation
 	// and a renewal revives it, but it is not Offered, and a registration with IfAbsent may take its name.
 	Unheard bool
@@ -58,7 +61,7 @@ func Offered(service []Instance) []Instance { return api.Offered(service, Instan
 
 func instanceOf(in *api.Instance) Instance {
 	out := Instance{
-		Unheard: in.Unheard, Lock: in.Lock, HeardAmong: in.HeardAmong, MarkedAt: in.MarkedAt,
+		Drained: in.GetDrained(), Unheard: in.Unheard, Lock: in.Lock, HeardAmong: in.HeardAmong, MarkedAt: in.MarkedAt,
 		Service: in.Service, Name: in.Instance, Incarnation: in.Incarnation, Revision: api.RevisionOf(in), Endpoint: in.Endpoint,
 		Meta: in.Meta, Draining: in.Draining, TTL: time.Duration(in.TtlMs) * time.Millisecond,
 	}
@@ -75,6 +78,9 @@ func millis(d time.Duration) uint32 { return uint32((d + time.Millisecond - 1).M
 func (in Instance) encode() (*api.Instance, error) {
 	if err := checkInstanceName(in.Service, in.Name); err != nil {
 		return nil, err
+	}
+	if err := api.CheckEndpoint(in.Endpoint); err != nil {
+		return nil, invalid("%v", err)
 	}
 	ttl := cmp.Or(in.TTL, DefaultTTL)
 	if err := checkTTL(ttl); err != nil {

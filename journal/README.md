@@ -45,6 +45,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The herd: 20,000 watchers that return at once](herd.md)
 - [A test for each heuristic](heuristics.md)
 - [Idempotency keys](idempotency-keys.md)
+- [The holder checks its own health, and the shard keeps an operator's drain](instance-health.md)
 - [Large services are sent in pages of one state](large-services.md)
 - [A late attempt with an idempotency key is never a second copy](late-keyed-attempts.md)
 - [`--max-bytes` is a ring for one tenant, and a cap for several](limit-and-tenants.md)

@@ -95,6 +95,8 @@ func printListing(out *output, l client.Listing) error {
 		state := "live"
 		if in.Unheard {
 			state, unheard = "unheard", unheard+1
+		} else if in.Drained {
+			state = "drained"
 		} else if in.Draining {
 			state = "draining"
 		}

@@ -67,7 +67,7 @@ func runLocked(ctx context.Context, in invocation, o client.LockOptions) error {
 	defer context.AfterFunc(lock.Context(), stop)()
 	err = supervise(working, in, in.args[1:], lock.Token(), deadlines)
 	if lock.Context().Err() != nil {
-		err = errors.Join(fmt.Errorf("lost the lock: %w", context.Cause(lock.Context())), err)
+		err = errors.Join(fmt.Errorf("lost the lock: %w", context.Cause(lock.Context())), withoutStatus(err))
 	}
 	if failure := lock.Unlock(context.WithoutCancel(ctx)); failure != nil {
 		in.out.note("the lock will pass on after its TTL, since releasing it failed: %v", failure)

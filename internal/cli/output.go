@@ -103,6 +103,7 @@ type instanceJSON struct {
 	Endpoint    string            `json:"endpoint"`
 	Meta        map[string]string `json:"meta"`
 	Draining    bool              `json:"draining"`
+	Drained     bool              `json:"drained,omitempty"`
 	TTLMillis   int64             `json:"ttl_ms"`
 	Linger      *int64            `json:"linger_ms,omitempty"`
 	Unheard     bool              `json:"unheard,omitempty"`
@@ -114,7 +115,7 @@ func toJSON(in client.Instance) instanceJSON {
 	}
 	out := instanceJSON{
 		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation, Revision: in.Revision, Endpoint: in.Endpoint, Meta: in.Meta,
-		Draining: in.Draining, TTLMillis: in.TTL.Milliseconds(), Unheard: in.Unheard,
+		Draining: in.Draining, Drained: in.Drained, TTLMillis: in.TTL.Milliseconds(), Unheard: in.Unheard,
 	}
 	if in.Linger != nil {
 		out.Linger = new(in.Linger.Milliseconds())

@@ -14,22 +14,13 @@ import (
 	"github.com/harborline/tideline/internal/supervisor"
 )
 
-const (
-	// regainPause is the wait after a failed try at registering again.
-	regainPause = time.Second
-	// regainTimeout is as good as none. One call finds out what became of its write, however
-	// long the outage, whereas a second would take the first one's instance for a successor.
-	regainTimeout = 365 * 24 * time.Hour
-	// expirySlack is well over how long a silent lease outlives its TTL.
-	expirySlack = 10 * time.Second
-)
-
 type registerCommand struct {
 	instance  client.Instance
 	meta      []string
 	ifAbsent  bool
 	linger    time.Duration
 	deadlines *supervisor.Deadlines
+	offerFlags
 }
 
 func newRegisterCommand() *cobra.Command {
@@ -41,6 +32,10 @@ func newRegisterCommand() *cobra.Command {
 ends. Then deregister it, and exit with COMMAND's code. If this process dies,
 COMMAND is killed at once, and the instance expires after its TTL. On Linux,
 whatever COMMAND started ends with it.
+
+With --check the instance is draining, and so gets no traffic, until the check passes and
+whenever it fails. On SIGINT or SIGTERM it is draining for --drain-for, and then COMMAND
+gets SIGTERM, and SIGKILL 10 s later. SIGHUP, SIGUSR1 and SIGUSR2 are passed on.
 
 An instance that is silent for its TTL along with a node, or with many others, is
 marked unheard instead: it leaves the lists, and comes back with its next renewal.
@@ -73,6 +68,7 @@ that it can't delay its own end.`,
 	// outage of the cluster then stops the command too: use it for a job of which only one may run.
 	// The gain wasn't measured (journal/stopping-a-locks-command.md).
 	cmd.Flags().BoolVar(&r.ifAbsent, "if-absent", false, "fail if the instance is live and not unheard, instead of replacing it")
+	r.offerFlags.add(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("endpoint"))
 	return cmd
 }
@@ -88,6 +84,12 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 	if r.linger < 0 || r.linger > api.MaxLinger {
 		return usagef("--linger must be from 0 to %v", api.MaxLinger)
 	}
+	if err := api.CheckEndpoint(r.instance.Endpoint); err != nil {
+		return usageError{err}
+	}
+	if err := r.offerFlags.parse(); err != nil {
+		return err
+	}
 	if in.Flags().Changed("linger") {
 		r.instance.Linger = &r.linger
 	}
@@ -96,32 +98,35 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 		return err
 	}
 
-	// The lease is kept for as long as the work goes on, even after an interrupt.
-	working, stopWork := context.WithCancel(ctx)
+	// An interrupt ends offering first, and working only after the drain. The lease is kept until running has ended too.
+	offering, stopOffering := context.WithCancel(ctx)
+	defer stopOffering()
+	working, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWork()
+	running, ended := context.WithCancel(context.WithoutCancel(ctx))
 	finished := make(chan error, 1)
 	go func(incarnation uint64) {
-		defer stopWork()
-		finished <- r.work(working, in, incarnation)
+		defer stopOffering()
+		defer ended()
+		finished <- commandFailure(ctx, r.work(working, in, incarnation))
 	}(lease.Incarnation())
-	for {
-		select {
-		case err := <-finished:
-			return errors.Join(err, r.deregister(context.WithoutCancel(ctx), in, lease))
-		case <-lease.Done():
-			lease, err = r.regain(working, in, lease.Status().Err)
-			if errors.Is(err, context.Canceled) {
+	for r.followCheck(offering, in, lease); offering.Err() == nil; r.followCheck(offering, in, lease) {
+		if lease, err = r.regain(offering, in, lease.Status().Err); err != nil {
+			if stopWork(); errors.Is(err, context.Canceled) {
 				return <-finished
 			}
-			if err != nil {
-				stopWork()
-				return errors.Join(fmt.Errorf("lost the lease: %w", err), <-finished)
-			}
+			return errors.Join(fmt.Errorf("lost the lease: %w", err), withoutStatus(<-finished))
 		}
 	}
+	if len(in.args) > 2 && !r.ifAbsent && running.Err() == nil {
+		r.drain(running, in, lease)
+	}
+	stopWork()
+	return errors.Join(<-finished, r.deregister(context.WithoutCancel(ctx), in, lease))
 }
 
 func (r *registerCommand) register(ctx context.Context, in invocation, replaces *uint64) (*client.Lease, error) {
+	r.instance.Draining = r.check != nil
 	lease, err := in.client.Register(ctx, r.instance, client.LeaseOptions{
 		IfAbsent: r.ifAbsent,
 		Replaces: replaces,
@@ -162,69 +167,6 @@ func (r *registerCommand) regain(ctx context.Context, in invocation, cause error
 			return in.client.Discover(ctx, r.instance.Service, client.DiscoverOptions{IncludeUnheard: true})
 		},
 	}.run(ctx)
-}
-
-// A regainer tries to register an instance until it can, or must give up.
-type regainer struct {
-	instance client.Instance
-	out      *output
-	// register takes the name if it is free, or has the given incarnation. It doesn't use IfAbsent,
-	// since a lock never refills a list.
-	register func(replaces uint64) (*client.Lease, error)
-	discover func() (client.Listing, error)
-}
-
-func (g regainer) run(ctx context.Context) (*client.Lease, error) {
-	// After an unknown outcome, the instance may be one of these tries, which nothing renews.
-	// It was registered by the first conflict since, for one client's writes keep their order.
-	var unsure bool
-	var firstConflict time.Time
-	var abandoned uint64
-	for {
-		lease, err := g.register(abandoned)
-		switch {
-		case lease != nil, errors.Is(err, client.ErrDenied):
-			return lease, err
-		case errors.Is(err, client.ErrConflict):
-			if firstConflict.IsZero() {
-				firstConflict = time.Now()
-			}
-			if !unsure {
-				return nil, err
-			}
-			var succeeded bool
-			if abandoned, succeeded = g.inspect(firstConflict); succeeded {
-				return nil, err
-			}
-		case ctx.Err() != nil:
-			return nil, ctx.Err()
-		case errors.Is(err, client.ErrOutcomeUnknown):
-			unsure, firstConflict = true, time.Time{}
-		}
-		g.out.note("%v: trying again", err)
-		select {
-		case <-time.After(regainPause):
-		case <-ctx.Done():
-		}
-	}
-}
-
-// inspect looks at who has the name. It returns the incarnation of a try of our own that is now
-// unheard, or reports that the instance is certainly no such try from before the given time.
-// A writer in doubt may keep one unmarked for any length of time, but a look-up says so.
-func (g regainer) inspect(registeredBy time.Time) (abandoned uint64, succeeded bool) {
-	overdue := time.Since(registeredBy) > g.instance.TTL+expirySlack
-	listing, _ := g.discover() // One that fails lists nobody.
-	for _, in := range listing.Instances {
-		switch {
-		case in.Name != g.instance.Name:
-		case in.Endpoint == g.instance.Endpoint && in.Unheard:
-			return in.Incarnation, false
-		default:
-			return 0, in.Endpoint != g.instance.Endpoint || overdue && !listing.ExpiryHeld
-		}
-	}
-	return 0, false
 }
 
 func (r *registerCommand) deregister(ctx context.Context, in invocation, lease *client.Lease) error {
@@ -268,8 +210,24 @@ func (r *registerCommand) work(ctx context.Context, in invocation, incarnation u
 func supervise(ctx context.Context, in invocation, command []string, incarnation uint64, deadlines *supervisor.Deadlines) error {
 	env := append(os.Environ(), fmt.Sprintf("TIDELINE_INCARNATION=%d", incarnation))
 	child := supervisor.Command{Args: command, Env: env, Stdin: in.InOrStdin(), Stdout: in.OutOrStdout(), Stderr: in.ErrOrStderr()}
-	if err := supervisor.Run(ctx, child, deadlines); err != nil && ctx.Err() == nil {
+	if err := commandFailure(ctx, supervisor.Run(ctx, child, deadlines)); err != nil {
 		return fmt.Errorf("%s: %w", command[0], err)
 	}
 	return nil
+}
+
+// commandFailure returns err if it is a failure. Once ctx has ended only an exit code is one, and dying of a signal is not.
+func commandFailure(ctx context.Context, err error) error {
+	if _, exited := errors.AsType[supervisor.ExitStatus](err); exited || ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// withoutStatus keeps a command's exit code from becoming this program's, when the program has failed itself.
+func withoutStatus(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(err.Error())
 }

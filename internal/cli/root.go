@@ -81,7 +81,7 @@ as TIDELINE_MAX_BYTES, and so on. A flag beats a variable. Durations are like
 	}
 	group("Events", newAppendCommand(), newReadCommand(), newWatchCommand(), newFenceCommand(), newMarkCommand())
 	group("Consumer groups", newConsumeCommand(), newGroupsCommand(), newGroupCommand())
-	group("Registry", newRegisterCommand(), newDiscoverCommand())
+	group("Registry", newRegisterCommand(), newDiscoverCommand(), newInstanceCommand())
 	group("Coordination", newLockCommand(), newKVCommand())
 	group("Cluster", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(), newNodeCommand(), newUpgradeCommand(), newVouchCommand(), newRecoverCommand(), newAcceptLossCommand(), newBenchCommand())
 	group("Security", newCertsCommand(), newTokenCommand())

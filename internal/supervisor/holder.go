@@ -125,6 +125,7 @@ func Run(ctx context.Context, command Command, deadlines *Deadlines) error {
 	if err != nil {
 		return err
 	}
+	defer relaySignals(child.Process)()
 	exited := make(chan struct{})
 	defer close(exited)
 	go deadlines.sendTo(deadlinesOut, exited)
@@ -143,7 +144,7 @@ func Run(ctx context.Context, command Command, deadlines *Deadlines) error {
 	return errors.New(string(failure[1:]))
 }
 
-// An ExitStatus is the error of a command that ended by itself, with a status other than 0.
+// An ExitStatus is the error of a command that exited with a status other than 0.
 type ExitStatus uint8
 
 func (s ExitStatus) Error() string { return fmt.Sprint("exit status ", uint8(s)) }

@@ -26,7 +26,10 @@ const (
 	killAgainAfter = 20 * time.Millisecond
 )
 
-var errLeaseAtRisk = errors.New("stopped, because the lease was not renewed in time and could have been lost")
+var (
+	errLeaseAtRisk = errors.New("stopped, because the lease was not renewed in time and could have been lost")
+	errInterrupted = errors.New("stopped by a signal")
+)
 
 // Main is the supervisor's process. The program calls it when its first argument is
 // Subcommand, with the arguments that follow. It reports a failure to Run, in the holder.
@@ -77,6 +80,7 @@ func supervise(ctx context.Context, command []string, deadlines <-chan deadline)
 	if err := s.start(command); err != nil {
 		return err
 	}
+	defer relaySignals(s.command)()
 	err := s.awaitEnd(ctx)
 	go terminateDescendants(s.command) // However long that takes, SIGKILL must not wait for it.
 	s.awaitGrace()
@@ -88,6 +92,11 @@ func supervise(ctx context.Context, command []string, deadlines <-chan deadline)
 	killUntil(s.allGone, func() { killDescendants(s.command) })
 	if s.fuses != nil {
 		s.fuses.putOut()
+	}
+	if err == errInterrupted {
+		if status, exited := errors.AsType[ExitStatus](<-s.ended); exited {
+			return status
+		}
 	}
 	return err
 }
@@ -165,7 +174,7 @@ func (s *supervisor) awaitEnd(ctx context.Context) error {
 			}
 			return errLeaseAtRisk
 		case <-ctx.Done():
-			return errors.New("stopped by a signal")
+			return errInterrupted
 		case err := <-s.ended:
 			return err
 		}

@@ -27,7 +27,9 @@ var table = append([]*Operation{
 
 	{Name: "register", Is: write(func(w *api.Write) bool { return w.Register != nil }), Machine: registry.Definition,
 		About: "service", Right: access.Write, Priority: Changes, Takes: Key | Replaces, Check: registry.CheckChange},
-	{Name: "update", Is: write(func(w *api.Write) bool { return w.Update != nil }), Machine: registry.Definition,
+	{Name: "drain an instance", Is: write(func(w *api.Write) bool { return w.Update != nil && w.Update.Drained != nil }), Machine: registry.Definition,
+		About: "service", Right: access.Write, Priority: Changes, Takes: Revision, Check: registry.CheckChange, Since: groupsSince},
+	{Name: "update", Is: write(func(w *api.Write) bool { return w.Update != nil && w.Update.Drained == nil }), Machine: registry.Definition,
 		About: "service", Right: access.Write, Priority: Changes, Takes: Revision, Check: registry.CheckChange},
 	{Name: "deregister", Is: write(func(w *api.Write) bool { return w.Deregister != nil }), Machine: registry.Definition,
 		About: "service", Right: access.Write, Priority: Changes, Check: registry.CheckChange},

@@ -79,7 +79,24 @@ func (l *Leases) Update(in *api.Instance, token access.Tenant, offset record.Off
 	if code := Check(reg, in.Incarnation); code != api.Code_OK {
 		return Change{Refusal: code}
 	}
-	return l.set(record.Updated, in, *reg, token, offset)
+	return l.set(record.Updated, reg.updatedBy(in), *reg, token, offset)
+}
+
+// updatedBy merges an update into the registration. An operator's drain and the holder's updates leave each other as they are.
+func (r *Registration) updatedBy(update *api.Instance) *api.Instance {
+	in := new(api.Instance)
+	_ = in.UnmarshalVT(r.Data) // set encoded it.
+	drained, holderDraining := in.GetDrained(), in.HolderDraining || in.Draining && !in.GetDrained()
+	if update.Drained != nil {
+		drained = *update.Drained
+	} else {
+		in.Endpoint, in.Meta, holderDraining = update.Endpoint, update.Meta, update.Draining
+	}
+	in.Draining, in.Drained, in.HolderDraining = drained || holderDraining, nil, drained && holderDraining
+	if drained {
+		in.Drained = &drained
+	}
+	return in
 }
 
 // Deregister ends an incarnation.
@@ -110,7 +127,7 @@ func (l *Leases) set(kind record.Kind, in *api.Instance, base Registration, toke
 		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(base.TTL / time.Millisecond),
 	}
 	if kind == record.Updated {
-		stored.Revision = machine.Revision(offset)
+		stored.Revision, stored.Drained, stored.HolderDraining = machine.Revision(offset), in.Drained, in.HolderDraining
 	}
 	base.stamp(&stored)
 	data, _ := stored.MarshalVT()             // It can't fail.

@@ -28,6 +28,8 @@ var All = []*Call{
 	pipeline("RenewPipeline", renewsMany),
 	unary("Update", "POST /v1/update", service.Update, writes(serviceOf[*api.UpdateRequest])),
 	unary("Deregister", "POST /v1/deregister", service.Deregister, writes((*api.LeaseRequest).GetService)),
+	unary("DrainInstance", "POST /v1/drain-instance", service.DrainInstance, uses((*api.DrainInstanceRequest).GetService)),
+	unary("EvictInstance", "POST /v1/evict-instance", service.EvictInstance, uses((*api.EvictInstanceRequest).GetService)),
 	unary("Discover", "GET /v1/discover", service.Discover, reads(discovered)).large(),
 	streaming("DiscoverPages", "GET /v1/discover-pages", service.DiscoverPages, reads(discovered)),
 

@@ -63,7 +63,7 @@ func fromInstance(in client.Instance) *api.Registration {
 	r := &api.Registration{
 		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation, Revision: in.Revision,
 		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(in.TTL.Milliseconds()),
-		Unheard: in.Unheard, Lock: in.Lock, HeardAmong: in.HeardAmong, MarkedAt: in.MarkedAt,
+		Drained: in.Drained, Unheard: in.Unheard, Lock: in.Lock, HeardAmong: in.HeardAmong, MarkedAt: in.MarkedAt,
 	}
 	if in.Linger != nil {
 		r.LingerMs = new(uint32(in.Linger.Milliseconds()))

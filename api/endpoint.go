@@ -1,0 +1,34 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// CheckEndpoint refuses an endpoint that nobody could call. One that is neither HOST:PORT nor a URL
+// passes, since its callers may know what it means, and so does port 0, which locks use.
+func CheckEndpoint(endpoint string) error {
+	if strings.ContainsFunc(endpoint, unicode.IsControl) || endpoint != strings.TrimSpace(endpoint) {
+		return fmt.Errorf("the endpoint %.255q has a control character, or a space at one end", endpoint)
+	}
+	host, port, err := net.SplitHostPort(endpoint)
+	if u, failure := url.Parse(endpoint); failure == nil && u.Host != "" {
+		host, port, err = u.Hostname(), u.Port(), nil
+	}
+	if err != nil {
+		return nil
+	}
+	if ip, err := netip.ParseAddr(host); host == "" || err == nil && ip.Unmap().IsUnspecified() {
+		return fmt.Errorf("the endpoint %.255q is an address to listen on: give the host at which callers reach the instance", endpoint)
+	}
+	if _, err := strconv.ParseUint(port, 10, 16); errors.Is(err, strconv.ErrRange) {
+		return fmt.Errorf("the endpoint %.255q has a port over 65535", endpoint)
+	}
+	return nil
+}
