@@ -29,29 +29,18 @@ func (z *zone) lookalike(ctx context.Context, name, service string) (string, err
 			}
 			return "", nil
 		}
-		listed := z.listing.DoChan("", func() (any, error) {
-			// Other queries wait for this listing too, so it doesn't end with the first.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookupTimeout)
-			defer cancel()
-			return nil, z.listLookalikes(ctx)
-		})
-		select {
-		case result := <-listed:
-			if result.Err != nil {
-				return "", result.Err
-			}
-		case <-ctx.Done():
-			return "", ctx.Err()
+		if _, err := shared(ctx, &z.listing, "", z.listLookalikes); err != nil {
+			return "", err
 		}
 	}
 }
 
-func (z *zone) listLookalikes(ctx context.Context) error {
+func (z *zone) listLookalikes(ctx context.Context) (*lookalikes, error) {
 	found := &lookalikes{byName: make(map[string]string), asOf: time.Now()}
 	for _, prefix := range z.prefixes {
 		listing, err := z.registry.Discover(ctx, &api.DiscoverRequest{Source: &api.DiscoverRequest_Prefix{Prefix: prefix}})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		seen := make(map[string]bool)
 		for _, in := range listing.Instances {
@@ -65,5 +54,5 @@ func (z *zone) listLookalikes(ctx context.Context) error {
 		}
 	}
 	z.lookalikes.Store(found)
-	return nil
+	return found, nil
 }

@@ -6,8 +6,8 @@
 // instance that is not draining, and an A or AAAA record for each address.
 //
 // DNS can't say that an answer is partial, or how stale it is. So an answer is
-// either every endpoint that DNS can carry, at most maxStaleness old, or SERVFAIL. DNS has no
-// credentials either, so only the services under the configured prefixes are served.
+// either every endpoint that DNS can carry and that fits (fit.go), at most maxStaleness old,
+// or SERVFAIL. DNS has no credentials either, so only the services under the configured prefixes are served.
 package nameserver
 
 import (
@@ -68,7 +68,7 @@ func Start(c Config, registry Registry, limit func(net.Listener) net.Listener) (
 	for _, server := range s.servers {
 		server.Handler = dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
 			// If the answer is lost, the resolver asks again.
-			_ = w.WriteMsg(z.reply(ctx, query, server.PacketConn != nil))
+			_ = w.WriteMsg(z.reply(ctx, query, asker{server.PacketConn != nil, w.RemoteAddr().String()}))
 		})
 		// Shutdown works only on a server that has started.
 		started := make(chan struct{})

@@ -1,13 +1,18 @@
 package nameserver
 
 import (
+	"cmp"
 	"errors"
+	"iter"
 	"net"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/miekg/dns"
+
+	"github.com/harborline/tideline/api"
 )
 
 // The registry takes any text as an endpoint, and DNS can carry only some. An answer leaves the
@@ -20,60 +25,107 @@ var (
 
 var hostName = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)
 
-// serviceRecords returns an SRV record for each endpoint that is HOST:PORT.
-func serviceRecords(q dns.Question, domain string, endpoints []string) (records []dns.RR, err error) {
-	for _, endpoint := range endpoints {
-		host, portText, splitErr := net.SplitHostPort(endpoint)
-		port, portErr := strconv.ParseUint(portText, 10, 16)
-		if target, ok := targetOf(host, domain); ok && splitErr == nil && portErr == nil {
-			records = append(records, &dns.SRV{Hdr: header(q.Name, dns.TypeSRV), Priority: 1, Weight: 1, Port: uint16(port), Target: target})
-		}
-	}
-	if len(records) == 0 && len(endpoints) > 0 {
-		return nil, errNoHostAndPort
-	}
-	return records, nil
+// endpoints are those of a service, by the type of record that carries them. Each list is in the order of a ring
+// of hashes, and an answer that can't hold it all has the stretch that follows its asker's point.
+type endpoints struct {
+	any                bool
+	targets            []target
+	version4, version6 []target
 }
 
-func targetOf(host, domain string) (name string, ok bool) {
+// A target has a name and a port, or an address.
+type target struct {
+	point uint64
+	name  string
+	port  uint16
+	addr  netip.Addr
+}
+
+func standingOf(in *api.Registration) api.Standing {
+	return api.Standing{Draining: in.Draining, Unheard: in.Unheard, Lock: in.Lock, HeardAmong: in.HeardAmong, MarkedAt: in.MarkedAt}
+}
+
+// endpointsOf returns those of the offered instances that take new work, once each.
+func endpointsOf(instances []*api.Registration) *endpoints {
+	e := new(endpoints)
+	for _, in := range api.Offered(instances, standingOf) {
+		if !in.Draining && in.Endpoint != "" {
+			e.add(in.Endpoint)
+		}
+	}
+	for _, list := range []*[]target{&e.targets, &e.version4, &e.version6} {
+		slices.SortFunc(*list, func(a, b target) int { return cmp.Compare(a.point, b.point) })
+		*list = slices.Compact(*list)
+	}
+	return e
+}
+
+func (e *endpoints) add(endpoint string) {
+	e.any = true
+	host, portText, err := net.SplitHostPort(endpoint)
+	if err != nil {
+		host = endpoint
+	}
+	t, ok := targetOf(host)
+	switch {
+	case !ok:
+		return
+	case t.addr.Is4():
+		e.version4 = append(e.version4, t)
+	case t.addr.Is6():
+		e.version6 = append(e.version6, t)
+	}
+	if port, err := strconv.ParseUint(portText, 10, 16); err == nil {
+		t.port, t.point = uint16(port), api.RingPoint(endpoint)
+		e.targets = append(e.targets, t)
+	}
+}
+
+// targetOf fails for 0.0.0.0 and ::, at which a caller would reach its own machine.
+func targetOf(host string) (t target, ok bool) {
 	if addr, err := netip.ParseAddr(host); err == nil {
-		return addressName(addr.Unmap()) + "." + domain, isCallable(addr)
+		addr = addr.Unmap().WithZone("")
+		return target{point: api.RingPoint(string(addr.AsSlice())), addr: addr}, !addr.IsUnspecified()
 	}
 	_, ok = dns.IsDomainName(host)
-	return dns.Fqdn(host), ok && hostName.MatchString(host)
+	return target{name: dns.Fqdn(host)}, ok && hostName.MatchString(host)
 }
 
-// isCallable is false for 0.0.0.0 and ::, at which a caller would reach its own machine.
-func isCallable(addr netip.Addr) bool { return !addr.Unmap().IsUnspecified() }
-
-// addressesOf returns the IP addresses in endpoints, with or without a port, once each.
-func addressesOf(endpoints []string) (addrs []netip.Addr, err error) {
-	seen := make(map[netip.Addr]bool)
-	for _, host := range endpoints {
-		if withoutPort, _, err := net.SplitHostPort(host); err == nil {
-			host = withoutPort
-		}
-		if addr, err := netip.ParseAddr(host); err == nil && isCallable(addr) && !seen[addr.Unmap()] {
-			seen[addr.Unmap()] = true
-			addrs = append(addrs, addr.Unmap())
-		}
-	}
-	if len(addrs) == 0 && len(endpoints) > 0 {
+// records returns those that answer a question of type SRV, A or AAAA, from a point of the ring on.
+func (e *endpoints) records(q dns.Question, domain string, from uint64) (iter.Seq[dns.RR], error) {
+	list := e.targets
+	switch {
+	case q.Qtype == dns.TypeSRV && e.any && len(list) == 0:
+		return nil, errNoHostAndPort
+	case q.Qtype == dns.TypeSRV:
+	case e.any && len(e.version4)+len(e.version6) == 0:
 		return nil, errNoAddress
+	case q.Qtype == dns.TypeA:
+		list = e.version4
+	default:
+		list = e.version6
 	}
-	return addrs, nil
+	first, _ := slices.BinarySearchFunc(list, from, func(t target, point uint64) int { return cmp.Compare(t.point, point) })
+	return func(yield func(dns.RR) bool) {
+		for i := range list {
+			if !yield(list[(first+i)%len(list)].record(q, domain)) {
+				return
+			}
+		}
+	}, nil
 }
 
-func addressRecords(q dns.Question, addrs []netip.Addr) (records []dns.RR) {
-	for _, addr := range addrs {
-		switch {
-		case q.Qtype == dns.TypeA && addr.Is4():
-			records = append(records, &dns.A{Hdr: header(q.Name, q.Qtype), A: addr.AsSlice()})
-		case q.Qtype == dns.TypeAAAA && addr.Is6():
-			records = append(records, &dns.AAAA{Hdr: header(q.Name, q.Qtype), AAAA: addr.AsSlice()})
-		}
+func (t target) record(q dns.Question, domain string) dns.RR {
+	switch h := header(q.Name, q.Qtype); {
+	case q.Qtype == dns.TypeA:
+		return &dns.A{Hdr: h, A: t.addr.AsSlice()}
+	case q.Qtype == dns.TypeAAAA:
+		return &dns.AAAA{Hdr: h, AAAA: t.addr.AsSlice()}
+	case t.name == "":
+		return &dns.SRV{Hdr: h, Priority: 1, Weight: 1, Port: t.port, Target: addressName(t.addr) + "." + domain}
+	default:
+		return &dns.SRV{Hdr: h, Priority: 1, Weight: 1, Port: t.port, Target: t.name}
 	}
-	return records
 }
 
 func header(name string, kind uint16) dns.RR_Header {

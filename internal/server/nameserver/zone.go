@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
-	"net/netip"
+	"iter"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -24,15 +22,15 @@ const (
 	lookupTimeout = 2 * time.Second
 	// ttlSeconds is how long an answer, or the lack of one, may be cached.
 	ttlSeconds = 1
-	// maxUDPBytes fits in a packet on any network.
-	maxUDPBytes = 1232
+	// maxUDPBytes is for those who offer that much, as HAProxy can. Resolvers offer 1,232, which no network fragments.
+	maxUDPBytes = 8192
 )
 
 var (
+	errOtherZone    = errors.New("the name is not under the domain")
 	errNotPublished = errors.New("the name is not under a published prefix")
 	// errNoAnswer stands for the registry's own error, which may name nodes. DNS has no credentials.
 	errNoAnswer = errors.New("the registry gave no fresh answer")
-	errTooLarge = errors.New("the answer is over 64 KB")
 )
 
 // A zone turns queries into look-ups.
@@ -41,12 +39,21 @@ type zone struct {
 	prefixes []string
 	registry Registry
 
+	views      views
 	lookalikes atomic.Pointer[lookalikes]
 	listing    singleflight.Group
 }
 
+// An asker is where a query came from.
+type asker struct {
+	overUDP bool
+	// socket is its address and port, which pick its share of a service that is too large for one answer. A load
+	// balancer keeps its socket, and so its share. A resolver that asks for many programs takes a new port each time.
+	socket string
+}
+
 // reply answers a query. Package dns has checked only that its header announces one question.
-func (z *zone) reply(ctx context.Context, query *dns.Msg, overUDP bool) *dns.Msg {
+func (z *zone) reply(ctx context.Context, query *dns.Msg, from asker) *dns.Msg {
 	if len(query.Question) != 1 {
 		return new(dns.Msg).SetRcodeFormatError(query)
 	}
@@ -57,29 +64,37 @@ func (z *zone) reply(ctx context.Context, query *dns.Msg, overUDP bool) *dns.Msg
 		reply.SetEdns0(maxUDPBytes, false)
 		room = min(max(int(edns.UDPSize()), room), maxUDPBytes)
 	}
+	if !from.overUDP {
+		room = dns.MaxMsgSize
+	}
 
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	var err error
-	if reply.Answer, err = z.records(ctx, query.Question[0]); reply.Len() > dns.MaxMsgSize {
-		reply.Answer, err = nil, errTooLarge
-	}
-	switch {
-	case errors.Is(err, errNotPublished):
+	switch records, err := z.records(ctx, query.Question[0], from); {
+	case errors.Is(err, errOtherZone):
 		reply.Rcode = dns.RcodeRefused
+		return reply
+	case errors.Is(err, errNotPublished):
+		reply.Rcode = dns.RcodeNameError // Any other error would stop a resolver from trying the rest of its search list.
 	case err != nil:
 		reply.Rcode = dns.RcodeServerFailure
 		explain(reply, err, room)
-	case overUDP && reply.Len() > room:
-		// With no records at all, a resolver that ignores the flag can't take part for the whole.
-		reply.Answer, reply.Truncated = nil, true
-	case len(reply.Answer) == 0:
-		// Never NXDOMAIN, which would also deny every service whose name goes on from this one.
-		reply.Ns = []dns.RR{&dns.SOA{Hdr: header(z.domain, dns.TypeSOA), Ns: z.domain, Mbox: z.domain, Minttl: ttlSeconds}}
+		return reply
+	default:
+		// The flag sends resolvers to TCP for the rest. HAProxy uses an answer that has it only if that is of SRV records.
+		reply.Truncated = !fit(reply, records, room) && from.overUDP && query.Question[0].Qtype == dns.TypeSRV
 	}
-	reply.Authoritative = reply.Rcode == dns.RcodeSuccess
+	if reply.Authoritative = true; len(reply.Answer) == 0 && !reply.Truncated {
+		reply.Ns = []dns.RR{z.authority()}
+	}
 	return reply
 }
+
+func (z *zone) authority() dns.RR {
+	return &dns.SOA{Hdr: header(z.domain, dns.TypeSOA), Ns: z.domain, Mbox: z.domain, Minttl: ttlSeconds}
+}
+
+func only(records ...dns.RR) iter.Seq[dns.RR] { return slices.Values(records) }
 
 // explain adds the cause of a failure as an extended error (RFC 8914), which dig prints, if it fits.
 func explain(reply *dns.Msg, cause error, room int) {
@@ -91,45 +106,56 @@ func explain(reply *dns.Msg, cause error, room int) {
 	}
 }
 
-func (z *zone) records(ctx context.Context, q dns.Question) ([]dns.RR, error) {
+// records returns none, and no error, for a name that has no such records. That goes for an empty service
+// and for the parents of a prefix, since NXDOMAIN would also deny every service whose name goes on from theirs.
+func (z *zone) records(ctx context.Context, q dns.Question, from asker) (iter.Seq[dns.RR], error) {
 	name := dns.CanonicalName(q.Name)
 	if q.Qclass != dns.ClassINET || !dns.IsSubDomain(z.domain, name) {
-		return nil, errNotPublished
+		return nil, errOtherZone
 	}
 	labels := labelsBefore(name, z.domain)
-	if addr, ok := addressIn(labels); ok {
-		return addressRecords(q, []netip.Addr{addr}), nil
-	}
-	service, ok := serviceOf(labels)
-	if !ok || !slices.ContainsFunc(z.prefixes, func(prefix string) bool { return strings.HasPrefix(service, prefix) }) {
+	addr, isAddress := addressIn(labels)
+	service, isService := serviceOf(labels)
+	published := isService && slices.ContainsFunc(z.prefixes, func(prefix string) bool { return strings.HasPrefix(service, prefix) })
+	switch {
+	case len(labels) == 0 && q.Qtype == dns.TypeSOA:
+		return only(z.authority()), nil
+	case len(labels) == 0 && q.Qtype == dns.TypeNS:
+		return only(&dns.NS{Hdr: header(z.domain, dns.TypeNS), Ns: z.domain}), nil
+	case isAddress && (q.Qtype == dns.TypeA && addr.Is4() || q.Qtype == dns.TypeAAAA && addr.Is6()):
+		return only(target{addr: addr}.record(q, z.domain)), nil
+	case !published && !isAddress && !z.isParent(labels):
 		return nil, errNotPublished
+	case !published || q.Qtype != dns.TypeSRV && q.Qtype != dns.TypeA && q.Qtype != dns.TypeAAAA:
+		return only(), nil
 	}
-	if q.Qtype != dns.TypeSRV && q.Qtype != dns.TypeA && q.Qtype != dns.TypeAAAA {
-		return nil, nil
-	}
-	instances, err := z.instances(ctx, strings.Join(labels, "."), service)
+	endpoints, err := z.endpoints(ctx, strings.Join(labels, "."), service)
 	if err != nil {
 		return nil, err
 	}
-	if q.Qtype == dns.TypeSRV {
-		return serviceRecords(q, z.domain, endpointsOf(instances))
-	}
-	addrs, err := addressesOf(endpointsOf(instances))
-	return addressRecords(q, addrs), err
+	return endpoints.records(q, z.domain, api.RingPoint(from.socket))
 }
 
-// instances returns those of a service that was asked for by this name. It asks again
+// isParent reports whether there may be published names below the one with these labels.
+func (z *zone) isParent(labels []string) bool {
+	if len(labels) > 1 && isProtocol(labels[0]) { // It is on the way to _port._tcp.
+		labels = labels[1:]
+	}
+	service, ok := serviceOf(labels)
+	return len(labels) == 0 || ok && slices.ContainsFunc(z.prefixes, func(prefix string) bool {
+		return strings.HasPrefix(prefix, service+"/") || strings.HasPrefix(service, prefix)
+	})
+}
+
+// endpoints returns those of a service that was asked for by this name. It asks again
 // if an answer has grown too stale on its way, since DNS can't say so.
-func (z *zone) instances(ctx context.Context, name, service string) ([]*api.Registration, error) {
+func (z *zone) endpoints(ctx context.Context, name, service string) (*endpoints, error) {
 	for allowed := maxStaleness; ; allowed = 0 {
-		listing, err := z.registry.Discover(ctx, &api.DiscoverRequest{
-			Source: &api.DiscoverRequest_Service{Service: service}, MaxStalenessMs: uint32(allowed.Milliseconds()),
-		})
+		r, err := z.rosterOf(ctx, service, allowed)
 		if err != nil {
 			return nil, errNoAnswer
 		}
-		asOf := time.Now().Add(-time.Duration(min(listing.StalenessMs, math.MaxInt32)) * time.Millisecond)
-		if len(listing.Instances) == 0 {
+		if r.empty {
 			other, err := z.lookalike(ctx, name, service)
 			if err != nil {
 				return nil, errNoAnswer
@@ -138,22 +164,8 @@ func (z *zone) instances(ctx context.Context, name, service string) ([]*api.Regi
 				return nil, fmt.Errorf("%s has no instances. For %s, ask for %s.%s", service, other, nameOf(other), z.domain)
 			}
 		}
-		if time.Since(asOf) <= maxStaleness {
-			return listing.Instances, nil
+		if time.Since(r.asOf) <= maxStaleness {
+			return r.endpoints, nil
 		}
 	}
-}
-
-// endpointsOf returns those of the instances that take new work, shuffled, because
-// most programs use only the first.
-func endpointsOf(instances []*api.Registration) (endpoints []string) {
-	for _, in := range instances {
-		if !in.Draining && in.Endpoint != "" {
-			endpoints = append(endpoints, in.Endpoint)
-		}
-	}
-	slices.Sort(endpoints)
-	endpoints = slices.Compact(endpoints)
-	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
-	return endpoints
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -37,7 +38,7 @@ func (r registry) Discover(_ context.Context, request *api.DiscoverRequest) (*ap
 
 func instances(n int) (list []*api.Registration) {
 	for i := range n {
-		list = append(list, &api.Registration{Endpoint: fmt.Sprintf("10.0.%d.%d:80", i/256, i%256)})
+		list = append(list, &api.Registration{Instance: fmt.Sprint(i), Endpoint: fmt.Sprintf("10.0.%d.%d:80", i/256, i%256)})
 	}
 	return list
 }
@@ -63,6 +64,7 @@ func testZone() *zone {
 		"app/1/2/3/4/5/6/7/8": instances(1),
 		"app/large":           instances(100),
 		"app/huge":            instances(5000),
+		"app":                 instances(1),
 		"secret":              instances(1),
 	}}
 	return z
@@ -70,7 +72,7 @@ func testZone() *zone {
 
 func ask(name string, kind uint16, overUDP bool) *dns.Msg {
 	z := testZone()
-	return z.reply(context.Background(), new(dns.Msg).SetQuestion(name, kind), overUDP)
+	return z.reply(context.Background(), new(dns.Msg).SetQuestion(name, kind), asker{overUDP: overUDP})
 }
 
 func TestAnswers(t *testing.T) {
@@ -95,9 +97,9 @@ func TestAnswers(t *testing.T) {
 		{"tl--c-2ed.tl--a-2eb.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0"},
 		{"TL---oRDer-service.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0"},
 		{"_db.tl---5ftcp.api.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0, 10.0.0.1"},
-		{"tl--api.app.tideline.", dns.TypeA, "REFUSED "},
-		{"tl--api-.app.tideline.", dns.TypeA, "REFUSED "},
-		{"eu/shop.app.tideline.", dns.TypeA, "REFUSED "},
+		{"tl--api.app.tideline.", dns.TypeA, "NXDOMAIN "},
+		{"tl--api-.app.tideline.", dns.TypeA, "NXDOMAIN "},
+		{"eu/shop.app.tideline.", dns.TypeA, "NXDOMAIN "},
 
 		// A name that may be meant for a live service gets neither its address nor an empty answer.
 		{"v1.2.app.tideline.", dns.TypeA, "SERVFAIL "},
@@ -105,7 +107,7 @@ func TestAnswers(t *testing.T) {
 		{"OrderService.app.tideline.", dns.TypeA, "SERVFAIL "},
 		{"v1.3.app.tideline.", dns.TypeA, "NOERROR "},
 		{strings.Repeat("a.", 100) + "app.tideline.", dns.TypeA, "NOERROR "},
-		{strings.Repeat("a.", 100) + "tideline.", dns.TypeA, "REFUSED "},
+		{strings.Repeat("a.", 100) + "tideline.", dns.TypeA, "NXDOMAIN "},
 
 		// An odd endpoint hides no other.
 		{"named.app.tideline.", dns.TypeA, "NOERROR 10.0.0.1"},
@@ -117,10 +119,14 @@ func TestAnswers(t *testing.T) {
 		{"down.app.tideline.", dns.TypeA, "SERVFAIL "},
 		{"useless.app.tideline.", dns.TypeA, "SERVFAIL "},
 		{"useless.app.tideline.", dns.TypeSRV, "SERVFAIL "},
-		{"huge.app.tideline.", dns.TypeA, "SERVFAIL "},
 
-		{"secret.tideline.", dns.TypeA, "REFUSED "},
-		{"tideline.", dns.TypeA, "REFUSED "},
+		{"secret.tideline.", dns.TypeA, "NXDOMAIN "},
+		{"tideline.", dns.TypeA, "NOERROR "},
+		{"tideline.", dns.TypeSOA, "NOERROR tideline. tideline. 0 0 0 0 1"},
+		{"tideline.", dns.TypeNS, "NOERROR tideline."},
+		{"app.tideline.", dns.TypeA, "NOERROR "},
+		{"_tcp.api.app.tideline.", dns.TypeA, "NOERROR "},
+		{"_tcp.secret.tideline.", dns.TypeA, "NXDOMAIN "},
 		{"api.app.example.", dns.TypeA, "REFUSED "},
 	} {
 		reply := ask(c.name, c.kind, true)
@@ -135,13 +141,80 @@ func TestAnswers(t *testing.T) {
 	}
 }
 
-func TestALargeAnswerComesOnlyOverTCP(t *testing.T) {
-	if udp := ask("large.app.tideline.", dns.TypeA, true); !udp.Truncated || len(udp.Answer) > 0 {
-		t.Errorf("over UDP: truncated is %v, with %d records", udp.Truncated, len(udp.Answer))
+func TestALargeServiceFillsTheAnswer(t *testing.T) {
+	for _, c := range []struct {
+		name               string
+		kind               uint16
+		overUDP, truncated bool
+		records            int
+	}{
+		{"large", dns.TypeA, true, false, 29},
+		{"large", dns.TypeSRV, true, true, 11},
+		{"large", dns.TypeA, false, false, 100},
+		{"large", dns.TypeSRV, false, false, 100},
+		{"huge", dns.TypeA, false, false, 4093},
+		{"huge", dns.TypeSRV, false, false, 1597},
+	} {
+		if reply := ask(c.name+".app.tideline.", c.kind, c.overUDP); reply.Truncated != c.truncated || len(reply.Answer) != c.records {
+			t.Errorf("%+v: truncated is %v, with %d records", c, reply.Truncated, len(reply.Answer))
+		}
 	}
-	if tcp := ask("large.app.tideline.", dns.TypeA, false); tcp.Truncated || len(tcp.Answer) != 100 {
-		t.Errorf("over TCP: truncated is %v, with %d records", tcp.Truncated, len(tcp.Answer))
+}
+
+func addressesFor(t *testing.T, z *zone, from asker) (addrs []string) {
+	for _, r := range z.reply(t.Context(), new(dns.Msg).SetQuestion("large.app.tideline.", dns.TypeA), from).Answer {
+		addrs = append(addrs, r.(*dns.A).A.String())
 	}
+	slices.Sort(addrs)
+	return addrs
+}
+
+func TestEachSocketKeepsItsShareOfALargeService(t *testing.T) {
+	z, given := testZone(), map[string]int{}
+	for port := range 1000 {
+		from := asker{true, fmt.Sprint("10.1.0.1:", port)}
+		share := addressesFor(t, z, from)
+		if again := addressesFor(t, z, from); !slices.Equal(share, again) {
+			t.Fatalf("%v got %v, and then %v", from, share, again)
+		}
+		for _, addr := range share {
+			given[addr]++
+		}
+	}
+	if counts := slices.Sorted(maps.Values(given)); len(counts) != 100 || counts[0] < 290/2 || counts[99] > 290*2 {
+		t.Errorf("each address should be given about 290 times, not %v", counts)
+	}
+}
+
+// A changingRegistry has 100 instances, of which each look-up since a cursor finds one more gone.
+type changingRegistry struct{ whole, changes int }
+
+func (r *changingRegistry) Discover(_ context.Context, request *api.DiscoverRequest) (*api.DiscoverResponse, error) {
+	if request.Since != fmt.Sprint(r.changes) {
+		r.whole++
+		return &api.DiscoverResponse{Instances: instances(100), Cursor: fmt.Sprint(r.changes)}, nil
+	}
+	r.changes++
+	return &api.DiscoverResponse{OnlyChanges: true, Removed: []string{fmt.Sprint(r.changes)}, Cursor: fmt.Sprint(r.changes)}, nil
+}
+
+func TestQueriesShareAViewOfALargeService(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := new(changingRegistry)
+		z := &zone{domain: "tideline.", prefixes: []string{"app/"}, registry: r}
+		for round := range 3 {
+			for range 50 {
+				if got := len(addressesFor(t, z, asker{})); got != 100-round || r.whole != 1 || r.changes != round {
+					t.Fatalf("round %d has %d addresses, after the look-ups %+v", round, got, r)
+				}
+			}
+			time.Sleep(maxStaleness)
+		}
+		time.Sleep(viewKeptFor)
+		if v, _ := z.views.find("app/large"); v != nil {
+			t.Error("a view that nobody asks for is kept")
+		}
+	})
 }
 
 // exchange gives a packet to the zone as package dns does, and returns the reply's. It is nil if the packet makes no sense.
@@ -150,7 +223,7 @@ func exchange(t *testing.T, z *zone, packet []byte, overUDP bool) *dns.Msg {
 	if query.Unpack(packet) != nil {
 		return nil
 	}
-	packet, err := z.reply(t.Context(), query, overUDP).Pack()
+	packet, err := z.reply(t.Context(), query, asker{overUDP: overUDP}).Pack()
 	if err == nil {
 		err = reply.Unpack(packet)
 	}
@@ -192,7 +265,7 @@ func TestEveryNameInLowerCaseIsFound(t *testing.T) {
 }
 
 func TestAFailureSaysWhatToAskFor(t *testing.T) {
-	reply := testZone().reply(t.Context(), new(dns.Msg).SetQuestion("OrderService.app.tideline.", dns.TypeA).SetEdns0(1232, false), true)
+	reply := testZone().reply(t.Context(), new(dns.Msg).SetQuestion("OrderService.app.tideline.", dns.TypeA).SetEdns0(1232, false), asker{overUDP: true})
 	if !strings.Contains(reply.String(), "For app/OrderService, ask for tl---order-service.app.tideline.") {
 		t.Errorf("the reply is %v", reply)
 	}
@@ -217,7 +290,7 @@ func TestEmptyAnswersShareOneFreshListing(t *testing.T) {
 		r := new(countingRegistry)
 		z := zone{domain: "tideline.", prefixes: []string{"app/"}, registry: r}
 		code := func(i int) int {
-			return z.reply(t.Context(), new(dns.Msg).SetQuestion(fmt.Sprint("s", i, ".app.tideline."), dns.TypeA), true).Rcode
+			return z.reply(t.Context(), new(dns.Msg).SetQuestion(fmt.Sprint("s", i, ".app.tideline."), dns.TypeA), asker{overUDP: true}).Rcode
 		}
 		for i := range 100 {
 			if code(i) != dns.RcodeSuccess || r.listings != 1 {
@@ -274,7 +347,7 @@ func (r *lateRegistry) Discover(context.Context, *api.DiscoverRequest) (*api.Dis
 
 func TestAnAnswerThatAgedOnItsWayIsNotGiven(t *testing.T) {
 	z := zone{domain: "tideline.", prefixes: []string{"app/"}, registry: new(lateRegistry)}
-	if reply := z.reply(t.Context(), new(dns.Msg).SetQuestion("api.app.tideline.", dns.TypeA), true); reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
+	if reply := z.reply(t.Context(), new(dns.Msg).SetQuestion("api.app.tideline.", dns.TypeA), asker{overUDP: true}); reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
 		t.Errorf("got %v", reply)
 	}
 }
@@ -297,7 +370,7 @@ func (r *slowRegistry) Discover(context.Context, *api.DiscoverRequest) (*api.Dis
 func TestAnAnswerThatAgedWhileLookalikesWereListedIsNotGiven(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		z := zone{domain: "tideline.", prefixes: []string{"app/"}, registry: new(slowRegistry)}
-		if reply := z.reply(t.Context(), new(dns.Msg).SetQuestion("a.b.app.tideline.", dns.TypeA), true); len(reply.Answer) != 1 {
+		if reply := z.reply(t.Context(), new(dns.Msg).SetQuestion("a.b.app.tideline.", dns.TypeA), asker{overUDP: true}); len(reply.Answer) != 1 {
 			t.Errorf("got %v", reply)
 		}
 	})
