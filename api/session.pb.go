@@ -3710,6 +3710,8 @@ type NodeStatus struct {
 	// As in NodeSummary.
 	OldestCheckMs uint64 `protobuf:"varint,161,opt,name=oldest_check_ms,json=oldestCheckMs,proto3" json:"oldest_check_ms,omitempty"`
 	ScrubPeriodMs uint64 `protobuf:"varint,162,opt,name=scrub_period_ms,json=scrubPeriodMs,proto3" json:"scrub_period_ms,omitempty"`
+	// Set if the node has an archive.
+	Archive *ArchiveStatus `protobuf:"bytes,230,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Whether the log is at --max-bytes, and events are refused since it may drop none early.
 	RefusingAtLimit bool            `protobuf:"varint,163,opt,name=refusing_at_limit,json=refusingAtLimit,proto3" json:"refusing_at_limit,omitempty"`
 	Namespaces      *NamespaceTable `protobuf:"bytes,164,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
@@ -4021,6 +4023,13 @@ func (x *NodeStatus) GetScrubPeriodMs() uint64 {
 		return x.ScrubPeriodMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetRefusingAtLimit() bool {
@@ -4934,7 +4943,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\xe1\f\n" +
+	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\x98\r\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -4984,7 +4993,8 @@ const file_api_session_proto_rawDesc = "" +
 	"incomplete\x18\xa0\x01 \x01(\tR\n" +
 	"incomplete\x12'\n" +
 	"\x0foldest_check_ms\x18\xa1\x01 \x01(\x04R\roldestCheckMs\x12'\n" +
-	"\x0fscrub_period_ms\x18\xa2\x01 \x01(\x04R\rscrubPeriodMs\x12+\n" +
+	"\x0fscrub_period_ms\x18\xa2\x01 \x01(\x04R\rscrubPeriodMs\x125\n" +
+	"\aarchive\x18\xe6\x01 \x01(\v2\x1a.tideline.v1.ArchiveStatusR\aarchive\x12+\n" +
 	"\x11refusing_at_limit\x18\xa3\x01 \x01(\bR\x0frefusingAtLimit\x12<\n" +
 	"\n" +
 	"namespaces\x18\xa4\x01 \x01(\v2\x1b.tideline.v1.NamespaceTableR\n" +
@@ -5131,6 +5141,7 @@ var file_api_session_proto_goTypes = []any{
 	(*SetNamespaceRequest)(nil), // 48: tideline.v1.SetNamespaceRequest
 	(*Namespace)(nil),           // 49: tideline.v1.Namespace
 	(*Run)(nil),                 // 50: tideline.v1.Run
+	(*ArchiveStatus)(nil),       // 51: tideline.v1.ArchiveStatus
 }
 var file_api_session_proto_depIdxs = []int32{
 	8,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
@@ -5191,13 +5202,14 @@ var file_api_session_proto_depIdxs = []int32{
 	38, // 55: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
 	40, // 56: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
 	45, // 57: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	24, // 58: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	39, // 59: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	51, // 58: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	24, // 59: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	39, // 60: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }

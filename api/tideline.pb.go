@@ -3292,6 +3292,8 @@ type NodeSummary struct {
 	// damage, and how long it may go. Beyond that, the status has a problem.
 	OldestCheckMs uint64 `protobuf:"varint,160,opt,name=oldest_check_ms,json=oldestCheckMs,proto3" json:"oldest_check_ms,omitempty"`
 	ScrubPeriodMs uint64 `protobuf:"varint,161,opt,name=scrub_period_ms,json=scrubPeriodMs,proto3" json:"scrub_period_ms,omitempty"`
+	// Set if the node was started with --archive.
+	Archive *ArchiveStatus `protobuf:"bytes,230,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The newest cluster version that its binary knows.
 	NewestClusterVersion uint32 `protobuf:"varint,180,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -3494,6 +3496,13 @@ func (x *NodeSummary) GetScrubPeriodMs() uint64 {
 		return x.ScrubPeriodMs
 	}
 	return 0
+}
+
+func (x *NodeSummary) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 func (x *NodeSummary) GetNewestClusterVersion() uint32 {
@@ -5593,6 +5602,104 @@ func (x *NamespacesResponse) GetNamespaces() []*Namespace {
 	return nil
 }
 
+// The cluster's archive, as one node sees it.
+type ArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size and number of all shards' packs in it.
+	Bytes uint64 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Packs uint64 `protobuf:"varint,2,opt,name=packs,proto3" json:"packs,omitempty"`
+	// How long the disks keep what is archived, or 0 for the whole retention.
+	LocalMs uint64 `protobuf:"varint,3,opt,name=local_ms,json=localMs,proto3" json:"local_ms,omitempty"`
+	// The committed records of this node's shards that are not in it yet.
+	UnarchivedRecords uint64 `protobuf:"varint,4,opt,name=unarchived_records,json=unarchivedRecords,proto3" json:"unarchived_records,omitempty"`
+	// The longest that one of those shards has had an upload due without the archive growing.
+	StalledMs uint64 `protobuf:"varint,5,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
+	// Totals since the node started.
+	FailedJobs    uint64 `protobuf:"varint,6,opt,name=failed_jobs,json=failedJobs,proto3" json:"failed_jobs,omitempty"`
+	FailedReads   uint64 `protobuf:"varint,7,opt,name=failed_reads,json=failedReads,proto3" json:"failed_reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_api_tideline_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *ArchiveStatus) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetPacks() uint64 {
+	if x != nil {
+		return x.Packs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLocalMs() uint64 {
+	if x != nil {
+		return x.LocalMs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetUnarchivedRecords() uint64 {
+	if x != nil {
+		return x.UnarchivedRecords
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetStalledMs() uint64 {
+	if x != nil {
+		return x.StalledMs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetFailedJobs() uint64 {
+	if x != nil {
+		return x.FailedJobs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetFailedReads() uint64 {
+	if x != nil {
+		return x.FailedReads
+	}
+	return 0
+}
+
 type BackupPart_Header struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -5605,7 +5712,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5617,7 +5724,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[72]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5672,7 +5779,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5684,7 +5791,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5757,7 +5864,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5769,7 +5876,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5832,7 +5939,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5844,7 +5951,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5902,7 +6009,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5914,7 +6021,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5982,7 +6089,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5994,7 +6101,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6029,7 +6136,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6041,7 +6148,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6088,7 +6195,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6100,7 +6207,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6389,7 +6496,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xf8\x06\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xaf\a\n" +
 	"\vNodeSummary\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -6417,6 +6524,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\fprobation_ms\x18\x13 \x01(\x04R\vprobationMs\x12'\n" +
 	"\x0foldest_check_ms\x18\xa0\x01 \x01(\x04R\roldestCheckMs\x12'\n" +
 	"\x0fscrub_period_ms\x18\xa1\x01 \x01(\x04R\rscrubPeriodMs\x125\n" +
+	"\aarchive\x18\xe6\x01 \x01(\v2\x1a.tideline.v1.ArchiveStatusR\aarchive\x125\n" +
 	"\x16newest_cluster_version\x18\xb4\x01 \x01(\rR\x14newestClusterVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -6621,7 +6729,17 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x12NamespacesResponse\x126\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\v2\x16.tideline.v1.NamespaceR\n" +
-	"namespaces*5\n" +
+	"namespaces\"\xe8\x01\n" +
+	"\rArchiveStatus\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x14\n" +
+	"\x05packs\x18\x02 \x01(\x04R\x05packs\x12\x19\n" +
+	"\blocal_ms\x18\x03 \x01(\x04R\alocalMs\x12-\n" +
+	"\x12unarchived_records\x18\x04 \x01(\x04R\x11unarchivedRecords\x12\x1d\n" +
+	"\n" +
+	"stalled_ms\x18\x05 \x01(\x04R\tstalledMs\x12\x1f\n" +
+	"\vfailed_jobs\x18\x06 \x01(\x04R\n" +
+	"failedJobs\x12!\n" +
+	"\ffailed_reads\x18\a \x01(\x04R\vfailedReads*5\n" +
 	"\bWhenFull\x12\x13\n" +
 	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
 	"\n" +
@@ -6690,7 +6808,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                      // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                    // 1: tideline.v1.Event.Type
@@ -6761,23 +6879,24 @@ var file_api_tideline_proto_goTypes = []any{
 	(*NamespaceChanged)(nil),           // 66: tideline.v1.NamespaceChanged
 	(*NamespacesRequest)(nil),          // 67: tideline.v1.NamespacesRequest
 	(*NamespacesResponse)(nil),         // 68: tideline.v1.NamespacesResponse
-	nil,                                // 69: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                // 70: tideline.v1.Event.HeadersEntry
-	nil,                                // 71: tideline.v1.Registration.MetaEntry
-	nil,                                // 72: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                // 73: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),          // 74: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),     // 75: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),           // 76: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),           // 77: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),            // 78: tideline.v1.BackupPart.Page
-	(*BackupPart_End)(nil),             // 79: tideline.v1.BackupPart.End
-	(*AcknowledgeRequest_Failure)(nil), // 80: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),           // 81: tideline.v1.LockQueue.Holder
+	(*ArchiveStatus)(nil),              // 69: tideline.v1.ArchiveStatus
+	nil,                                // 70: tideline.v1.AppendRequest.HeadersEntry
+	nil,                                // 71: tideline.v1.Event.HeadersEntry
+	nil,                                // 72: tideline.v1.Registration.MetaEntry
+	nil,                                // 73: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                // 74: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),          // 75: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),     // 76: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),           // 77: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),           // 78: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),            // 79: tideline.v1.BackupPart.Page
+	(*BackupPart_End)(nil),             // 80: tideline.v1.BackupPart.End
+	(*AcknowledgeRequest_Failure)(nil), // 81: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),           // 82: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	69, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	70, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
 	20, // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	3,  // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	5,  // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
@@ -6789,128 +6908,129 @@ var file_api_tideline_proto_depIdxs = []int32{
 	1,  // 10: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
 	20, // 11: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
 	20, // 12: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	70, // 13: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	71, // 13: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
 	62, // 14: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	71, // 15: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	72, // 15: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
 	20, // 16: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
 	10, // 17: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
 	25, // 18: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
 	20, // 19: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	72, // 20: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	73, // 20: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
 	18, // 21: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
 	20, // 22: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
 	3,  // 23: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
 	38, // 24: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
 	36, // 25: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
 	37, // 26: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	73, // 27: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	74, // 28: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	75, // 29: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	78, // 30: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	79, // 31: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	5,  // 32: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	76, // 33: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	19, // 34: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	80, // 35: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	49, // 36: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	50, // 37: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	51, // 38: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	81, // 39: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,  // 40: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,  // 41: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	62, // 42: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,  // 43: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,  // 44: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	64, // 45: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	77, // 46: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	19, // 47: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	2,  // 48: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11, // 49: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14, // 50: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15, // 51: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17, // 52: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	21, // 53: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	25, // 54: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	27, // 55: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	27, // 56: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	28, // 57: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	25, // 58: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	23, // 59: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	24, // 60: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	29, // 61: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	29, // 62: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	31, // 63: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	32, // 64: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,  // 65: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,  // 66: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,  // 67: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,  // 68: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	34, // 69: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	39, // 70: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	43, // 71: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	45, // 72: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	47, // 73: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	41, // 74: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	41, // 75: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	41, // 76: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	41, // 77: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	52, // 78: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	52, // 79: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	52, // 80: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	54, // 81: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	54, // 82: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	56, // 83: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	56, // 84: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	58, // 85: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	59, // 86: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	60, // 87: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	61, // 88: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10, // 89: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12, // 90: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16, // 91: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16, // 92: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	19, // 93: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	22, // 94: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	26, // 95: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12, // 96: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12, // 97: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10, // 98: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10, // 99: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10, // 100: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10, // 101: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	30, // 102: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	30, // 103: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10, // 104: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	33, // 105: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10, // 106: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10, // 107: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,  // 108: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,  // 109: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	35, // 110: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	40, // 111: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	44, // 112: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	46, // 113: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	48, // 114: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	42, // 115: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	42, // 116: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	42, // 117: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	42, // 118: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	53, // 119: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	53, // 120: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	53, // 121: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	55, // 122: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10, // 123: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	57, // 124: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	57, // 125: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10, // 126: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10, // 127: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	62, // 128: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	63, // 129: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	89, // [89:130] is the sub-list for method output_type
-	48, // [48:89] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	74, // 27: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	69, // 28: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
+	75, // 29: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	76, // 30: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	79, // 31: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	80, // 32: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	5,  // 33: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	77, // 34: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	19, // 35: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	81, // 36: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	49, // 37: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	50, // 38: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	51, // 39: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	82, // 40: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,  // 41: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,  // 42: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	62, // 43: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,  // 44: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,  // 45: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	64, // 46: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	78, // 47: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	19, // 48: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	2,  // 49: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11, // 50: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14, // 51: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15, // 52: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17, // 53: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	21, // 54: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	25, // 55: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	27, // 56: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	27, // 57: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	28, // 58: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	25, // 59: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	23, // 60: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	24, // 61: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	29, // 62: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	29, // 63: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	31, // 64: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	32, // 65: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,  // 66: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,  // 67: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,  // 68: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,  // 69: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	34, // 70: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	39, // 71: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	43, // 72: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	45, // 73: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	47, // 74: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	41, // 75: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	41, // 76: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	41, // 77: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	41, // 78: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	52, // 79: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	52, // 80: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	52, // 81: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	54, // 82: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	54, // 83: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	56, // 84: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	56, // 85: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	58, // 86: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	59, // 87: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	60, // 88: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	61, // 89: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	10, // 90: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12, // 91: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16, // 92: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16, // 93: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	19, // 94: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	22, // 95: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	26, // 96: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12, // 97: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12, // 98: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10, // 99: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10, // 100: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10, // 101: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10, // 102: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	30, // 103: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	30, // 104: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10, // 105: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	33, // 106: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10, // 107: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10, // 108: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,  // 109: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,  // 110: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	35, // 111: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	40, // 112: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	44, // 113: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	46, // 114: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	48, // 115: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	42, // 116: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	42, // 117: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	42, // 118: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	42, // 119: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	53, // 120: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	53, // 121: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	53, // 122: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	55, // 123: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10, // 124: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	57, // 125: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	57, // 126: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10, // 127: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10, // 128: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	62, // 129: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	63, // 130: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	90, // [90:131] is the sub-list for method output_type
+	49, // [49:90] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -6968,14 +7088,14 @@ func file_api_tideline_proto_init() {
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[73].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[74].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   80,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

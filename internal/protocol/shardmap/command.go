@@ -34,6 +34,8 @@ type Command struct {
 	Trims     []QuotaTrim      `cbor:"133,keyasint,omitempty"`
 	// Plans need api.ClusterVersionHeaders. See handover.go.
 	Plans []Plan `cbor:"10,keyasint,omitempty"`
+	// Archiving needs api.ClusterVersionHeaders too.
+	Archiving *ArchiveReport `cbor:"230,keyasint,omitempty"`
 }
 
 // Heeds reports whether c may take effect at all. The node that proposed it has checked
@@ -120,6 +122,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	for _, r := range c.Reorders {
 		next.reorder(r)
+	}
+	if c.Archiving != nil {
+		next.noteArchiving(*c.Archiving)
 	}
 	next.introduce(c.Introduce)
 	if c.Upgrade != nil {

@@ -46,6 +46,7 @@ func (m *Map) moveHorizon(s *Shard) {
 	s.Horizon = min(slices.Min(s.agedBy()), s.Saved)
 	s.floors = m.floorsOf(s)
 	s.prune(s.Horizon)
+	s.dropExpiredVolumes()
 }
 
 func (m *Map) floorsOf(s *Shard) record.Floors {

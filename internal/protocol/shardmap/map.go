@@ -60,6 +60,8 @@ type Member struct {
 	MovedAt uint64 `cbor:"200,keyasint,omitempty"`
 	// Saved is a version of the map that its disk has had. Only a draining member keeps it current.
 	Saved uint64 `cbor:"7,keyasint,omitempty"`
+	// Archive is how it uses the archive, by its own latest report.
+	Archive ArchiveFlags `cbor:"230,keyasint,omitzero"`
 }
 
 // HasVoted reports whether the member is a voter in this map or in any earlier one.

@@ -90,13 +90,14 @@ func (m *Map) ShortestRetention() time.Duration {
 // MayShorten reports whether a node's limit on retained bytes may drop the oldest records, whoever wrote
 // them. It may only while the default namespace is alone, or one namespace's writes would erase
 // another's history. Tokens stand for tenants too, so a cluster that has had any must ask for it.
+// So must one with an archive, or a bucket that is down would cost it records.
 func (m *Map) MayShorten() bool {
 	table := m.Namespaces()
 	switch {
 	case slices.ContainsFunc(table[1:], func(n Namespace) bool { return !n.Removed }):
 		return false
 	case table[0].WhenFull == api.WhenFull_WHEN_FULL_UNSET:
-		return m.Tokens.Issued == 0 && table[0].Retention != api.Forever
+		return m.Tokens.Issued == 0 && table[0].Retention != api.Forever && !m.hasArchive()
 	}
 	return table[0].WhenFull == api.WhenFull_TRIM
 }

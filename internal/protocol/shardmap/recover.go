@@ -63,6 +63,7 @@ func (m *Map) Recover(r Recovery) *Map {
 	for id, s := range m.Shards {
 		shard := next.edit(record.ShardID(id))
 		shard.Abandoned, shard.RebuiltIn = s.Open().Epoch, s.Open().Epoch
+		shard.Archive = s.Archive.recovered(next.Floor, r.History)
 	}
 	if r.Above != 0 {
 		next.raiseFloor(record.Offset(r.Above + 1)) // For the shards that end on no guess.
@@ -82,6 +83,9 @@ func (m *Map) IsLone() bool { return len(m.Members) == 1 }
 func (m *Map) WithSecond(history uint64, n Member) *Map {
 	next := m.branch(history)
 	next.Version, next.Term, next.Floor = m.Version+1, m.Term+raftMargin, m.Floor+scatter(history)
+	for id, s := range m.Shards {
+		next.edit(record.ShardID(id)).Archive = s.Archive.recovered(next.Floor, history)
+	}
 	next.changeMember(MemberChange{Op: Join, ID: n.ID, Addr: n.Addr, Zone: n.Zone})
 	next.giveVotes()
 	return next

@@ -58,7 +58,7 @@ func (m *Map) Aging() bool {
 func (m *Map) Wants(p Progress) bool {
 	s := m.Shards[p.Shard]
 	canForget := len(s.Past) > 0 && s.Past[0].Range.To <= p.Indexed
-	return m.needsMark(s, p.Commit) || (s.Saved < s.Aged && p.Saved > s.Saved) || p.Excess > s.Aged || canForget
+	return m.needsMark(s, p.Commit) || ((s.Saved < s.Aged || m.holdsUpEviction(s)) && p.Saved > s.Saved) || p.Excess > s.Aged || canForget
 }
 
 func (m *Map) needsMark(s *Shard, commit record.Offset) bool {
@@ -190,7 +190,7 @@ func (m *Map) ageOut() {
 // every disk has lost records below it, that is reported as a loss instead of
 // their offsets being given out again.
 func (s *Shard) Committed() record.Offset {
-	known := max(s.Aged, s.Saved, s.Lost.End())
+	known := max(s.Aged, s.Saved, s.Lost.End(), s.Archived().To)
 	if len(s.Marks) == 0 {
 		return known
 	}

@@ -87,6 +87,8 @@ type Shard struct {
 	Branches []record.Range `cbor:"200,keyasint,omitempty"`
 	// Fork is the last time that the shard's state went on without lost records, if it ever did.
 	Fork Fork `cbor:"33,keyasint,omitzero"`
+	// Archive says which records are in the bucket, and which only there. See archive.go.
+	Archive Archive `cbor:"230,keyasint,omitzero"`
 }
 
 // Open returns the open segment.

@@ -307,6 +307,20 @@ const (
 	FarewellTimeout = time.Second
 )
 
+// The archive.
+const (
+	// ArchiveReadTimeout is when a reader is told that the bucket is not answering. It is well
+	// within a client's usual timeout, so that the client's error can name the cause.
+	ArchiveReadTimeout = 3 * time.Second
+	// ArchivePatience is how much longer than the home before it each leaves a job undone.
+	ArchivePatience = 10 * time.Second
+	// A job that has failed is tried again after ArchiveRetry at first, and after LongestArchiveRetry at most.
+	ArchiveRetry        = 500 * time.Millisecond
+	LongestArchiveRetry = 10 * time.Second
+	// LongestCollectionGap is the most time between two looks for a shard's garbage in the bucket.
+	LongestCollectionGap = time.Hour
+)
+
 // Copying history between nodes.
 const (
 	// FetchTimeout is how long a reachable peer that was asked for records or a checkpoint may send no
