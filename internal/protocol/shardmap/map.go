@@ -101,6 +101,8 @@ type Map struct {
 	Age time.Duration `cbor:"8,keyasint,omitempty"`
 	// Tokens are here so that every node can check one by itself.
 	Tokens access.Tokens `cbor:"9,keyasint,omitempty"`
+	// SkippedTokens is how many serials recoveries have passed over.
+	SkippedTokens access.TokenID `cbor:"136,keyasint,omitempty"`
 	// Floor is the least offset and epoch that may follow a guessed end. See floor.go.
 	Floor uint64 `cbor:"10,keyasint,omitempty"`
 	// Histories has those that recoveries have begun, from the oldest to the map's own. See history.go.

@@ -97,10 +97,12 @@ func (m *Map) MayShorten() bool {
 	case slices.ContainsFunc(table[1:], func(n Namespace) bool { return !n.Removed }):
 		return false
 	case table[0].WhenFull == api.WhenFull_WHEN_FULL_UNSET:
-		return m.Tokens.Issued == 0 && table[0].Retention != api.Forever && !m.hasArchive()
+		return !m.hasHadTokens() && table[0].Retention != api.Forever && !m.hasArchive()
 	}
 	return table[0].WhenFull == api.WhenFull_TRIM
 }
+
+func (m *Map) hasHadTokens() bool { return m.Tokens.Issued > m.SkippedTokens }
 
 func (m *Map) changeNamespace(c NamespaceChange) {
 	table, step := m.Namespaces(), m.AgeStep()

@@ -147,3 +147,14 @@ func TestOnlyAChangeThatDropsEventsSoonerNeedsConfirming(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryKeepsTheNamespacesAndTheRing(t *testing.T) {
+	m := cluster(3, 1, 1)
+	if !m.Recover(Recovery{History: 1}).MayShorten() {
+		t.Error("a cluster that never had a token has stopped using its limit as a ring")
+	}
+	m = pass(setNamespace(m, Namespace{Prefix: "a/", Retention: time.Second, Rate: 5}), 30*time.Second, nil)
+	if after := m.Recover(Recovery{History: 1}); !reflect.DeepEqual(after.Table, m.Table) || !reflect.DeepEqual(after.Floors(0), m.Floors(0)) {
+		t.Errorf("the namespaces are %v, with floors %v", after.Table, after.Floors(0))
+	}
+}

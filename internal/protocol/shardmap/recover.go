@@ -45,6 +45,7 @@ func (m *Map) Recover(r Recovery) *Map {
 	next.Floor = max(next.Floor, r.Above+1) + scatter(r.History)
 	next.Version, next.Term = max(m.Version+raftMargin, next.Floor), max(m.Term+raftMargin, next.Floor)
 	// A token that was forgotten must be refused, not taken for one that is too new.
+	next.SkippedTokens += forgottenTokens
 	if next.Tokens.Issued += forgottenTokens; !r.KeepTokens {
 		next.Tokens.Live = nil
 	}
