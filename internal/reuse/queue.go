@@ -31,6 +31,14 @@ func (q *Queue[T]) At(i int) *T {
 	return &q.slots[(q.head+i)&(len(q.slots)-1)]
 }
 
+// Vacancy returns where the next item is likely to go, or nil. It is for prefetching.
+func (q *Queue[T]) Vacancy() *T {
+	if len(q.slots) == 0 {
+		return nil
+	}
+	return &q.slots[(q.head+q.length)&(len(q.slots)-1)]
+}
+
 // Push adds an item after the newest.
 func (q *Queue[T]) Push(item T) {
 	if q.length == len(q.slots) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/harborline/tideline/internal/prefetch"
 )
 
 const (
@@ -19,7 +21,8 @@ type turnInputs struct {
 	// batch was taken from all classes, and deferred is its end, which no turn has had time for yet.
 	batch, deferred []input
 	// urgent is room for what overtakes deferred.
-	urgent []input
+	urgent     []input
+	prefetches prefetch.Queue
 
 	spent [classes]struct {
 		inputs int
@@ -38,6 +41,9 @@ func (t *turnInputs) handle(b *inbox, began time.Duration, one func(*input)) (at
 			// A few always go, or busy peers could starve the clients.
 			if c >= firstDeferrable && at-began >= turnSlice && t.spentOnClients() >= turnSlice/2 {
 				return inputs[i:]
+			}
+			if c == appends && t.spent[c].inputs%appendsPerPrefetch == 0 {
+				prefetchAppends(&t.prefetches, inputs[i:])
 			}
 			one(&inputs[i])
 			inputs[i] = input{}

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/frame"
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -54,6 +55,7 @@ type server struct {
 	parcels                []parcel
 	answers                []answer
 	toClients              []byte
+	prefetches             prefetch.Queue
 
 	// posted has the callbacks of the disk and of background work, and syncs counts those of Sync that are owed.
 	posted     chan func()
@@ -230,6 +232,9 @@ func (s *server) turn() {
 		e.Recycle()
 	}
 	for i, r := range s.requests {
+		if i%appendsPerPrefetch == 0 {
+			s.prefetchAppends(i)
+		}
 		if session := s.senders[i].session; r.pooled != nil {
 			session.HandleAppend(r.pooled)
 		} else {
@@ -240,6 +245,24 @@ func (s *server) turn() {
 	empty(&s.requests)
 	empty(&s.senders)
 	s.Flush()
+}
+
+const appendsPerPrefetch = 32
+
+func (s *server) prefetchAppends(first int) {
+	end := min(first+appendsPerPrefetch, len(s.requests))
+	for i := first; i < end; i++ {
+		prefetch.Value(s.senders[i].session)
+		prefetch.Value(s.requests[i].pooled)
+	}
+	for i := first; i < end; i++ {
+		if a := s.requests[i].pooled; a != nil {
+			prefetch.String(a.Request.Write.Name)
+			prefetch.Slice(a.Request.Write.Events[0])
+			s.senders[i].session.PrefetchAppend(&s.prefetches, a)
+		}
+	}
+	s.prefetches.Run()
 }
 
 func (s *server) encodeEnvelopes() {
@@ -291,6 +314,8 @@ func (c *conn) Send(r *api.Response) {
 func (c *conn) SendFlat(a flat.Answer, _ int) {
 	c.server.answers = append(c.server.answers, answer{c, a})
 }
+
+func (c *conn) Prefetch(*prefetch.Queue) { prefetch.Value(c) }
 
 func (*conn) Backlogged() bool { return false }
 func (*conn) Congested() bool  { return false }

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/frame"
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim/check"
@@ -82,6 +83,9 @@ func (l *link) request(r *api.Request) {
 func (l *link) handle(r *api.Request) {
 	if r.Write != nil {
 		if pooled := flat.DecodeAppend(frame.Marshal(nil, r)); pooled != nil {
+			var q prefetch.Queue // Prefetching changes nothing, but must not fail in any state.
+			l.session.PrefetchAppend(&q, pooled)
+			q.Run()
 			l.session.HandleAppend(pooled)
 			return
 		}

@@ -93,7 +93,7 @@ const maxRepeats = 4
 // The oldest repeat gives way, since its client is the likeliest to have stopped waiting.
 func (w *Writer) await(origin record.Origin, reply Reply) bool {
 	for i := w.pending.Len() - 1; i >= 0; i-- {
-		if p := w.pending.At(i); p.sequence == origin.Sequence && p.from != nil && p.from.id == origin.Producer {
+		if p := w.pending.At(i); p.sequence == origin.Sequence && p.producer == origin.Producer {
 			if p.repeats = append(p.repeats, reply); len(p.repeats) > maxRepeats {
 				oldest := p.repeats[0]
 				p.repeats = slices.Delete(p.repeats, 0, 1)

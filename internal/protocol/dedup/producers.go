@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/harborline/tideline/internal/hashtable"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/reuse"
 )
@@ -14,7 +15,7 @@ import (
 // position. It is part of the shard's state: built from the records, the same
 // on every replica, and kept in checkpoints.
 type producers struct {
-	byID producerTable
+	byID hashtable.Table[producer]
 	// pipelines has the writes before the newest, for producers that pipeline. unused has the numbers of the empty ones.
 	pipelines []reuse.Queue[pastWrite]
 	unused    []uint32
@@ -25,7 +26,6 @@ type producers struct {
 }
 
 type producer struct {
-	id uint64
 	// since is what forgotten was when the producer was (again) first seen. None of its
 	// writes from there on has a higher sequence than newest.
 	since  record.Offset
@@ -41,14 +41,10 @@ type pastWrite struct {
 	refusal  byte
 }
 
-func newProducers(forgotten record.Offset, seed uint64) producers {
-	return producers{byID: producerTable{seed: seed}, forgotten: forgotten}
-}
-
 // clone returns a copy that shares no memory with t.
 func (t *producers) clone() *producers {
 	c := *t
-	c.byID.slots, c.unused, c.pipelines = slices.Clone(t.byID.slots), slices.Clone(t.unused), slices.Clone(t.pipelines)
+	c.byID, c.unused, c.pipelines = t.byID.Clone(), slices.Clone(t.unused), slices.Clone(t.pipelines)
 	for i := range c.pipelines {
 		c.pipelines[i] = c.pipelines[i].Clone()
 	}
@@ -69,7 +65,7 @@ func (w pastWrite) outcome() Outcome {
 
 // find returns a producer. One that is not known has a newest sequence of 0.
 func (t *producers) find(id uint64) producer {
-	if p := t.byID.slot(id); p.id != 0 {
+	if p := t.byID.Get(id); p != nil {
 		return *p
 	}
 	return producer{since: t.forgotten}
@@ -133,13 +129,11 @@ func (t *producers) apply(e record.Entry, limit int) {
 
 // add remembers w, and lets go of the producer's writes below its floor.
 func (t *producers) add(origin record.Origin, since record.Offset, w pastWrite) {
-	id := origin.Producer
-	p := t.byID.slot(id)
+	p, added := t.byID.Put(origin.Producer)
 	switch {
-	case p.id == 0:
-		t.byID.insert(producer{id: id, since: since, newest: w})
+	case added:
+		p.since = since
 		t.writes++
-		return
 	case p.newest.sequence >= origin.Floor:
 		earlier := t.pipelineOf(p)
 		for earlier.Len() > 0 && earlier.At(0).sequence < origin.Floor {
@@ -160,20 +154,35 @@ func (t *producers) add(origin record.Origin, since record.Offset, w pastWrite) 
 // Otherwise a few clients with long pipelines, as after an outage, could push out
 // everyone who has yet to reconnect and ask what became of their last write.
 func (t *producers) forget(keep int) {
-	all := slices.SortedFunc(t.byID.all(), func(a, b producer) int { return cmp.Compare(a.newest.offset, b.newest.offset) })
-	t.byID = producerTable{seed: t.byID.seed}
+	all := t.sorted(func(a, b namedProducer) int { return cmp.Compare(a.newest.offset, b.newest.offset) })
+	t.byID = hashtable.Table[producer]{}
 	for i, p := range all {
 		if t.writes > keep {
-			t.dropEarlier(&p)
+			t.dropEarlier(p.producer)
 		}
 		remaining := len(all) - i
 		if t.writes > keep && remaining > keep/2 {
 			t.forgotten = max(t.forgotten, p.newest.offset+1)
 			t.writes--
 		} else {
-			t.byID.insert(p)
+			kept, _ := t.byID.Put(p.id)
+			*kept = *p.producer
 		}
 	}
+}
+
+type namedProducer struct {
+	id uint64
+	*producer
+}
+
+func (t *producers) sorted(compare func(a, b namedProducer) int) []namedProducer {
+	all := make([]namedProducer, 0, t.byID.Len())
+	for id, p := range t.byID.All() {
+		all = append(all, namedProducer{id, p})
+	}
+	slices.SortFunc(all, compare)
+	return all
 }
 
 // numbersPerWrite is how many varints encode writes for each remembered write, and
@@ -188,19 +197,13 @@ const (
 // id, so that replicas with the same state write the same bytes.
 func (t *producers) encode() []byte {
 	b := binary.AppendUvarint(make([]byte, 0, 24*t.writes+binary.MaxVarintLen64), uint64(t.forgotten))
-	ids := make([]uint64, 0, t.byID.count)
-	for p := range t.byID.all() {
-		ids = append(ids, p.id)
-	}
-	slices.Sort(ids)
-	for _, id := range ids {
-		p := t.byID.slot(id)
+	for _, p := range t.sorted(func(a, b namedProducer) int { return cmp.Compare(a.id, b.id) }) {
 		put := func(w pastWrite) {
 			for _, n := range [numbersPerWrite]uint64{p.id, uint64(p.since), w.sequence, uint64(w.epoch), uint64(w.offset), uint64(w.refusal)} {
 				b = binary.AppendUvarint(b, n)
 			}
 		}
-		for _, writes := range t.earlier(*p) {
+		for _, writes := range t.earlier(*p.producer) {
 			for _, w := range writes {
 				put(w)
 			}
@@ -212,7 +215,7 @@ func (t *producers) encode() []byte {
 
 var errMalformedProducers = errors.New("malformed table of producers")
 
-func decodeProducers(b []byte, seed uint64) (producers, error) {
+func decodeProducers(b []byte) (producers, error) {
 	numbers := make([]uint64, 0, len(b)/2)
 	for len(b) > 0 {
 		n, size := binary.Uvarint(b)
@@ -224,8 +227,8 @@ func decodeProducers(b []byte, seed uint64) (producers, error) {
 	if len(b) > 0 || len(numbers)%numbersPerWrite != 1 {
 		return producers{}, errMalformedProducers
 	}
-	t := newProducers(record.Offset(numbers[0]), seed)
-	t.byID.reserve(len(numbers) / numbersPerWrite)
+	t := producers{forgotten: record.Offset(numbers[0])}
+	t.byID.Reserve(len(numbers) / numbersPerWrite)
 	for n := range slices.Chunk(numbers[1:], numbersPerWrite) {
 		if n[0] == 0 {
 			return producers{}, errMalformedProducers

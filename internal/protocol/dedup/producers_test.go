@@ -14,12 +14,12 @@ import (
 func holdings(t producers) []any {
 	byID := map[uint64]producer{}
 	earlier := map[uint64][]pastWrite{}
-	for p := range t.byID.all() {
-		pieces := t.earlier(p)
-		earlier[p.id], p.pipeline = slices.Concat(pieces[:]...), min(p.pipeline, 1)
-		byID[p.id] = p
+	for id, found := range t.byID.All() {
+		p, pieces := *found, t.earlier(*found)
+		earlier[id], p.pipeline = slices.Concat(pieces[:]...), min(p.pipeline, 1)
+		byID[id] = p
 	}
-	return []any{byID, t.byID.count, earlier, t.writes, t.forgotten}
+	return []any{byID, t.byID.Len(), earlier, t.writes, t.forgotten}
 }
 
 // Whatever the table has forgotten, a write that its producer may still ask
@@ -28,7 +28,7 @@ func holdings(t producers) []any {
 // had room for everything recalls them all.
 func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	table, roomy := newProducers(0, 1), newProducers(0, 1)
+	var table, roomy producers
 	newest := map[uint64]record.Origin{}
 	offsets := map[[2]uint64]record.Offset{}
 	for offset := range record.Offset(5000) {
@@ -40,7 +40,7 @@ func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 		table.apply(e, 16)
 		roomy.apply(e, 5000)
 
-		restored, err := decodeProducers(table.encode(), 2)
+		restored, err := decodeProducers(table.clone().encode())
 		if err != nil || !reflect.DeepEqual(holdings(restored), holdings(table)) || table.writes > 16 {
 			t.Fatalf("at offset %d the table is %+v, and was restored as %+v, %v", offset, table, restored, err)
 		}
@@ -60,7 +60,7 @@ func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 
 // Above, a producer comes back only with a higher sequence, which hides all that was forgotten.
 func TestAProducerThatComesBackWithALowerSequenceKeepsItsSince(t *testing.T) {
-	table := newProducers(0, 1)
+	var table producers
 	write := func(offset record.Offset, id, sequence uint64) {
 		table.apply(record.Entry{Offset: offset, Record: record.New(record.Event, "s", record.Origin{Producer: id, Sequence: sequence}, false, nil)}, 8)
 	}
@@ -75,21 +75,22 @@ func TestAProducerThatComesBackWithALowerSequenceKeepsItsSince(t *testing.T) {
 }
 
 func TestEqualTablesOfProducersEncodeAlike(t *testing.T) {
-	a, b := newProducers(0, 1), newProducers(0, 2)
+	var a, b producers
+	b.byID.Reserve(1000)
 	for id := range uint64(100) {
 		e := record.Entry{Offset: record.Offset(id), Record: record.New(record.Event, "s", record.Origin{Producer: id + 1, Sequence: 1}, false, nil)}
 		a.apply(e, 1000)
 		b.apply(e, 1000)
 	}
 	if !bytes.Equal(a.encode(), b.encode()) {
-		t.Error("the encoding depends on the table's seed")
+		t.Error("the encoding depends on the order of the table's slots")
 	}
 }
 
 func FuzzDecodeProducers(f *testing.F) {
 	f.Add([]byte{0, 7, 0, 1, 1, 5, 0})
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if table, err := decodeProducers(b, 1); err == nil {
+		if table, err := decodeProducers(b); err == nil {
 			table.forget(0)
 		}
 	})

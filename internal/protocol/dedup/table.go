@@ -27,7 +27,7 @@ type Config struct {
 	// MaxKeys bounds each shard's idempotency keys, which are kept for at least KeyLifetime.
 	MaxKeys     int
 	KeyLifetime time.Duration
-	// Seed keys the tables' hashes. It must be random, since clients choose what is hashed.
+	// Seed keys the hashes of idempotency keys. It must be random, since clients choose what is hashed.
 	Seed  uint64
 	Now   func() time.Duration
 	Count func(coverage.Branch)
@@ -49,18 +49,14 @@ type contents struct {
 }
 
 // NewTable returns the table of a shard without records.
-func NewTable(c *Config) *Table {
-	t := &Table{Config: c}
-	t.Reset()
-	return t
-}
+func NewTable(c *Config) *Table { return &Table{Config: c} }
 
 // Reset empties the table.
-func (t *Table) Reset() { t.contents, t.tickedAt = contents{producers: newProducers(0, t.Seed)}, 0 }
+func (t *Table) Reset() { t.contents, t.tickedAt = contents{}, 0 }
 
 // ForgetProducers is for a shard that goes on at an offset, without some records before
 // it. Idempotency keys from before the loss stay true, so they are kept.
-func (t *Table) ForgetProducers(next record.Offset) { t.producers = newProducers(next, t.Seed) }
+func (t *Table) ForgetProducers(next record.Offset) { t.producers = producers{forgotten: next} }
 
 // Apply takes each committed record, in order.
 func (t *Table) Apply(e record.Entry) {
@@ -101,7 +97,7 @@ func (s *Saved) RoughBytes() int {
 // Decode may be called outside a turn, and changes nothing. restore then replaces the table's contents.
 func (t *Table) Decode(s Saved) (restore func(), err error) {
 	decoded := contents{expiry: s.KeyExpiry}
-	if decoded.producers, err = decodeProducers(s.Producers, t.Seed); err != nil {
+	if decoded.producers, err = decodeProducers(s.Producers); err != nil {
 		return nil, err
 	}
 	if decoded.keys, err = restoreKeys(s.Keys, t.Seed); err != nil {

@@ -21,8 +21,8 @@ type Writer struct {
 }
 
 type pendingWrite struct {
-	// from is nil for a record that the writer has made by itself.
-	from     *activeProducer
+	// producer is 0 for a record that the writer has made by itself.
+	producer uint64
 	sequence uint64
 	first    record.Offset
 	bytes    int
@@ -47,7 +47,8 @@ func (t *Table) NewWriter() *Writer {
 func (w *Writer) Numbered(first record.Record, offset record.Offset, bytes int, reply Reply) {
 	p := pendingWrite{first: offset, bytes: bytes, reply: reply}
 	if origin := first.Origin(); origin.Producer != 0 {
-		p.from, p.sequence = w.active.add(origin, w.Entries), origin.Sequence
+		p.producer, p.sequence = origin.Producer, origin.Sequence
+		w.active.add(origin, w.Entries)
 	}
 	if first.HasKey() {
 		key := first.Key()
@@ -68,10 +69,7 @@ func (w *Writer) Settle(e record.Entry, unsure bool) (bytes int) {
 		return 0
 	}
 	p := w.pending.Pop()
-	if p.from != nil && p.from.numbered == p.sequence {
-		p.from.numbered = 0
-		w.active.removeIfIdle(p.from)
-	}
+	w.active.settle(p.producer, p.sequence)
 	if unsure {
 		p.end(Outcome{Status: Interrupted})
 	} else {

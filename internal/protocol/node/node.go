@@ -174,6 +174,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 	if n.log == nil || !n.store.Heeds(e.From) {
 		return
 	}
+	n.log.Prefetch(e)
 	n.noteRevocations(e)
 	if n.host.Map.Has(e.From.Node) {
 		n.detector.Receive(e)

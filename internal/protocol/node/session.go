@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/watch"
@@ -25,8 +26,9 @@ type Session struct {
 	node *Node
 	conn Conn
 	// index is its place in node.sessions.
-	index  int
-	closed bool
+	index      int
+	closed     bool
+	prefetched prefetch.Once
 	// routed dates the routes that the client has, or is 0 before its Hello. It may have later writers.
 	routed, toldOfWriters stamp
 	// claimed is as far as the client has said that it has the routes, so that this node has not sent them.

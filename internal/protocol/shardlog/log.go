@@ -32,6 +32,7 @@ package shardlog
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/history"
@@ -47,6 +48,10 @@ import (
 type App interface {
 	// Apply takes each committed record, in order.
 	Apply(record.Entry)
+	// Prefetch asks for the memory that Apply needs for any record. PrefetchApply comes two
+	// steps later, and asks for what it needs for one. Neither changes anything.
+	prefetch.Target
+	PrefetchApply(*prefetch.Queue, record.Record)
 	// Checkpoint captures the state quickly. encode may then be called outside a turn.
 	Checkpoint() (encode func() []Section)
 	// Decode may be called outside a turn, and changes nothing. restore then replaces
@@ -125,6 +130,8 @@ type Log struct {
 	events reuse.Slab[byte]
 	// scratch is the memory for a list of records that is given to the disk or an envelope, which copy it.
 	scratch []record.Record
+	// prefetches is empty except in prefetch.go.
+	prefetches prefetch.Queue
 
 	// lanes has one for each node that has been a follower.
 	lanes      []*lane
@@ -237,6 +244,7 @@ func (l *Log) Tick() {
 
 func (l *Log) sweep(now time.Duration) {
 	l.sweeps++
+	l.prefetchSweep()
 	budget := checkpointBytesPerSweep
 	for i := range l.shards {
 		// Starting somewhere new each time shares the checkpoints fairly.

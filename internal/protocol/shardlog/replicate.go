@@ -133,6 +133,7 @@ func (l *Log) storeAndSend() {
 func (l *Log) finishGroupCommit(commit pendingSync) {
 	l.detector.NoteSync(commit.began)
 	l.unsyncedBytes -= commit.bytes
+	l.prefetchSynced(commit.tails)
 	for range commit.tails {
 		stored := l.stored.Pop()
 		stored.shard.onSynced(stored.epoch, stored.tail)

@@ -45,7 +45,10 @@ type state struct {
 
 // applyWindow applies the committed records that are in memory.
 func (s *Shard) applyWindow() {
-	for s.state.loaded && s.state.applied < s.commit && s.window.has(s.state.applied) {
+	for n := 0; s.state.loaded && s.state.applied < s.commit && s.window.has(s.state.applied); n++ {
+		if n > 0 && n%prefetchedRecords == 0 {
+			s.prefetchNextRecords()
+		}
 		s.apply(s.window.at(s.state.applied), s.segment)
 	}
 	s.settleFreshness()

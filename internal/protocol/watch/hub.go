@@ -64,9 +64,13 @@ func (h *Hub) Publish(e record.Entry) {
 	x.next = e.Offset + 1
 	h.touched.note(e)
 	var entry published
-	offer := func(matching []*audience) {
-		for _, a := range slices.Backward(matching) { // The one that is visited may be dropped.
-			if a.filter.Machine != "" && !e.Record.IsCommandOf(a.filter.Machine) {
+	offer := func(class record.Class, name []byte) {
+		newest := x.newest.Get(keyOf(class, name))
+		if newest == nil {
+			return
+		}
+		for a := *newest; a != nil; a = a.older {
+			if a.dropped || !a.isFor(class, name) || a.filter.Machine != "" && !e.Record.IsCommandOf(a.filter.Machine) {
 				continue
 			}
 			if entry.Entry == nil {
@@ -90,14 +94,14 @@ func (h *Hub) Publish(e record.Entry) {
 		return
 	}
 	name := e.Record.Name()
-	offer(x.byClass[byName][string(name)])
+	offer(byName, name)
 	for _, length := range x.prefixLengths {
 		if length <= len(name) {
-			offer(x.byClass[byPrefix][string(name[:length])])
+			offer(byPrefix, name[:length])
 		}
 	}
 	if byName != record.State {
-		offer(x.byClass[record.All][""])
+		offer(record.All, nil)
 	}
 }
 

@@ -3,6 +3,8 @@ package watch
 import (
 	"slices"
 
+	"github.com/harborline/tideline/internal/hashtable"
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -10,8 +12,8 @@ import (
 type index struct {
 	// next is the first record that it has not been given.
 	next record.Offset
-	// byClass has the audiences of each class of filter. A class that has never had one has a nil map.
-	byClass [record.StatePrefix + 1]audiences
+	// newest has the last audience that was made for each keyOf. The others follow from it.
+	newest hashtable.Table[*audience]
 	// prefixLengths has the length of every prefix that has had an audience, in order. A record
 	// is looked up under only those of its name's prefixes.
 	prefixLengths []int
@@ -19,8 +21,13 @@ type index struct {
 	size int
 }
 
-// audiences has, for each name, one for each payer.
-type audiences map[string][]*audience
+// keyOf returns where the audiences of a class and a name are kept.
+func keyOf(class record.Class, name []byte) uint64 {
+	if class == record.All {
+		return 1
+	}
+	return hashtable.KeyOf(name) ^ uint64(class)
+}
 
 // An audience is one payer's live subscriptions with one filter.
 type audience struct {
@@ -28,6 +35,9 @@ type audience struct {
 	index  *index
 	filter record.Filter
 	payer  *payer
+	// older is the next audience with the same key. A dropped one keeps it, since it may be dropped while it is visited.
+	older      *audience
+	prefetched prefetch.Once
 	// Once it is dropped from its index, missed is the first record that some of it were not offered.
 	dropped bool
 	missed  record.Offset
@@ -37,27 +47,22 @@ func newIndex() *index {
 	return new(index)
 }
 
-// placeOf returns where the audiences of a filter are kept.
-func (x *index) placeOf(f record.Filter) (audiences, string) {
-	if x.byClass[f.Class] == nil {
-		x.byClass[f.Class] = audiences{}
-	}
-	if f.Class == record.All {
-		return x.byClass[f.Class], ""
-	}
-	return x.byClass[f.Class], f.Name
+// isFor reports whether the audience's filter has a class and a name.
+func (a *audience) isFor(class record.Class, name []byte) bool {
+	return a.filter.Class == class && (class == record.All || a.filter.Name == string(name))
 }
 
 // audienceOf returns the audience for a subscription, which it makes if need be.
 func (x *index) audienceOf(s *Subscription) *audience {
-	byName, name := x.placeOf(s.filter)
-	for _, a := range byName[name] {
-		if a.payer == s.payer && a.filter.Machine == s.filter.Machine {
+	name := []byte(s.filter.Name)
+	newest, _ := x.newest.Put(keyOf(s.filter.Class, name))
+	for a := *newest; a != nil; a = a.older {
+		if a.payer == s.payer && a.filter.Machine == s.filter.Machine && a.isFor(s.filter.Class, name) {
 			return a
 		}
 	}
-	a := &audience{index: x, filter: s.filter, payer: s.payer}
-	byName[name] = append(byName[name], a)
+	a := &audience{index: x, filter: s.filter, payer: s.payer, older: *newest}
+	*newest = a
 	x.size++
 	if c := s.filter.Class; c == record.Prefix || c == record.Streams || c == record.StatePrefix {
 		if i, found := slices.BinarySearch(x.prefixLengths, len(name)); !found {
@@ -74,9 +79,14 @@ func (a *audience) drop(missed record.Offset) {
 	}
 	a.dropped, a.missed = true, missed
 	a.index.size--
-	byName, name := a.index.placeOf(a.filter)
-	byName[name] = slices.DeleteFunc(byName[name], func(other *audience) bool { return other == a })
-	if len(byName[name]) == 0 {
-		delete(byName, name)
+	key := keyOf(a.filter.Class, []byte(a.filter.Name))
+	newest := a.index.newest.Get(key)
+	link := newest
+	for *link != a {
+		link = &(*link).older
+	}
+	if *link = a.older; *newest == nil {
+		a.index.newest.Delete(key)
+		a.index.newest.Shrink()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -33,6 +34,7 @@ type Watches struct {
 	queue, blocked, stalled []*Subscription
 	pace                    pace
 	recent                  recentPages
+	prefetches              prefetch.Queue
 	// chores are done in order. visits counts what they have cost in this turn.
 	chores []chore
 	visits int
@@ -55,6 +57,7 @@ func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
 	w.turn, w.visits = w.turn+1, 0
 	gap := min(max(commitWait, timing.ShortestBatchGap), timing.LongestBatchGap)
 	if now >= w.heldUntil {
+		w.prefetchHeld(now - gap)
 		w.offered, w.held, w.heldUntil = append(w.offered, w.held...), w.held[:0], now+gap/4
 	}
 	for _, s := range w.offered {

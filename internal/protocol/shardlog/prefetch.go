@@ -1,0 +1,148 @@
+package shardlog
+
+import (
+	"github.com/harborline/tideline/internal/prefetch"
+	"github.com/harborline/tideline/internal/protocol/dedup"
+	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// This file asks for the memory that a batch of messages, syncs or writes is about to need. It changes
+// nothing. Each step reads only what an earlier one has asked for. See package prefetch.
+
+const (
+	// prefetchedRecords is how many of one shard's records are asked for at a time.
+	prefetchedRecords = 32
+	// recordHeadBytes covers the name and the origin of most records, which is all that applying reads.
+	recordHeadBytes = 64
+)
+
+// Prefetch prepares for Receive.
+func (l *Log) Prefetch(e *peer.Envelope) {
+	visit := func(id record.ShardID, step func(*Shard, *prefetch.Queue, uint64), offset record.Offset) {
+		if int(id) < len(l.shards) {
+			prefetch.Visit(&l.prefetches, l.shards[id], step, uint64(offset))
+		}
+	}
+	for i := range e.Replicates {
+		visit(e.Replicates[i].Run.Shard, (*Shard).prefetchFollowing, e.Replicates[i].Commit)
+	}
+	for _, m := range e.Acks {
+		visit(m.At.Shard, (*Shard).prefetchWriter, m.Synced)
+	}
+	for _, m := range e.ReadIndexes {
+		visit(m.At.Shard, (*Shard).prefetchParts, 0)
+	}
+	for _, m := range e.ReadIndexAcks {
+		visit(m.ReadIndex.At.Shard, (*Shard).prefetchParts, 0)
+	}
+	l.prefetches.Run()
+}
+
+// prefetchSynced prepares for the end of a group commit of so many tails.
+func (l *Log) prefetchSynced(tails int) {
+	for i := range tails {
+		stored := l.stored.At(i)
+		prefetch.Visit(&l.prefetches, stored.shard, (*Shard).prefetchWriter, uint64(stored.tail))
+	}
+	l.prefetches.Run()
+}
+
+func (l *Log) prefetchSweep() {
+	for _, s := range l.shards {
+		prefetch.Visit(&l.prefetches, s, (*Shard).prefetchParts, 0)
+	}
+	l.prefetches.Run()
+}
+
+// prefetchNextRecords is for a long run of committed records, of which earlier steps have asked for only the first.
+func (s *Shard) prefetchNextRecords() {
+	s.prefetchApplying(&s.log.prefetches, uint64(s.commit))
+	s.log.prefetches.Run()
+}
+
+// PrefetchWrite prepares a shard, which need not exist, for a write of a producer.
+func (l *Log) PrefetchWrite(q *prefetch.Queue, id record.ShardID, producer uint64) {
+	if int(id) < len(l.shards) {
+		prefetch.Value(l.Map.Shards[id])
+		prefetch.Visit(q, l.shards[id], (*Shard).prefetchWriting, producer)
+	}
+}
+
+func (s *Shard) prefetchWriting(q *prefetch.Queue, producer uint64) {
+	prefetch.Value(s.window.entries.Vacancy())
+	prefetch.Value(s.dedup)
+	prefetch.Visit(q, s.writer, func(w *writer, q *prefetch.Queue, producer uint64) {
+		prefetch.Visit(q, w.inFlight, (*dedup.Writer).PrefetchWrite, producer)
+	}, producer)
+}
+
+// prefetchParts asks for what probes and sweeps look at.
+func (s *Shard) prefetchParts(q *prefetch.Queue, _ uint64) {
+	prefetch.Slice(s.segment.Replicas)
+	prefetch.Slice(s.freshness.waiters)
+	prefetch.Value(s.Info())
+	prefetch.Value(s.writer)
+	s.app.Prefetch(q)
+}
+
+func (s *Shard) prefetchFollowing(q *prefetch.Queue, commit uint64) {
+	prefetch.Slice(s.segment.Replicas)
+	prefetch.Value(s.window.entries.Vacancy())
+	s.prefetchApplying(q, commit)
+}
+
+// prefetchWriter is for the news that some replica has synced up to an offset.
+func (s *Shard) prefetchWriter(q *prefetch.Queue, synced uint64) {
+	if s.writer == nil {
+		prefetch.Slice(s.segment.Replicas)
+	} else if prefetch.Value(s.writer); record.Offset(synced) > s.commit {
+		prefetch.Later(q, s, (*Shard).prefetchCommitting, synced)
+	}
+}
+
+func (s *Shard) prefetchCommitting(q *prefetch.Queue, synced uint64) {
+	furthest := s.synced
+	for i := range s.writer.followers {
+		furthest = max(furthest, s.writer.followers[i].synced)
+	}
+	s.prefetchApplying(q, min(synced, uint64(furthest)))
+}
+
+// prefetchApplying prepares for applying the first records below commit. Its later steps are given their number.
+func (s *Shard) prefetchApplying(q *prefetch.Queue, commit uint64) {
+	from := s.state.applied
+	if record.Offset(commit) <= from || !s.window.has(from) {
+		return
+	}
+	to := min(record.Offset(commit), s.window.end(), from+prefetchedRecords)
+	first, second := s.window.entries.Parts(int(from-s.window.start), int(to-s.window.start))
+	prefetch.Slice(first)
+	prefetch.Slice(second)
+	prefetch.Value(&s.Info().Unsure)
+	prefetch.Value(s.dedup)
+	prefetch.Visit(q, s.History, (*history.Shard).PrefetchIndex, 0)
+	s.app.Prefetch(q)
+	if s.writer != nil {
+		prefetch.Value(&s.Info().Lost)
+		prefetch.Visit(q, s.writer.inFlight, (*dedup.Writer).PrefetchSettling, uint64(to-from))
+	}
+	prefetch.Later(q, s, (*Shard).prefetchRecords, uint64(to-from))
+}
+
+func (s *Shard) prefetchRecords(q *prefetch.Queue, records uint64) {
+	for i := range record.Offset(records) {
+		r := s.window.slot(s.state.applied + i).record
+		prefetch.Slice(r[:min(len(r), recordHeadBytes)])
+	}
+	prefetch.Later(q, s, (*Shard).prefetchState, records)
+}
+
+func (s *Shard) prefetchState(q *prefetch.Queue, records uint64) {
+	for i := range record.Offset(records) {
+		r := s.window.slot(s.state.applied + i).record
+		s.dedup.PrefetchProducer(q, r.Origin().Producer)
+		s.app.PrefetchApply(q, r)
+	}
+}
