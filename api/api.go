@@ -37,10 +37,10 @@ const (
 	MaxBatchEvents = 1000
 	// MaxInstanceBytes bounds an encoded registration, and a saved cursor.
 	MaxInstanceBytes = 64 << 10
-	// MaxShardStateBytes bounds the live registrations and saved cursors of one
-	// shard. Each counts as its size and StateEntryBytes more. A node encodes the
-	// whole state without a break, so this also bounds how long that takes.
-	MaxShardStateBytes = 32 << 20
+	// MaxShardStateBytes bounds the live registrations and saved cursors of one shard. Each counts as
+	// its size and StateEntryBytes more. A node may be given a lower limit, down to MinShardStateBytes.
+	MaxShardStateBytes = 256 << 20
+	MinShardStateBytes = 32 << 20
 	StateEntryBytes    = 512
 	// MaxShardFenceBytes bounds the fences of one shard. Each counts as its two names and FenceBytes more.
 	MaxShardFenceBytes = 16 << 20
@@ -62,7 +62,7 @@ const (
 	// KeysKeptFor is longer, since a repeat that is made in time may queue behind appends that wait for room.
 	KeysKeptFor = KeyLifetime + 30*time.Second
 	// MaxShardKeys bounds the keys that one shard keeps, but for a sixteenth more that only
-	// registrations may use. One token gets at most half.
+	// registrations may use. One token gets at most half. A node may be given a higher limit.
 	MaxShardKeys = 2_000_000
 )
 

@@ -48,7 +48,8 @@ func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
 	c.leaveWatchRoom(writer.Addr, subscriber, subscriptions, 2*api.SubscriptionBytes)
 	subscribe := func() (*client.Client, error) {
 		cl := c.connect(subscriber)
-		w, err := cl.WatchStream(ctx, "app/s", client.WatchOptions{})
+		// The name must not be crowded, or the watch may go to a follower, which has its own budget.
+		w, err := cl.WatchStream(ctx, nameInShard("app/quiet", api.ShardOf("app/s", shards)), client.WatchOptions{})
 		if err == nil {
 			_, err = w.Next(ctx)
 		}

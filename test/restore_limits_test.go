@@ -135,7 +135,7 @@ func TestABackupThatRetentionOvertakesHasTheNewestEvents(t *testing.T) {
 
 // Each token stays within its share of the shard, but together they have more than one may.
 func TestAnAdminCanRestoreAllTenantsCursors(t *testing.T) {
-	source := startSecure(t, localcluster.Config{})
+	source := startSecure(t, leastState)
 	cluster, err := source.admin.Cluster(deadline(t))
 	check(t, err)
 	for _, tenant := range []string{"a/", "b/"} {
@@ -157,7 +157,7 @@ func TestAnAdminCanRestoreAllTenantsCursors(t *testing.T) {
 	t.Setenv("TIDELINE_CA", source.CA())
 	t.Setenv("TIDELINE_TOKEN", source.root)
 	file := source.backUp()
-	target := startSecure(t, localcluster.Config{})
+	target := startSecure(t, leastState)
 	t.Setenv("TIDELINE_CA", target.CA())
 	t.Setenv("TIDELINE_TOKEN", target.root)
 	target.run("restore", file)

@@ -11,13 +11,12 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/localcluster"
 )
 
 // The lease expires, and then the shard has no room for the instance, until it has.
 func TestRegisterKeepsItsServiceRunningUntilItCanRegisterAgain(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{})
+	c := startCluster(t, leastState)
 	own := c.ownClient()
 	service := c.start("register", "web", "a", "--endpoint", "here:0", "--ttl", "3s", "--", "sh", "-c", `echo '{"type": "started"}'; exec sleep 60`)
 	service.next("registered")

@@ -18,7 +18,7 @@ import (
 )
 
 func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
-	c, ctx := startSecure(t, localcluster.Config{}), deadline(t)
+	c, ctx := startSecure(t, leastState), deadline(t)
 	tokens := map[string]string{}
 	for _, tenant := range []string{"red", "blue"} {
 		tokens[tenant] = c.token(tenant, client.Rights{Write: []string{tenant + "/"}})
@@ -72,7 +72,7 @@ func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
 	}
 	ways := []func(string) error{overGo, overGRPC}
 	for i := 0; ways[i%2](fmt.Sprint(i)) == nil; i++ {
-		if i*len(endpoint) > api.MaxShardStateBytes/2 {
+		if i*len(endpoint) > api.MinShardStateBytes/2 {
 			t.Fatal("one token took over half of the shard")
 		}
 	}
@@ -110,7 +110,7 @@ func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
 }
 
 func TestTokensOfOneTenantHaveOneShareButTheirOwnProducers(t *testing.T) {
-	c, ctx := startSecure(t, localcluster.Config{}), deadline(t)
+	c, ctx := startSecure(t, leastState), deadline(t)
 	const name = "red/s"
 	lead := c.connect(c.token("lead", client.Rights{Admin: []string{"red/"}}))
 	var tokens [2]string
@@ -148,7 +148,7 @@ func TestTokensOfOneTenantHaveOneShareButTheirOwnProducers(t *testing.T) {
 	}
 	first := c.connect(tokens[0])
 	for i := 0; register(first, fmt.Sprint(i)) == nil; i++ {
-		if i*len(endpoint) > api.MaxShardStateBytes/2 {
+		if i*len(endpoint) > api.MinShardStateBytes/2 {
 			t.Fatal("one token took over half of the shard")
 		}
 	}
@@ -160,3 +160,6 @@ func TestTokensOfOneTenantHaveOneShareButTheirOwnProducers(t *testing.T) {
 		t.Errorf("HTTP got %d", got)
 	}
 }
+
+// leastState is for tests that fill a shard's state.
+var leastState = localcluster.Config{Args: []string{"--max-shard-state", fmt.Sprint(api.MinShardStateBytes)}}

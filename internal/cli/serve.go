@@ -24,6 +24,7 @@ import (
 )
 
 type serveCommand struct {
+	shardState              flags.Size
 	config                  server.Config
 	join                    string
 	maxBytes, maxEventBytes flags.Size
@@ -123,6 +124,9 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token")
 	s.tokenMemory = flags.Size(guard.DefaultLimits.Bytes)
 	f.Var(&s.tokenMemory, "max-token-memory", "the most memory for one token's calls, watches, requests and answers; all tokens may have twice that")
+	s.shardState = api.MaxShardStateBytes
+	f.Var(&s.shardState, "max-shard-state", "the most for one shard's registrations, values and groups; one token may have half")
+	f.IntVar(&c.Node.Tuning.MaxKeys, "max-shard-keys", api.MaxShardKeys, "the most idempotency keys that one shard keeps; one token may have half")
 	// With --dns-prefix, lets programs that know only DNS find live instances. Off, since DNS takes no
 	// token: turn it on for such programs, and only for prefixes that anyone who reaches the port may
 	// see. The gain wasn't measured (journal/ways-in.md).
@@ -147,6 +151,7 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 	c = s.config
 	c.MaxBytes = uint64(s.maxBytes)
 	c.Limits.Bytes = int(s.tokenMemory)
+	c.Node.Tuning.MaxStateBytes = int(s.shardState)
 	c.Node.MaxEventBytes = int(s.maxEventBytes)
 	c.Node.Tuning.RepairBytesPerSecond = int(s.repairRate.Size)
 	if c.Node.Join, err = client.ParseAddrs(s.join); err != nil {
@@ -167,6 +172,10 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 		return c, usagef("--max-connections must be positive")
 	case c.Limits.Bytes < guard.MinBytes:
 		return c, usagef("--max-token-memory must be at least %dMiB", guard.MinBytes>>20)
+	case s.shardState < api.MinShardStateBytes || s.shardState > api.MaxShardStateBytes:
+		return c, usagef("--max-shard-state must be from %dMiB to %dMiB", api.MinShardStateBytes>>20, api.MaxShardStateBytes>>20)
+	case c.Node.Tuning.MaxKeys < api.MaxShardKeys || c.Node.Tuning.MaxKeys > node.MostKeys:
+		return c, usagef("--max-shard-keys must be from %d to %d", api.MaxShardKeys, node.MostKeys)
 	case c.Node.Shards < 1 || c.Node.Shards > api.MaxShards:
 		return c, usagef("--shards must be from 1 to %d", api.MaxShards)
 	case c.Node.Retention <= 0:

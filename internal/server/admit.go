@@ -35,7 +35,7 @@ func (c Config) identity() (*certs.Identity, error) {
 	return certs.LoadFor(c.Certs, host)
 }
 
-// admit returns a caller's pass, and charges the connection to it.
+// admit returns a caller's pass, and charges the connection to it. If only that fails, it returns the pass too.
 // See guard.Conn.Claim for evict.
 func (l *eventLoop) admit(conn *transport.Conn, token string, evict func()) (pass *guard.Pass, err error) {
 	if conn.Trusted {
@@ -43,10 +43,7 @@ func (l *eventLoop) admit(conn *transport.Conn, token string, evict func()) (pas
 	} else if pass, err = l.guard.Admit(token); err != nil {
 		return nil, err
 	}
-	if err := guard.ConnUnder(conn).Claim(pass.Account, evict); err != nil {
-		return nil, err
-	}
-	return pass, nil
+	return pass, guard.ConnUnder(conn).Claim(pass.Account, evict)
 }
 
 // closeOnEnd calls closeConn, on a goroutine of its own, once ctx ends or the pass is revoked.
@@ -77,8 +74,8 @@ func (l *eventLoop) greet(conn *transport.Conn, evict func()) *guard.Pass {
 		return nil
 	}
 	refusal := errNoHello
+	var pass *guard.Pass
 	if conn.Trusted {
-		var pass *guard.Pass
 		if pass, refusal = l.admit(conn, "", evict); refusal == nil {
 			return pass
 		}
@@ -89,7 +86,6 @@ func (l *eventLoop) greet(conn *transport.Conn, evict func()) *guard.Pass {
 			return nil
 		}
 		if r.Hello != nil {
-			var pass *guard.Pass
 			if pass, refusal = l.admit(conn, r.Hello.Token, evict); refusal == nil {
 				conn.Unread(frame.AppendMessage(nil, r))
 				return pass
@@ -103,8 +99,23 @@ func (l *eventLoop) greet(conn *transport.Conn, evict func()) *guard.Pass {
 		if own, wanted := l.guard.Cluster(), r.Hello.GetCluster(); own != 0 && wanted != 0 && wanted != own {
 			answer.Code, answer.Message = api.Code_INVALID, "this node is in another cluster: check the addresses"
 		}
-		if _, err := conn.Write(frame.AppendMessage(nil, answer)); err != nil || answer.Code != api.Code_RETRY {
+		goesOn := answer.Code == api.Code_RETRY
+		if refusal == guard.ErrTooManyConnections && r.Admin.GetStatus() && !pass.Revoked() && pass.Request(r) == nil {
+			answer = l.statusWithoutSession(r, answer)
+		}
+		if _, err := conn.Write(frame.AppendMessage(nil, answer)); err != nil || !goesOn {
 			return nil
 		}
 	}
+}
+
+// statusWithoutSession answers an operator for whose session the node has no room.
+func (l *eventLoop) statusWithoutSession(r *api.Request, refusal *api.Response) *api.Response {
+	ctx, cancel := context.WithTimeout(context.Background(), transport.OpeningTimeout)
+	defer cancel()
+	status, err := l.recentStatus.get(ctx)
+	if err != nil {
+		return refusal
+	}
+	return &api.Response{Id: r.Id, Status: status}
 }

@@ -47,7 +47,8 @@ type eventLoop struct {
 	// poller has the connections of clients and peers.
 	poller *poller.Poller
 	guard  *guard.Guard
-	// handshakeLag is the port's. It is set before the first turn.
+	// handshakeLag and recentStatus are the port's. They are set before the first turn.
+	recentStatus *statusCache
 	handshakeLag func() time.Duration
 	// ended takes the first reason to stop, which is nil after a handover.
 	ended  chan error

@@ -35,6 +35,7 @@ type port struct {
 
 func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Peers, store *storage.Store) (*port, error) {
 	status := &statusCache{build: l.status}
+	l.recentStatus = status
 	service := gateway.New(c.Node.Addr, l.dialLocal, l.reach)
 	others, err := newTranslators(c, l.guard, service, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits, Stalls: l.stalls, SocketThreads: l.poller.SocketThreads})
 	if err != nil {

@@ -135,6 +135,7 @@ type Cluster struct {
 
 // New starts a cluster, and waits for it to Settle.
 func New(t T, config Config) *Cluster {
+	config.Tuning.MaxStateBytes = cmp.Or(config.Tuning.MaxStateBytes, api.MinShardStateBytes) // So that a story can fill it quickly.
 	t.Helper()
 	config.Nodes, config.Shards = cmp.Or(config.Nodes, 3), cmp.Or(config.Shards, 1)
 	config.Retention = cmp.Or(config.Retention, time.Hour)

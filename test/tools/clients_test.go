@@ -56,7 +56,11 @@ func TestDig(t *testing.T) {
 	await(t, dig("+short", "+tcp", "api.payments.tideline", "AAAA"), "2001:db8::2")
 	await(t, dig("+short", "_grpc._tcp.api.payments.tideline", "SRV"), "8001 ip--c0000201.tideline.", "8002 ip--20010db8")
 	await(t, dig("+short", "ip--c0000201.tideline", "A"), "192.0.2.1")
-	await(t, dig("secret.tideline", "A"), "REFUSED")
+	await(t, dig("secret.tideline", "A"), "NXDOMAIN")
+	await(t, dig("secret.example", "A"), "REFUSED")
+	await(t, dig("+short", "tideline", "SOA"), "tideline.")
+	await(t, dig("+short", "tideline", "NS"), "tideline.")
+	await(t, dig("payments.tideline", "A"), "NOERROR")
 
 	localcluster.Kill(c.Nodes()...)
 	await(t, dig("api.payments.tideline", "A"), "SERVFAIL")

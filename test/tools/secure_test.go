@@ -71,7 +71,7 @@ func TestDigNeedsNoTokenAndSeesOnlyItsPrefixes(t *testing.T) {
 		return func() string { return attempt(t, "dig", "@"+host, "-p", "15300", name) }
 	}
 	await(t, dig("api.payments.tideline"), "192.0.2.1")
-	await(t, dig("secret.tideline"), "REFUSED")
+	await(t, dig("secret.tideline"), "NXDOMAIN")
 }
 
 func TestPageAsksForAToken(t *testing.T) {

@@ -17,14 +17,18 @@ import (
 // DefaultShards is how many shards a new cluster has.
 const DefaultShards = 256
 
-const defaultRememberedWrites = 8 * api.MaxWritesInFlight
+// defaultRememberedWrites has no flag: replicas forget as they apply records, and must all forget the same.
+const defaultRememberedWrites = 16 * api.MaxWritesInFlight
+
+// MostKeys is the most for Tuning.MaxKeys.
+const MostKeys = 4 * api.MaxShardKeys
 
 // largestCheckpoint bounds a shard's checkpoint: its registry, its remembered writes,
 // its idempotency keys and a few numbers. A replica with a new disk can get the state in no
 // other way, so the declaration below fails to compile unless a peer can send that much.
 // It leaves out the epoch index, which only retention bounds. What is left over holds about 10 million epochs.
 const largestCheckpoint = api.MaxShardStateBytes + defaultRememberedWrites*dedup.MaxDedupBytes +
-	(api.MaxShardKeys+api.MaxShardKeys/dedup.RegistrationReserve)*dedup.MaxSavedKeyBytes + 1<<10
+	(MostKeys+MostKeys/dedup.RegistrationReserve)*dedup.MaxSavedKeyBytes + 1<<10
 
 const _ = uint(peer.MaxCheckpointBytes - largestCheckpoint)
 
@@ -59,6 +63,8 @@ type Tuning struct {
 	AwayAfter time.Duration
 	// ScrubPeriod is how soon damage that no read meets must be found. The default follows the retention.
 	ScrubPeriod time.Duration
+	// MaxStateBytes is in place of api.MaxShardStateBytes, for the shards that the node writes.
+	MaxStateBytes int
 	// RaftEntries is how many entries the epoch store keeps behind its snapshot.
 	RaftEntries int
 	// NewestVersion is the newest cluster version that the node knows. Tests lower it to play an older release.
@@ -85,6 +91,7 @@ func (c Config) withDefaults() Config {
 	t.NewestVersion = cmp.Or(t.NewestVersion, api.NewestClusterVersion)
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
 	t.DedupEntries = cmp.Or(t.DedupEntries, defaultRememberedWrites)
+	t.MaxStateBytes = cmp.Or(t.MaxStateBytes, api.MaxShardStateBytes)
 	t.MaxKeys = cmp.Or(t.MaxKeys, api.MaxShardKeys)
 	t.KeyLifetime = cmp.Or(t.KeyLifetime, api.KeysKeptFor)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 4<<20)

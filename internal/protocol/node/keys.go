@@ -150,8 +150,10 @@ func decidesKey(refusal byte) bool {
 const keyOutdatedReason = "keys from after the call's mark have expired, so this call stored nothing, and nor will a repeat:" +
 	" look whether an earlier one did, and go on with a new key and a new mark"
 
-var keysFullReason = fmt.Sprintf("a shard keeps %d of them for about %v, and a token no more than it leaves free:"+
-	" try again with the same key, and put more events in each append", api.MaxShardKeys, api.KeysKeptFor)
+func (t *Tuning) keysFullReason() string {
+	return fmt.Sprintf("a shard keeps %d of them for about %v, and a token no more than it leaves free:"+
+		" try again with the same key, and put more events in each append", t.MaxKeys, api.KeysKeptFor)
+}
 
 // bit returns 1 for true, and 0 for false.
 func bit(set bool) byte {

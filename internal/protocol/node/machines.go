@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/fences"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/operation"
@@ -29,7 +28,7 @@ type runningMachine struct {
 // startMachines starts every machine in the table of operations. The node itself knows two:
 // it runs the registry's timers, and any write may have to pass a fence.
 func (s *shard) startMachines() {
-	shared := machine.Shard{ID: s.ID, Room: machine.NewRoom(api.MaxShardStateBytes), Now: s.node.host.Now}
+	shared := machine.Shard{ID: s.ID, Room: machine.NewRoom(s.node.config.Tuning.MaxStateBytes), Now: s.node.host.Now}
 	s.room = shared.Room
 	for _, kind := range operation.Machines() {
 		m := kind.New(shared)

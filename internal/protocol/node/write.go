@@ -193,8 +193,10 @@ func (s *shard) explainer(w write) func(*api.Response) {
 	}
 }
 
-var stateFullReason = fmt.Sprintf("a shard holds %d MiB of them, and a token no more than it leaves free:"+
-	" deregister instances, or delete cursors by saving an empty one", api.MaxShardStateBytes>>20)
+func (t *Tuning) stateFullReason() string {
+	return fmt.Sprintf("a shard holds %d MiB of them, and a token no more than it leaves free:"+
+		" deregister instances, or delete cursors by saving an empty one", t.MaxStateBytes>>20)
+}
 
 func (s *shard) answer(id uint64, o dedup.Outcome) *api.Response {
 	if o.Status == dedup.Committed {
@@ -203,9 +205,9 @@ func (s *shard) answer(id uint64, o dedup.Outcome) *api.Response {
 		answer.Code = api.Code(o.Refusal)
 		switch answer.Code {
 		case api.Code_STATE_FULL:
-			answer.Message = stateFullReason
+			answer.Message = s.node.config.Tuning.stateFullReason()
 		case api.Code_KEYS_FULL:
-			answer.Message = keysFullReason
+			answer.Message = s.node.config.Tuning.keysFullReason()
 		}
 		return answer
 	}

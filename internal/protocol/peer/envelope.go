@@ -29,7 +29,7 @@ const (
 
 const (
 	// MaxEnvelopeBytes bounds an encoded envelope. The largest hold a checkpoint.
-	MaxEnvelopeBytes = 256 << 20
+	MaxEnvelopeBytes = 1 << 30
 	// fullBulkBytes is the Weight at which an envelope of the bulk lane takes no more
 	// messages. Without it, the answers of one turn could add up to more than
 	// MaxEnvelopeBytes, and the receiver would refuse them all.

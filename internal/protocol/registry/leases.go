@@ -92,7 +92,7 @@ func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 		proposed: map[Key]proposal{}, arrived: map[record.Offset]time.Duration{},
 		leases: make([]lease, 0, table.byAge.live), index: make(map[uint64]int, table.byAge.live),
 	}
-	l.room = machine.NewRoom(api.MaxShardStateBytes)
+	l.room = machine.NewRoom(api.MinShardStateBytes)
 	l.room.Share(func() *fairshare.Account { return &table.used })
 	for reg := range table.byAge.all {
 		t := startTimer(reg.TTL, reg.linger, now)

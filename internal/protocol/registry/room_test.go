@@ -118,7 +118,7 @@ func TestTheCheckpointOfAFullShardIsWithinTheLimit(t *testing.T) {
 		p.fill(add)
 		data := p.checkpoint()
 		size, restored := len(data[0])+len(data[1]), restore(t, data).used().Total()
-		if size > api.MaxShardStateBytes || restored != p.used().Total() {
+		if size > api.MinShardStateBytes || restored != p.used().Total() {
 			t.Errorf("%s: the checkpoint has %d bytes, and its state takes %d of %d", name, size, restored, p.used().Total())
 		}
 	}
@@ -164,7 +164,7 @@ func TestTwoTokensCannotFillAShardByTakingOverEachOthersEntries(t *testing.T) {
 		p := newPipeline()
 		p.fill(func(p *pipeline, name string) bool { return write(p, name, adder) && write(p, name, taker) })
 		p.commit(len(p.pending))
-		if used := p.used().Total(); used > api.MaxShardStateBytes/2 || !write(p, "other", stranger) {
+		if used := p.used().Total(); used > api.MinShardStateBytes/2 || !write(p, "other", stranger) {
 			t.Errorf("%s: two tokens took %d bytes", kind, used)
 		}
 	}

@@ -19,8 +19,8 @@ type Limits struct {
 	Bytes int
 }
 
-// DefaultLimits leave room for one token to be shared by a few thousand machines.
-var DefaultLimits = Limits{Connections: 8192, Bytes: 1 << 30}
+// DefaultLimits leave room for one token to be shared by tens of thousands of machines.
+var DefaultLimits = Limits{Connections: 32768, Bytes: 1 << 30}
 
 // MinBytes is the least for Limits.Bytes that has room for the largest request.
 const MinBytes = 64 << 20
@@ -32,6 +32,8 @@ const (
 	strangerConnections, strangerBytes = 8192, 32 << 20
 	// reservedDescriptors are kept from callers, for the disk and the links to other nodes.
 	reservedDescriptors = 4096
+	// Tokens leave strangers one in strangersKeep of the descriptors, so that a newcomer can always show its token.
+	strangersKeep = 32
 	// A tenant may make tokensAtOnce, which is more than it may have, and then one each tokenGap.
 	tokensAtOnce, tokenGap = 256, time.Second
 )
@@ -71,6 +73,8 @@ var useNames = [uses]string{"connections", "calls", "watches", "requests", "answ
 // the tokens that it has made. All strangers have one account between them.
 type Account struct {
 	connections, bytes quota
+	// strangers is the account of those, which pays for a call of Status when this one can't.
+	strangers *Account
 	// answerLine has a token while one of its gatherings waits for room. The others queue for that.
 	answerLine chan struct{}
 	// tokensPaidAt is when the tenant will have waited a tokenGap for each token that it has made. Guard.mu guards it.
@@ -145,6 +149,7 @@ func (g *Guard) newAccount(l Limits, connections, bytes *pool) *Account {
 	return &Account{
 		connections: quota{pool: connections, limit: l.Connections, useLimit: l.Connections, hits: &g.hits},
 		bytes:       quota{pool: bytes, limit: l.Bytes, useLimit: l.Bytes / 2, hits: &g.hits},
+		strangers:   g.strangers,
 		answerLine:  make(chan struct{}, 1),
 	}
 }
@@ -180,10 +185,9 @@ func (g *Guard) FitDescriptors() int {
 		descriptors = int(min(files.Cur, math.MaxInt32))
 	}
 	spare := descriptors - min(descriptors/2, reservedDescriptors)
-	strangers := min(spare/4, strangerConnections)
-	admitted := min(spare-strangers, g.limits.ofNode().Connections)
-	g.strangers.connections.pool.setLimit(strangers)
-	g.connections.setLimit(admitted)
+	admitted := min(spare-spare/strangersKeep, g.limits.ofNode().Connections)
+	taken := g.connections.setLimit(admitted)
+	g.strangers.connections.pool.setLimit(min(spare/4, spare-min(taken, admitted)))
 	return admitted
 }
 

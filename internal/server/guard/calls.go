@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/server/calls"
 )
 
@@ -37,12 +38,15 @@ func exhausted(message string) error { return status.Error(codes.ResourceExhaust
 
 // Enter is Bearer for a request that came on conn, which it claims for the token.
 // conn is nil if the connection didn't come through Listen.
-func (g *Guard) Enter(conn *Conn, header string) (*Pass, error) {
+//
+// An operator needs metrics and status most when a node is at its limits. So with monitors set,
+// a connection for which the token has no room stays a stranger's, and is served.
+func (g *Guard) Enter(conn *Conn, header string, monitors bool) (*Pass, error) {
 	pass, err := g.Bearer(header)
 	if err != nil || conn == nil {
 		return pass, err
 	}
-	if err := conn.Claim(pass.Account, conn.hangUp); err != nil {
+	if err := conn.Claim(pass.Account, conn.hangUp); err != nil && !monitors {
 		return nil, exhausted(err.Error())
 	}
 	return pass, nil
@@ -85,12 +89,17 @@ func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 // begin charges an account for the call, and returns the call's context.
 func (c *call) begin(ctx context.Context, account *Account) (context.Context, error) {
 	ctx, c.cancel = context.WithCancelCause(ctx)
-	if c.hold = account.acquire(Calls, CallBytes, c.evict); c.hold == nil {
+	if c.hold = account.acquire(Calls, CallBytes, c.evict); c.hold == nil && c.monitors() {
+		c.hold = account.strangers.acquire(Calls, CallBytes, c.evict)
+	}
+	if c.hold == nil {
 		c.cancel(errTooManyCalls)
 		return ctx, errTooManyCalls
 	}
 	return context.WithValue(ctx, callKey{}, c), nil
 }
+
+func (c *call) monitors() bool { return c.kind == calls.Of(api.Tideline_Status_FullMethodName) }
 
 func (c *call) evict() { c.cancel(errEvicted) }
 

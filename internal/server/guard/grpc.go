@@ -109,7 +109,7 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 		if values := info.Header.Get("authorization"); len(values) > 0 {
 			header = values[0]
 		}
-		pass, err := g.Enter(on.conn, header)
+		pass, err := g.Enter(on.conn, header, c.monitors())
 		if err == nil {
 			c.pass, account, timeout = pass, pass.Account, RequestTimeout
 		} else if info.FullMethodName != healthpb.Health_Watch_FullMethodName {

@@ -31,10 +31,11 @@ type pool struct {
 
 func newPool(limit int) *pool { return &pool{limit: limit, users: map[*quota]struct{}{}} }
 
-func (p *pool) setLimit(limit int) {
+func (p *pool) setLimit(limit int) (used int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.limit = limit
+	return p.used
 }
 
 func (p *pool) largestUser() (largest *quota) {

@@ -52,7 +52,7 @@ func hostName(hostPort string) string {
 func (c Config) forTokens(serve func(http.ResponseWriter, *request) error) http.Handler {
 	admit := func(w http.ResponseWriter, r *http.Request) error {
 		conn := connOf(r)
-		pass, err := c.Guard.Enter(conn.Conn, r.Header.Get("Authorization"))
+		pass, err := c.Guard.Enter(conn.Conn, r.Header.Get("Authorization"), r.URL.Path == "/v1/status")
 		if err != nil {
 			return err
 		}
@@ -82,7 +82,7 @@ func (c Config) forAdmins(next http.HandlerFunc) http.Handler {
 
 // checkAdmin fails unless the caller may see the cluster's status.
 func (c Config) checkAdmin(r *http.Request) error {
-	pass, err := c.Guard.Enter(connOf(r).Conn, r.Header.Get("Authorization"))
+	pass, err := c.Guard.Enter(connOf(r).Conn, r.Header.Get("Authorization"), true)
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func TestAFullShardRefusesGrowthAndNothingElse(t *testing.T) {
 
 	// All are in flight together, so the writer must count those that it has yet to commit.
 	var saves []*sim.Op
-	for i := range api.MaxShardStateBytes/len(largestCursor) + 10 {
+	for i := range api.MinShardStateBytes/len(largestCursor) + 10 {
 		saves = append(saves, s.saveCursor(fmt.Sprint("large-", i), largestCursor))
 	}
 	stored := 0
@@ -35,7 +35,7 @@ func TestAFullShardRefusesGrowthAndNothingElse(t *testing.T) {
 			stored += len(largestCursor)
 		}
 	}
-	s.expect(stored <= api.MaxShardStateBytes && stored > api.MaxShardStateBytes*9/10, "the shard took %d bytes", stored)
+	s.expect(stored <= api.MinShardStateBytes && stored > api.MinShardStateBytes*9/10, "the shard took %d bytes", stored)
 	for i := 0; s.saveCursor(fmt.Sprint("small-", i), []byte{1}).Wait().Err == nil; i++ {
 		s.expect(i < 1000, "the shard never ran out of room for small cursors")
 	}
