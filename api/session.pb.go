@@ -2600,6 +2600,11 @@ type Token struct {
 	Read  []string `protobuf:"bytes,4,rep,name=read,proto3" json:"read,omitempty"`
 	Write []string `protobuf:"bytes,5,rep,name=write,proto3" json:"write,omitempty"`
 	Admin []string `protobuf:"bytes,6,rep,name=admin,proto3" json:"admin,omitempty"`
+	// The right to see the status and the metrics.
+	Monitor bool `protobuf:"varint,9,opt,name=monitor,proto3" json:"monitor,omitempty"`
+	// When the token ends by itself, in Unix milliseconds, or 0. A creation gives lifetime_ms instead.
+	ExpiresMs  int64  `protobuf:"varint,10,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	LifetimeMs uint64 `protobuf:"varint,11,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	// The node sets these two, whatever a creation says. sponsor is the serial of the token whose budget
 	// this one shares, or 0. maker is that of the nearest live token that it descends from, or 0. It is
 	// unset if that was not recorded.
@@ -2679,6 +2684,27 @@ func (x *Token) GetAdmin() []string {
 		return x.Admin
 	}
 	return nil
+}
+
+func (x *Token) GetMonitor() bool {
+	if x != nil {
+		return x.Monitor
+	}
+	return false
+}
+
+func (x *Token) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
+func (x *Token) GetLifetimeMs() uint64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
 }
 
 func (x *Token) GetSponsor() uint64 {
@@ -3713,8 +3739,15 @@ type NodeStatus struct {
 	// Set if the node has an archive.
 	Archive *ArchiveStatus `protobuf:"bytes,230,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Whether the log is at --max-bytes, and events are refused since it may drop none early.
-	RefusingAtLimit bool            `protobuf:"varint,163,opt,name=refusing_at_limit,json=refusingAtLimit,proto3" json:"refusing_at_limit,omitempty"`
-	Namespaces      *NamespaceTable `protobuf:"bytes,164,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
+	RefusingAtLimit bool `protobuf:"varint,163,opt,name=refusing_at_limit,json=refusingAtLimit,proto3" json:"refusing_at_limit,omitempty"`
+	// These three are of the shards that this node writes.
+	Namespaces *NamespaceTable `protobuf:"bytes,164,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
+	HotStreams []*HotStream    `protobuf:"bytes,165,rep,name=hot_streams,json=hotStreams,proto3" json:"hot_streams,omitempty"`
+	Groups     []*GroupSummary `protobuf:"bytes,166,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The problems, each with its kind.
+	Findings []*Problem `protobuf:"bytes,167,rep,name=findings,proto3" json:"findings,omitempty"`
+	// When the first of the tokens that expire does so, in Unix milliseconds, or 0.
+	NextTokenExpiryMs int64 `protobuf:"varint,168,opt,name=next_token_expiry_ms,json=nextTokenExpiryMs,proto3" json:"next_token_expiry_ms,omitempty"`
 	// As in StatusResponse and NodeSummary.
 	ClusterVersion       uint32 `protobuf:"varint,180,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	NewestClusterVersion uint32 `protobuf:"varint,181,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
@@ -4044,6 +4077,34 @@ func (x *NodeStatus) GetNamespaces() *NamespaceTable {
 		return x.Namespaces
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetHotStreams() []*HotStream {
+	if x != nil {
+		return x.HotStreams
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetGroups() []*GroupSummary {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetFindings() []*Problem {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetNextTokenExpiryMs() int64 {
+	if x != nil {
+		return x.NextTokenExpiryMs
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetClusterVersion() uint32 {
@@ -4813,7 +4874,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06issued\x18\x01 \x01(\x04R\x06issued\x12*\n" +
 	"\x06tokens\x18\x02 \x03(\v2\x12.tideline.v1.TokenR\x06tokens\x12\x14\n" +
 	"\x05spent\x18\x03 \x01(\x04R\x05spent\x12\x1a\n" +
-	"\benforced\x18\x04 \x01(\x04R\benforced\"\xc6\x01\n" +
+	"\benforced\x18\x04 \x01(\x04R\benforced\"\xa0\x02\n" +
 	"\x05Token\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4821,6 +4882,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12\x14\n" +
 	"\x05admin\x18\x06 \x03(\tR\x05admin\x12\x18\n" +
+	"\amonitor\x18\t \x01(\bR\amonitor\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\n" +
+	" \x01(\x03R\texpiresMs\x12\x1f\n" +
+	"\vlifetime_ms\x18\v \x01(\x04R\n" +
+	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
 	"\x06_maker\"\xbb\v\n" +
@@ -4943,7 +5010,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\x98\r\n" +
+	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\xeb\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -4998,7 +5065,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\x11refusing_at_limit\x18\xa3\x01 \x01(\bR\x0frefusingAtLimit\x12<\n" +
 	"\n" +
 	"namespaces\x18\xa4\x01 \x01(\v2\x1b.tideline.v1.NamespaceTableR\n" +
-	"namespaces\x12(\n" +
+	"namespaces\x128\n" +
+	"\vhot_streams\x18\xa5\x01 \x03(\v2\x16.tideline.v1.HotStreamR\n" +
+	"hotStreams\x122\n" +
+	"\x06groups\x18\xa6\x01 \x03(\v2\x19.tideline.v1.GroupSummaryR\x06groups\x121\n" +
+	"\bfindings\x18\xa7\x01 \x03(\v2\x14.tideline.v1.ProblemR\bfindings\x120\n" +
+	"\x14next_token_expiry_ms\x18\xa8\x01 \x01(\x03R\x11nextTokenExpiryMs\x12(\n" +
 	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\x125\n" +
 	"\x16newest_cluster_version\x18\xb5\x01 \x01(\rR\x14newestClusterVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
@@ -5142,6 +5214,9 @@ var file_api_session_proto_goTypes = []any{
 	(*Namespace)(nil),           // 49: tideline.v1.Namespace
 	(*Run)(nil),                 // 50: tideline.v1.Run
 	(*ArchiveStatus)(nil),       // 51: tideline.v1.ArchiveStatus
+	(*HotStream)(nil),           // 52: tideline.v1.HotStream
+	(*GroupSummary)(nil),        // 53: tideline.v1.GroupSummary
+	(*Problem)(nil),             // 54: tideline.v1.Problem
 }
 var file_api_session_proto_depIdxs = []int32{
 	8,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
@@ -5204,12 +5279,15 @@ var file_api_session_proto_depIdxs = []int32{
 	45, // 57: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
 	51, // 58: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
 	24, // 59: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	39, // 60: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	52, // 60: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	53, // 61: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	54, // 62: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	39, // 63: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }

@@ -22,7 +22,7 @@
 //   OUT_OF_RANGE         retention has removed the event that if_last names
 //   NOT_FOUND            the registration has expired or was deregistered
 //   ALREADY_EXISTS       a newer registration holds the instance's name
-//   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller is over a limit
+//   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller or a namespace is over a limit
 //   UNAUTHENTICATED      the token is missing, wrong or revoked
 //   PERMISSION_DENIED    the token lacks the right
 //   ABORTED              the cluster could not take it in time: safe to repeat
@@ -2937,6 +2937,12 @@ type StatusResponse struct {
 	Nodes           []*NodeSummary `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// What is wrong, and what an operator can do about it. Empty when all is well.
 	Problems []string `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The same problems, each with its kind and severity.
+	Findings []*Problem `protobuf:"bytes,131,rep,name=findings,proto3" json:"findings,omitempty"`
+	// The busiest streams of the last 5 to 10 seconds, busiest first.
+	HotStreams []*HotStream    `protobuf:"bytes,132,rep,name=hot_streams,json=hotStreams,proto3" json:"hot_streams,omitempty"`
+	Namespaces []*Namespace    `protobuf:"bytes,133,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
+	Groups     []*GroupSummary `protobuf:"bytes,134,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Empty unless the request asked for it.
 	ShardList []*ShardSummary `protobuf:"bytes,9,rep,name=shard_list,json=shardList,proto3" json:"shard_list,omitempty"`
 	// The id of the history that `tideline recover` last began, in hexadecimal. Empty before that.
@@ -3047,6 +3053,34 @@ func (x *StatusResponse) GetProblems() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetFindings() []*Problem {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetHotStreams() []*HotStream {
+	if x != nil {
+		return x.HotStreams
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetNamespaces() []*Namespace {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetGroups() []*GroupSummary {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 func (x *StatusResponse) GetShardList() []*ShardSummary {
 	if x != nil {
 		return x.ShardList
@@ -3064,6 +3098,206 @@ func (x *StatusResponse) GetHistory() string {
 func (x *StatusResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+type Problem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "disk_full". docs/monitoring.md lists the kinds, and more may be added.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// "warning" or "critical".
+	Severity      string `protobuf:"bytes,2,opt,name=severity,proto3" json:"severity,omitempty"`
+	Text          string `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Problem) Reset() {
+	*x = Problem{}
+	mi := &file_api_tideline_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Problem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Problem) ProtoMessage() {}
+
+func (x *Problem) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Problem.ProtoReflect.Descriptor instead.
+func (*Problem) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Problem) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Problem) GetSeverity() string {
+	if x != nil {
+		return x.Severity
+	}
+	return ""
+}
+
+func (x *Problem) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+// A HotStream's rates are estimated from a sample of the appends.
+type HotStream struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Stream          string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	EventsPerSecond float64                `protobuf:"fixed64,2,opt,name=events_per_second,json=eventsPerSecond,proto3" json:"events_per_second,omitempty"`
+	BytesPerSecond  float64                `protobuf:"fixed64,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HotStream) Reset() {
+	*x = HotStream{}
+	mi := &file_api_tideline_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotStream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotStream) ProtoMessage() {}
+
+func (x *HotStream) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotStream.ProtoReflect.Descriptor instead.
+func (*HotStream) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *HotStream) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *HotStream) GetEventsPerSecond() float64 {
+	if x != nil {
+		return x.EventsPerSecond
+	}
+	return 0
+}
+
+func (x *HotStream) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+type GroupSummary struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Streams string                 `protobuf:"bytes,2,opt,name=streams,proto3" json:"streams,omitempty"`
+	Members uint32                 `protobuf:"varint,3,opt,name=members,proto3" json:"members,omitempty"`
+	// Up to 2 s old, and of so many shards.
+	Lag           *GroupLag `protobuf:"bytes,4,opt,name=lag,proto3" json:"lag,omitempty"`
+	Shards        uint32    `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupSummary) Reset() {
+	*x = GroupSummary{}
+	mi := &file_api_tideline_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupSummary) ProtoMessage() {}
+
+func (x *GroupSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
+func (*GroupSummary) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *GroupSummary) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *GroupSummary) GetStreams() string {
+	if x != nil {
+		return x.Streams
+	}
+	return ""
+}
+
+func (x *GroupSummary) GetMembers() uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *GroupSummary) GetLag() *GroupLag {
+	if x != nil {
+		return x.Lag
+	}
+	return nil
+}
+
+func (x *GroupSummary) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
 	}
 	return 0
 }
@@ -3090,7 +3324,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3336,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3349,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{34}
+	return file_api_tideline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -3189,7 +3423,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3435,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3448,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -3302,7 +3536,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3548,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3561,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36}
+	return file_api_tideline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -3520,7 +3754,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3766,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3779,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{37}
+	return file_api_tideline_proto_rawDescGZIP(), []int{40}
 }
 
 // A backup is a header, the saved cursors, each shard's pages in order, the fences, and an end.
@@ -3566,7 +3800,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3812,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3825,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -3711,7 +3945,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3957,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3970,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{39}
+	return file_api_tideline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Group) GetGroup() string {
@@ -3775,7 +4009,7 @@ type GroupChanged struct {
 
 func (x *GroupChanged) Reset() {
 	*x = GroupChanged{}
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +4021,7 @@ func (x *GroupChanged) String() string {
 func (*GroupChanged) ProtoMessage() {}
 
 func (x *GroupChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +4034,7 @@ func (x *GroupChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
 func (*GroupChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{40}
+	return file_api_tideline_proto_rawDescGZIP(), []int{43}
 }
 
 type ConsumeRequest struct {
@@ -3821,7 +4055,7 @@ type ConsumeRequest struct {
 
 func (x *ConsumeRequest) Reset() {
 	*x = ConsumeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +4067,7 @@ func (x *ConsumeRequest) String() string {
 func (*ConsumeRequest) ProtoMessage() {}
 
 func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +4080,7 @@ func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41}
+	return file_api_tideline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ConsumeRequest) GetGroup() string {
@@ -3918,7 +4152,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4164,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4177,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{42}
+	return file_api_tideline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Batch) GetMember() string {
@@ -4003,7 +4237,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4249,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4262,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{43}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AcknowledgeRequest) GetMember() string {
@@ -4069,7 +4303,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4315,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4328,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AcknowledgeResponse) GetValidMs() uint32 {
@@ -4117,7 +4351,7 @@ type GroupsRequest struct {
 
 func (x *GroupsRequest) Reset() {
 	*x = GroupsRequest{}
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4363,7 @@ func (x *GroupsRequest) String() string {
 func (*GroupsRequest) ProtoMessage() {}
 
 func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4376,7 @@ func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
 func (*GroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{45}
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
@@ -4195,7 +4429,7 @@ type GroupsResponse struct {
 
 func (x *GroupsResponse) Reset() {
 	*x = GroupsResponse{}
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4441,7 @@ func (x *GroupsResponse) String() string {
 func (*GroupsResponse) ProtoMessage() {}
 
 func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4454,7 @@ func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
 func (*GroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46}
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GroupsResponse) GetGroups() []*GroupStatus {
@@ -4243,7 +4477,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4255,7 +4489,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4502,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{47}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -4329,7 +4563,7 @@ type GroupLag struct {
 
 func (x *GroupLag) Reset() {
 	*x = GroupLag{}
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4341,7 +4575,7 @@ func (x *GroupLag) String() string {
 func (*GroupLag) ProtoMessage() {}
 
 func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4354,7 +4588,7 @@ func (x *GroupLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
 func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GroupLag) GetEvents() uint64 {
@@ -4435,7 +4669,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4447,7 +4681,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4460,7 +4694,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -4510,7 +4744,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4756,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4769,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -4568,7 +4802,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4814,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4827,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -4620,7 +4854,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +4866,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +4879,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -4695,7 +4929,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +4941,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4720,7 +4954,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -4753,7 +4987,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4999,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +5012,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -4798,7 +5032,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4810,7 +5044,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4823,7 +5057,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -4852,7 +5086,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4864,7 +5098,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4877,7 +5111,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -4953,7 +5187,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4965,7 +5199,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4978,7 +5212,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -5011,7 +5245,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5023,7 +5257,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5036,7 +5270,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+	return file_api_tideline_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -5055,7 +5289,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5067,7 +5301,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5080,7 +5314,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -5104,7 +5338,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5116,7 +5350,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5129,7 +5363,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{60}
+	return file_api_tideline_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Value) GetKey() string {
@@ -5169,7 +5403,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5181,7 +5415,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5194,7 +5428,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{61}
+	return file_api_tideline_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -5231,7 +5465,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5243,7 +5477,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5256,7 +5490,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{62}
+	return file_api_tideline_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Namespace) GetPrefix() string {
@@ -5365,7 +5599,7 @@ type SetNamespaceRequest struct {
 
 func (x *SetNamespaceRequest) Reset() {
 	*x = SetNamespaceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5377,7 +5611,7 @@ func (x *SetNamespaceRequest) String() string {
 func (*SetNamespaceRequest) ProtoMessage() {}
 
 func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5390,7 +5624,7 @@ func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63}
+	return file_api_tideline_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SetNamespaceRequest) GetPrefix() string {
@@ -5484,7 +5718,7 @@ type NamespaceChanged struct {
 
 func (x *NamespaceChanged) Reset() {
 	*x = NamespaceChanged{}
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5730,7 @@ func (x *NamespaceChanged) String() string {
 func (*NamespaceChanged) ProtoMessage() {}
 
 func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5743,7 @@ func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
 func (*NamespaceChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{64}
+	return file_api_tideline_proto_rawDescGZIP(), []int{67}
 }
 
 type NamespacesRequest struct {
@@ -5522,7 +5756,7 @@ type NamespacesRequest struct {
 
 func (x *NamespacesRequest) Reset() {
 	*x = NamespacesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5534,7 +5768,7 @@ func (x *NamespacesRequest) String() string {
 func (*NamespacesRequest) ProtoMessage() {}
 
 func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5547,7 +5781,7 @@ func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
 func (*NamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{65}
+	return file_api_tideline_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *NamespacesRequest) GetPrefix() string {
@@ -5567,7 +5801,7 @@ type NamespacesResponse struct {
 
 func (x *NamespacesResponse) Reset() {
 	*x = NamespacesResponse{}
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5579,7 +5813,7 @@ func (x *NamespacesResponse) String() string {
 func (*NamespacesResponse) ProtoMessage() {}
 
 func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5592,7 +5826,7 @@ func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
 func (*NamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{66}
+	return file_api_tideline_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *NamespacesResponse) GetNamespaces() []*Namespace {
@@ -5623,7 +5857,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5635,7 +5869,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5648,7 +5882,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{67}
+	return file_api_tideline_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ArchiveStatus) GetBytes() uint64 {
@@ -5712,7 +5946,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5724,7 +5958,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[73]
+	mi := &file_api_tideline_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5737,7 +5971,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -5779,7 +6013,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5791,7 +6025,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[74]
+	mi := &file_api_tideline_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5804,7 +6038,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -5864,7 +6098,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5876,7 +6110,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[75]
+	mi := &file_api_tideline_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5889,7 +6123,7 @@ func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
 func (*BackupPart_State) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41, 2}
 }
 
 func (x *BackupPart_State) GetMachine() string {
@@ -5939,7 +6173,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5951,7 +6185,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5964,7 +6198,7 @@ func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
 func (*BackupPart_Place) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41, 3}
 }
 
 func (x *BackupPart_Place) GetShard() uint32 {
@@ -6009,7 +6243,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6021,7 +6255,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6034,7 +6268,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38, 4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -6089,7 +6323,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6101,7 +6335,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6114,7 +6348,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41, 5}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -6136,7 +6370,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6148,7 +6382,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6161,7 +6395,7 @@ func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{43, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *AcknowledgeRequest_Failure) GetId() uint64 {
@@ -6195,7 +6429,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6207,7 +6441,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6220,7 +6454,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -6465,7 +6699,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xe1\x03\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xbb\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -6478,11 +6712,32 @@ const file_api_tideline_proto_rawDesc = "" +
 	" \x01(\rR\fshardsMoving\x12*\n" +
 	"\x10shards_shortened\x18\x82\x01 \x01(\rR\x0fshardsShortened\x12.\n" +
 	"\x05nodes\x18\a \x03(\v2\x18.tideline.v1.NodeSummaryR\x05nodes\x12\x1a\n" +
-	"\bproblems\x18\b \x03(\tR\bproblems\x128\n" +
+	"\bproblems\x18\b \x03(\tR\bproblems\x121\n" +
+	"\bfindings\x18\x83\x01 \x03(\v2\x14.tideline.v1.ProblemR\bfindings\x128\n" +
+	"\vhot_streams\x18\x84\x01 \x03(\v2\x16.tideline.v1.HotStreamR\n" +
+	"hotStreams\x127\n" +
+	"\n" +
+	"namespaces\x18\x85\x01 \x03(\v2\x16.tideline.v1.NamespaceR\n" +
+	"namespaces\x122\n" +
+	"\x06groups\x18\x86\x01 \x03(\v2\x19.tideline.v1.GroupSummaryR\x06groups\x128\n" +
 	"\n" +
 	"shard_list\x18\t \x03(\v2\x19.tideline.v1.ShardSummaryR\tshardList\x12\x19\n" +
 	"\ahistory\x18\xc8\x01 \x01(\tR\ahistory\x12(\n" +
-	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\"\xe6\x01\n" +
+	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\"M\n" +
+	"\aProblem\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +
+	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x12\n" +
+	"\x04text\x18\x03 \x01(\tR\x04text\"y\n" +
+	"\tHotStream\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12*\n" +
+	"\x11events_per_second\x18\x02 \x01(\x01R\x0feventsPerSecond\x12(\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x01R\x0ebytesPerSecond\"\x99\x01\n" +
+	"\fGroupSummary\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
+	"\astreams\x18\x02 \x01(\tR\astreams\x12\x18\n" +
+	"\amembers\x18\x03 \x01(\rR\amembers\x12'\n" +
+	"\x03lag\x18\x04 \x01(\v2\x15.tideline.v1.GroupLagR\x03lag\x12\x16\n" +
+	"\x06shards\x18\x05 \x01(\rR\x06shards\"\xe6\x01\n" +
 	"\fShardSummary\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -6744,7 +6999,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
 	"\n" +
 	"\x06REFUSE\x10\x01\x12\b\n" +
-	"\x04TRIM\x10\x022\xf5\x15\n" +
+	"\x04TRIM\x10\x022\x95\x17\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
@@ -6771,7 +7026,10 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\vRemoveFence\x12\x19.tideline.v1.FenceRequest\x1a\x1a.tideline.v1.WriteResponse\x12M\n" +
 	"\n" +
 	"ListFences\x12\x1e.tideline.v1.ListFencesRequest\x1a\x1f.tideline.v1.ListFencesResponse\x12;\n" +
-	"\x04Mark\x12\x18.tideline.v1.MarkRequest\x1a\x19.tideline.v1.MarkResponse\x12A\n" +
+	"\x04Mark\x12\x18.tideline.v1.MarkRequest\x1a\x19.tideline.v1.MarkResponse\x12O\n" +
+	"\fSetNamespace\x12 .tideline.v1.SetNamespaceRequest\x1a\x1d.tideline.v1.NamespaceChanged\x12M\n" +
+	"\n" +
+	"Namespaces\x12\x1e.tideline.v1.NamespacesRequest\x1a\x1f.tideline.v1.NamespacesResponse\x12A\n" +
 	"\x06Status\x12\x1a.tideline.v1.StatusRequest\x1a\x1b.tideline.v1.StatusResponse\x12?\n" +
 	"\x06Backup\x12\x1a.tideline.v1.BackupRequest\x1a\x17.tideline.v1.BackupPart0\x01\x12<\n" +
 	"\aConsume\x12\x1b.tideline.v1.ConsumeRequest\x1a\x12.tideline.v1.Batch0\x01\x12P\n" +
@@ -6808,7 +7066,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                      // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                    // 1: tideline.v1.Event.Type
@@ -6846,57 +7104,60 @@ var file_api_tideline_proto_goTypes = []any{
 	(*LoadCursorResponse)(nil),         // 33: tideline.v1.LoadCursorResponse
 	(*StatusRequest)(nil),              // 34: tideline.v1.StatusRequest
 	(*StatusResponse)(nil),             // 35: tideline.v1.StatusResponse
-	(*ShardSummary)(nil),               // 36: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),               // 37: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                // 38: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),              // 39: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                 // 40: tideline.v1.BackupPart
-	(*Group)(nil),                      // 41: tideline.v1.Group
-	(*GroupChanged)(nil),               // 42: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),             // 43: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                      // 44: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),         // 45: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),        // 46: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),              // 47: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),             // 48: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                // 49: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                   // 50: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                // 51: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),              // 52: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),             // 53: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                // 54: tideline.v1.LockRequest
-	(*LockResponse)(nil),               // 55: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),             // 56: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                  // 57: tideline.v1.LockQueue
-	(*PutRequest)(nil),                 // 58: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),              // 59: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                 // 60: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),          // 61: tideline.v1.ListValuesRequest
-	(*Value)(nil),                      // 62: tideline.v1.Value
-	(*Values)(nil),                     // 63: tideline.v1.Values
-	(*Namespace)(nil),                  // 64: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),        // 65: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),           // 66: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),          // 67: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),         // 68: tideline.v1.NamespacesResponse
-	(*ArchiveStatus)(nil),              // 69: tideline.v1.ArchiveStatus
-	nil,                                // 70: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                // 71: tideline.v1.Event.HeadersEntry
-	nil,                                // 72: tideline.v1.Registration.MetaEntry
-	nil,                                // 73: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                // 74: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),          // 75: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),     // 76: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),           // 77: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),           // 78: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),            // 79: tideline.v1.BackupPart.Page
-	(*BackupPart_End)(nil),             // 80: tideline.v1.BackupPart.End
-	(*AcknowledgeRequest_Failure)(nil), // 81: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),           // 82: tideline.v1.LockQueue.Holder
+	(*Problem)(nil),                    // 36: tideline.v1.Problem
+	(*HotStream)(nil),                  // 37: tideline.v1.HotStream
+	(*GroupSummary)(nil),               // 38: tideline.v1.GroupSummary
+	(*ShardSummary)(nil),               // 39: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),               // 40: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                // 41: tideline.v1.NodeSummary
+	(*BackupRequest)(nil),              // 42: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                 // 43: tideline.v1.BackupPart
+	(*Group)(nil),                      // 44: tideline.v1.Group
+	(*GroupChanged)(nil),               // 45: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),             // 46: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                      // 47: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),         // 48: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),        // 49: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),              // 50: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),             // 51: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                // 52: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                   // 53: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                // 54: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),              // 55: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),             // 56: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                // 57: tideline.v1.LockRequest
+	(*LockResponse)(nil),               // 58: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),             // 59: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                  // 60: tideline.v1.LockQueue
+	(*PutRequest)(nil),                 // 61: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),              // 62: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                 // 63: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),          // 64: tideline.v1.ListValuesRequest
+	(*Value)(nil),                      // 65: tideline.v1.Value
+	(*Values)(nil),                     // 66: tideline.v1.Values
+	(*Namespace)(nil),                  // 67: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),        // 68: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),           // 69: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),          // 70: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),         // 71: tideline.v1.NamespacesResponse
+	(*ArchiveStatus)(nil),              // 72: tideline.v1.ArchiveStatus
+	nil,                                // 73: tideline.v1.AppendRequest.HeadersEntry
+	nil,                                // 74: tideline.v1.Event.HeadersEntry
+	nil,                                // 75: tideline.v1.Registration.MetaEntry
+	nil,                                // 76: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                // 77: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),          // 78: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),     // 79: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),           // 80: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),           // 81: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),            // 82: tideline.v1.BackupPart.Page
+	(*BackupPart_End)(nil),             // 83: tideline.v1.BackupPart.End
+	(*AcknowledgeRequest_Failure)(nil), // 84: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),           // 85: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	70, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	73, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
 	20, // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
 	3,  // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
 	5,  // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
@@ -6908,129 +7169,138 @@ var file_api_tideline_proto_depIdxs = []int32{
 	1,  // 10: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
 	20, // 11: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
 	20, // 12: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	71, // 13: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	62, // 14: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	72, // 15: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	74, // 13: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	65, // 14: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	75, // 15: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
 	20, // 16: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
 	10, // 17: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
 	25, // 18: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
 	20, // 19: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	73, // 20: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	76, // 20: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
 	18, // 21: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
 	20, // 22: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
 	3,  // 23: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	38, // 24: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	36, // 25: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	37, // 26: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	74, // 27: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	69, // 28: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
-	75, // 29: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	76, // 30: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	79, // 31: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	80, // 32: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	5,  // 33: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	77, // 34: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	19, // 35: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	81, // 36: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	49, // 37: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	50, // 38: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	51, // 39: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	82, // 40: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,  // 41: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,  // 42: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	62, // 43: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,  // 44: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,  // 45: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	64, // 46: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	78, // 47: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	19, // 48: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	2,  // 49: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11, // 50: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14, // 51: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15, // 52: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17, // 53: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	21, // 54: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	25, // 55: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	27, // 56: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	27, // 57: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	28, // 58: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	25, // 59: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	23, // 60: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	24, // 61: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	29, // 62: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	29, // 63: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	31, // 64: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	32, // 65: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,  // 66: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,  // 67: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,  // 68: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,  // 69: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	34, // 70: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	39, // 71: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	43, // 72: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	45, // 73: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	47, // 74: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	41, // 75: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	41, // 76: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	41, // 77: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	41, // 78: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	52, // 79: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	52, // 80: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	52, // 81: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	54, // 82: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	54, // 83: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	56, // 84: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	56, // 85: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	58, // 86: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	59, // 87: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	60, // 88: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	61, // 89: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10, // 90: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12, // 91: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16, // 92: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16, // 93: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	19, // 94: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	22, // 95: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	26, // 96: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12, // 97: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12, // 98: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10, // 99: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10, // 100: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10, // 101: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10, // 102: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	30, // 103: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	30, // 104: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10, // 105: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	33, // 106: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10, // 107: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10, // 108: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,  // 109: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,  // 110: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	35, // 111: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	40, // 112: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	44, // 113: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	46, // 114: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	48, // 115: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	42, // 116: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	42, // 117: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	42, // 118: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	42, // 119: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	53, // 120: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	53, // 121: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	53, // 122: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	55, // 123: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10, // 124: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	57, // 125: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	57, // 126: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10, // 127: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10, // 128: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	62, // 129: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	63, // 130: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	90, // [90:131] is the sub-list for method output_type
-	49, // [49:90] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	41, // 24: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	36, // 25: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
+	37, // 26: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
+	67, // 27: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
+	38, // 28: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
+	39, // 29: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	53, // 30: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
+	40, // 31: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	77, // 32: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	72, // 33: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
+	78, // 34: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	79, // 35: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	82, // 36: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	83, // 37: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	5,  // 38: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	80, // 39: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	19, // 40: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	84, // 41: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	52, // 42: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	53, // 43: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	54, // 44: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	85, // 45: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,  // 46: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,  // 47: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	65, // 48: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,  // 49: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,  // 50: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	67, // 51: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	81, // 52: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	19, // 53: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	2,  // 54: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11, // 55: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14, // 56: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15, // 57: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17, // 58: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	21, // 59: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	25, // 60: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	27, // 61: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	27, // 62: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	28, // 63: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	25, // 64: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	23, // 65: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	24, // 66: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	29, // 67: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	29, // 68: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	31, // 69: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	32, // 70: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,  // 71: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,  // 72: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,  // 73: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,  // 74: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	68, // 75: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	70, // 76: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	34, // 77: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	42, // 78: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	46, // 79: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	48, // 80: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	50, // 81: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	44, // 82: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	44, // 83: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	44, // 84: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	44, // 85: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	55, // 86: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	55, // 87: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	55, // 88: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	57, // 89: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	57, // 90: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	59, // 91: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	59, // 92: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	61, // 93: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	62, // 94: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	63, // 95: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	64, // 96: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	10, // 97: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12, // 98: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16, // 99: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16, // 100: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	19, // 101: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	22, // 102: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	26, // 103: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12, // 104: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12, // 105: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10, // 106: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10, // 107: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10, // 108: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10, // 109: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	30, // 110: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	30, // 111: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10, // 112: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	33, // 113: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10, // 114: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10, // 115: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,  // 116: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,  // 117: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	69, // 118: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	71, // 119: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	35, // 120: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	43, // 121: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	47, // 122: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	49, // 123: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	51, // 124: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	45, // 125: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	45, // 126: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	45, // 127: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	45, // 128: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	56, // 129: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	56, // 130: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	56, // 131: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	58, // 132: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10, // 133: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	60, // 134: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	60, // 135: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10, // 136: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10, // 137: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	65, // 138: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	66, // 139: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	97, // [97:140] is the sub-list for method output_type
+	54, // [54:97] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -7063,7 +7333,7 @@ func file_api_tideline_proto_init() {
 		(*DiscoverRequest_Prefix)(nil),
 	}
 	file_api_tideline_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[38].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[41].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
@@ -7071,31 +7341,31 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_Fence)(nil),
 		(*BackupPart_State_)(nil),
 	}
-	file_api_tideline_proto_msgTypes[39].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[41].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[45].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[42].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[44].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[48].OneofWrappers = []any{
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[50].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[56].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[59].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[57].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[60].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[63].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[63].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[66].OneofWrappers = []any{
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[74].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[77].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   81,
+			NumMessages:   84,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,7 +22,7 @@
 //   OUT_OF_RANGE         retention has removed the event that if_last names
 //   NOT_FOUND            the registration has expired or was deregistered
 //   ALREADY_EXISTS       a newer registration holds the instance's name
-//   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller is over a limit
+//   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller or a namespace is over a limit
 //   UNAUTHENTICATED      the token is missing, wrong or revoked
 //   PERMISSION_DENIED    the token lacks the right
 //   ABORTED              the cluster could not take it in time: safe to repeat
@@ -153,6 +153,8 @@ const (
 	Tideline_RemoveFence_FullMethodName    = "/tideline.v1.Tideline/RemoveFence"
 	Tideline_ListFences_FullMethodName     = "/tideline.v1.Tideline/ListFences"
 	Tideline_Mark_FullMethodName           = "/tideline.v1.Tideline/Mark"
+	Tideline_SetNamespace_FullMethodName   = "/tideline.v1.Tideline/SetNamespace"
+	Tideline_Namespaces_FullMethodName     = "/tideline.v1.Tideline/Namespaces"
 	Tideline_Status_FullMethodName         = "/tideline.v1.Tideline/Status"
 	Tideline_Backup_FullMethodName         = "/tideline.v1.Tideline/Backup"
 	Tideline_Consume_FullMethodName        = "/tideline.v1.Tideline/Consume"
@@ -229,6 +231,10 @@ type TidelineClient interface {
 	// Mark returns a mark for calls with idempotency keys. It serves for any number of
 	// keys that are first sent in the next 20 seconds. Every token may ask.
 	Mark(ctx context.Context, in *MarkRequest, opts ...grpc.CallOption) (*MarkResponse, error)
+	// SetNamespace creates, changes or removes a namespace. It takes an admin of all names, and is safe to repeat.
+	SetNamespace(ctx context.Context, in *SetNamespaceRequest, opts ...grpc.CallOption) (*NamespaceChanged, error)
+	// Namespaces lists them, with their use. It takes the right to read the prefix, or to monitor.
+	Namespaces(ctx context.Context, in *NamespacesRequest, opts ...grpc.CallOption) (*NamespacesResponse, error)
 	// Status asks every node how it is, and sums up the answers.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	// Backup streams the saved cursors and the retained events, while the cluster
@@ -518,6 +524,26 @@ func (c *tidelineClient) Mark(ctx context.Context, in *MarkRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *tidelineClient) SetNamespace(ctx context.Context, in *SetNamespaceRequest, opts ...grpc.CallOption) (*NamespaceChanged, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NamespaceChanged)
+	err := c.cc.Invoke(ctx, Tideline_SetNamespace_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) Namespaces(ctx context.Context, in *NamespacesRequest, opts ...grpc.CallOption) (*NamespacesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NamespacesResponse)
+	err := c.cc.Invoke(ctx, Tideline_Namespaces_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tidelineClient) Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusResponse)
@@ -799,6 +825,10 @@ type TidelineServer interface {
 	// Mark returns a mark for calls with idempotency keys. It serves for any number of
 	// keys that are first sent in the next 20 seconds. Every token may ask.
 	Mark(context.Context, *MarkRequest) (*MarkResponse, error)
+	// SetNamespace creates, changes or removes a namespace. It takes an admin of all names, and is safe to repeat.
+	SetNamespace(context.Context, *SetNamespaceRequest) (*NamespaceChanged, error)
+	// Namespaces lists them, with their use. It takes the right to read the prefix, or to monitor.
+	Namespaces(context.Context, *NamespacesRequest) (*NamespacesResponse, error)
 	// Status asks every node how it is, and sums up the answers.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	// Backup streams the saved cursors and the retained events, while the cluster
@@ -916,6 +946,12 @@ func (UnimplementedTidelineServer) ListFences(context.Context, *ListFencesReques
 }
 func (UnimplementedTidelineServer) Mark(context.Context, *MarkRequest) (*MarkResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Mark not implemented")
+}
+func (UnimplementedTidelineServer) SetNamespace(context.Context, *SetNamespaceRequest) (*NamespaceChanged, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetNamespace not implemented")
+}
+func (UnimplementedTidelineServer) Namespaces(context.Context, *NamespacesRequest) (*NamespacesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Namespaces not implemented")
 }
 func (UnimplementedTidelineServer) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
@@ -1340,6 +1376,42 @@ func _Tideline_Mark_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tideline_SetNamespace_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetNamespaceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).SetNamespace(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_SetNamespace_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).SetNamespace(ctx, req.(*SetNamespaceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_Namespaces_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NamespacesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).Namespaces(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_Namespaces_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).Namespaces(ctx, req.(*NamespacesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tideline_Status_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StatusRequest)
 	if err := dec(in); err != nil {
@@ -1753,6 +1825,14 @@ var Tideline_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Mark",
 			Handler:    _Tideline_Mark_Handler,
+		},
+		{
+			MethodName: "SetNamespace",
+			Handler:    _Tideline_SetNamespace_Handler,
+		},
+		{
+			MethodName: "Namespaces",
+			Handler:    _Tideline_Namespaces_Handler,
 		},
 		{
 			MethodName: "Status",

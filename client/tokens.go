@@ -25,6 +25,8 @@ type Rights struct {
 	// Admin is both, and to create and revoke tokens that reach no further. With the
 	// empty prefix it is also the status, metrics, backups and changes of members.
 	Admin []string
+	// Monitor is to see the status, the metrics and the namespaces. Those name streams and groups, and show no contents.
+	Monitor bool
 }
 
 // A Token describes one. Its text is not kept anywhere.

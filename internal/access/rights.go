@@ -41,6 +41,8 @@ type Rights struct {
 	Read  []string `cbor:"1,keyasint,omitempty"`
 	Write []string `cbor:"2,keyasint,omitempty"`
 	Admin []string `cbor:"3,keyasint,omitempty"`
+	// Monitor is to see the status and the metrics, which name streams and groups but show no contents.
+	Monitor bool `cbor:"4,keyasint,omitempty"`
 }
 
 // All is every right over every name.
@@ -52,7 +54,7 @@ func (r *Rights) RunsCluster() bool { return slices.Contains(r.Admin, "") }
 // Check says what is wrong with the rights for a new token.
 func (r *Rights) Check() error {
 	prefixes := slices.Concat(r.Read, r.Write, r.Admin)
-	if len(prefixes) == 0 || len(prefixes) > maxPrefixes {
+	if len(prefixes) == 0 && !r.Monitor || len(prefixes) > maxPrefixes {
 		return fmt.Errorf("a token needs rights over 1 to %d prefixes, not %d", maxPrefixes, len(prefixes))
 	}
 	for _, prefix := range prefixes {
@@ -74,6 +76,22 @@ func (r *Rights) Need(right Right, name string) error {
 	return fmt.Errorf("the token lacks the %v right over %.*q", right, api.MaxNameBytes, name)
 }
 
+// NeedMonitor fails unless r may see the cluster's status.
+func (r *Rights) NeedMonitor() error {
+	if r.Monitor || r.RunsCluster() {
+		return nil
+	}
+	return errors.New("the token lacks the admin right over all names, and the right to monitor")
+}
+
+// SeeNamespaces fails unless r may list the namespaces under a prefix.
+func (r *Rights) SeeNamespaces(prefix string) error {
+	if r.Monitor {
+		return nil
+	}
+	return r.Need(Read, prefix)
+}
+
 func under(prefixes []string, name string) bool {
 	for _, prefix := range prefixes {
 		if strings.HasPrefix(name, prefix) {
@@ -86,6 +104,9 @@ func under(prefixes []string, name string) bool {
 // Manage fails unless r may see, create and revoke a token that has other.
 func (r *Rights) Manage(other Rights) error {
 	err := r.needSomeAdmin()
+	if other.Monitor {
+		err = r.Need(Admin, "")
+	}
 	for _, prefix := range slices.Concat(other.Read, other.Write, other.Admin) {
 		err = cmp.Or(err, r.Need(Admin, prefix))
 	}

@@ -15,6 +15,8 @@ func (s *Session) admin(r *api.Request) {
 	switch m := r.Admin; {
 	case m.Status:
 		s.Send(&api.Response{Id: r.Id, Status: n.Status()})
+	case m.ListNamespaces != nil:
+		s.listNamespaces(r)
 	case m.VouchForBoot != 0:
 		s.vouch(r)
 	case m.Found != nil:

@@ -25,3 +25,7 @@ func (s *Session) setNamespace(r *api.Request) {
 		s.Send(&api.Response{Id: r.Id, Code: api.Code_RETRY, Message: "the map does not have the change yet", Revision: m.TableRevision})
 	}
 }
+
+func (s *Session) listNamespaces(r *api.Request) {
+	s.fail(r, api.Code_INVALID, "this node can't list namespaces")
+}

@@ -122,8 +122,9 @@ func each[R, Part any](parts func(R) []Part, allow rule[Part]) rule[R] {
 	}
 }
 
-func anyToken[R any](*access.Rights, R) error        { return nil }
-func admins[R any](rights *access.Rights, _ R) error { return rights.Need(access.Admin, "") }
+func anyToken[R any](*access.Rights, R) error          { return nil }
+func monitors[R any](rights *access.Rights, _ R) error { return rights.NeedMonitor() }
+func admins[R any](rights *access.Rights, _ R) error   { return rights.Need(access.Admin, "") }
 
 // A GapError is the failure of a read that has met missing events. gRPC sends Resume as a
 // trailer, and HTTP in the body.

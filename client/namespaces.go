@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+)
+
+// Forever is the retention of events that never age out.
+const Forever = api.Forever
+
+// WhenFull says what happens to a namespace that has reached its quota.
+type WhenFull = api.WhenFull
+
+const (
+	// RefuseWhenFull fails its appends with ErrOverQuota. So does the zero WhenFull.
+	RefuseWhenFull = api.WhenFull_REFUSE
+	// TrimWhenFull drops its oldest events before their time.
+	TrimWhenFull = api.WhenFull_TRIM
+)
+
+// NamespaceOptions changes a namespace. What is left out stays as it is, and a new
+// namespace begins with the retention that its streams had, and no limits.
+type NamespaceOptions struct {
+	// Retention may be Forever.
+	Retention time.Duration
+	// Quota bounds the bytes of one copy of its retained events, and Rate its events a second. 0 is no limit.
+	Quota, Rate *uint64
+	WhenFull    WhenFull
+	// Confirm allows a change that drops events sooner. Without it, that fails with ErrConflict.
+	Confirm bool
+}
+
+// SetNamespace creates or changes the namespace of the streams whose names start with prefix. The longest
+// prefix wins, and the empty one is the default. It takes an admin of all names, and is safe to repeat.
+func (c *Client) SetNamespace(ctx context.Context, prefix string, o NamespaceOptions) error {
+	r := &api.SetNamespaceRequest{Prefix: prefix, QuotaBytes: o.Quota, Rate: o.Rate, WhenFull: o.WhenFull, Confirm: o.Confirm}
+	if o.Retention == Forever {
+		r.Retention = &api.SetNamespaceRequest_Forever{Forever: true}
+	} else if o.Retention != 0 {
+		r.Retention = &api.SetNamespaceRequest_RetentionMs{RetentionMs: uint64(o.Retention.Milliseconds())}
+	}
+	return c.ChangeNamespace(ctx, r)
+}
+
+// RemoveNamespace gives a namespace's streams back to the one that encloses it. confirm is as in NamespaceOptions.
+func (c *Client) RemoveNamespace(ctx context.Context, prefix string, confirm bool) error {
+	return c.ChangeNamespace(ctx, &api.SetNamespaceRequest{Prefix: prefix, Remove: true, Confirm: confirm})
+}
+
+// ChangeNamespace is SetNamespace or RemoveNamespace, with the request of the gRPC service.
+func (c *Client) ChangeNamespace(ctx context.Context, r *api.SetNamespaceRequest) error {
+	if err := api.CheckNamespace(r); err != nil {
+		return invalid("%v", err)
+	}
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	change, why := &api.NamespaceChange{Id: rand.Uint64(), Request: r}, "no node answered"
+	proposed := false
+	for try := 0; ctx.Err() == nil; try++ {
+		nodes := c.nodes()
+		result := c.askOne(ctx, deadline, nodes[try%len(nodes)], &api.Admin{SetNamespace: change})
+		switch err, answer := result.Err, result.Response; {
+		case err == nil, errors.Is(err, ErrClosed):
+			return err
+		case errors.Is(err, ErrDenied), errors.Is(err, ErrInvalid), errors.Is(err, ErrConflict):
+			return err
+		case answer != nil && (change.Revision == nil || answer.Revision > *change.Revision):
+			change = &api.NamespaceChange{Id: change.Id, Request: r, Revision: &answer.Revision}
+			proposed = true
+			continue
+		case answer != nil:
+			why = answer.Message
+		}
+		select {
+		case <-time.After(adminInterval / 4):
+		case <-ctx.Done():
+		}
+	}
+	if !proposed {
+		return &clientcore.Error{Outcome: ErrRefused, Cause: ctx.Err(), Detail: why}
+	}
+	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: why}
+}
+
+// countPatience is how long Namespaces asks again while a use is partial.
+const countPatience = 2 * time.Second
+
+// Namespaces returns those whose prefix starts with this one, in order, with their use. It takes the right to read that prefix.
+func (c *Client) Namespaces(ctx context.Context, prefix string) ([]*api.Namespace, error) {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for patientUntil := min(c.now()+countPatience, deadline-adminTimeout); ; {
+		results, err := c.ask(ctx, deadline, c.nodes(), &api.Admin{ListNamespaces: &prefix})
+		var tables []*api.NamespaceTable
+		for _, r := range results {
+			if table := r.Response.GetStatus().GetNamespaces(); table != nil {
+				tables = append(tables, table)
+			} else if err == nil || errors.Is(r.Err, ErrDenied) {
+				err = r.Err
+			}
+		}
+		if len(tables) == 0 {
+			return nil, fmt.Errorf("no node told its namespaces: %w", err)
+		}
+		namespaces, whole := api.SumNamespaces(tables)
+		if whole || c.now() >= patientUntil {
+			return namespaces, nil
+		}
+		select {
+		case <-time.After(adminInterval):
+		case <-ctx.Done():
+			return namespaces, nil
+		}
+	}
+}
