@@ -22,14 +22,16 @@ type pacedConn struct {
 	// answered is set once the node has done the costly part, and sent its half.
 	answered bool
 	turns    int
-	timeout  *time.Timer
+	// heat is its address's class.
+	heat    rank
+	timeout *time.Timer
 	// dropped is closed if the node has hung up to make room. Without it, a flood would leave
 	// any number of handshakes waiting for a token.
 	dropped <-chan struct{}
 }
 
 func newPacedConn(conn net.Conn, tokens *turnstile) *pacedConn {
-	c := &pacedConn{Conn: conn, tokens: tokens, timeout: time.NewTimer(OpeningTimeout)}
+	c := &pacedConn{Conn: conn, tokens: tokens, heat: tokens.sources.note(conn.RemoteAddr()), timeout: time.NewTimer(OpeningTimeout)}
 	if guarded, ok := conn.(interface{ Dropped() <-chan struct{} }); ok {
 		c.dropped = guarded.Dropped()
 	}
@@ -62,7 +64,7 @@ func (c *pacedConn) rank() rank {
 	case c.answered:
 		return begun
 	}
-	return fresh
+	return fresh + c.heat
 }
 
 func (c *pacedConn) acquire() (err error) {

@@ -2,7 +2,9 @@ package transport
 
 import (
 	"errors"
+	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 )
@@ -77,6 +79,44 @@ func TestAHandshakeThatComesByteByByteGoesLast(t *testing.T) {
 		}
 		if computing.finish(); <-next != newcomer {
 			t.Error("a newcomer waits for a handshake that may never end")
+		}
+	})
+}
+
+type from struct {
+	net.Conn
+	ip string
+}
+
+func (f from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(f.ip)} }
+
+func TestAFloodOfHandshakesFromOneMachineKeepsNoOtherWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tokens, served := new(turnstile), make(chan string, 1000)
+		begin := func(ip string) {
+			server, client := net.Pipe()
+			t.Cleanup(func() { client.Close() })
+			go client.Write([]byte{1})
+			go func() {
+				c := newPacedConn(from{server, ip}, tokens)
+				c.Read(make([]byte, 1))
+				served <- ip
+				c.finish()
+			}()
+			synctest.Wait()
+		}
+		// One of the callers may share the flood's counter by chance, but hardly all three.
+		callers := []string{"192.0.2.1", "192.0.2.2", "192.0.2.3"}
+		for i := range 300 {
+			if begin(fmt.Sprintf("2001:db8::%x", i)); i == 100 {
+				for _, ip := range callers {
+					begin(ip)
+				}
+			}
+		}
+		tokens.release()
+		if first := <-served; !slices.Contains(callers, first) {
+			t.Errorf("%s went first", first)
 		}
 	})
 }

@@ -8,12 +8,14 @@ import (
 
 // A turnstile has the tokens with which handshakes compute. Callers give up soon, so in a crowd the
 // oldest are about to leave, and serving them in order would serve nobody. So the newest go first,
-// after those that the node has already spent work on.
+// after those that the node has already spent work on. Those from an address that floods go after all others.
 type turnstile struct {
 	mu   sync.Mutex
 	free int
 	// Each line has a waiter for each handshake, the newest first.
 	lines [ranks]list.List
+
+	sources sources
 }
 
 type waiter struct {
@@ -27,10 +29,11 @@ type rank int
 const (
 	// begun is the handshakes that the node has answered.
 	begun rank = iota
+	// fresh is the first of a line for each class of address.
 	fresh
 	// dragging is those that have had usualTurns. Sent a byte at a time, they could keep any line full.
-	dragging
-	ranks
+	dragging = fresh + heats
+	ranks    = dragging + 1
 )
 
 // usualTurns is more than a handshake needs, unless it comes in small pieces.
