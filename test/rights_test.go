@@ -216,13 +216,13 @@ func TestEveryWayInChecksItsToken(t *testing.T) {
 		{readsAll, {Write: everyName, Admin: []string{"app/"}}},
 		{runsAll, {Read: everyName, Write: everyName, Admin: []string{"app/"}}},
 	} {
-		enough[fmt.Sprintf("%q", pair[0])] = c.token(fmt.Sprint("enough", i), pair[0])
-		short[fmt.Sprintf("%q", pair[0])] = c.token(fmt.Sprint("short", i), pair[1])
+		enough[fmt.Sprintf("%#v", pair[0])] = c.token(fmt.Sprint("enough", i), pair[0])
+		short[fmt.Sprintf("%#v", pair[0])] = c.token(fmt.Sprint("short", i), pair[1])
 	}
 
 	for _, ways := range [][]way{c.sessionWays(), c.grpcWays(), c.httpWays()} {
 		for _, w := range ways {
-			needs := fmt.Sprintf("%q", w.needs)
+			needs := fmt.Sprintf("%#v", w.needs)
 			if enough[needs] == "" {
 				t.Fatalf("%s needs the rights %s, for which no token was made", w.name, needs)
 			}
@@ -239,7 +239,7 @@ func TestEveryWayInChecksItsToken(t *testing.T) {
 	}
 	writer, err := c.Writer(deadline(t), api.ShardOf("app/s", shards))
 	check(t, err)
-	for token, want := range map[string]api.Code{short[fmt.Sprintf("%q", readsApp)]: api.Code_DENIED, enough[fmt.Sprintf("%q", readsApp)]: api.Code_OK} {
+	for token, want := range map[string]api.Code{short[fmt.Sprintf("%#v", readsApp)]: api.Code_DENIED, enough[fmt.Sprintf("%#v", readsApp)]: api.Code_OK} {
 		if answer := ask(c.session(c.otherThan(writer.Addr), token), forwardedWatch(2, writer.Addr)); answer == nil || answer.Code != want {
 			t.Errorf("a forwarded watch got %v, want %v", answer, want)
 		}

@@ -14,7 +14,7 @@ func TestANodesOwnTokenHasOnlyItsRights(t *testing.T) {
 		t.Fatal(err)
 	}
 	if pass.Need(access.Read, "public/a") != nil || pass.Need(access.Read, "private/a") == nil {
-		t.Errorf("its rights are %q", pass.Rights)
+		t.Errorf("its rights are %v", pass.Rights)
 	}
 }
 
