@@ -1,4 +1,7 @@
 version: v2
+inputs:
+  - directory: .
+    paths: [api]
 plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go]
     out: .

@@ -6362,8 +6362,10 @@ type AcknowledgeRequest_Failure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// So many of the batch's events have been handled. The next has failed, and is tried again or parked.
-	Handled       uint32 `protobuf:"varint,2,opt,name=handled,proto3" json:"handled,omitempty"`
-	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Handled uint32 `protobuf:"varint,2,opt,name=handled,proto3" json:"handled,omitempty"`
+	Error   string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// The next has not failed: the caller has stopped before it, as when it leaves. No failure is counted.
+	Interrupted   bool `protobuf:"varint,4,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6417,6 +6419,13 @@ func (x *AcknowledgeRequest_Failure) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *AcknowledgeRequest_Failure) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
+	}
+	return false
 }
 
 type LockQueue_Holder struct {
@@ -6856,16 +6865,17 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bfailures\x18\x04 \x01(\rR\bfailures\x12\x1d\n" +
 	"\n" +
 	"was_parked\x18\x05 \x01(\bR\twasParked\x12\x12\n" +
-	"\x04node\x18\x06 \x01(\tR\x04node\"\xe4\x01\n" +
+	"\x04node\x18\x06 \x01(\tR\x04node\"\x86\x02\n" +
 	"\x12AcknowledgeRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12C\n" +
 	"\bfailures\x18\x03 \x03(\v2'.tideline.v1.AcknowledgeRequest.FailureR\bfailures\x12\x14\n" +
-	"\x05leave\x18\x04 \x01(\bR\x05leave\x1aI\n" +
+	"\x05leave\x18\x04 \x01(\bR\x05leave\x1ak\n" +
 	"\aFailure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\ahandled\x18\x02 \x01(\rR\ahandled\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"0\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12 \n" +
+	"\vinterrupted\x18\x04 \x01(\bR\vinterrupted\"0\n" +
 	"\x13AcknowledgeResponse\x12\x19\n" +
 	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\"K\n" +
 	"\rGroupsRequest\x12\x16\n" +

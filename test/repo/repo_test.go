@@ -32,7 +32,7 @@ func readText(t *testing.T, name string) string {
 func files(t *testing.T, suffix string) (names []string) {
 	t.Helper()
 	check(t, fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && name != "." && strings.HasPrefix(path.Base(name), ".") {
+		if err == nil && entry.IsDir() && name != "." && (strings.HasPrefix(path.Base(name), ".") || entry.Name() == "node_modules") {
 			return fs.SkipDir
 		}
 		if strings.HasSuffix(name, suffix) {

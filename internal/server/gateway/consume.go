@@ -197,7 +197,11 @@ func (m *member) acknowledge(r *api.AcknowledgeRequest) bool {
 		}
 	}
 	for _, f := range r.Failures {
-		settle(f.Id, func(b *client.Batch) { b.Fail(int(f.Handled), errors.New(f.Error)) })
+		if f.Interrupted {
+			settle(f.Id, func(b *client.Batch) { b.Release(int(f.Handled)) })
+		} else {
+			settle(f.Id, func(b *client.Batch) { b.Fail(int(f.Handled), errors.New(f.Error)) })
+		}
 	}
 	for _, id := range r.Ids {
 		settle(id, (*client.Batch).Ack)
