@@ -18,7 +18,9 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
+	"github.com/harborline/tideline/internal/memory"
 	"github.com/harborline/tideline/lab/bench/faults"
 	"github.com/harborline/tideline/lab/bench/history"
 	"github.com/harborline/tideline/lab/bench/load"
@@ -31,11 +33,12 @@ const (
 	// appendsPerWorker keeps each worker's heap, and so its collections, small.
 	appendsPerWorker = 30_000
 	maxFiles         = 20_000
-	// workerGCPercent is a worker's GOGC, unless the environment sets one. It trades memory for
-	// fewer collections, since with thousands of goroutines each stalls a worker for some 50 ms.
-	workerGCPercent = 800
+	// workerRoom is the garbage that builds up between a worker's collections, for up to workerPeriod. One worker has
+	// the heap of hundreds of machines, so it sets that up as a node does (journal/the-go-clients-cost.md).
+	workerRoom   = 600 << 20
+	workerPeriod = time.Minute
 	// workerMemory, and twice its share of the unanswered appends, is a worker's GOMEMLIMIT.
-	// Otherwise the backlog of an overload would take nine times its size.
+	// Otherwise the backlog of an overload would take three times its size.
 	workerMemory = 2 << 30
 )
 
@@ -154,9 +157,9 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		cancel()
 	}()
 	runtime.GOMAXPROCS(o.Procs)
+	defer memory.Tune(workerRoom, workerPeriod)()
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetGCPercent(workerGCPercent)
-		debug.SetMemoryLimit(workerMemory + 2*load.TotalPendingBytes/int64(o.Share.Of))
+		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), workerMemory+2*load.TotalPendingBytes/int64(o.Share.Of)))
 	}
 
 	dialer, err := faults.NewDialer(o.Rendezvous, o.Plan.Thin)
