@@ -91,6 +91,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The suspicion timeout](suspicion-timeout.md)
 - [Seeing the harm of a reaction in the simulator](sweep.md)
 - [Shortening a takeover, and why it still waits for Raft](takeover.md)
+- [What the Go clients cost in the bench, and why their calm waits were long](the-go-clients-cost.md)
 - [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
 - [Tokens: where they live and who checks them](tokens.md)
 - [Two rules for sharing room](two-rules-for-room.md)
