@@ -72,6 +72,7 @@ func TestRegisterPassesOnSignalsAndDrainsBeforeItStopsItsCommand(t *testing.T) {
 	c := startCluster(t, localcluster.Config{})
 	const script = `say() { echo "{\"type\": \"$1\"}"; }; trap 'say reloaded' USR1; trap 'say stopping; exit 75' TERM; say started; while :; do sleep 0.05; done`
 	holder := c.start("register", "web", "1", "--endpoint", "a:1", "--ttl", "1h", "--drain-for", "100ms", "--", "sh", "-c", script)
+	holder.next("registered")
 	holder.next("started")
 	holder.signal(syscall.SIGUSR1).next("reloaded")
 	var steps []string

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -218,7 +219,9 @@ func supervise(ctx context.Context, in invocation, command []string, incarnation
 
 // commandFailure returns err if it is a failure. Once ctx has ended only an exit code is one, and dying of a signal is not.
 func commandFailure(ctx context.Context, err error) error {
-	if _, exited := errors.AsType[supervisor.ExitStatus](err); exited || ctx.Err() == nil {
+	const signalled = 128 // Shells and Java add this to the signal that ended them.
+	status, exited := errors.AsType[supervisor.ExitStatus](err)
+	if sig := syscall.Signal(status) - signalled; exited && sig != syscall.SIGTERM && sig != syscall.SIGINT || ctx.Err() == nil {
 		return err
 	}
 	return nil
