@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // MaxHotStreams is how many of the busiest streams a status lists.
@@ -28,6 +29,20 @@ func Busiest(streams []*HotStream) (sums []*HotStream) {
 		return cmp.Or(cmp.Compare(load(b), load(a)), strings.Compare(a.Stream, b.Stream))
 	})
 	return sums[:min(len(sums), MaxHotStreams)]
+}
+
+// SumGroups adds up the nodes' summaries of each group, and returns them in order of name.
+func SumGroups(groups []*GroupSummary) (sums []*GroupSummary) {
+	byName := func(a, b *GroupSummary) int { return strings.Compare(a.Group, b.Group) }
+	for _, g := range slices.SortedFunc(slices.Values(groups), byName) {
+		if len(sums) == 0 || sums[len(sums)-1].Group != g.Group {
+			sums = append(sums, &GroupSummary{Group: g.Group, Streams: g.Streams, Lag: new(GroupLag)})
+		}
+		sum := sums[len(sums)-1]
+		sum.Members, sum.Shards = max(sum.Members, g.Members), sum.Shards+g.Shards
+		sum.Lag.Add(g.Lag)
+	}
+	return sums
 }
 
 // SumNamespaces returns the settings of the newest of some nodes' tables, with the use of them all. whole says that none is Partial.
@@ -64,4 +79,12 @@ func SumNamespaces(tables []*NamespaceTable) (sums []*Namespace, whole bool) {
 		}
 	}
 	return sums, whole
+}
+
+// Age returns that of the oldest event at most, or 0 if it is not known.
+func (l *GroupLag) Age(now time.Time) time.Duration {
+	if l.OldestMs == 0 {
+		return 0
+	}
+	return time.Duration(max(now.UnixMilli()-l.OldestMs, 0)) * time.Millisecond
 }

@@ -38,6 +38,8 @@ var (
 	// ErrFull means that events are refused until a disk, or a log at its --max-bytes, has room again. Other
 	// writes go on meanwhile, up to an allowance.
 	ErrFull = clientcore.ErrFull
+	// ErrOverQuota and ErrOverRate mean that the stream's namespace has reached that limit. Both also match ErrFull.
+	ErrOverQuota, ErrOverRate = clientcore.ErrOverQuota, clientcore.ErrOverRate
 	// ErrStateFull means that a registration, saved cursor or fence would take its shard, or
 	// this token's share of the shard, over the limit. Deregister instances, delete saved
 	// cursors or remove fences. Writes that add nothing are never refused for this reason. With an

@@ -38,6 +38,8 @@ type Token struct {
 	// MakerUnknown is set instead for a token from before makers were recorded.
 	Maker        uint64
 	MakerUnknown bool
+	// Expires is zero for a token that lasts until it is revoked.
+	Expires time.Time
 }
 
 func tokensOf(l *api.TokenList) access.Tokens {
@@ -53,6 +55,9 @@ func describeTokens(tokens []access.Token) (described []Token) {
 		described = append(described, Token{
 			Name: t.Name, Serial: uint64(t.Serial), Rights: Rights(t.Rights), Maker: t.Wire().GetMaker(), MakerUnknown: t.Maker == nil,
 		})
+		if t.ExpiresMs != 0 {
+			described[len(described)-1].Expires = time.UnixMilli(t.ExpiresMs)
+		}
 	}
 	return described
 }
@@ -61,6 +66,20 @@ func describeTokens(tokens []access.Token) (described []Token) {
 // drawn here, and only its hash is sent. After ErrOutcomeUnknown the name may be
 // taken by a token that no one holds: revoke that, unless somebody else may have taken the name.
 func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (text string, err error) {
+	return c.CreateTokenWith(ctx, name, rights, TokenOptions{})
+}
+
+// TokenOptions are the rest of a new token.
+type TokenOptions struct {
+	// ExpiresAfter ends the token by itself, by the nodes' clocks. The tokens that it has made go on. 0 is never.
+	ExpiresAfter time.Duration
+}
+
+// CreateTokenWith is CreateToken with options.
+func (c *Client) CreateTokenWith(ctx context.Context, name string, rights Rights, o TokenOptions) (text string, err error) {
+	if o.ExpiresAfter != 0 && o.ExpiresAfter < time.Second {
+		return "", invalid("a token that expires must last for a second at least, not %v", o.ExpiresAfter)
+	}
 	token := access.Token{Name: name, Rights: access.Rights(rights)}
 	skip := uint64(1)
 	err = c.changeTokens(ctx, new(api.Tokens), func(lists []*api.TokenList) (*api.Tokens, error) {
@@ -79,7 +98,9 @@ func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (t
 		case !slices.ContainsFunc(lists, func(l *api.TokenList) bool { return !made(l) }):
 			return nil, nil
 		}
-		return &api.Tokens{Create: token.Wire()}, nil
+		create := token.Wire()
+		create.LifetimeMs = uint64(o.ExpiresAfter.Milliseconds())
+		return &api.Tokens{Create: create}, nil
 	})
 	if err != nil {
 		return "", err

@@ -110,13 +110,76 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} may have damage that nobody knows of. Replace no other disk, and raise --scrub-period if its disk is too slow."
 
-      # This covers what has no rule of its own, such as certificates that end soon or don't load.
+      # These two cover each kind of problem that has no rule of its own.
+      - alert: TidelineCriticalProblem
+        expr: tideline_problem{kind=~"split|checkpoint_unusable"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has the problem {{ $labels.kind }}. `tideline status` says what to do."
+
       - alert: TidelineProblem
-        expr: tideline_problems > 0
+        expr: tideline_problem{severity="warning", kind!="certificate_ending"} == 1
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has had a problem for half an hour. `tideline status` names it."
+          summary: "{{ $labels.instance }} has had the problem {{ $labels.kind }} for half an hour. `tideline status` says what to do."
+
+      - alert: TidelineMapBehind
+        expr: tideline_map_version < on (job) group_left () max by (job) (tideline_map_version offset 2m)
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has an old map, and may lack history. Check its network, and remove no other node."
+
+      - alert: TidelineCertificateEnding
+        expr: tideline_certificate_end_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} or its authority's ends within 30 days. Renew it with `tideline certs`."
+
+      - alert: TidelineCertificateEndingSoon
+        expr: tideline_certificate_end_timestamp_seconds - time() < 3 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} or its authority's ends within 3 days, and then nobody can connect."
+
+      - alert: TidelineTokenExpiring
+        expr: min by (job) (tideline_token_expiry_timestamp_seconds) - time() < 7 * 86400
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: A token expires within a week. `tideline token list` shows which. Replace it, and revoke the old one.
+
+      - alert: TidelineNamespaceNearlyFull
+        expr: >
+          sum by (job, prefix) (tideline_namespace_used_bytes) > 0.9 * max by (job, prefix) (tideline_namespace_quota_bytes > 0)
+          unless max by (job, prefix) (tideline_namespace_trims) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The namespace {{ $labels.prefix }} has used over 90% of its quota, beyond which its appends are refused."
+
+      - alert: TidelineNamespaceRefused
+        expr: sum by (job, prefix) (rate(tideline_namespace_over_quota_total[5m]) + rate(tideline_namespace_over_rate_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Appends to the namespace {{ $labels.prefix }} are refused for its quota or its rate."
+
+      - alert: TidelineGroupLagging
+        expr: max by (job, group) (tideline_group_lag_seconds) > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The group {{ $labels.group }} is over ten minutes behind. `tideline groups` shows its members and failures."
+
+      - alert: TidelineGroupMissedEvents
+        expr: sum by (job, group) (tideline_group_gaps) > max_over_time(sum by (job, group) (tideline_group_gaps)[10m:1m] offset 30m)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Events may have been gone before the group {{ $labels.group }} got to them. Add members, or retain events for longer."
 
       - alert: TidelineSlowCommits
         expr: histogram_quantile(0.99, rate(tideline_commit_wait_seconds_bucket[5m])) > 0.1

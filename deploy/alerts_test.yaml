@@ -117,3 +117,38 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: tideline, instance: b}
             exp_annotations: {summary: "b may have damage that nobody knows of. Replace no other disk, and raise --scrub-period if its disk is too slow."}
+
+  - name: a certificate's end is a warning, and then critical
+    interval: 1m
+    input_series:
+      - {series: 'tideline_certificate_end_timestamp_seconds{job="tideline", instance="a"}', values: 259500x10}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TidelineCertificateEndingSoon, exp_alerts: []}
+      - eval_time: 1m
+        alertname: TidelineCertificateEnding
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tideline, instance: a}
+            exp_annotations: {summary: "The certificate of a or its authority's ends within 30 days. Renew it with `tideline certs`."}
+      - eval_time: 8m
+        alertname: TidelineCertificateEndingSoon
+        exp_alerts:
+          - exp_labels: {severity: critical, job: tideline, instance: a}
+            exp_annotations: {summary: "The certificate of a or its authority's ends within 3 days, and then nobody can connect."}
+
+  - name: a namespace's use adds up over the nodes, and one that trims or has no quota is never full
+    interval: 1m
+    input_series:
+      - {series: 'tideline_namespace_used_bytes{job="tideline", instance="a", prefix="orders/*"}', values: 50x10}
+      - {series: 'tideline_namespace_used_bytes{job="tideline", instance="b", prefix="orders/*"}', values: 45x10}
+      - {series: 'tideline_namespace_quota_bytes{job="tideline", instance="a", prefix="orders/*"}', values: 100x10}
+      - {series: 'tideline_namespace_used_bytes{job="tideline", instance="a", prefix="logs/*"}', values: 99x10}
+      - {series: 'tideline_namespace_quota_bytes{job="tideline", instance="a", prefix="logs/*"}', values: 100x10}
+      - {series: 'tideline_namespace_trims{job="tideline", instance="a", prefix="logs/*"}', values: 1x10}
+      - {series: 'tideline_namespace_used_bytes{job="tideline", instance="a", prefix="*"}', values: 99x10}
+      - {series: 'tideline_namespace_quota_bytes{job="tideline", instance="a", prefix="*"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: TidelineNamespaceNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tideline, prefix: orders/*}
+            exp_annotations: {summary: "The namespace orders/* has used over 90% of its quota, beyond which its appends are refused."}

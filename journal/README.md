@@ -48,7 +48,6 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The holder checks its own health, and the shard keeps an operator's drain](instance-health.md)
 - [Large services are sent in pages of one state](large-services.md)
 - [A late attempt with an idempotency key is never a second copy](late-keyed-attempts.md)
-- [`--max-bytes` is a ring for one tenant, and a cap for several](limit-and-tenants.md)
 - [Half-failed machines](limping.md)
 - [Links after a silent partition](links-after-a-partition.md)
 - [A lock is a queue in the registry, and a value is a saved cursor](locks-are-queues.md)
@@ -57,6 +56,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Modelling the restart check](modelling-the-restart-check.md)
 - [A disk may start at a new address, and a whole cluster that does so is a new history](moving-disks.md)
 - [One DNS name for each service](names-in-dns.md)
+- [A namespace is a prefix with a floor in each shard, and its writers keep its limits alone](namespaces.md)
 - [Making old epochs cheap](old-epochs.md)
 - [One table of calls, and no gRPC connection in memory](one-front-end.md)
 - [Packs and the directory share one sorted file format of our own](pack-format.md)
@@ -80,6 +80,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Rounds without wake-ups](rounds.md)
 - [Scaling out](scaling-out.md)
 - [The scrub is paced by a period, and an overdue check fails status](scrub-period.md)
+- [Tenants are seen through the status, which a token that only monitors may read](seeing-tenants.md)
 - [gRPC streams against framed TCP, for the Go client](sessions-over-framed-tcp.md)
 - [Shortening rule 8's waits](shortening-rule-8.md)
 - [The simulator](simulator.md)
@@ -104,6 +105,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 ## Superseded
 
 - [One rule for when expiry waits](doubt.md). Superseded in part by [unheard leases](unheard-leases.md): a hold on a guess now delays only the expiry.
+- [`--max-bytes` is a ring for one tenant, and a cap for several](limit-and-tenants.md). Superseded by [namespaces](namespaces.md), except for who is refused.
 - [Pacing writes in the client](pacing-writes.md). Superseded by [flow control](flow-control.md).
 - [Who tells clients of a new writer](pushing-routes.md). Superseded by [hedging-to-the-successor](hedging-to-the-successor.md).
 - [Going on after two voters' disks are lost](rebuilding-the-epoch-store.md). Superseded by [recovering by command](recovering-by-command.md), as to who decides and how. What becomes of the records and the tokens still holds.

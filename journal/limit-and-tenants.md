@@ -1,5 +1,7 @@
 # `--max-bytes` is a ring for one tenant, and a cap for several
 
+**Superseded** by [namespaces](namespaces.md), except for who is refused.
+
 **Problem.** A shard has one horizon, and tenants share every shard. So under `--max-bytes` one tenant's flood [erased the others' history](bugs/one-tenant-erases-history.md). To stay within a limit a node must delete or refuse, and until a namespace can trim only itself, it can't delete fairly.
 
 **Decision.** The map lists the *authors*: the tenants that have written within the retention. With one, the limit drops the oldest records as before. With several, the map ignores every request to drop early, and writers refuse events.
@@ -33,5 +35,3 @@ Refusing everyone at the limit would turn the bug into [an outage for the quiet]
 - One write by a second tenant stops a ring for up to 1.2 retentions. A replacement token that an admin of the cluster makes is a second tenant. Tokens that one admin of a prefix makes are not.
 - The flood's records stay for the whole retention, so the quiet tenants have only their share until then.
 - A writer hears of a full log some 0.3 s late, and a restarted writer has a new share, so the log can pass its limit by that much.
-
-Namespaces with quotas will replace this.

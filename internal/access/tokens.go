@@ -29,7 +29,7 @@ const (
 // Why a token is not accepted.
 var (
 	ErrMissing = errors.New("a token is needed")
-	ErrWrong   = errors.New("the token is wrong, or was revoked")
+	ErrWrong   = errors.New("the token is wrong, or was revoked or has expired")
 	// ErrTooNew is the only one that asking again can cure.
 	ErrTooNew = errors.New("this node has not heard of the token yet")
 )
@@ -50,10 +50,15 @@ type Token struct {
 	// Maker is the nearest live token that this one descends from, or NoToken. It is nil if
 	// that is not known, because the token or one of its makers is from before makers were recorded.
 	Maker *TokenID `cbor:"5,keyasint,omitempty"`
+	// ExpiresMs is when it ends by itself, in Unix milliseconds, or 0. The tokens that it has made go on.
+	ExpiresMs int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Tenant returns whom the token is charged to.
 func (t Token) Tenant() Tenant { return cmp.Or(t.Sponsor, Tenant(t.Serial)) }
+
+// HasExpired takes a time of day in Unix milliseconds.
+func (t Token) HasExpired(unixMs int64) bool { return t.ExpiresMs != 0 && unixMs >= t.ExpiresMs }
 
 // Text returns a token as its holder presents it.
 func Text(cluster uint64, serial TokenID, secret string) string {
@@ -170,8 +175,8 @@ func (t Tokens) Verify(cluster uint64, text string) (*Token, error) {
 // FromWire is the inverse of Token.Wire.
 func FromWire(t *api.Token) Token {
 	return Token{
-		Serial: TokenID(t.Serial), Name: t.Name, Hash: t.Hash, Rights: Rights{Read: t.Read, Write: t.Write, Admin: t.Admin},
-		Sponsor: Tenant(t.Sponsor), Maker: (*TokenID)(t.Maker),
+		Serial: TokenID(t.Serial), Name: t.Name, Hash: t.Hash, Rights: Rights{Read: t.Read, Write: t.Write, Admin: t.Admin, Monitor: t.Monitor},
+		Sponsor: Tenant(t.Sponsor), Maker: (*TokenID)(t.Maker), ExpiresMs: t.ExpiresMs,
 	}
 }
 
@@ -179,6 +184,6 @@ func FromWire(t *api.Token) Token {
 func (t Token) Wire() *api.Token {
 	return &api.Token{
 		Serial: uint64(t.Serial), Name: t.Name, Hash: t.Hash, Read: t.Rights.Read, Write: t.Rights.Write, Admin: t.Rights.Admin,
-		Sponsor: uint64(t.Sponsor), Maker: (*uint64)(t.Maker),
+		Sponsor: uint64(t.Sponsor), Maker: (*uint64)(t.Maker), Monitor: t.Rights.Monitor, ExpiresMs: t.ExpiresMs,
 	}
 }

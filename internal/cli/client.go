@@ -92,6 +92,10 @@ func advice(err error) string {
 		return "`tideline groups` shows the groups."
 	case errors.Is(err, client.ErrStateFull):
 		return "Give the instances less metadata, or spread them over more services. Each service is in one shard."
+	case errors.Is(err, client.ErrOverQuota):
+		return "Delete or trim some of its streams, or raise the quota with `tideline namespace set`."
+	case errors.Is(err, client.ErrOverRate):
+		return "Append more slowly, or raise the rate with `tideline namespace set`."
 	case errors.Is(err, client.ErrFull):
 		return "Free some space on the nodes' disks, raise a --max-bytes that is reached, or add a node. `tideline status` shows which are full."
 	}

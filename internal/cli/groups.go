@@ -66,13 +66,15 @@ func lineOfGroup(g client.GroupStatus) groupLine {
 		Group: g.Name, Streams: g.Streams, ParkAfter: g.ParkAfter, Members: []string{}, Lag: lag.Events, LagStreams: lag.Streams,
 		Unread: lag.UnreadRecords, Failing: lag.FailingStreams, Parked: lag.Parked, Gaps: lag.Gaps, FullWindows: lag.FullWindows, FullShards: lag.FullShards,
 	}
-	if lag.OldestMs != 0 {
-		line.LagMillis = max(time.Now().UnixMilli()-lag.OldestMs, 0)
-	}
+	line.LagMillis = lag.Age(time.Now()).Milliseconds()
 	for _, in := range g.Members {
 		line.Members = append(line.Members, in.Name)
 	}
 	return line
+}
+
+func (g groupLine) describeLag() string {
+	return fmt.Sprint(g.Lag) + strings.Repeat("+", int(min(g.Unread, 1)))
 }
 
 func printGroups(out *output, groups []client.GroupStatus, withMembers bool) (err error) {
@@ -83,8 +85,7 @@ func printGroups(out *output, groups []client.GroupStatus, withMembers bool) (er
 			err = errors.Join(err, out.object(line))
 			continue
 		}
-		lag := fmt.Sprint(line.Lag) + strings.Repeat("+", int(min(line.Unread, 1)))
-		rows = append(rows, []any{g.Name, g.Streams + "*", len(g.Members), lag, time.Duration(line.LagMillis) * time.Millisecond, line.Failing, line.Parked})
+		rows = append(rows, []any{g.Name, g.Streams + "*", len(g.Members), line.describeLag(), time.Duration(line.LagMillis) * time.Millisecond, line.Failing, line.Parked})
 		members = strings.Join(line.Members, "\n")
 		warnOfGroup(out, g.Name, g.Lag)
 	}

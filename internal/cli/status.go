@@ -123,6 +123,11 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 		"shards": s.Shards, "shards_serving": s.ShardsServing, "shards_moving": s.ShardsMoving,
 		"shards_shortened": s.ShardsShortened, "nodes": nodes, "problems": append([]string{}, s.Problems...), "advice": advice,
 	}
+	findings := []map[string]string{}
+	for _, p := range s.Findings {
+		findings = append(findings, map[string]string{"kind": p.Kind, "severity": p.Severity, "text": p.Text})
+	}
+	object["findings"] = findings
 	if shards != nil {
 		object["shard_list"] = shards
 	}
@@ -142,7 +147,7 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 			name += ", history " + s.History
 		}
 		fmt.Fprintf(out.stdout, "Cluster %s: %s, retention %v, cluster version %d, map version %d\n\n",
-			name, serving, time.Duration(s.RetentionMs)*time.Millisecond, s.ClusterVersion, s.MapVersion)
+			name, serving, defaultRetention(s), s.ClusterVersion, s.MapVersion)
 	}
 	if err := out.table(nodeRows(s)); err != nil {
 		return err
@@ -172,13 +177,23 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 	}
 	verdict := "No problems."
 	if len(s.Problems) > 0 {
-		verdict = "Problems:\n  - " + strings.Join(s.Problems, "\n  - ")
+		verdict = "Problems:"
+	}
+	for _, p := range s.Findings {
+		verdict += fmt.Sprintf("\n  - %s [%s: %s]", p.Text, p.Severity, p.Kind)
 	}
 	if len(advice) > 0 {
 		verdict += "\n\nAdvice:\n  - " + strings.Join(advice, "\n  - ")
 	}
 	_, err := fmt.Fprintf(out.stdout, "\n%s\n", verdict)
 	return err
+}
+
+func defaultRetention(s *api.StatusResponse) any {
+	if len(s.Namespaces) > 0 && s.Namespaces[0].Forever {
+		return "forever"
+	}
+	return time.Duration(s.RetentionMs) * time.Millisecond
 }
 
 func nodeRows(s *api.StatusResponse) [][]any {

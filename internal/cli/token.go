@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +34,7 @@ use --certs with any node's directory instead.`,
 
 func newTokenCreateCommand() *cobra.Command {
 	var rights client.Rights
+	var options client.TokenOptions
 	cmd := clientCommand(&cobra.Command{
 		Use:   "create NAME",
 		Short: "Make a token, and print it this once",
@@ -41,13 +43,17 @@ func newTokenCreateCommand() *cobra.Command {
 Each right is over the streams, services and saved cursors whose names start with
 PREFIX, which may be followed by '*'. By itself, '*' is every name.`,
 		Example: `  tideline token create root --admin '*' --certs pki/10.0.0.1
-  tideline token create billing --read orders/ --read billing/ --write billing/`,
+  tideline token create billing --read orders/ --read billing/ --write billing/ --expires 90d
+  tideline token create prometheus --monitor`,
 		Args: arguments(1, 1),
 	}, func(ctx context.Context, in invocation) error {
-		if len(rights.Read)+len(rights.Write)+len(rights.Admin) == 0 {
-			return usagef("give --read, --write or --admin a prefix, or '*' for every name")
+		if len(rights.Read)+len(rights.Write)+len(rights.Admin) == 0 && !rights.Monitor {
+			return usagef("give --read, --write or --admin a prefix, or '*' for every name, or give --monitor")
 		}
-		text, err := in.client.CreateToken(ctx, in.args[0], rights)
+		if in.Flags().Changed("expires") && options.ExpiresAfter < time.Second {
+			return usagef("--expires must be a second at least, like 30d")
+		}
+		text, err := in.client.CreateTokenWith(ctx, in.args[0], rights, options)
 		if err != nil {
 			return err
 		}
@@ -56,7 +62,11 @@ PREFIX, which may be followed by '*'. By itself, '*' is every name.`,
 	cmd.Flags().StringArrayVar(&rights.Read, "read", nil, "read, look up and watch under `PREFIX`")
 	cmd.Flags().StringArrayVar(&rights.Write, "write", nil, "append, register, renew and save cursors under `PREFIX`")
 	cmd.Flags().StringArrayVar(&rights.Admin, "admin", nil, "do both, and manage tokens, under `PREFIX`; with '*', also run the cluster")
-	withoutEnv(cmd, "read", "write", "admin")
+	// Lets a token see the status. Off, since that names every tenant's busiest streams: give it to
+	// Prometheus and to the status page (journal/seeing-tenants.md).
+	cmd.Flags().BoolVar(&rights.Monitor, "monitor", false, "see the status, the metrics, top and the namespaces")
+	cmd.Flags().DurationVar(&options.ExpiresAfter, "expires", 0, "end the token after so long, but not those that it has made (default: never)")
+	withoutEnv(cmd, "read", "write", "admin", "monitor", "expires")
 	return cmd
 }
 
@@ -72,6 +82,8 @@ type tokenLine struct {
 	// Maker is a serial.
 	Maker        uint64 `json:"maker,omitempty"`
 	MakerUnknown bool   `json:"maker_unknown,omitempty"`
+	Monitor      bool   `json:"monitor,omitempty"`
+	Expires      string `json:"expires,omitempty"`
 }
 
 func newTokenListCommand() *cobra.Command {
@@ -97,7 +109,7 @@ func newTokenListCommand() *cobra.Command {
 
 // printTokens prints a table, or JSON lines of one type.
 func printTokens(out *output, lineType string, tokens []client.Token) (err error) {
-	rows := [][]any{{"NAME", "SERIAL", "READ", "WRITE", "ADMIN", "MAKER"}}
+	rows := [][]any{{"NAME", "SERIAL", "READ", "WRITE", "ADMIN", "MAKER", "MONITOR", "EXPIRES"}}
 	for _, t := range tokens {
 		var maker any = t.Maker
 		if t.MakerUnknown {
@@ -105,9 +117,16 @@ func printTokens(out *output, lineType string, tokens []client.Token) (err error
 		} else if t.Maker == 0 {
 			maker = "-"
 		}
-		rows = append(rows, []any{t.Name, t.Serial, patterns(t.Read), patterns(t.Write), patterns(t.Admin), maker})
+		var monitor, expires string
+		if t.Monitor {
+			monitor = "yes"
+		}
+		if !t.Expires.IsZero() {
+			expires = t.Expires.UTC().Format(time.RFC3339)
+		}
+		rows = append(rows, []any{t.Name, t.Serial, patterns(t.Read), patterns(t.Write), patterns(t.Admin), maker, monitor, expires})
 		if out.json {
-			err = cmp.Or(err, out.object(tokenLine{lineType, t.Name, "", t.Serial, t.Read, t.Write, t.Admin, t.Maker, t.MakerUnknown}))
+			err = cmp.Or(err, out.object(tokenLine{lineType, t.Name, "", t.Serial, t.Read, t.Write, t.Admin, t.Maker, t.MakerUnknown, t.Monitor, expires}))
 		}
 	}
 	if out.json {

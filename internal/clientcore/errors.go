@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,11 +37,22 @@ var (
 	ErrKeyOutdated = errors.New("the idempotency key may have expired, so the shard can't tell whether an earlier call took effect")
 	ErrStalled     = errors.New("the shard doesn't answer, and too many calls are waiting for it already: try again later")
 
+	ErrOverQuota error = overLimit("the namespace is full: it has reached its quota")
+	ErrOverRate  error = overLimit("the namespace is over its rate")
+
 	// ErrJustStalled is ErrStalled for a write whose shard may only be slow.
 	ErrJustStalled = fmt.Errorf("%w", ErrStalled)
 
 	errForgotten = errors.New("the shard no longer remembers whether an earlier attempt took effect")
 )
+
+// An overLimit is a kind of ErrFull.
+type overLimit string
+
+func (e overLimit) Error() string { return string(e) }
+func (overLimit) Unwrap() error   { return ErrFull }
+
+var limits = map[api.Response_Limit]error{api.Response_QUOTA: ErrOverQuota, api.Response_RATE: ErrOverRate}
 
 var causes = map[api.Code]error{
 	api.Code_FORGOTTEN: errForgotten,
@@ -88,7 +100,7 @@ func (e *Error) Unwrap() error { return e.Cause }
 
 // answerError turns an answer other than OK into an error with no outcome.
 func answerError(r *api.Response) *Error {
-	cause := causes[r.Code]
+	cause := cmp.Or(limits[r.Limit], causes[r.Code])
 	if cause == nil {
 		cause = fmt.Errorf("the node answered %v", r.Code)
 	}

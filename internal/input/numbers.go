@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/harborline/tideline/api"
 )
 
 var (
@@ -167,4 +169,21 @@ func Rate(text string) (int64, error) {
 		return 0, errors.New("that unit could be bits: give bytes, like 100MB/s")
 	}
 	return Size(size)
+}
+
+// EventRate reads a number of events a second, like 500 or 500/s.
+func EventRate(text string) (uint64, error) { return Count(perSecond.ReplaceAllString(Trim(text), "")) }
+
+// Retention reads a positive Duration, or "forever".
+func Retention(text string) (time.Duration, error) {
+	if strings.EqualFold(strings.ReplaceAll(Trim(text), " ", ""), "forever") {
+		return api.Forever, nil
+	}
+	d, err := Duration(text)
+	if err != nil {
+		return 0, fmt.Errorf("%w, or say forever", err)
+	} else if d < time.Millisecond {
+		return 0, errors.New("it must be positive, like 24h, or forever")
+	}
+	return d, nil
 }

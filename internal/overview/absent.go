@@ -1,7 +1,6 @@
 package overview
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -65,24 +64,24 @@ func Absent(s client.Status) (addrs []string) {
 }
 
 // absenceProblems advises on the members that don't answer, with what ends an outage first.
-func absenceProblems(s client.Status) (found []string) {
+func absenceProblems(s client.Status) (found []*api.Problem) {
 	if awaited := VouchableWait(s); len(awaited) > 0 && len(CutOff(s)) == 0 {
-		found = append(found, fmt.Sprintf("the cluster is waiting for %s, because nodes that have restarted can't prove that their disks are up to date:"+
+		found = append(found, api.ProblemShardsDown.Newf("the cluster is waiting for %s, because nodes that have restarted can't prove that their disks are up to date:"+
 			" if it can't be started soon, run `tideline vouch`, which says what that risks", strings.Join(awaited, " and ")))
 	}
 	absent := Absent(s)
 	for _, addr := range absent {
 		switch {
 		case len(absent) > 1:
-			found = append(found, addr+" doesn't answer: start it again with its own disk, or mend the network")
+			found = append(found, api.ProblemNodeAbsent.New(addr+" doesn't answer: start it again with its own disk, or mend the network"))
 		case HasLeader(s):
-			found = append(found, fmt.Sprintf("%s doesn't answer: start it again or, if it is gone for good, run `tideline node remove %[1]s`", addr))
+			found = append(found, api.ProblemNodeAbsent.Newf("%s doesn't answer: start it again or, if it is gone for good, run `tideline node remove %[1]s`", addr))
 		default:
-			found = append(found, addr+" doesn't answer: start it again, with an empty disk if its own is gone")
+			found = append(found, api.ProblemNodeAbsent.New(addr+" doesn't answer: start it again, with an empty disk if its own is gone"))
 		}
 	}
 	if len(absent) > 1 {
-		found = append(found, fmt.Sprintf("%d nodes are absent, and may be merely cut off. An empty disk or a removal declares a node's disk lost,"+
+		found = append(found, api.ProblemNodeAbsent.Newf("%d nodes are absent, and may be merely cut off. An empty disk or a removal declares a node's disk lost,"+
 			" and two lost disks can lose acknowledged writes: give up on one at most, and wait for repair before the next", len(absent)))
 	}
 	return found

@@ -42,13 +42,13 @@ func Health(n *api.NodeSummary) string {
 }
 
 // nodeProblems names the running nodes that have a fault, or copies to catch up on.
-func nodeProblems(nodes []*api.NodeSummary) (found []string) {
+func nodeProblems(nodes []*api.NodeSummary) (found []*api.Problem) {
 	for _, n := range nodes {
 		if n.Up && n.Fault != "" {
-			found = append(found, faultProblem(n))
+			found = append(found, api.ProblemNodeFault.New(faultProblem(n)))
 		}
 		if n.RepairShards > 0 || n.RepairBacklog > 0 {
-			found = append(found, repairProblem(n))
+			found = append(found, api.ProblemRepairing.New(repairProblem(n)))
 		}
 	}
 	return found

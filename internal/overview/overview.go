@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 )
@@ -55,9 +57,14 @@ func Summarize(s client.Status) *api.StatusResponse {
 	}
 	// Causes come before their effects.
 	zones := ZonesOf(newest)
-	summary.Problems = slices.Concat(
-		splitProblems(s), absenceProblems(s), linkProblems(s), overloadProblems(s), nodeProblems(summary.Nodes),
-		spellingProblems(newest), voterProblems(summary, zones), shardProblems(shards, zones), historyProblems(s), complaints(s))
+	summary.Findings = slices.Concat(
+		api.ProblemSplit.Each(splitProblems(s)...), absenceProblems(s), api.ProblemLinkBroken.Each(linkProblems(s)...),
+		api.ProblemOverloaded.Each(overloadProblems(s)...), nodeProblems(summary.Nodes),
+		voterProblems(summary, zones), shardProblems(shards, zones), MapProblems(newest), unawareHomes(s), complaints(s))
+	for _, p := range summary.Findings {
+		summary.Problems = append(summary.Problems, p.Text)
+	}
+	summary.HotStreams, summary.Namespaces, summary.Groups = Tenants(s)
 	return summary
 }
 
@@ -112,25 +119,41 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 }
 
 // complaints lists what the nodes say is wrong. They often say the same, so each is listed once.
-func complaints(s client.Status) (found []string) {
-	var distinct []string
+func complaints(s client.Status) (found []*api.Problem) {
+	noQuorum := hasMap(Newest(s)) && !HasLeader(s)
 	by := make(map[string][]string)
 	for _, n := range s.Nodes {
-		for _, p := range n.Problems {
-			if by[p] == nil {
-				distinct = append(distinct, p)
+		for _, p := range n.Findings {
+			if by[p.Text] = append(by[p.Text], n.Address); len(by[p.Text]) > 1 {
+				continue
 			}
-			by[p] = append(by[p], n.Address)
+			if noQuorum && p.Kind == api.ProblemNotReady.Name {
+				p = api.ProblemNoQuorum.New(p.Text)
+			}
+			found = append(found, proto.CloneOf(p))
 		}
 	}
-	for _, p := range distinct {
-		who := by[p][0]
-		if others := len(by[p]) - 1; others > 0 {
+	for _, p := range found {
+		who := by[p.Text][0]
+		if others := len(by[p.Text]) - 1; others > 0 {
 			who = fmt.Sprintf("%s and %d more", who, others)
 		}
-		found = append(found, who+": "+p)
+		p.Text = who + ": " + p.Text
 	}
 	return found
+}
+
+// Tenants adds up what the writers say of streams, namespaces and groups.
+func Tenants(s client.Status) (hot []*api.HotStream, namespaces []*api.Namespace, groups []*api.GroupSummary) {
+	var tables []*api.NamespaceTable
+	newest := Newest(s)
+	for _, n := range s.Nodes {
+		if n.Namespaces != nil && sharesHistory(n, newest) {
+			hot, tables, groups = append(hot, n.HotStreams...), append(tables, n.Namespaces), append(groups, n.Groups...)
+		}
+	}
+	namespaces, _ = api.SumNamespaces(tables)
+	return api.Busiest(hot), namespaces, api.SumGroups(groups)
 }
 
 // Advice lists what the nodes say should be changed, though nothing is wrong yet.
@@ -141,6 +164,14 @@ func Advice(s client.Status) []string {
 		if version != 0 && n.NewestClusterVersion > version {
 			advice = append(advice, fmt.Sprintf("the cluster is at version %d, and some features wait for version %d:"+
 				" run `tideline upgrade finish` once every node has the new binary", version, n.NewestClusterVersion))
+		}
+	}
+	// A full namespace is its tenant's trouble. As a problem, it would hold up a rolling restart.
+	_, namespaces, _ := Tenants(s)
+	for _, n := range namespaces {
+		if n.QuotaBytes > 0 && n.WhenFull != api.WhenFull_TRIM && n.UsedBytes > n.QuotaBytes/10*9 {
+			advice = append(advice, fmt.Sprintf("namespace %q has used %.0f%% of its quota, beyond which its appends are refused",
+				n.Prefix, 100*float64(n.UsedBytes)/float64(n.QuotaBytes)))
 		}
 	}
 	slices.Sort(advice)

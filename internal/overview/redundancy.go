@@ -1,7 +1,6 @@
 package overview
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -55,7 +54,7 @@ func Voters(view *api.NodeStatus) (addrs []string) {
 }
 
 // voterProblems says what keeps the epoch store from surviving the loss of a node or a zone.
-func voterProblems(summary *api.StatusResponse, zones Zones) (found []string) {
+func voterProblems(summary *api.StatusResponse, zones Zones) (found []*api.Problem) {
 	var voters, up, down []string
 	for _, n := range summary.Nodes {
 		if !n.Voter {
@@ -72,13 +71,13 @@ func voterProblems(summary *api.StatusResponse, zones Zones) (found []string) {
 	case summary.Leader == "":
 		return nil // The store isn't working at all, which the nodes say for themselves.
 	case len(voters) < shardmap.Voters:
-		found = append(found, fmt.Sprintf("the epoch store has only %d voters, so no shard can fail over while one of them is down: add a node", len(voters)))
+		found = append(found, api.ProblemShortOfVoters.Newf("the epoch store has only %d voters, so no shard can fail over while one of them is down: add a node", len(voters)))
 	case len(down) > 0:
-		found = append(found, fmt.Sprintf("the epoch store has no voter to spare: if %s loses power, the cluster will wait for %s or an operator."+
+		found = append(found, api.ProblemNodeAbsent.Newf("the epoch store has no voter to spare: if %s loses power, the cluster will wait for %s or an operator."+
 			" To restart one of them, use SIGTERM, and leave the other running", strings.Join(up, " or "), strings.Join(down, " and ")))
 	}
 	if zones.Crowded(voters) {
-		found = append(found, "the epoch store's voters are in too few zones, so the loss of one zone could stop it: "+mendZones)
+		found = append(found, api.ProblemShortOfVoters.New("the epoch store's voters are in too few zones, so the loss of one zone could stop it: "+mendZones))
 	}
 	return found
 }
@@ -88,7 +87,7 @@ const mendZones = "if that lasts, bring back or add a node in a zone that is lef
 // shardProblems counts the shards that are down, and those that one more failure could stop.
 // A shard that is moving has no writer, and then too few followers, only for a moment. But the
 // epoch that it is leaving may have had too few for hours, and repair waits for that to close.
-func shardProblems(shards []*api.ShardSummary, zones Zones) (found []string) {
+func shardProblems(shards []*api.ShardSummary, zones Zones) (found []*api.Problem) {
 	var down, shortOfReplicas, shortOfZones int
 	for _, shard := range shards {
 		if shard.Moving {
@@ -109,22 +108,20 @@ func shardProblems(shards []*api.ShardSummary, zones Zones) (found []string) {
 			shortOfZones++
 		}
 	}
-	note := func(count int, what string) {
+	note := func(kind api.ProblemKind, count int, what string) {
 		if count > 0 {
-			found = append(found, fmt.Sprintf("%d of %d shards %s", count, len(shards), what))
+			found = append(found, kind.Newf("%d of %d shards %s", count, len(shards), what))
 		}
 	}
-	note(down, "have no writer that answers and can commit")
-	note(shortOfReplicas, "have fewer than 3 replicas that are taking records, so one more failure could stop them: if that lasts, mend or add a node")
-	note(shortOfZones, "have their replicas in too few zones, so the loss of one zone could stop them: "+mendZones)
+	note(api.ProblemShardsDown, down, "have no writer that answers and can commit")
+	note(api.ProblemShortOfReplicas, shortOfReplicas, "have fewer than 3 replicas that are taking records, so one more failure could stop them: if that lasts, mend or add a node")
+	note(api.ProblemShortOfZones, shortOfZones, "have their replicas in too few zones, so the loss of one zone could stop them: "+mendZones)
 	return found
 }
 
-// historyProblems finds the shards for whose closed epochs fewer than three homes answer. A home
-// that is absent, or knows what it lacks, is listed elsewhere. But one with an old map reports no
-// backlog for a shard that it has been given since, or for an epoch that it still takes for open.
-func historyProblems(s client.Status) (found []string) {
-	shards := Newest(s).Shards
+// MapProblems returns those that one node's map shows by itself.
+func MapProblems(view *api.NodeStatus) []*api.Problem {
+	shards, found := view.Shards, api.ProblemSettings.Each(spellingProblems(view)...)
 	var shortOfHomes int
 	for _, shard := range shards {
 		if len(shard.Homes) < shardmap.Copies {
@@ -132,12 +129,18 @@ func historyProblems(s client.Status) (found []string) {
 		}
 	}
 	if shortOfHomes > 0 {
-		found = append(found, fmt.Sprintf("%d of %d shards have their history on fewer than 3 nodes: bring back or add a node before you wipe or remove another", shortOfHomes, len(shards)))
+		found = append(found, api.ProblemShortOfHomes.Newf("%d of %d shards have their history on fewer than 3 nodes: bring back or add a node before you wipe or remove another", shortOfHomes, len(shards)))
 	}
-	starts := latestStarts(s)
+	return found
+}
+
+// unawareHomes finds the nodes with an old map. Such a node reports no backlog for a shard
+// that it has been given since, or for an epoch that it still takes for open.
+func unawareHomes(s client.Status) (found []*api.Problem) {
+	shards, starts := Newest(s).Shards, latestStarts(s)
 	for _, n := range s.Nodes {
 		if slices.ContainsFunc(shards, func(shard *api.ShardStatus) bool { return isUnawareHome(n, shard, starts[shard.Shard]) }) {
-			found = append(found, n.Address+" has yet to hear of the newest map, and may lack history: don't wipe or remove another node until it has")
+			found = append(found, api.ProblemMapBehind.New(n.Address+" has yet to hear of the newest map, and may lack history: don't wipe or remove another node until it has"))
 		}
 	}
 	return found

@@ -26,6 +26,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/server/guard"
@@ -86,7 +87,9 @@ type Config struct {
 	// serverTLS and clientTLS come from Certs, and are nil without.
 	serverTLS, clientTLS func() *tls.Config
 	// certProblems is for node.World.Problems.
-	certProblems func() []string
+	certProblems func() []*api.Problem
+	// certEnds is for metrics.Source.CertificateEnds.
+	certEnds func() time.Time
 }
 
 // Run serves until ctx ends, hands the node's shards over, and returns nil. An
@@ -104,7 +107,7 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	if id != nil {
-		c.serverTLS, c.clientTLS, c.certProblems = id.Server, id.Client, id.Problems
+		c.serverTLS, c.clientTLS, c.certProblems, c.certEnds = id.Server, id.Client, id.Problems, id.Ends
 		following, stop := context.WithCancel(ctx)
 		defer stop()
 		go id.Follow(following, c.Log)

@@ -4,14 +4,15 @@ import (
 	"context"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 )
 
 // problems returns node.World.Problems. From when ctx ends the node fails its probes, so that a load balancer sends it no new callers.
-func (c *Config) problems(ctx context.Context) func() []string {
-	return func() (problems []string) {
+func (c *Config) problems(ctx context.Context) func() []*api.Problem {
+	return func() (problems []*api.Problem) {
 		if ctx.Err() != nil {
-			problems = []string{node.Stopping}
+			problems = api.ProblemNotReady.Each(node.Stopping)
 		}
 		if c.certProblems != nil {
 			problems = append(problems, c.certProblems()...)

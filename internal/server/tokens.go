@@ -46,6 +46,9 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 		if err := change.Create.Rights.Check(); err != nil { // First, since this bounds the work of Manage.
 			return refuse(api.Code_INVALID, err)
 		}
+		if err := s.loop.node.DateToken(change.Create, r.Tokens.Create.LifetimeMs); err != nil {
+			return refuse(api.Code_INVALID, err)
+		}
 		if err := s.pass.Manage(change.Create.Rights); err != nil {
 			return refuse(api.Code_DENIED, err)
 		}

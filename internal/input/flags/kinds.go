@@ -3,10 +3,12 @@ package flags
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/input"
 )
 
@@ -41,6 +43,10 @@ var (
 		key, value, err := input.Pair(text)
 		return key + "=" + value, err
 	})
+	retention = one("retention", func(text string) (string, error) {
+		_, err := input.Retention(text)
+		return text, err
+	})
 	list  = one("list", func(text string) (string, error) { return strings.Join(input.List(text), ","), nil })
 	addrs = one("addresses", func(text string) (string, error) {
 		if input.Trim(text) == "" {
@@ -58,6 +64,8 @@ var byType = table(map[string]kind{
 	"float64":                            one("number", input.Number),
 	"duration":                           one("duration", input.Duration),
 	"SIZE":                               one("size", input.Size),
+	"RETENTION":                          retention,
+	"N":                                  one("events a second", input.EventRate),
 	"RATE":                               one("rate", input.Rate),
 })
 
@@ -171,3 +179,38 @@ type Rate struct{ Size }
 
 // Type implements pflag.Value.
 func (*Rate) Type() string { return "RATE" }
+
+// EventRate is a flag for a number of events a second.
+type EventRate uint64
+
+// Set implements pflag.Value.
+func (r *EventRate) Set(text string) error {
+	n, err := input.EventRate(text)
+	*r = EventRate(n)
+	return err
+}
+
+func (r *EventRate) String() string { return fmt.Sprint(uint64(*r)) }
+
+// Type implements pflag.Value.
+func (*EventRate) Type() string { return "N" }
+
+// Retention is a flag for a duration that may be "forever".
+type Retention time.Duration
+
+// Set implements pflag.Value.
+func (r *Retention) Set(text string) error {
+	d, err := input.Retention(text)
+	*r = Retention(d)
+	return err
+}
+
+func (r *Retention) String() string {
+	if *r == 0 {
+		return "0"
+	}
+	return api.FormatRetention(time.Duration(*r))
+}
+
+// Type implements pflag.Value.
+func (*Retention) Type() string { return "RETENTION" }

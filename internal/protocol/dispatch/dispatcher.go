@@ -41,6 +41,10 @@ type dispatcher struct {
 	// horizon is the shard's, when the streams were last held against it.
 	horizon record.Offset
 
+	// countedLag is for the status, while there are many streams. See summary.go.
+	countedLag *api.GroupLag
+	countLagAt time.Duration
+
 	// admitted is the committed Roster, and settled is as in groups.Marks.
 	admitted, settled uint64
 	barriers
@@ -188,6 +192,7 @@ func (d *dispatcher) sweep(now time.Duration) {
 	if d.full() {
 		d.groups.Count(coverage.GroupWindowFull)
 	}
+	d.sweepLag(now)
 	d.settle()
 	if d.saveIsDue(now) {
 		d.save()
@@ -209,6 +214,11 @@ func (d *dispatcher) catchUp() {
 func (d *dispatcher) lag() *api.GroupLag {
 	d.catchUp()
 	d.digest()
+	return d.countLag()
+}
+
+// countLag changes nothing, so it may leave events as unread records.
+func (d *dispatcher) countLag() *api.GroupLag {
 	lag := &api.GroupLag{UnreadRecords: uint64(d.shard.log.Applied() - d.scanned), Gaps: d.gaps}
 	for _, s := range d.list {
 		if s.Count > 0 {

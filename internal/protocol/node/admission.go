@@ -26,7 +26,8 @@ func init() { // A check can handle its request again, so these can't be initial
 		(*shard).checkBacklog,
 		(*shard).checkDisks,
 		(*shard).checkLimit,
-		(*shard).checkHead, // Last, because it may hold the write in memory.
+		(*shard).checkHead,  // Late, because it may hold the write in memory.
+		(*shard).checkQuota, // Last, so that only what is stored is charged.
 	}
 }
 
@@ -46,6 +47,9 @@ type sequel uint8
 const (
 	// sayNext has the answer with a code say how far the shard has been applied.
 	sayNext sequel = iota + 1
+	// sayQuota and sayRate have it say which limit of a namespace is reached.
+	sayQuota
+	sayRate
 	// handleAgain says that the check has arranged for the request to be handled again.
 	handleAgain
 )

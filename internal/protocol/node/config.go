@@ -128,8 +128,8 @@ type World struct {
 	// would make a turn outlast the detector's timeout. work must touch nothing that can change.
 	Background func(work, done func())
 	// Problems, if set, returns those that only the driver can see, for the status.
-	Problems func() []string
-	// TimeOfDay reads the wall clock, for events' times and the status. The node decides nothing by it.
+	Problems func() []*api.Problem
+	// TimeOfDay reads the wall clock, for events' times, tokens' expiry and the status.
 	TimeOfDay func() time.Time
 	// Count, if set, is told the name of each coverage.Branch reached.
 	Count func(name string)

@@ -14,7 +14,7 @@ func ignoredFlags(given Config, m *shardmap.Map) (problems []string) {
 	if given.Shards != 0 && given.Shards != len(m.Shards) {
 		problems = append(problems, fmt.Sprintf(founded, "--shards", given.Shards, len(m.Shards)))
 	}
-	if given.Retention != 0 && given.Retention != m.Settings.Retention {
+	if given.Retention != 0 && m.TableRevision == 0 && given.Retention != m.Settings.Retention {
 		problems = append(problems, fmt.Sprintf(founded, "--retention", given.Retention, m.Settings.Retention))
 	}
 	if given.MaxEventBytes != 0 && given.MaxEventBytes != m.Settings.MaxEventBytes {

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"strings"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -27,5 +29,31 @@ func (s *Session) setNamespace(r *api.Request) {
 }
 
 func (s *Session) listNamespaces(r *api.Request) {
-	s.fail(r, api.Code_INVALID, "this node can't list namespaces")
+	if n := s.node; n.log == nil {
+		s.fail(r, api.Code_RETRY, n.store.Problem())
+	} else {
+		s.Send(&api.Response{Id: r.Id, Status: &api.NodeStatus{Namespaces: n.namespaces(*r.Admin.ListNamespaces)}})
+	}
+}
+
+// namespaces describes those under a prefix, with what they use of the shards that this node writes.
+func (n *Node) namespaces(prefix string) *api.NamespaceTable {
+	m := n.host.Map
+	table := &api.NamespaceTable{Revision: m.TableRevision, Shards: uint32(len(n.shards))}
+	for _, s := range n.shards {
+		if s.Serving() {
+			table.WrittenShards = append(table.WrittenShards, uint32(s.ID))
+		}
+	}
+	for _, a := range n.quotas.Accounts() {
+		if !strings.HasPrefix(a.Prefix, prefix) {
+			continue
+		}
+		wire := a.Wire()
+		used, known := a.Measure(m, n.quotas.shards)
+		wire.UsedBytes, wire.Partial, wire.AppendedEvents, wire.AppendedBytes = used, !known, a.Events, a.Bytes
+		wire.RefusedForQuota, wire.RefusedForRate = a.RefusedForQuota, a.RefusedForRate
+		table.Namespaces = append(table.Namespaces, wire)
+	}
+	return table
 }

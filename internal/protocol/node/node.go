@@ -75,7 +75,7 @@ type Node struct {
 	authority   authority
 	timeOfDay   timeOfDay
 	// worldsProblems is World.Problems.
-	worldsProblems func() []string
+	worldsProblems func() []*api.Problem
 	// budgetOf is World.Budget.
 	budgetOf func(tenant access.Tenant, evict func()) Budget
 	// onForwarded is World.Forwarded.
@@ -98,6 +98,7 @@ type Node struct {
 	served   served
 	waited   commitWaits
 	loads    loads
+	quotas   quotas
 
 	// clearingDamage is set while the disk has a ClearDamage under way.
 	clearingDamage bool
@@ -152,6 +153,7 @@ func (n *Node) onMap() {
 		}
 	}
 	n.noteRoutes()
+	n.followNamespaces()
 	n.log.MapChanged()
 	n.groups.MapChanged()
 }
@@ -192,6 +194,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 	if e.Loads != nil {
 		n.loads.balancer.Add(*e.Loads)
 	}
+	n.receiveUses(e)
 	n.noteHolds(e)
 	n.noteFollowed(e)
 	n.log.Receive(e)
@@ -288,7 +291,7 @@ func (n *Node) tick(now time.Duration) {
 	if now-n.lastComplained >= timing.ProblemLogGap {
 		n.lastComplained = now
 		for _, problem := range n.problems() {
-			n.host.Log.Warn(problem)
+			n.host.Log.Warn(problem.Text)
 		}
 	}
 	if n.log == nil {
@@ -313,6 +316,7 @@ func (n *Node) tick(now time.Duration) {
 	n.reach = n.findReach()
 	n.shareTokens()
 	n.renewAuthority(now)
+	n.quotas.Refill(now)
 	n.markProgress(now - n.lastTick)
 	if sweep {
 		n.lastSweep = now
@@ -320,6 +324,8 @@ func (n *Node) tick(now time.Duration) {
 		n.groups.Sweep(now)
 		n.renewFullDiskAllowance()
 		n.sweepLimits()
+		n.sweepQuotas(now)
+		n.expireTokens(now)
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.
 		n.doubts.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now), now)
 		n.sweepLeases(now)

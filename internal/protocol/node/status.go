@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -15,17 +14,14 @@ import (
 type served struct{ events, renewals, expiries, marks, revivals, lookups, scans uint64 }
 
 // problems says what the node is waiting for that may need an operator.
-func (n *Node) problems() (problems []string) {
-	if problem := n.store.Problem(); problem != "" {
-		problems = append(problems, problem)
-	} else if problem := n.store.OtherHistory(); problem != "" {
-		problems = append(problems, problem)
+func (n *Node) problems() []*api.Problem {
+	problems := api.ProblemNotReady.Each(n.store.Problem())
+	if problems == nil {
+		problems = api.ProblemSplit.Each(n.store.OtherHistory())
 	}
-	if problem := n.store.Rival(); problem != "" {
-		problems = append(problems, problem)
-	}
+	problems = append(problems, api.ProblemSplit.Each(n.store.Rival())...)
 	if n.log != nil {
-		problems = slices.Concat(problems, n.log.Problems(), n.detector.Problems())
+		problems = slices.Concat(problems, n.log.Problems(), api.ProblemLaneDead.Each(n.detector.Problems()...))
 	}
 	return problems
 }
@@ -34,7 +30,7 @@ func (n *Node) problems() (problems []string) {
 func (n *Node) Status() *api.NodeStatus {
 	usage := n.host.Disk.Usage()
 	status := &api.NodeStatus{
-		Address: n.config.Addr, Problems: n.problems(), DiskBytes: usage.Bytes, PackedBytes: usage.Packed, Ready: n.store.Problem() == "",
+		Address: n.config.Addr, DiskBytes: usage.Bytes, PackedBytes: usage.Packed, Ready: n.store.Problem() == "",
 		Sessions: uint64(len(n.sessions)), Subscriptions: uint64(n.watches.Len()),
 		DiskFull: usage.Full, CommitWaits: slices.Clone(n.waited.buckets[:]), CommitWaitUs: uint64(n.waited.total.Microseconds()),
 		Cluster: n.host.From.Cluster, Join: n.config.Join, Boot: uint64(n.host.From.Boot), DiskDamaged: n.host.DiskDamaged(),
@@ -43,6 +39,7 @@ func (n *Node) Status() *api.NodeStatus {
 			"marks": n.served.marks, "revivals": n.served.revivals, "lookups": n.served.lookups, "scans": n.served.scans,
 		},
 	}
+	status.Report(n.problems()...)
 	status.NewestClusterVersion = uint32(n.config.Tuning.NewestVersion)
 	maps.Copy(status.Counters, n.counters)
 	status.UnixSeconds = n.timeOfDay.read().Unix()
@@ -57,44 +54,45 @@ func (n *Node) Status() *api.NodeStatus {
 	if n.log.Rejoining() || n.awaitsVote() {
 		status.Ready = false
 		if len(status.Problems) == 0 { // Any other problem says better why the node isn't ready.
-			status.Problems = append(status.Problems, "restarted, and still rejoining its shards or the voters: don't stop another node yet")
+			status.Report(api.ProblemNotReady.New("restarted, and still rejoining its shards or the voters: don't stop another node yet"))
 		}
 	}
-	status.Problems = append(status.Problems, ignoredFlags(n.given, m)...)
+	status.Report(api.ProblemSettings.Each(ignoredFlags(n.given, m)...)...)
 	if zone, moves := n.store.NextZone(); moves {
-		status.Problems = append(status.Problems, fmt.Sprintf("the map has yet to move this node to zone %q", zone))
+		status.Report(api.ProblemSettings.Newf("the map has yet to move this node to zone %q", zone))
 	}
 	checks := n.host.Disk.Checks()
-	status.Problems, status.Incomplete = append(status.Problems, checks.Problems()...), n.incomplete(checks)
+	status.Report(api.ProblemDiskUnchecked.Each(checks.Problems()...)...)
+	status.Incomplete = n.incomplete(checks)
 	status.OldestCheckMs, status.ScrubPeriodMs = uint64(checks.Oldest.Milliseconds()), uint64(checks.Period.Milliseconds())
 	if n.worldsProblems != nil {
-		status.Problems = append(status.Problems, n.worldsProblems()...)
+		status.Report(n.worldsProblems()...)
 	}
 	if n.log.HasUnusableCheckpoint() || slices.Contains(status.Problems, Stopping) {
 		status.Ready = false
 	}
 	if usage.Full {
-		status.Problems = append(status.Problems, "the disk is nearly full, so its shards move to other nodes, or refuse events if too few have room: free some space, or add a node")
+		status.Report(api.ProblemDiskFull.New("the disk is nearly full, so its shards move to other nodes, or refuse events if too few have room: free some space, or add a node"))
 	}
 	if status.RefusingAtLimit = usage.NearLimit && !m.MayShorten(); status.RefusingAtLimit {
-		status.Problems = append(status.Problems, limitProblem)
+		status.Report(api.ProblemAtMaxBytes.New(limitProblem))
 	}
 	if usage.Low && len(usage.SetAside) > 0 {
-		status.Problems = append(status.Problems, "the disk is short of room, and has data from before it lost its identity: move or delete "+
-			strings.Join(usage.SetAside, ", ")+" in its data directory, unless that may be a last copy")
+		status.Report(api.ProblemDiskLow.New("the disk is short of room, and has data from before it lost its identity: move or delete " +
+			strings.Join(usage.SetAside, ", ") + " in its data directory, unless that may be a last copy"))
 	}
 	view := n.detector.View()
 	if view.Member(view.Self).Said.Stuck {
-		status.Problems = append(status.Problems, "the disk is taking over a second to sync, or several to read, so work is moving to other nodes")
+		status.Report(api.ProblemNodeFault.New("the disk is taking over a second to sync, or several to read, so work is moving to other nodes"))
 	}
 	if reason := n.expiryHeld(); reason != "" {
 		status.ExpiryHeld, status.ExpiryHeldReason = true, string(reason)
 		if reason.IsTrouble() {
-			status.Problems = append(status.Problems, holdProblem(reason))
+			status.Report(api.ProblemExpiryHeld.New(holdProblem(reason)))
 		}
 	}
 	if status.DiskDamaged && len(status.Problems) == 0 {
-		status.Problems = append(status.Problems, "the disk has lost data, and the other nodes have yet to make up for all of it")
+		status.Report(api.ProblemDiskDamaged.New("the disk has lost data, and the other nodes have yet to make up for all of it"))
 	}
 	status.MapVersion, status.Leader = m.Version, m.Addr(n.store.Leader())
 	records, shards := n.log.History.RepairBacklog()
@@ -112,6 +110,8 @@ func (n *Node) Status() *api.NodeStatus {
 			status.UnheardLeases += uint64(s.registry.Leases.Unheard())
 		}
 	}
+	status.Namespaces, status.HotStreams, status.Groups = n.namespaces(""), n.quotas.Hot.Busiest(n.host.Now()), n.groups.Summaries()
+	n.describeExpiries(status)
 	status.History, status.Losses, status.SavedMapVersion = m.History(), n.losses(), n.store.SavedMap()
 	return status
 }

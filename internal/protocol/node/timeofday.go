@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// The time of day only labels events. Nothing is decided by it.
+// The time of day labels events, and ends the tokens that expire. Nothing else is decided by it.
 //
 // Times never go back within a shard, so one writer whose clock showed next year would hold
 // them there until then. A node therefore runs at most timing.ClockLead ahead of some other member.

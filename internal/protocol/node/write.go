@@ -51,6 +51,10 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	case v.then == handleAgain:
 	case v.then == sayNext:
 		session.Send(&api.Response{Id: r.Id, Code: v.code, Message: v.message, Next: uint64(s.Applied())})
+	case v.then == sayQuota:
+		session.Send(&api.Response{Id: r.Id, Code: v.code, Message: v.message, Limit: api.Response_QUOTA})
+	case v.then == sayRate:
+		session.Send(&api.Response{Id: r.Id, Code: v.code, Message: v.message, Limit: api.Response_RATE})
 	case v.code != api.Code_OK:
 		session.fail(r, v.code, v.message)
 	default:

@@ -8,11 +8,13 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// HealthMessages is the part of an envelope for the failure detector, and for placement by load.
+// HealthMessages is the part of an envelope for the failure detector, for placement by load, and for quotas.
 type HealthMessages struct {
 	Heartbeat *Heartbeat  `cbor:"1,keyasint,omitempty"`
 	Pong      *Ping       `cbor:"2,keyasint,omitempty"`
 	Loads     *LoadReport `cbor:"3,keyasint,omitempty"`
+	Uses      *UseReport  `cbor:"30,keyasint,omitempty"`
+	UseTotals *UseTotals  `cbor:"31,keyasint,omitempty"`
 }
 
 // A Heartbeat goes to near members many times a second, and to the others seldom.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
@@ -144,30 +145,23 @@ func (l *Log) VouchableWait() []string {
 }
 
 // Problems says which shards are down, for whom they wait, and what to do.
-func (l *Log) Problems() (problems []string) {
+func (l *Log) Problems() (problems []*api.Problem) {
 	if waiting := l.waiting(); len(waiting) > 0 {
 		problem := fmt.Sprintf("%d shards are down, waiting for %s, which may hold acknowledged records: %s",
 			len(waiting), strings.Join(awaitedBy(waiting), " or "), host.StartAdvice)
 		if slices.ContainsFunc(waiting, (*Shard).vouchingHelps) {
 			problem += ". Or go on without it by `tideline vouch`"
 		}
-		problems = append(problems, problem)
+		problems = api.ProblemShardsDown.Each(problem)
 	}
-	if problem := l.catchUpProblem(); problem != "" {
-		problems = append(problems, problem)
-	}
-	if problem := l.History.RepairProblem(); problem != "" {
-		problems = append(problems, problem)
-	}
-	if problem := l.checkpointProblem(); problem != "" {
-		problems = append(problems, problem)
-	}
+	problems = slices.Concat(problems, api.ProblemShardsDown.Each(l.catchUpProblem()),
+		api.ProblemDiskLow.Each(l.History.RepairProblem()), api.ProblemCheckpointUnusable.Each(l.checkpointProblem()))
 	for _, loss := range l.Losses() {
 		what := fmt.Sprintf("every copy of offsets %d to %d is gone", loss.Range.From, loss.Range.To-1)
 		if loss.Epoch != 0 {
 			what = fmt.Sprintf("too many disks of epoch %d are lost or damaged, and with them any records from offset %d on", loss.Epoch, loss.Range.From)
 		}
-		problems = append(problems, fmt.Sprintf("shard %d: %s: to go on without them, run `tideline accept-loss`", loss.Shard, what))
+		problems = append(problems, api.ProblemRecordsLost.Newf("shard %d: %s: to go on without them, run `tideline accept-loss`", loss.Shard, what))
 	}
 	return problems
 }

@@ -56,6 +56,9 @@ func dangerOf(prefix string, was, to Namespace) string {
 	return ""
 }
 
+// HasLimits reports whether the namespace has a quota or a rate.
+func (n Namespace) HasLimits() bool { return n.Quota > 0 || n.Rate > 0 }
+
 // Trims reports whether the namespace keeps to a quota by dropping its oldest events.
 func (n Namespace) Trims() bool { return n.Quota > 0 && n.WhenFull == api.WhenFull_TRIM }
 

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/input"
 )
 
@@ -62,16 +63,19 @@ func (id *Identity) Client() *tls.Config { return id.current.Load().client }
 
 // Problems says so if the node could not start again on its files, or if its certificate is near
 // its end. Either tends to be true of all of a cluster's nodes at once.
-func (id *Identity) Problems() (problems []string) {
+func (id *Identity) Problems() (problems []*api.Problem) {
 	if err := id.unusable.Load(); err != nil {
-		problems = append(problems, fmt.Sprintf("it can't load its certificates, so it goes on with the old ones, and would not start again: %v", *err))
+		problems = append(problems, api.ProblemCertificateUnusable.Newf("it can't load its certificates, so it goes on with the old ones, and would not start again: %v", *err))
 	}
 	if ends := id.current.Load().ends; time.Until(ends) < expiryNotice {
-		problems = append(problems, fmt.Sprintf("its certificate ends at %s, or its authority's does, and then nobody can connect to it: renew it with `tideline certs`",
+		problems = append(problems, api.ProblemCertificateEnding.Newf("its certificate ends at %s, or its authority's does, and then nobody can connect to it: renew it with `tideline certs`",
 			ends.UTC().Format(time.RFC3339)))
 	}
 	return problems
 }
+
+// Ends returns when the certificate that is in use ends, or its authority's if that is sooner.
+func (id *Identity) Ends() time.Time { return id.current.Load().ends }
 
 // IsNode reports whether the other end of a connection proved to be a node.
 func IsNode(state tls.ConnectionState) bool {

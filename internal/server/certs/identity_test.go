@@ -81,7 +81,7 @@ func TestFilesThatANodeCouldNotStartOnAreAProblemUntilMended(t *testing.T) {
 
 			must(0, spoil(a, dir))
 			time.Sleep(reloadEvery + 1)
-			if problems := id.Problems(); len(problems) != 1 || !strings.Contains(problems[0], want) || id.Server() != good {
+			if problems := id.Problems(); len(problems) != 1 || !strings.Contains(problems[0].Text, want) || id.Server() != good {
 				t.Errorf("want the old certificate, and a problem with %q: got %q", want, problems)
 			}
 			must(0, a.Issue(dir, []string{"node"}, NodeLife))

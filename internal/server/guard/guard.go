@@ -83,6 +83,7 @@ func (g *Guard) Update(cluster uint64, tokens access.Tokens) {
 			pass = newPass(token.Rights, account)
 			pass.Serial, pass.Tenant = token.Serial, tenant
 			account.madeToken(time.Now())
+			pass.endAt(token.ExpiresMs)
 		}
 		passes[token.Serial], accounts[tenant] = pass, account
 	}
@@ -131,7 +132,9 @@ func (g *Guard) Admit(text string) (*Pass, error) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	token, err := g.tokens.Verify(g.cluster, text)
-	if err == nil && g.InDoubt() {
+	if err == nil && g.passes[token.Serial].Revoked() {
+		return nil, access.ErrWrong // It has expired.
+	} else if err == nil && g.InDoubt() {
 		return nil, ErrBehind
 	} else if err == nil {
 		return g.passes[token.Serial], nil
@@ -202,6 +205,19 @@ func newPass(rights access.Rights, account *Account) *Pass {
 	p := &Pass{Rights: rights, Account: account}
 	p.life, p.revoke = context.WithCancel(context.Background())
 	return p
+}
+
+// endAt ends the pass at a time of day in Unix milliseconds, unless that is 0. It looks at
+// the clock again each second, since a timer doesn't follow a clock that is set or a machine that sleeps.
+func (p *Pass) endAt(unixMs int64) {
+	if unixMs == 0 || p.Revoked() {
+		return
+	}
+	if left := time.Until(time.UnixMilli(unixMs)); left > 0 {
+		time.AfterFunc(min(left, time.Second), func() { p.endAt(unixMs) })
+	} else {
+		p.revoke()
+	}
 }
 
 // Revoked is true from before the node tells anyone that the token is gone.

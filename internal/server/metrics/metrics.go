@@ -1,8 +1,8 @@
 // Package metrics presents one node to Prometheus.
 //
 // Nothing here is touched by a request. The node and its disk keep plain counters,
-// and a scrape asks for them and translates. No metric is labelled by shard, stream
-// or service, so the number of series doesn't grow with use.
+// and a scrape asks for them and translates. Only namespaces, groups and the few busiest
+// streams have series of their own (tenants.go), so their number doesn't grow with the data.
 package metrics
 
 import (
@@ -35,6 +35,8 @@ type Source struct {
 	Stalls    *stall.Log
 	// SocketThreads is poller.Poller.SocketThreads.
 	SocketThreads func() int
+	// CertificateEnds is nil without TLS.
+	CertificateEnds func() time.Time
 }
 
 // Handler serves the node's metrics, with those of its process and of Go.
@@ -64,6 +66,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.faults(status)
 	s.shards(status)
 	s.work(status)
+	s.problems(status)
+	s.expiries(status, c.CertificateEnds)
+	s.namespaces(status)
+	s.hotStreams(status)
+	s.groups(status)
 	s.commitWaits(status)
 	s.disk(status, c.Disk())
 	s.limits(c.LimitHits())
@@ -101,7 +108,7 @@ func (s scrape) health(status *api.NodeStatus) {
 	s.gauge("incomplete", "Whether this node may lack history that its peers can give it, so that /readyz fails.", oneIf(status.Incomplete != ""))
 	s.gauge("disk_oldest_check_seconds", "The longest that anything on the disk has gone since it was written or checked for damage.", float64(status.OldestCheckMs)/1000)
 	s.gauge("disk_scrub_period_seconds", "How long it may go.", float64(status.ScrubPeriodMs)/1000)
-	s.gauge("refusing_at_limit", "Whether this node is at --max-bytes, and events are refused to spare another tenant's history.", oneIf(status.RefusingAtLimit))
+	s.gauge("refusing_at_limit", "Whether this node is at --max-bytes, and events are refused since it may drop none early.", oneIf(status.RefusingAtLimit))
 	s.gauge("problems", "Problems that this node lists in `tideline status`.", float64(len(status.Problems)))
 	s.gauge("members", "Members in this node's map.", float64(len(status.Members)))
 	s.gauge("members_unreachable", "Members that this node can't hear.", unreachable)

@@ -12,7 +12,7 @@ var Leaks = []Mutant{
 		{"protocol/node/node.go", "type Node struct {", "type Node struct { chain func()"},
 	}},
 	{"map", "the map keeps the marks that have grown old", []Edit{
-		{"protocol/shardmap/retention.go", "m.setAged(s, slices.Clone(aged))", "s.Old = append(slices.Clip(s.Old), s.Marks[0]); m.setAged(s, slices.Clone(aged))"},
+		{"protocol/shardmap/retention.go", "m.setAged(s, slices.Clone(aged))", "s.Old = append(slices.Clip(s.Old), old.Marks[:passed]...); m.setAged(s, slices.Clone(aged))"},
 		{"protocol/shardmap/shard.go", "type Shard struct {", "type Shard struct { Old []Mark `cbor:\"99,keyasint,omitempty\"`"},
 	}},
 	{"disk", "a node drops the records of every shard but the first", []Edit{

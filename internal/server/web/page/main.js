@@ -6,23 +6,24 @@ import {showPlots} from "./plots.js";
 import {followServices} from "./services.js";
 import {showShards} from "./shards.js";
 import {followStream} from "./tail.js";
-import {$, el} from "./view.js";
+import {showTenants} from "./tenants.js";
+import {$, duration, el} from "./view.js";
 
 const pollMs = 1000;
 
 function setVerdict(text, tone, problems) {
   $("#verdict").textContent = text;
   $("#verdict").className = `badge ${tone}`;
-  $("#problems").replaceChildren(...problems.map(problem => el("li", "", problem)));
+  $("#problems").replaceChildren(...problems.map(({text, kind = "", severity}) =>
+    el("li", severity === "critical" ? "bad" : "", text, " ", el("small", "mono", kind))));
 }
 
-function showSummary({cluster, shards, shards_serving, shards_moving, shards_shortened, problems, retention_ms, cluster_version, map_version}) {
+function showSummary({cluster, shards, shards_serving, shards_moving, shards_shortened, findings: problems, namespaces, retention_ms, cluster_version, map_version}) {
   if (!cluster) return setVerdict("forming", "warn", problems);
   if (shards_serving + shards_moving < shards) setVerdict("shards down", "bad", problems);
-  else if (problems.length) setVerdict("degraded", "warn", problems);
+  else if (problems.length) setVerdict("degraded", problems.some(p => p.severity === "critical") ? "bad" : "warn", problems);
   else setVerdict("healthy", "good", problems);
-  const minutes = retention_ms / 60_000;
-  const retention = minutes < 120 ? `${+minutes.toFixed(1)} min` : `${+(minutes / 60).toFixed(1)} h`;
+  const retention = namespaces[0]?.forever ? "for ever" : duration(retention_ms);
   const moving = shards_moving ? ` and ${shards_moving} moving` : "";
   const shortened = shards_shortened ? `, shortened by --max-bytes in ${shards_shortened} shards` : "";
   $("#facts").textContent =
@@ -36,10 +37,10 @@ async function poll() {
   } catch (error) {
     const denied = ["UNAUTHENTICATED", "PERMISSION_DENIED"].includes(error.code);
     $("#sign-in").hidden = !denied;
-    setVerdict(denied ? "not signed in" : "no answer", "bad", [error.message]);
+    setVerdict(denied ? "not signed in" : "no answer", "bad", [{text: error.message}]);
   }
   document.body.classList.toggle("stale", !status);
-  if (status) for (const show of [showSummary, showNodes, showPlots, showShards]) show(status);
+  if (status) for (const show of [showSummary, showNodes, showPlots, showShards, showTenants]) show(status);
 }
 
 // bind keeps a form's one field in the URL, so that a view can be shared, and

@@ -38,6 +38,11 @@ export function bytes(n) {
   return `${(n / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
 
+export function duration(ms) {
+  const [unit, length] = [["d", 86_400_000], ["h", 3_600_000], ["min", 60_000]].find(([, length]) => ms >= 2 * length) ?? ["s", 1000];
+  return `${+(ms / length).toFixed(1)} ${unit}`;
+}
+
 // surface clears a canvas, and returns it ready to draw on in CSS pixels.
 export function surface(canvas) {
   const {clientWidth: width, clientHeight: height} = canvas;

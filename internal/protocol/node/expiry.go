@@ -1,0 +1,56 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// A token expires by the time of day, as a certificate does. The map's age stands still while the
+// cluster is down, and would let it live on. Each node's guard stops taking it by that node's own
+// clock, which needs no quorum. The leader then revokes it, so that a clock which is set back can't revive it.
+
+// longestLifetimeMs keeps a token's expiry from overflowing.
+const longestLifetimeMs = 100 * 365 * 24 * 3600 * 1000
+
+// DateToken sets a new token's expiry, for which 0 is never, or says why the cluster can't have that token.
+func (n *Node) DateToken(t *access.Token, lifetimeMs uint64) error {
+	switch t.ExpiresMs = 0; {
+	case (lifetimeMs != 0 || t.Rights.Monitor) && n.host.Map.ClusterVersion() < api.ClusterVersionHeaders:
+		return errors.New("no token can expire or monitor until the cluster's upgrade is finished: run `tideline upgrade finish`")
+	case lifetimeMs > longestLifetimeMs:
+		return errors.New("a token that expires must do so within 100 years")
+	case lifetimeMs != 0:
+		t.ExpiresMs = n.timeOfDay.bounded + n.host.Now().Milliseconds() + int64(lifetimeMs)
+	}
+	return nil
+}
+
+// expireTokens goes by the bounded clock, so that one machine whose clock is far ahead can't end every token.
+func (n *Node) expireTokens(now time.Duration) {
+	if n.store.Leader() != n.host.ID() {
+		return
+	}
+	for i := range n.host.Map.Tokens.Live {
+		if t := &n.host.Map.Tokens.Live[i]; t.HasExpired(n.timeOfDay.bounded + now.Milliseconds()) {
+			n.ChangeTokens(access.Change{Revoke: t.Serial, Descendants: access.KeepDescendants}, access.NoToken)
+		}
+	}
+}
+
+func (n *Node) describeExpiries(status *api.NodeStatus) {
+	for _, t := range n.host.Map.Tokens.Live {
+		if t.ExpiresMs == 0 {
+			continue
+		}
+		status.NextTokenExpiryMs = min(cmp.Or(status.NextTokenExpiryMs, t.ExpiresMs), t.ExpiresMs)
+		if t.HasExpired(n.timeOfDay.read().Add(timing.TokenExpiryNotice).UnixMilli()) {
+			status.Advice = append(status.Advice, fmt.Sprintf("token %q expires at %s", t.Name, time.UnixMilli(t.ExpiresMs).UTC().Format(time.RFC3339)))
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/quota"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// quotas joins package quota to the node.
+type quotas struct {
+	quota.Meter
+	// ledger is used while this node leads the epoch store.
+	ledger quota.Ledger
+	shards []quota.Shard
+}
+
+// UsedFrom implements quota.Shard.
+func (s *shard) UsedFrom(entry string, from record.Offset) (uint64, bool) {
+	return 0, false // The history does not count yet.
+}
+
+// FloorKeeping implements quota.Shard.
+func (s *shard) FloorKeeping(entry string, bytes uint64) record.Offset {
+	return 0
+}
+
+func (n *Node) followNamespaces() {
+	for _, s := range n.shards[len(n.quotas.shards):] {
+		n.quotas.shards = append(n.quotas.shards, s)
+	}
+	n.quotas.Follow(n.host.Map, n.host.Now())
+}
+
+// checkQuota charges an append to its namespace, or refuses it. Making it wait instead
+// would hold up all that its client has for the shard, in other namespaces too.
+func (s *shard) checkQuota(w *write) verdict {
+	if len(w.Events) == 0 {
+		return admitted
+	}
+	switch s.node.quotas.Take(w.Write.Write) {
+	case quota.Counting:
+		return turnAway(api.Code_RETRY, "the node is still adding up what the namespace holds")
+	case quota.OverQuota:
+		return verdict{code: api.Code_FULL, then: sayQuota, message: s.node.quotas.Of(w.Name).QuotaReason}
+	case quota.OverRate:
+		return verdict{code: api.Code_FULL, then: sayRate, message: s.node.quotas.Of(w.Name).RateReason}
+	}
+	return admitted
+}
+
+func (n *Node) sweepQuotas(now time.Duration) {
+	q := &n.quotas
+	if report := q.Sweep(now, n.host.Map, q.shards); report != nil {
+		n.host.ToNode(n.store.Leader(), peer.Control).Uses = report
+	}
+	q.ledger.Answer(now, n.host.Map, func(to shardmap.NodeID, totals *peer.UseTotals) { n.host.ToNode(to, peer.Control).UseTotals = totals })
+}
+
+func (n *Node) receiveUses(e *peer.Envelope) {
+	q := &n.quotas
+	if e.Uses != nil {
+		q.ledger.Hear(n.host.Now(), e.From.Node, e.Uses)
+	}
+	if e.UseTotals != nil {
+		if trims := q.Hear(n.host.Now(), e.UseTotals, n.host.Map, q.shards); len(trims) > 0 {
+			n.store.Propose(shardmap.Command{Trims: trims})
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A UseReport tells the epoch store's leader what the namespaces with limits use of one writer's shards. See package quota.
+type UseReport struct {
+	// Revision is that of the table of namespaces, and At the sender's clock. The answer repeats both.
+	Revision uint64           `cbor:"1,keyasint"`
+	At       time.Duration    `cbor:"2,keyasint"`
+	Shards   []record.ShardID `cbor:"3,keyasint,omitempty"`
+	// Uses has one for each namespace with a quota or a rate, in order.
+	Uses []Use `cbor:"4,keyasint"`
+}
+
+// A Use is one namespace's part of a UseReport.
+type Use struct {
+	Bytes uint64 `cbor:"1,keyasint,omitempty"`
+	// Counting says that some shard's bytes are not known yet.
+	Counting bool `cbor:"2,keyasint,omitempty"`
+	// Wanted is how empty the writer's token bucket is, from 0 to 1.
+	Wanted float32 `cbor:"3,keyasint,omitempty"`
+	// Newer, if the leader asked for it, has the bytes that are newer than each of a ladder of ages. It ends at Bytes.
+	Newer []uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// UseTotals answers a UseReport.
+type UseTotals struct {
+	Revision uint64        `cbor:"1,keyasint"`
+	At       time.Duration `cbor:"2,keyasint"`
+	Totals   []UseTotal    `cbor:"3,keyasint"`
+}
+
+// A UseTotal is what one namespace uses of the whole cluster.
+type UseTotal struct {
+	Bytes uint64 `cbor:"1,keyasint,omitempty"`
+	// Partial says that Bytes lacks some shards.
+	Partial bool `cbor:"2,keyasint,omitempty"`
+	// Wanted is the sum of the writers'.
+	Wanted float32 `cbor:"3,keyasint,omitempty"`
+	// Survey asks for Newer in the next report.
+	Survey bool `cbor:"4,keyasint,omitempty"`
+	// Keep, unless it is 0, is the place on the ladder from which older events are to be trimmed. It may lie between two rungs.
+	Keep float64 `cbor:"5,keyasint,omitempty"`
+}

@@ -1,0 +1,154 @@
+package quota
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// A namespace that trims should lose its oldest events, in whichever shards those are. So the
+// writers say how many of its bytes are newer than each of the same ages, the leader finds the
+// age at which the sum reaches the quota, and each writer trims what is older. The ages only
+// decide the order. However wrong they are, the bytes that stay are the quota's.
+
+// rungs is how many ages there are. Each is a fifth more than the last, which reaches 30 years.
+const rungs = 128
+
+func ageOfRung(rung int) time.Duration {
+	return time.Duration(float64(timing.Sweep) * (math.Pow(1.2, float64(rung)) - 1))
+}
+
+// A ladder has the bytes that are newer than each rung. It begins at 0, and ends at all of them.
+type ladder []uint64
+
+func (l ladder) rung(i int) uint64 {
+	if len(l) == 0 {
+		return 0
+	}
+	return l[min(i, len(l)-1)]
+}
+
+// add may modify l.
+func (l ladder) add(other ladder) ladder {
+	for len(l) < len(other) {
+		l = append(l, l.rung(len(l)))
+	}
+	for i := range l {
+		l[i] += other.rung(i)
+	}
+	return l
+}
+
+// at returns the bytes up to a place, which may lie between two rungs.
+func (l ladder) at(place float64) uint64 {
+	rung, part := math.Modf(min(place, rungs))
+	below, above := l.rung(int(rung)), l.rung(int(rung)+1)
+	return below + uint64(math.Ceil(part*float64(above-below)))
+}
+
+// placeOf is the inverse of at, or 0 if the ladder has no more than so many bytes.
+func (l ladder) placeOf(bytes uint64) float64 {
+	above := slices.IndexFunc(l, func(newer uint64) bool { return newer > bytes })
+	if above < 1 {
+		return 0
+	}
+	return float64(above-1) + float64(bytes-l[above-1])/float64(l[above]-l[above-1])
+}
+
+// A shardLadder is that of one entry of the map's table, in one shard, up to an offset.
+type shardLadder struct {
+	ladder
+	shard record.ShardID
+	entry int
+	end   record.Offset
+}
+
+// survey returns a namespace's ladder in each shard that this node writes, and their sum.
+func (m *Meter) survey(a *Account, now time.Duration, sm *shardmap.Map, shards []Shard) (all []shardLadder, sum ladder) {
+	for id, s := range shards {
+		for _, entry := range a.entries {
+			prefix := sm.Table[entry].Prefix
+			if !s.Serving() {
+				continue
+			}
+			total, known := s.UsedFrom(prefix, 0)
+			if !known || total == 0 {
+				continue
+			}
+			l := shardLadder{ladder{0}, record.ShardID(id), entry, s.Applied()}
+			for from, newer := l.end, uint64(0); newer < total; l.ladder = append(l.ladder, newer) {
+				if len(l.ladder) == rungs {
+					newer = total
+				} else if older := m.timeline.reached(l.shard, now, ageOfRung(len(l.ladder)), sm); older < from {
+					used, _ := s.UsedFrom(prefix, older)
+					from, newer = older, min(max(used, newer), total)
+				}
+			}
+			all, sum = append(all, l), sum.add(l.ladder)
+		}
+	}
+	return all, sum
+}
+
+func (sent sentUse) appendTrims(trims []shardmap.QuotaTrim, keep float64, sm *shardmap.Map, shards []Shard) []shardmap.QuotaTrim {
+	for _, l := range sent.ladders {
+		s, prefix := shards[l.shard], sm.Table[l.entry].Prefix
+		if !s.Serving() || l.at(keep) == l.rung(rungs) {
+			continue
+		}
+		if since, known := s.UsedFrom(prefix, l.end); known {
+			if floor := min(s.FloorKeeping(prefix, l.at(keep)+since), l.end); floor > sm.Shards[l.shard].AgedIn(l.entry) {
+				trims = append(trims, shardmap.QuotaTrim{Revision: sm.TableRevision, Shard: l.shard, Entry: prefix, Below: floor})
+			}
+		}
+	}
+	return trims
+}
+
+// moments bounds a timeline, which then reaches back about two hours.
+const moments = 64
+
+// A timeline says how far each shard had been applied at past moments, oldest first. They
+// are further apart the older they are. The map's marks are too coarse for a small quota.
+type timeline []moment
+
+type moment struct {
+	at      time.Duration
+	applied []record.Offset
+}
+
+func (t *timeline) note(now time.Duration, shards []Shard) {
+	all := *t
+	if all == nil {
+		for range moments {
+			all = append(all, moment{applied: make([]record.Offset, len(shards))})
+		}
+	}
+	// It reuses the newest moment whose neighbours are close for their age, or else the oldest.
+	spare := len(all) - 2
+	for spare > 0 && all[spare+1].at-all[spare-1].at > (now-all[spare].at)/4 {
+		spare--
+	}
+	applied := all[spare].applied
+	for id, s := range shards {
+		applied[id] = s.Applied()
+	}
+	*t = append(slices.Delete(all, spare, spare+1), moment{now, applied})
+}
+
+// reached returns an offset that a shard had come to so long ago.
+func (t timeline) reached(shard record.ShardID, now, ago time.Duration, m *shardmap.Map) (offset record.Offset) {
+	if i := sort.Search(len(t), func(i int) bool { return now-t[i].at < ago }); i > 0 {
+		offset = t[i-1].applied[shard]
+	}
+	marks := m.Shards[shard].Marks
+	if i := sort.Search(len(marks), func(i int) bool { return m.Age-m.AgeStep()-marks[i].Age < ago }); i > 0 {
+		offset = max(offset, marks[i-1].Offset)
+	}
+	return offset
+}

@@ -1,0 +1,85 @@
+package quota
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// surveysAtOnce bounds the work that one report costs a writer. The namespaces that are furthest over go first.
+const surveysAtOnce = 4
+
+// A Ledger adds up the writers' reports, on the epoch store's leader.
+type Ledger struct{ reports []heardReport }
+
+type heardReport struct {
+	*peer.UseReport
+	from     shardmap.NodeID
+	heardAt  time.Duration
+	answered bool
+}
+
+// Hear takes a writer's report in place of its last.
+func (l *Ledger) Hear(now time.Duration, from shardmap.NodeID, r *peer.UseReport) {
+	l.reports = slices.DeleteFunc(l.reports, func(old heardReport) bool { return old.from == from })
+	l.reports = append(l.reports, heardReport{UseReport: r, from: from, heardAt: now})
+}
+
+// Answer sends the totals to each writer that has reported since it was last called.
+func (l *Ledger) Answer(now time.Duration, m *shardmap.Map, send func(shardmap.NodeID, *peer.UseTotals)) {
+	if len(l.reports) == 0 {
+		return
+	}
+	limited := slices.DeleteFunc(slices.Clone(m.Namespaces()), func(n shardmap.Namespace) bool { return !n.HasLimits() })
+	l.reports = slices.DeleteFunc(l.reports, func(r heardReport) bool {
+		return now-r.heardAt > 2*timing.UseReportTimeout || r.Revision != m.TableRevision || len(r.Uses) != len(limited)
+	})
+	var totals []peer.UseTotal
+	for i := range l.reports {
+		if r := &l.reports[i]; !r.answered {
+			if totals == nil {
+				totals = l.add(m, limited)
+			}
+			r.answered = true
+			send(r.from, &peer.UseTotals{Revision: r.Revision, At: r.At, Totals: totals})
+		}
+	}
+}
+
+func (l *Ledger) add(m *shardmap.Map, limited shardmap.Namespaces) []peer.UseTotal {
+	// A shard that has moved would count twice, and events that fit the quota would be trimmed.
+	current, shards := slices.DeleteFunc(slices.Clone(l.reports), func(r heardReport) bool {
+		return slices.ContainsFunc(r.Shards, func(id record.ShardID) bool { return !m.HasShard(id) || m.Shards[id].Open().Writer().Node != r.from })
+	}), 0
+	for _, r := range current {
+		shards += len(r.Shards)
+	}
+	totals := make([]peer.UseTotal, len(limited))
+	var over []int
+	for i, n := range limited {
+		total, newer := &totals[i], ladder(nil)
+		for _, r := range l.reports {
+			total.Wanted += r.Uses[i].Wanted
+		}
+		total.Partial = shards < len(m.Shards)
+		for _, r := range current {
+			use := r.Uses[i]
+			total.Bytes, total.Partial, newer = total.Bytes+use.Bytes, total.Partial || use.Counting, newer.add(use.Newer)
+		}
+		if n.Trims() && total.Bytes > n.Quota {
+			// A writer whose ladder is missing only makes the others trim less. The slack spares the map a change for each append.
+			total.Keep, over = newer.placeOf(n.Quota-n.Quota/16), append(over, i)
+		}
+	}
+	fullness := func(i int) float64 { return float64(totals[i].Bytes) / float64(limited[i].Quota) }
+	slices.SortStableFunc(over, func(a, b int) int { return cmp.Compare(fullness(b), fullness(a)) })
+	for _, i := range over[:min(len(over), surveysAtOnce)] {
+		totals[i].Survey = true
+	}
+	return totals
+}

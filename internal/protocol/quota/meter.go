@@ -1,0 +1,173 @@
+// Package quota keeps each namespace to its limits on bytes and on rate, and counts what it appends.
+//
+// A namespace's streams are spread over all writers, and an append can't wait for them to agree.
+// So each writer has a Meter, which decides alone. A few times a second it reports to the epoch
+// store's leader (report.go), whose Ledger adds the reports up (ledger.go) and answers with:
+//
+//   - the namespace's bytes, to which the writer adds what it has taken since;
+//   - the writer's share of the rate, by how empty its token bucket is;
+//   - for a namespace that trims, the age from which its events no longer fit (ladder.go).
+//
+// None of this is saved, and nothing is sent while no namespace has a limit. Without a
+// leader, each writer goes on from its last answer.
+package quota
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// eventOverhead is about what a record has beside its name, headers and payload.
+const eventOverhead = 30
+
+// A Meter is one writer's view of every namespace.
+type Meter struct {
+	revision uint64
+	// table has the namespaces that are not removed, and accounts one for each. limited has those with a quota or a rate.
+	table    shardmap.Namespaces
+	accounts []*Account
+	limited  []*Account
+	// Hot has the busiest streams.
+	Hot HotStreams
+
+	timeline   timeline
+	refilledAt time.Duration
+	// reportedAt is the time of the last report, and answered says whether the leader has answered it.
+	reportedAt time.Duration
+	answered   bool
+}
+
+// An Account is what one writer knows of one namespace.
+type Account struct {
+	shardmap.Namespace
+	// These are totals since the node started.
+	Events, Bytes, RefusedForQuota, RefusedForRate uint64
+	// QuotaReason and RateReason explain a refusal.
+	QuotaReason, RateReason string
+
+	// room is how many more bytes may be appended, and tokens how many more events. Without a limit they never run out.
+	room   int64
+	tokens float64
+	// share is the part of the rate that refills this writer's tokens.
+	share float64
+	// entries has the places, in the map's table, of the namespace and of the removed ones that it encloses.
+	entries []int
+
+	// total is the cluster's bytes as of the report for which Bytes was counted.
+	total, counted uint64
+	// wholeAt is when total last had every shard. Until the first such total, appends wait for up to waitUntil.
+	wholeAt, waitUntil time.Duration
+	sent               sentUse
+	surveyed           bool
+}
+
+// Follow takes up the namespaces of a map.
+func (m *Meter) Follow(sm *shardmap.Map, now time.Duration) {
+	if m.table != nil && m.revision == sm.TableRevision {
+		return
+	}
+	all, old, oldAccounts := sm.Namespaces(), m.table, m.accounts
+	m.revision, m.table, m.accounts, m.limited, m.reportedAt = sm.TableRevision, nil, nil, nil, 0
+	for _, n := range all {
+		if n.Removed {
+			continue
+		}
+		a := new(Account)
+		if i, known := old.Find(n.Prefix); known {
+			a = oldAccounts[i]
+		}
+		a.set(n, len(sm.Members), now)
+		if m.table, m.accounts = append(m.table, n), append(m.accounts, a); n.HasLimits() {
+			m.limited = append(m.limited, a)
+		}
+	}
+	for i, n := range all {
+		a := m.Of(n.Prefix)
+		a.entries = append(a.entries, i)
+	}
+}
+
+func (a *Account) set(n shardmap.Namespace, writers int, now time.Duration) {
+	a.QuotaReason = fmt.Sprintf("namespace %q may hold %d bytes", n.Prefix, n.Quota)
+	a.RateReason = fmt.Sprintf("namespace %q may append %d events a second", n.Prefix, n.Rate)
+	if n.Rate == 0 {
+		a.tokens = math.Inf(1)
+	} else if n.Rate != a.Rate {
+		a.tokens, a.share = float64(n.Rate), 1/float64(writers)
+	}
+	if a.Quota == 0 {
+		a.total, a.counted, a.wholeAt, a.waitUntil = 0, a.Bytes, now, now+timing.QuotaWait
+	}
+	if a.Namespace, a.entries, a.surveyed = n, nil, false; !a.refuses() {
+		a.waitUntil = 0
+	}
+	a.findRoom()
+}
+
+func (a *Account) refuses() bool { return a.Quota > 0 && !a.Trims() }
+
+func (a *Account) findRoom() {
+	if a.room = math.MaxInt64; a.refuses() {
+		a.room = int64(a.Quota) - int64(a.total+a.Bytes-a.counted)
+	}
+}
+
+// Accounts returns that of each namespace, in order of prefix.
+func (m *Meter) Accounts() []*Account { return m.accounts }
+
+// Of returns the account of a stream's namespace.
+func (m *Meter) Of(stream string) *Account {
+	if len(m.accounts) == 1 {
+		return m.accounts[0]
+	}
+	return m.accounts[m.table.Of(stream)]
+}
+
+// A Verdict says what becomes of an append.
+type Verdict uint8
+
+const (
+	Admitted Verdict = iota
+	// Counting says to try again, since the writer has yet to learn what the namespace holds.
+	Counting
+	OverQuota
+	OverRate
+)
+
+// Take charges an append to its namespace, if that admits it.
+func (m *Meter) Take(w *api.Write) Verdict {
+	a, bytes := m.Of(w.Name), len(w.Events)*(len(w.Name)+len(w.Headers)+eventOverhead)
+	for _, event := range w.Events {
+		bytes += len(event)
+	}
+	switch {
+	case a.waitUntil != 0:
+		return Counting
+	case int64(bytes) > a.room:
+		a.RefusedForQuota++
+		return OverQuota
+	case a.tokens < 1: // A batch may overdraw, or one that is larger than the rate could never pass.
+		a.RefusedForRate++
+		return OverRate
+	}
+	a.room, a.tokens = a.room-int64(bytes), a.tokens-float64(len(w.Events))
+	a.Events, a.Bytes = a.Events+uint64(len(w.Events)), a.Bytes+uint64(bytes)
+	m.Hot.note(w.Name, len(w.Events), bytes)
+	return Admitted
+}
+
+// Refill adds the tokens that have been earned since it was last called. A bucket holds a second
+// of the whole rate, so that a burst at one writer passes while its share has yet to grow.
+func (m *Meter) Refill(now time.Duration) {
+	for _, a := range m.limited {
+		if rate := float64(a.Rate); rate > 0 {
+			a.tokens = min(a.tokens+rate*a.share*(now-m.refilledAt).Seconds(), rate)
+		}
+	}
+	m.refilledAt = now
+}

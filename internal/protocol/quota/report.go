@@ -1,0 +1,112 @@
+package quota
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// A Shard is one of the node's. An entry is the exact prefix of one of its floors.
+type Shard interface {
+	// Serving reports whether this node is its writer.
+	Serving() bool
+	Applied() record.Offset
+	// UsedFrom returns the bytes of an entry's retained events from an offset on.
+	UsedFrom(entry string, from record.Offset) (bytes uint64, known bool)
+	// FloorKeeping returns the floor that would leave an entry about so many bytes.
+	FloorKeeping(entry string, bytes uint64) record.Offset
+}
+
+// sentUse is what a writer remembers of its last report, to make sense of the answer.
+type sentUse struct {
+	// counted is Account.Bytes at the time.
+	counted uint64
+	wanted  float32
+	ladders []shardLadder
+}
+
+// Measure returns a namespace's bytes in the shards that this node writes.
+func (a *Account) Measure(sm *shardmap.Map, shards []Shard) (bytes uint64, known bool) {
+	table, known := sm.Namespaces(), true
+	for _, s := range shards {
+		if !s.Serving() {
+			continue
+		}
+		for _, entry := range a.entries {
+			used, ok := s.UsedFrom(table[entry].Prefix, 0)
+			bytes, known = bytes+used, known && ok
+		}
+	}
+	return bytes, known
+}
+
+// Sweep returns a report for the leader, if one is due.
+func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer.UseReport {
+	m.timeline.note(now, shards)
+	m.Hot.sweep(now)
+	gap := timing.UseReportGap
+	for _, a := range m.limited {
+		if now >= a.waitUntil {
+			a.waitUntil = 0
+		} else {
+			gap = 0
+		}
+	}
+	if !m.answered {
+		gap = timing.UseReportTimeout // A new report would void the answer that is on its way.
+	}
+	if len(m.limited) == 0 || m.reportedAt != 0 && now-m.reportedAt < gap {
+		return nil
+	}
+	m.reportedAt, m.answered = now, false
+	report := &peer.UseReport{Revision: m.revision, At: now, Uses: make([]peer.Use, len(m.limited))}
+	for id, s := range shards {
+		if s.Serving() {
+			report.Shards = append(report.Shards, record.ShardID(id))
+		}
+	}
+	for i, a := range m.limited {
+		use := &report.Uses[i]
+		if a.Rate > 0 {
+			use.Wanted = float32(min(1-a.tokens/float64(a.Rate), 1))
+		}
+		a.sent = sentUse{counted: a.Bytes, wanted: use.Wanted}
+		if a.Quota > 0 {
+			bytes, known := a.Measure(sm, shards)
+			if use.Bytes, use.Counting = bytes, !known; a.surveyed {
+				a.sent.ladders, use.Newer = m.survey(a, now, sm, shards)
+			}
+		}
+	}
+	return report
+}
+
+// Hear takes the leader's answer, and returns the trims that this writer should propose.
+func (m *Meter) Hear(now time.Duration, answer *peer.UseTotals, sm *shardmap.Map, shards []Shard) (trims []shardmap.QuotaTrim) {
+	if m.answered || answer.At != m.reportedAt || answer.Revision != m.revision || len(answer.Totals) != len(m.limited) {
+		return nil
+	}
+	m.answered = true
+	for i, a := range m.limited {
+		total := answer.Totals[i]
+		if total.Wanted > 0 { // While all buckets are full, the writer that was last busy is the best guess.
+			a.share = min(float64(a.sent.wanted/total.Wanted), 1)
+		}
+		if !total.Partial {
+			a.wholeAt, a.waitUntil = now, 0
+		}
+		// A failover hides some shards for a moment, which must not pass for room.
+		if !total.Partial || now-a.wholeAt >= timing.PartialUsePatience || total.Bytes > a.total+a.sent.counted-a.counted {
+			a.total, a.counted = total.Bytes, a.sent.counted
+			a.findRoom()
+		}
+		if a.surveyed = total.Survey; total.Keep > 0 {
+			trims = a.sent.appendTrims(trims, total.Keep, sm, shards)
+		}
+		a.sent.ladders = nil
+	}
+	return trims
+}

@@ -1,0 +1,20 @@
+package timing
+
+import "time"
+
+// The durations of namespaces' limits. See package quota.
+const (
+	// A writer reports every UseReportGap, and gives up on an answer after UseReportTimeout.
+	UseReportGap     = 2 * Sweep
+	UseReportTimeout = time.Second
+	// QuotaWait is the longest that appends wait for a namespace's use, after it got a quota or their writer started.
+	QuotaWait = time.Second
+	// PartialUsePatience is how long a total that lacks some shards can't lower a namespace's use.
+	PartialUsePatience = 10 * time.Second
+	// The busiest streams are those of the last one or two HotStreamsWindow.
+	HotStreamsWindow = 5 * time.Second
+	// GroupLagAge is how old a large group's lag in a status may be.
+	GroupLagAge = 2 * time.Second
+	// TokenExpiryNotice is how long before a token expires the status says so.
+	TokenExpiryNotice = 7 * 24 * time.Hour
+)

@@ -1,0 +1,81 @@
+// The busiest streams, each namespace's use and each group's lag, with a plot in each row.
+
+import {$, brief, bytes, count, duration, el, keptMs, surface, theme, timeAxis} from "./view.js";
+
+const maxRows = 50;
+
+// A table keeps the recent values of the rows that it shows.
+class Table {
+  points = new Map();
+
+  constructor(id, tone, whenEmpty) {
+    Object.assign(this, {id, tone, whenEmpty});
+  }
+
+  // show takes rows of a name, the value to plot and sort by, and the other cells.
+  show(time, all) {
+    const rows = all.toSorted((a, b) => b.value - a.value).slice(0, maxRows);
+    this.points = new Map(rows.map(({name, value}) =>
+      [name, [...this.points.get(name) ?? [], {time, value}].filter(p => p.time > time - keptMs)]));
+    const canvases = rows.map(() => el("canvas", "spark"));
+    $(this.id).replaceChildren(...rows.map(({name, cells}, i) =>
+      el("tr", "", Object.assign(el("td", "name", name), {title: name}), ...cells, el("td", "rest", canvases[i]))));
+    if (!rows.length) $(this.id).append(el("tr", "", Object.assign(el("td", "quiet", this.whenEmpty), {colSpan: 9})));
+    rows.forEach(({name}, i) => this.plot(canvases[i], this.points.get(name)));
+  }
+
+  plot(canvas, points) {
+    const {pen, width, height} = surface(canvas);
+    const {x} = timeAxis(width), top = Math.max(...points.map(p => p.value)) || 1;
+    pen.strokeStyle = theme(this.tone);
+    pen.lineWidth = 1.5;
+    pen.beginPath();
+    for (const p of points) pen.lineTo(x(p.time), 1 + (height - 2) * (1 - p.value / top));
+    pen.stroke();
+  }
+}
+
+const streamTable = new Table("#hot", "accent", "no appends in the last seconds");
+const namespaceTable = new Table("#namespaces", "accent", "");
+const groupTable = new Table("#groups", "warn", "no groups");
+const figure = (text, tone = "") => el("td", `n ${tone}`, text);
+let before;
+
+function quota({used_bytes, quota_bytes, when_full}) {
+  if (!Number(quota_bytes)) return el("td", "quiet", "–");
+  const bar = el("progress", "");
+  bar.value = used_bytes / quota_bytes;
+  const trims = when_full === "TRIM";
+  return el("td", bar.value > 0.9 && !trims ? "warn" : "", bar, `${bytes(Number(quota_bytes))}, then ${trims ? "trim" : "refuse"}`);
+}
+
+function namespaceRow(n, time, answering) {
+  // The totals are sums over the nodes that answered, so they can be compared only while those are the same.
+  const old = before?.answering === answering && before.namespaces.find(other => other.prefix === n.prefix);
+  const rate = total => (old ? Math.max(n[total] - old[total], 0) * 1000 / (time - before.time) : 0);
+  const refused = rate("refused_for_quota") + rate("refused_for_rate");
+  return {name: `${n.prefix}*`, value: rate("appended_events"), cells: [
+    figure(n.forever ? "for ever" : duration(n.retention_ms)), figure(bytes(Number(n.used_bytes)) + (n.partial ? "+" : "")), quota(n),
+    figure(count(rate("appended_events"))), figure(Number(n.rate) ? count(n.rate) : "–"), figure(count(refused), refused ? "warn" : ""),
+  ]};
+}
+
+function groupRow({group, members, lag}) {
+  const oldest = Number(lag.oldest_ms) ? duration(Math.max(Date.now() - lag.oldest_ms, 0)) : "–";
+  const trouble = n => figure(count(n), Number(n) ? "warn" : "");
+  return {name: group, value: Number(lag.events), cells: [
+    figure(count(members)), figure(count(lag.events) + (Number(lag.full_windows) ? "+" : "")), figure(oldest), trouble(lag.failing_streams), trouble(lag.parked),
+  ]};
+}
+
+function streamRow({stream, events_per_second, bytes_per_second}) {
+  return {name: stream, value: events_per_second, cells: [figure(brief(events_per_second)), figure(bytes(bytes_per_second))]};
+}
+
+export function showTenants({nodes, hot_streams, namespaces, groups}) {
+  const time = performance.now(), answering = nodes.filter(node => node.up).map(node => node.address).join();
+  streamTable.show(time, hot_streams.map(streamRow));
+  namespaceTable.show(time, namespaces.map(n => namespaceRow(n, time, answering)));
+  groupTable.show(time, groups.map(groupRow));
+  before = {time, answering, namespaces};
+}
