@@ -1,8 +1,9 @@
 package poller
 
 import (
-	"runtime"
 	"time"
+
+	"github.com/harborline/tideline/internal/server/stall"
 )
 
 const (
@@ -19,10 +20,14 @@ const (
 )
 
 // A thread is a goroutine that serves sets. Only its bell is for other goroutines.
+//
+// It is not locked to its system thread, though it seldom leaves it. Go preempts it every 10 or 20 ms, and
+// a locked goroutine then has to wait until the kernel has run a second thread, and then its own again.
 type thread struct {
-	poller *Poller
-	bell   bell
-	waiter waiter
+	poller  *Poller
+	bell    bell
+	waiter  waiter
+	yielder stall.Yielder
 	// sets are those that it serves in this round, and ready says which of them have something to read.
 	sets  []*set
 	ready []bool
@@ -50,8 +55,6 @@ func newThread(p *Poller) (t *thread, err error) {
 // run runs a thread's rounds until the poller is closed. Each reports whether it had time for all its work.
 func (t *thread) run(name string, round func(*thread) (done bool)) {
 	p := t.poller
-	runtime.LockOSThread() // The watch asks the kernel about the calling thread.
-	defer runtime.UnlockOSThread()
 	watch := p.config.Stalls.Watch(name, p.now())
 	for !p.closed.Load() {
 		t.spent = spent{}
@@ -129,6 +132,7 @@ func (t *thread) socketRound() (done bool) {
 	if t == p.linkThread {
 		gap = p.turnGap()
 	}
+	t.yielder.YieldIfDue()
 	t.nap(t.lookedAt + gap)
 	patience := idleWait
 	if len(t.sets) == 0 {

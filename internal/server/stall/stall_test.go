@@ -33,7 +33,7 @@ func TestAWatchTellsWorkFromAWait(t *testing.T) {
 	}
 	// On a busy machine, either may really have waited for a CPU most of the time.
 	for cause, f := range map[Cause]func(){Paused: wait, Work: func() {
-		for began := threadTime(); threadTime()-began < 5*Shortest; {
+		for began := threadTime(threadID()); threadTime(threadID())-began < 5*Shortest; {
 		}
 	}} {
 		before := log.Total(cause).Time + log.Total(CPU).Time

@@ -8,10 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func threadTime() time.Duration {
+func threadTime(int) time.Duration {
 	var t unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // Without it, work passes for a pause.
 	return time.Duration(t.Nano())
 }
 
-func threadQueued() time.Duration { return 0 }
+func threadID() int { return 0 }
+
+func threadQueued(int) time.Duration { return 0 }

@@ -8,16 +8,17 @@ import (
 // baselineAge is how old the dearer readings may be when a span begins.
 const baselineAge = 100 * time.Millisecond
 
-// A Watch times the spans of one goroutine, which must be locked to its thread.
-// It costs one cheap system call for each span.
+// A Watch times the spans of one goroutine. It costs two cheap system calls for each span.
+// The goroutine may move to another thread, and must then have waited for Go's scheduler.
 type Watch struct {
 	log  *Log
 	what string
-	// The span began at began, when the thread had run for ran.
-	began, ran time.Duration
-	baseline   readings
-	baselineAt time.Duration
-	samples    [2]metrics.Sample
+	// The span began at began, on a thread that had run for ran. The last one lasted for length.
+	thread             int
+	began, ran, length time.Duration
+	baseline           readings
+	baselineAt         time.Duration
+	samples            [2]metrics.Sample
 }
 
 // readings are totals since the thread or the process began.
@@ -42,10 +43,16 @@ func (l *Log) Watch(what string, now time.Duration) *Watch {
 
 // Begin starts a span, and returns how long the thread has run since the last one began.
 func (w *Watch) Begin(now time.Duration) (ran time.Duration) {
-	before := w.ran
-	w.began, w.ran = now, threadTime()
+	before, thread := w.ran, w.thread
+	w.thread = threadID()
+	w.began, w.ran = now, threadTime(w.thread)
 	if now-w.baselineAt >= baselineAge {
 		w.baseline, w.baselineAt = w.read(), now
+	} else if w.thread != thread {
+		w.baseline.queued = threadQueued(w.thread)
+	}
+	if w.thread != thread {
+		return w.length // Neither thread's clock has it all.
 	}
 	return w.ran - before
 }
@@ -54,13 +61,13 @@ func (w *Watch) Begin(now time.Duration) (ran time.Duration) {
 // stall, it is logged with whatever describe returns.
 func (w *Watch) End(now, slept time.Duration, describe func() []any) {
 	length := now - w.began - slept
-	if length < Shortest {
+	if w.length = length; length < Shortest {
 		return
 	}
 	before, after := w.baseline, w.read()
 	w.baseline, w.baselineAt = after, now
 	e := evidence{
-		length: length, ran: threadTime() - w.ran, queued: min(after.queued-before.queued, length),
+		length: length, ran: min(threadTime(w.thread)-w.ran, length), queued: min(after.queued-before.queued, length),
 		stopped: after.stopped - before.stopped, collecting: after.collecting || after.stops != before.stops,
 	}
 	details := []any{"ran", round(e.ran), "waited_for_cpu", round(e.queued), "collecting", e.collecting}
@@ -69,7 +76,7 @@ func (w *Watch) End(now, slept time.Duration, describe func() []any) {
 
 func (w *Watch) read() readings {
 	metrics.Read(w.samples[:])
-	r := readings{queued: threadQueued(), cycles: w.samples[1].Value.Uint64(), collecting: w.baseline.collecting}
+	r := readings{queued: threadQueued(w.thread), cycles: w.samples[1].Value.Uint64(), collecting: w.baseline.collecting}
 	stops := w.samples[0].Value.Float64Histogram()
 	for i, count := range stops.Counts {
 		r.stops += count

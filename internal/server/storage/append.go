@@ -94,10 +94,12 @@ func (a *appender) run() {
 	defer close(a.stopped)
 	ticker := time.NewTicker(a.log.tick)
 	defer ticker.Stop()
+	var yielder stall.Yielder
 	var runs []record.Run
 	var records []record.Record
 	for last := false; !last; {
 		if len(runs) > 0 { // More usually follow a commit.
+			yielder.YieldIfDue()
 			a.standby.await(a.wake)
 		}
 		select {
