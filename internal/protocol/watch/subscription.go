@@ -176,6 +176,10 @@ func (s *Subscription) fallBehindAt(next record.Offset) {
 }
 
 func (s *Subscription) offer(e published) {
+	if s.Subset != nil {
+		s.offerToSubset(e)
+		return
+	}
 	if s.credit.left <= 0 || !s.offered && s.suspender != nil && s.suspender.Suspended() || !s.payer.spend(s) {
 		s.fallBehindAt(e.Offset)
 		return
