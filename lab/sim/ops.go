@@ -182,7 +182,11 @@ func (cl *Client) Lookup(shard record.ShardID, filter *api.Filter, maxStaleness 
 func (cl *Client) LookupWith(shard record.ShardID, lookup *api.Lookup) *Op {
 	return cl.start(func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
 		return cl.session.Lookup(uint32(shard), lookup, deadline, done)
-	}, nil)
+	}, func(r clientcore.Result) {
+		if r.Err == nil {
+			cl.cluster.checker.Listed(shard, lookup, r.Response)
+		}
+	})
 }
 
 // Scan starts a read of one page.

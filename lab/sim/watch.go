@@ -13,6 +13,8 @@ type Watch struct {
 	// Entries is all that was delivered, and Resyncs how often it had to start again.
 	Entries []*api.Entry
 	Resyncs int
+	// Snapshots counts those that were no resync.
+	Snapshots int
 	// Started is set by the first delivery.
 	Started bool
 	// Err is why it ended, which fails the run unless the promises were waived.
@@ -41,6 +43,7 @@ func (cl *Client) Watch(filter *api.Filter) *Watch {
 func (cl *Client) Subscribe(config clientcore.WatchConfig) *Watch {
 	w := &Watch{Config: config, client: cl}
 	w.checker = cl.cluster.checker.Watch(record.ShardID(config.Shard), config.Filter, config.From)
+	w.checker.Subset = config.Subset
 	w.subscription = cl.session.Subscribe(config, w.deliver)
 	cl.rearm()
 	return w
@@ -75,6 +78,8 @@ func (w *Watch) deliver(d clientcore.Delivery) {
 	w.Started, w.Entries = true, append(w.Entries, d.Response.Entries...)
 	if d.Response.Restart == api.Restart_RESTART_RESYNC {
 		w.Resyncs++
+	} else if d.Response.Restart == api.Restart_RESTART_FIRST {
+		w.Snapshots++
 	}
 	if w.unread += d.Cost; !w.stalled {
 		w.Resume()

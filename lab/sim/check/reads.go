@@ -47,7 +47,7 @@ func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asO
 		return
 	}
 	if l.Filter.Kind != api.Filter_CURSOR {
-		c.snapshot("P4", shard, l.Filter, l.IncludeUnheard, r)
+		c.listing(shard, l, r)
 		return
 	}
 	var want []byte
@@ -58,6 +58,21 @@ func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asO
 	}
 	if !bytes.Equal(r.Cursor, want) {
 		c.failf("P4", "cursor %q was read as %q at offset %d, where it is %q", l.Filter.Name, r.Cursor, r.Next, want)
+	}
+}
+
+// Listed checks a look-up of the registry as its client has put it together from its pages.
+func (c *Checker) Listed(shard record.ShardID, l *api.Lookup, r *api.Response) {
+	if kind := l.Filter.GetKind(); !c.Waived() && l.Command == nil && (kind == api.Filter_SERVICE || kind == api.Filter_PREFIX) {
+		c.reads.listing(shard, l, r)
+	}
+}
+
+func (c *reads) listing(shard record.ShardID, l *api.Lookup, r *api.Response) {
+	if r.OnlyChanges {
+		c.exact("P4", shard, l.Filter, *l.Since, r.Next, r.Entries)
+	} else {
+		c.snapshot("P4", shard, selection{l.Filter, l.IncludeUnheard, l.Subset}, r)
 	}
 }
 
@@ -93,8 +108,16 @@ type listed struct {
 	standing    api.Standing
 }
 
-// snapshot checks that r lists exactly the instances that were live at r.Next, or that were offered.
-func (c *reads) snapshot(promise string, shard record.ShardID, f *api.Filter, includeUnheard bool, r *api.Response) {
+// A selection is the instances that a request wants.
+type selection struct {
+	filter         *api.Filter
+	includeUnheard bool
+	subset         *api.Arc
+}
+
+// snapshot checks that r lists exactly the selected instances that were live at r.Next.
+func (c *reads) snapshot(promise string, shard record.ShardID, selected selection, r *api.Response) {
+	f := selected.filter
 	c.requireKnown(shard, record.Offset(r.Next))
 	want, got := map[instanceName]listed{}, map[instanceName]listed{}
 	for _, e := range c.shards[shard].keyed {
@@ -110,7 +133,9 @@ func (c *reads) snapshot(promise string, shard record.ShardID, f *api.Filter, in
 			delete(want, name)
 		}
 	}
-	if !includeUnheard {
+	if selected.subset != nil {
+		want = onArc(offered(want), selected.subset)
+	} else if !selected.includeUnheard {
 		want = offered(want)
 	}
 	for _, encoded := range r.Snapshot {
@@ -125,6 +150,15 @@ func (c *reads) snapshot(promise string, shard record.ShardID, f *api.Filter, in
 	if !maps.Equal(got, want) {
 		c.failf(promise, "the snapshot of %q at %d/%d is %v, not %v", f.Name, shard, r.Next, got, want)
 	}
+}
+
+func onArc(offered map[instanceName]listed, arc *api.Arc) map[instanceName]listed {
+	maps.DeleteFunc(offered, func(_ instanceName, in listed) bool { return in.standing.Draining })
+	kept := map[instanceName]listed{}
+	for _, name := range api.OnArc(arc, slices.Collect(maps.Keys(offered)), func(name instanceName) string { return name.instance }) {
+		kept[name] = offered[name]
+	}
+	return kept
 }
 
 func offered(live map[instanceName]listed) map[instanceName]listed {

@@ -22,6 +22,9 @@ type Watch struct {
 	filter  *api.Filter
 	started bool
 	cursor  uint64
+	// Subset is set if the watcher follows only that. members is then its last snapshot.
+	Subset  *api.Arc
+	members [][]byte
 }
 
 // Watch notes that a watch begins at from, or now if from is nil.
@@ -49,6 +52,11 @@ func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 	}
 	w.commit(w.shard, record.Offset(r.Next))
 	switch {
+	case w.Subset != nil: // A mark claims that the last snapshot still holds.
+		if r.Restart != api.Restart_RESTART_NONE {
+			w.members = r.Snapshot
+		}
+		w.reads.snapshot("P3", w.shard, selection{filter: w.filter, subset: w.Subset}, &api.Response{Next: r.Next, Snapshot: w.members})
 	case r.Restart == api.Restart_RESTART_RESYNC && w.cursor >= uint64(w.shards[w.shard].horizon):
 		w.failf("L3", "a watch of shard %d was told to resync at %d, which is retained", w.shard, w.cursor)
 	case r.Restart == api.Restart_RESTART_FIRST && w.started:
@@ -61,7 +69,7 @@ func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 	case w.filter.Kind == api.Filter_STATE_PREFIX:
 		w.reads.values("P3", w.shard, w.filter, r)
 	case registry:
-		w.reads.snapshot("P3", w.shard, w.filter, true, r)
+		w.reads.snapshot("P3", w.shard, selection{filter: w.filter, includeUnheard: true}, r)
 	case r.Restart == api.Restart_RESTART_RESYNC && r.Next > uint64(w.shards[w.shard].horizon):
 		w.failf("P3", "a resync of shard %d skips to %d, past retained records", w.shard, r.Next)
 	}
@@ -80,6 +88,7 @@ func (w *Watch) Current() bool {
 func (x *Exchange) subscribed(s *api.Subscribe) {
 	if len(s.Parts) == 0 {
 		x.watches = []*Watch{x.checker.Watch(x.shard, s.Filter, s.From)}
+		x.watches[0].Subset = s.Subset
 	}
 	for _, p := range s.Parts {
 		x.watches = append(x.watches, x.checker.Watch(record.ShardID(p.Shard), s.Filter, p.From))

@@ -260,7 +260,19 @@ func (u *user) scan() {
 func (u *user) lookUp() {
 	shard, filter := u.registryFilter()
 	filter = pick(u.s.Rand, filter, filter, filter, allValues)
-	u.LookupWith(shard, &api.Lookup{Filter: filter, MaxStalenessUs: uint64(u.staleness().Microseconds()), IncludeUnheard: u.s.Chance(0.5)})
+	lookup := &api.Lookup{Filter: filter, MaxStalenessUs: uint64(u.staleness().Microseconds()), IncludeUnheard: u.s.Chance(0.5), Subset: u.subsetOf(filter)}
+	if filter.Kind == api.Filter_SERVICE && lookup.Subset == nil && u.s.Chance(0.3) {
+		lookup.Since = u.offset(shard)
+	}
+	u.LookupWith(shard, lookup)
+}
+
+// subsetOf returns a subset of a service now and then, and otherwise nil.
+func (u *user) subsetOf(filter *api.Filter) *api.Arc {
+	if filter.Kind != api.Filter_SERVICE || !u.s.Chance(0.2) {
+		return nil
+	}
+	return &api.Arc{Start: u.s.Rand.Uint64(), Size: pick[uint32](u.s.Rand, 1, 3)}
 }
 
 func (u *user) register() {
@@ -305,7 +317,7 @@ func (u *user) abandon() {
 func (u *user) watch() {
 	s := u.s
 	shard, filter := pick(s.Rand, u.logFilter, u.registryFilter)()
-	config := clientcore.WatchConfig{Shard: uint32(shard), Filter: filter, From: u.offset(shard)}
+	config := clientcore.WatchConfig{Shard: uint32(shard), Filter: filter, From: u.offset(shard), Subset: u.subsetOf(filter)}
 	if len(u.watches) == maxWatches {
 		if s.Chance(0.7) {
 			return
