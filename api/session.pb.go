@@ -97,7 +97,7 @@ const (
 	Code_LOST Code = 13
 	// For an Offer: send the write itself.
 	Code_SEND Code = 40
-	// For a Subscribe with may_spread: subscribe without that, at a replica picked at random.
+	// For a Subscribe with may_spread: subscribe with spread instead, at a replica picked at random.
 	Code_CROWDED Code = 140
 )
 
@@ -1935,7 +1935,9 @@ type Subscribe struct {
 	// By SERVICE: follow only these instances. Every change to them is a RESTART_FIRST, and from is ignored.
 	Subset *Arc `protobuf:"bytes,141,opt,name=subset,proto3" json:"subset,omitempty"`
 	// A writer that has many subscriptions with this filter may answer CROWDED.
-	MaySpread     bool `protobuf:"varint,142,opt,name=may_spread,json=maySpread,proto3" json:"may_spread,omitempty"`
+	MaySpread bool `protobuf:"varint,142,opt,name=may_spread,json=maySpread,proto3" json:"may_spread,omitempty"`
+	// It comes after CROWDED. A follower then ends it with RETRY if it falls behind the writer.
+	Spread        bool `protobuf:"varint,143,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2036,6 +2038,13 @@ func (x *Subscribe) GetSubset() *Arc {
 func (x *Subscribe) GetMaySpread() bool {
 	if x != nil {
 		return x.MaySpread
+	}
+	return false
+}
+
+func (x *Subscribe) GetSpread() bool {
+	if x != nil {
+		return x.Spread
 	}
 	return false
 }
@@ -4793,7 +4802,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +
 	"\n" +
-	"\b_history\"\x88\x04\n" +
+	"\b_history\"\xa1\x04\n" +
 	"\tSubscribe\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
@@ -4805,7 +4814,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05pages\x18\x8c\x01 \x01(\bR\x05pages\x12)\n" +
 	"\x06subset\x18\x8d\x01 \x01(\v2\x10.tideline.v1.ArcR\x06subset\x12\x1e\n" +
 	"\n" +
-	"may_spread\x18\x8e\x01 \x01(\bR\tmaySpread\x1a\x7f\n" +
+	"may_spread\x18\x8e\x01 \x01(\bR\tmaySpread\x12\x17\n" +
+	"\x06spread\x18\x8f\x01 \x01(\bR\x06spread\x1a\x7f\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x17\n" +

@@ -73,6 +73,8 @@ type link struct {
 
 	awaited       int // attempts in flight that have had no answer
 	subscriptions int
+	// hasCrowd is set once a crowded watch has come here from its writer. No new route would tell it that this node is lost.
+	hasCrowd bool
 	// owed is set from a request until the next response. Unlike awaited it outlives
 	// an attempt that was taken back, whose bytes are still stuck in the connection.
 	owed bool
@@ -342,6 +344,9 @@ func (l *link) probeIfDue(now time.Duration) {
 	if l.s.confined() { // Only a pong says whether the node is cut off, however many other answers come.
 		next = min(next, l.probe.sent+probeSubscribed)
 		interval = probeSubscribed
+	}
+	if l.hasCrowd = l.hasCrowd && l.subscriptions > 0; l.hasCrowd {
+		next, interval = min(next, l.silentSince+probeCrowded), probeCrowded
 	}
 	if l.lagging(now) || now >= next || l.rankIsOutdated() {
 		l.sendProbe()

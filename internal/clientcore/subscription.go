@@ -127,7 +127,11 @@ func (u *Subscription) resume() {
 	}
 	u.credit, u.missed = u.config.Window-u.held, 0
 	subscribe := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(u.credit), CountsHeaders: true, Pages: true, Subset: u.config.Subset}
-	subscribe.MaySpread = u.choice == writerOnly && !u.crowded
+	subscribe.MaySpread, subscribe.Spread = u.choice == writerOnly && !u.crowded, u.crowded
+	if u.crowded && n != u.shard.writer() && !l.hasCrowd {
+		l.hasCrowd = true
+		u.s.timers.set(&l.check, min(l.check.at, u.s.world.Now()+probeCrowded))
+	}
 	subscribe.From, subscribe.History = u.from()
 	l.subscriptions++
 	u.s.send(&u.attempt, n, l, u.shard, &api.Request{Subscribe: subscribe})

@@ -65,6 +65,7 @@ const (
 const (
 	probeStarting   = 100 * time.Millisecond // until its node has accepted the hello
 	probeSubscribed = time.Second            // while it carries subscriptions
+	probeCrowded    = 300 * time.Millisecond // of silence, while a crowded watch is at a follower
 	probeIdle       = 3 * time.Second        // if routes are pushed on it
 	probeSeldom     = 30 * time.Second       // otherwise
 )

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
@@ -11,7 +12,11 @@ import (
 
 // This file moves a shard's lease timers with its writer. See registry/handover.go.
 
-// A handover has the timers that this node has sent to a shard's next writer, until that has answered.
+// timersPerPageRecord turns Tuning.PageRecords into the number of timers in one piece. Sending or adopting
+// those of a large service at once would take a turn that is long enough to be taken for silence.
+const timersPerPageRecord = 4
+
+// A handover has the timers that a shard's next writer has yet to answer. Each piece follows the answer to the last.
 type handover struct {
 	timers peer.Timers
 	to     shardmap.Replica
@@ -39,8 +44,8 @@ func (s *shard) passOnLeases() {
 	}
 }
 
-// sendTimers sends the timers of a handover that is not yet answered, when that is due. They may be
-// megabytes, so the gaps grow. They are dropped once they are of no use to the shard's writer.
+// sendTimers sends the timers of a handover that is not yet answered, when that is due. The gaps
+// between repeats grow. They are dropped once they are of no use to the shard's writer.
 func (s *shard) sendTimers(now time.Duration) {
 	h := s.handover
 	if h == nil || now < h.resendAt {
@@ -53,7 +58,9 @@ func (s *shard) sendTimers(now time.Duration) {
 	}
 	h.resendAt = now + min(max(h.timers.Age/2, timing.Sweep), timing.LongestTimersGap)
 	e := s.node.host.ToNode(h.to.Node, peer.Control)
-	e.Timers = append(e.Timers, h.timers)
+	piece, count := h.timers, min(len(h.timers.Leases), timersPerPageRecord*s.node.config.Tuning.PageRecords)
+	piece.Leases, piece.After = piece.Leases[:count], uint64(len(piece.Leases)-count)
+	e.Timers = append(e.Timers, piece)
 }
 
 // awaitsHandover reports whether a writer that is in reach has yet to get this node's timers, and may soon.
@@ -68,23 +75,31 @@ func (n *Node) receiveTimers(e *peer.Envelope) {
 		if n.host.Map.HasShard(timers.At.Shard) {
 			n.shards[timers.At.Shard].onTimers(timers)
 			answer := n.host.To(e.From.Addr, peer.Control)
-			answer.TimersTaken = append(answer.TimersTaken, timers.At)
+			answer.TimersTaken = append(answer.TimersTaken, peer.TimersTaken{At: timers.At, Count: timers.Before + uint64(len(timers.Leases))})
 		}
 	}
-	for _, at := range e.TimersTaken {
-		if !n.host.Map.HasShard(at.Shard) {
-			continue
+	for _, taken := range e.TimersTaken {
+		if n.host.Map.HasShard(taken.At.Shard) {
+			n.shards[taken.At.Shard].onTimersTaken(taken)
 		}
-		if s := n.shards[at.Shard]; s.handover != nil && s.handover.timers.At == at {
-			s.handover = nil
-		}
+	}
+}
+
+func (s *shard) onTimersTaken(taken peer.TimersTaken) {
+	switch h := s.handover; {
+	case h == nil || h.timers.At != taken.At || taken.Count <= h.timers.Before:
+	case taken.Count-h.timers.Before >= uint64(len(h.timers.Leases)):
+		s.handover = nil
+	default:
+		h.timers.Leases, h.timers.Before, h.resendAt = h.timers.Leases[taken.Count-h.timers.Before:], taken.Count, 0
+		s.sendTimers(s.node.host.Now())
 	}
 }
 
 func (s *shard) takeUpLeases() {
 	s.registry.TakeUpLeases(s.node.config.Tuning.AwayAfter)
 	s.leasesEpoch = s.Epoch()
-	s.writingSince, s.timersDue = s.Epoch(), 0
+	s.writingSince, s.timersDue, s.timersAdopted = s.Epoch(), 0, 0
 	if s.Info().Open().Reason.IsHandover() && s.writersWord.reason == "" && s.writersWord.epoch+1 == s.Epoch() {
 		s.timersDue = s.writersWord.at + timing.LongestGap
 	}
@@ -94,11 +109,19 @@ func (s *shard) takeUpLeases() {
 // onTimers adopts timers only from the epoch just before this node began to write: a writer in between
 // could have acknowledged renewals that they lack. It adopts them once, though they may come again.
 func (s *shard) onTimers(timers peer.Timers) {
-	if s.registry.Leases != nil && timers.At.Epoch+1 == s.writingSince && len(timers.Leases) > 0 {
+	if s.registry.Leases != nil && timers.At.Epoch+1 == s.writingSince && len(timers.Leases) > 0 && timers.Before >= s.timersAdopted {
 		s.node.host.Count(coverage.TimersAdopted)
 		s.registry.Leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))
-		s.node.doubts.evidence.Crowds.Inherit(timers.Usual, s.node.host.Now())
-		s.handed, s.timersDue, s.writingSince = peer.Timers{}, 0, 0
+		if s.timersAdopted == 0 {
+			s.node.doubts.evidence.Crowds.Inherit(timers.Usual, s.node.host.Now())
+		}
+		if s.handed, s.timersAdopted = (peer.Timers{}), timers.Before+uint64(len(timers.Leases)); timers.After == 0 {
+			s.timersDue, s.writingSince = 0, 0
+		}
+	} else if timers.At == s.handed.At && timers.Before == s.handed.Before+uint64(len(s.handed.Leases)) {
+		// The earlier pieces were read at the same time as this one, so its age is theirs too.
+		timers.Before, timers.Leases = s.handed.Before, slices.Concat(s.handed.Leases, timers.Leases)
+		s.handed = timers
 	} else if timers.At.Epoch > s.handed.At.Epoch && timers.At.Epoch+1 >= s.Epoch() && s.leasesEpoch <= timers.At.Epoch {
 		s.handed = timers
 	}

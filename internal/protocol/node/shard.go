@@ -40,6 +40,10 @@ type shard struct {
 	handover *handover
 	// timersDue is when those of a planned handover should have come.
 	timersDue time.Duration
+	// timersAdopted counts those of the earlier writer that are dealt with.
+	timersAdopted uint64
+	// hasCrowd is set on a follower once it has taken watchers off the writer.
+	hasCrowd bool
 	// writersWord is the last that a writer of the shard has said about expiry, and lastWarning
 	// is the last that had a reason.
 	writersWord, lastWarning writersWord

@@ -108,6 +108,7 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 		case m.MaySpread && s.hub.Alike(filterOf(m.Filter)) >= api.CrowdedAt:
 			session.fail(r, api.Code_CROWDED, "")
 		case diverges || s.withinLog(session, r, m.GetFrom()):
+			s.hasCrowd = s.hasCrowd || m.Spread
 			sub := s.hub.Add(conn, session.tenant, r.Id, filterOf(m.Filter), int(m.Credit))
 			if sub.SendPaged = session.snapshotSender(m.Pages); m.Subset != nil {
 				sub.Subset = s.registry.Subset(m.Filter.Name, m.Subset)
@@ -123,6 +124,19 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 			session.subscribed(r.Id, sub)
 		}
 	})
+}
+
+// shedCrowd sends the watchers of a follower that has fallen behind to another replica. They didn't
+// ask for a follower, and by themselves would leave only after several progress marks.
+func (s *shard) shedCrowd() {
+	switch {
+	case !s.hasCrowd || s.IsWriter():
+	case s.Staleness() > timing.StaleForACrowd:
+		s.hasCrowd = false
+		s.hub.EndAll(api.Code_RETRY)
+	default:
+		s.RequestReadIndex() // By itself, a follower asks too seldom to tell.
+	}
 }
 
 func (s *Session) watchConn() watch.Conn {

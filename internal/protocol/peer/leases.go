@@ -27,7 +27,7 @@ type LeaseMessages struct {
 	Crowds        []Crowd           `cbor:"9,keyasint,omitempty"`
 	Silent        []Silent          `cbor:"10,keyasint,omitempty"`
 	// TimersTaken answers Timers, which are sent again until it comes.
-	TimersTaken []At `cbor:"11,keyasint,omitempty"`
+	TimersTaken []TimersTaken `cbor:"11,keyasint,omitempty"`
 }
 
 // Timers passes what is left of each lease from an epoch's writer to the next one's.
@@ -37,8 +37,17 @@ type Timers struct {
 	// DelayedBy is the api.HoldReason for which these leases last didn't run down, if any.
 	DelayedBy string
 	Usual     []Usual
-	// Age is how long before this sending they were read. It is 0 unless they are resent.
+	// Age is how long before this sending they were read. It is 0 only for the first sending of the first piece.
 	Age time.Duration
+	// A large shard's come in pieces. Before and After count the leases of the other pieces.
+	Before, After uint64
+}
+
+// TimersTaken says that the first so many of an epoch's timers have arrived.
+type TimersTaken struct {
+	_     struct{} `cbor:",toarray"`
+	At    At
+	Count uint64
 }
 
 // A Timer is what is left of one lease.

@@ -52,7 +52,7 @@ func (e *Envelope) pack(b []byte) []byte {
 }
 
 func (m Timers) pack(b []byte) []byte {
-	b = pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(m.Age), uint64(len(m.DelayedBy)))
+	b = pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(m.Age), m.Before, m.After, uint64(len(m.DelayedBy)))
 	b = pack(append(b, m.DelayedBy...), uint64(len(m.Leases)))
 	for _, t := range m.Leases {
 		s := t.Silence
@@ -67,7 +67,7 @@ func (m Timers) pack(b []byte) []byte {
 }
 
 func (u *unpacker) timers() Timers {
-	return Timers{At: u.at(), Age: u.duration(), DelayedBy: string(u.bytes()), Leases: list(u, (*unpacker).timer), Usual: list(u, (*unpacker).usual)}
+	return Timers{At: u.at(), Age: u.duration(), Before: u.number(), After: u.number(), DelayedBy: string(u.bytes()), Leases: list(u, (*unpacker).timer), Usual: list(u, (*unpacker).usual)}
 }
 
 func (u *unpacker) usual() Usual {

@@ -14,10 +14,11 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// expiriesPerSweep bounds what one shard appends at a time. A full shard's leases take 16 sweeps.
+// expiriesPerSweep bounds what one shard appends at a time. 100,000 leases take 25 sweeps.
 const expiriesPerSweep = 4096
 
-// Leases are a shard's timers, which its writer keeps for as long as it stays the writer.
+// Leases are a shard's timers. They run only on its writer. The other replicas keep the list up too,
+// because building one for 100,000 leases would keep a new writer silent for long enough to be replaced.
 type Leases struct {
 	table    *Table
 	proposed map[Key]proposal
@@ -41,9 +42,12 @@ type Leases struct {
 
 type lease struct {
 	*Registration
-	// Unheard and statesLinger are copies of the registration's, which follow keeps up. Every sweep
-	// reads them, and would otherwise wait for memory once for each lease.
+	// These are copies of the registration's, which follow keeps up. Every sweep and change
+	// of writer reads them, and would otherwise wait for memory once for each lease.
+	Incarnation           uint64
+	linger                time.Duration
 	Unheard, statesLinger bool
+	service               *service
 	timer
 	// renewer is the tenant of the token that last renewed it, which needn't be its client's.
 	// That is only assumed until renewedHere, since no writer passes it on.
@@ -65,6 +69,7 @@ func newLease(reg *Registration, t timer, b silence.Basis) lease {
 // follow takes the latest form of the lease's registration.
 func (t *lease) follow(reg *Registration) {
 	t.Registration, t.Unheard, t.statesLinger = reg, reg.Unheard, reg.statesLinger
+	t.Incarnation, t.linger = reg.Incarnation, reg.linger
 }
 
 func (r *Registration) client() silence.Client {
@@ -83,33 +88,57 @@ func (t *lease) advance(v *verdict, own api.HoldReason) (lapsing, expiring bool)
 	return lapsing, expiring
 }
 
-// NewLeases starts the timers of a writer that begins to serve. It can't know
-// when each lease was last renewed, so each gets its own full term, and at least
-// the grace, until Adopt knows better. doubtLimit is the limit of doubt.go.
+// NewLeases lists a table's leases, and starts their timers.
 func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 	l := &Leases{
-		table: table, doubt: doubt{limit: doubtLimit, judged: now},
-		proposed: map[Key]proposal{}, arrived: map[record.Offset]time.Duration{},
+		table: table, proposed: map[Key]proposal{}, arrived: map[record.Offset]time.Duration{},
 		leases: make([]lease, 0, table.byAge.live), index: make(map[uint64]int, table.byAge.live),
 	}
 	l.room = machine.NewRoom(api.MinShardStateBytes)
 	l.room.Share(func() *fairshare.Account { return &table.used })
 	for reg := range table.byAge.all {
-		t := startTimer(reg.TTL, reg.linger, now)
-		t.lapse.deadline = max(t.lapse.deadline, now+timing.Grace)
-		t.expiry.deadline = t.lapse.deadline + lingerTerm(reg.linger)
-		if reg.Unheard && reg.statesLinger { // The mark proves that its TTL has passed.
-			t.expiry.deadline = now + max(lingerTerm(reg.linger), timing.Grace)
-		}
-		l.add(newLease(reg, t, silence.Guessed))
+		l.add(newLease(reg, startTimer(reg.TTL, reg.linger, now), silence.Guessed))
 	}
-	l.warning = noWarning()
-	l.warning.anyGuessed = len(l.leases) > table.unheard
+	l.restart(now, doubtLimit)
 	return l
 }
 
+// restart starts the timers of a writer that begins to serve, and keeps nothing but the list. It can't know
+// when each lease was last renewed, so each gets its own full term, and at least
+// the grace, until Adopt knows better. doubtLimit is the limit of doubt.go.
+func (l *Leases) restart(now, doubtLimit time.Duration) {
+	*l = Leases{
+		table: l.table, proposed: l.proposed, arrived: l.arrived, room: l.room, leases: l.leases, index: l.index,
+		doubt: doubt{limit: doubtLimit, judged: now}, warning: noWarning(),
+	}
+	clear(l.proposed)
+	clear(l.arrived)
+	for i := range l.leases {
+		t := &l.leases[i]
+		client := t.silence.Client
+		t.timer = startTimer(t.silence.TTL, t.linger, now)
+		t.lapse.deadline = max(t.lapse.deadline, now+timing.Grace)
+		t.expiry.deadline = t.lapse.deadline + lingerTerm(t.linger)
+		if t.Unheard && t.statesLinger { // The mark proves that its TTL has passed.
+			t.expiry.deadline = now + max(lingerTerm(t.linger), timing.Grace)
+		}
+		t.silence.Basis, t.silence.Client = silence.Guessed, client
+		t.renewer, t.renewedHere, t.returned, t.among = client.Tenant, false, false, t.serving()
+	}
+	l.warning.anyGuessed = len(l.leases) > l.table.unheard
+}
+
+// serving returns how many instances of the lease's service take new work, counting this one as heard.
+func (t *lease) serving() uint32 {
+	if t.Unheard {
+		return uint32(t.service.serving + 1)
+	}
+	return uint32(t.service.serving)
+}
+
 func (l *Leases) add(t lease) {
-	t.among = l.table.serving(t.Registration)
+	t.service = l.table.services[t.Service]
+	t.among = t.serving()
 	l.index[t.Incarnation] = len(l.leases)
 	l.leases = append(l.leases, t)
 }
@@ -179,7 +208,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 		arrived = max(arrived, t.silence.Heard)
 	}
 	client := t.silence.Client
-	t.timer, t.returned, t.among = l.startTimerSince(t.Registration, arrived, now), true, l.table.serving(t.Registration)
+	t.timer, t.returned, t.among = l.startTimerSince(t.Registration, arrived, now), true, t.serving()
 	t.silence.Basis, t.silence.Client = silence.Renewed, client
 	if reg := l.current(key); Check(reg, incarnation) != api.Code_OK || reg.Unheard || t.Unheard {
 		return api.Code_RETRY

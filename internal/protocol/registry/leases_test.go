@@ -141,6 +141,11 @@ func BenchmarkNewWriter(b *testing.B) {
 		}
 	})
 	l := NewLeases(table, now, time.Minute)
+	b.Run("restart", func(b *testing.B) {
+		for b.Loop() {
+			l.restart(now, time.Minute)
+		}
+	})
 	timers := l.HandOver(now, "")
 	b.Run("hand over", func(b *testing.B) {
 		for b.Loop() {

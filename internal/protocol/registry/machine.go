@@ -23,8 +23,10 @@ type Machine struct {
 	// OnChange, if set, is called after each record that changes the registry.
 	OnChange func(record.Entry, *Registration)
 
-	room *machine.Room
-	now  func() time.Duration
+	// listed is kept up on every replica, and becomes Leases on the writer. It is nil while the registry has had no record.
+	listed *Leases
+	room   *machine.Room
+	now    func() time.Duration
 }
 
 // NewMachine returns an empty registry, which keeps itself within room.
@@ -34,10 +36,14 @@ func NewMachine(room *machine.Room, now func() time.Duration) *Machine {
 	return m
 }
 
-// TakeUpLeases starts the timers of a writer that begins to serve. See NewLeases.
+// TakeUpLeases starts the timers of a writer that begins to serve. See Leases.restart.
 func (m *Machine) TakeUpLeases(doubtLimit time.Duration) {
-	m.Leases = NewLeases(m.Table, m.now(), doubtLimit)
-	m.Leases.room = m.room
+	if m.listed == nil || m.Table.bypassed || m.listed.Len() != m.Table.byAge.live {
+		m.listed, m.Table.bypassed = NewLeases(m.Table, m.now(), doubtLimit), false
+	} else {
+		m.listed.restart(m.now(), doubtLimit)
+	}
+	m.Leases, m.listed.room = m.listed, m.room
 }
 
 // Propose registers, updates or deregisters an instance.
@@ -89,10 +95,11 @@ func (m *Machine) Apply(e record.Entry) {
 	if !e.Record.Kind().IsChange() {
 		return
 	}
-	reg := m.Table.Apply(e.Record)
-	if m.Leases != nil {
-		m.Leases.Applied(e, reg, m.now())
+	if m.listed == nil {
+		m.listed = NewLeases(m.Table, 0, 0)
 	}
+	reg := m.Table.Apply(e.Record)
+	m.listed.Applied(e, reg, m.now())
 	if m.OnChange != nil {
 		m.OnChange(e, reg)
 	}
@@ -133,5 +140,9 @@ func (m *Machine) Capture() (encode func() []byte) { return m.Table.Capture() }
 // Decode implements machine.Machine.
 func (m *Machine) Decode(section []byte) (restore func(), err error) {
 	table, err := Decode(section)
-	return func() { m.Table = table }, err
+	var listed *Leases
+	if err == nil && section != nil {
+		listed = NewLeases(table, 0, 0)
+	}
+	return func() { m.Table, m.listed = table, listed }, err
 }

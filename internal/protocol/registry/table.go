@@ -89,6 +89,8 @@ type Table struct {
 	// used is the room that they take. See room.go.
 	used fairshare.Account
 	last lastChange
+	// bypassed is set by End, of which no list of leases hears.
+	bypassed bool
 }
 
 // NewTable returns an empty table.
@@ -142,6 +144,7 @@ func (t *Table) Disown(offsets record.Ranges) {
 
 // End removes a live registration without a record.
 func (t *Table) End(reg *Registration) {
+	t.bypassed = true
 	t.byAge.remove(reg.Incarnation)
 	t.remove(reg.Key)
 }
@@ -176,13 +179,4 @@ func (t *Table) remove(key Key) {
 		i, _ := slices.BinarySearch(t.names, key.Service)
 		t.names = slices.Delete(t.names, i, i+1)
 	}
-}
-
-// serving returns how many instances of a live registration's service take new work, counting it as heard.
-func (t *Table) serving(reg *Registration) uint32 {
-	n := t.services[reg.Service].serving
-	if reg.Unheard {
-		n++
-	}
-	return uint32(n)
 }

@@ -56,3 +56,6 @@ const (
 
 // StalledTransfer is how long a paged snapshot may find no room in its connection before it is given up.
 const StalledTransfer = 10 * time.Second
+
+// StaleForACrowd is the staleness at which a follower ends the watches that it has taken off the writer.
+const StaleForACrowd = 700 * time.Millisecond

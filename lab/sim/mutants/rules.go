@@ -260,7 +260,7 @@ var All = append([]Mutant{
 		{"protocol/registry/unheard.go", "uint64(offset), false", "uint64(offset), true"},
 	}},
 	{"14a", "a new writer gives unknown leases half their TTL", []Edit{
-		{"protocol/registry/leases.go", "max(t.lapse.deadline, now+timing.Grace)", "now + reg.TTL/2"},
+		{"protocol/registry/leases.go", "max(t.lapse.deadline, now+timing.Grace)", "now + t.TTL/2"},
 	}},
 	{"14b", "timers are not passed on in a handover", []Edit{
 		{"protocol/node/handover.go", "s.registry.Leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))", ""},

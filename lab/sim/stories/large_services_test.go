@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -130,19 +131,38 @@ func TestALookUpGivesChangesWhileTheyAreRetained(t *testing.T) {
 func TestACrowdOfWatchersSpreadsOverTheReplicas(t *testing.T) {
 	s := begin(t, sim.Config{})
 	var watches []*sim.Watch
-	for range api.CrowdedAt + 300 {
+	for i := range api.CrowdedAt + 300 {
+		if i%8 == 0 { // A simulated connection has room for no more marks at once.
+			s.client = s.NewClient()
+		}
 		watches = append(watches, s.client.Watch(sim.Stream(orders)))
 	}
+	s.Run(10 * time.Second) // An idle follower must not count as behind.
 	writer, a, b := s.cast()
 	for _, follower := range []*sim.Node{a, b} {
 		has := follower.Status().Subscriptions
 		s.expect(60 < has && has < 140, "%v has %d watchers, and should have about 100", follower, has)
 	}
-	for _, lost := range []*sim.Node{a, writer} {
-		s.Unplug(lost)
+	for _, fault := range []func(){func() { s.Unplug(a) }, func() { s.Isolate(b) }, func() { s.Unplug(writer) }} {
+		fault()
 		s.saveMany(1)
 		s.RunUntil(time.Second, func() bool { return !slices.ContainsFunc(watches, func(w *sim.Watch) bool { return !w.Current() }) })
 		s.Heal()
 		s.Run(5 * time.Second)
 	}
+}
+
+func TestTheTimersOfALargeShardAreHandedOverInPieces(t *testing.T) {
+	const ttl = 10 * time.Second
+	s := begin(t, sim.Config{Tuning: node.Tuning{PageRecords: 2}})
+	for i := range 30 {
+		in := &api.Instance{Service: billing, Instance: fmt.Sprint(i), TtlMs: uint32(ttl.Milliseconds()), LingerMs: new(uint32(0))}
+		s.client.Write(&api.Write{Name: billing, Register: in}).Must()
+	}
+	s.Run(ttl * 7 / 10)
+	s.Writer(0).Terminate()
+	s.Run(ttl / 2)
+	left := s.client.Discover(billing)
+	s.expect(len(left) == 0, "%v got a new term from the next writer", left)
+	s.expect(s.Reached[string(coverage.TimersAdopted)] == 4, "the timers came in %d pieces", s.Reached[string(coverage.TimersAdopted)])
 }
