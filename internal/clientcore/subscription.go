@@ -150,7 +150,9 @@ func (u *Subscription) onAnswer(r *api.Response) {
 		u.resume()
 	case retryable(r.Code):
 		u.detach()
-		u.rotation++
+		if u.rotation++; u.crowded {
+			u.choice = writerOnly // The follower is in trouble, and the other may be out of reach.
+		}
 		if u.epoch < u.shard.epoch {
 			u.resume()
 			return
