@@ -31,11 +31,15 @@ type Usage struct {
 	Bytes uint64
 	// Packed is the size of the records that have been moved into packs since the disk was opened.
 	Packed uint64
+	// PacksWithin is the longest that a record waits for that.
+	PacksWithin time.Duration
 	// ReadingFor is how long the oldest read that has begun has been under way, or a save of a
 	// checkpoint, which holds up reads, beyond what its size excuses.
 	ReadingFor time.Duration
 	// Full is set while only the room kept for the map and the registry is left.
 	Full bool
+	// RanOut is set for a few seconds after a write has found no room at all.
+	RanOut bool
 	// Low is set well before Full, and whenever Full is. Repair waits meanwhile, so
 	// that copies of old records never take the room that new ones need.
 	Low bool

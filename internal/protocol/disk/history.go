@@ -40,9 +40,49 @@ type History interface {
 	// Drop lets the disk delete each shard's records below its floor. floors is
 	// indexed by shard.
 	Drop(floors []Floor)
+	// Remove has the disk purge some of a shard's records, soon, and any such that it gets later. Their offsets stay in
+	// Held, and reads find what a record.Thinner leaves of them. A later Removal takes the place of an earlier.
+	Remove(shard record.ShardID, removal *record.Removal)
+	// Streams gives the first names that may have an event in q's range which q's Removal spares, in order. It may give some that
+	// have none, and fewer than the limit. It has left out none up to through, which is empty if there are no more.
+	Streams(q StreamQuery, done func(names []string, through string, ok bool))
+	// Sizes divides q's range into q.Limit equal parts, and gives about how many bytes of events each has in the namespace
+	// with q's prefix, but for those that q's Removal removes. It may take long, and gives nil if it can't read them.
+	Sizes(q StreamQuery, done func(bytes []uint64))
 	// Keep says, by shard, whose records are history. Until it is called, all are. Once Usage
 	// counts the call, the disk deletes nothing more by floors that had been replaced before it.
 	Keep(shards []bool)
+}
+
+// A StreamQuery asks about the streams of a shard whose names have a prefix, and come after one.
+type StreamQuery struct {
+	Shard         record.ShardID
+	Prefix, After string
+	Range         record.Range
+	Limit         int
+	Removal       *record.Removal `cbor:"-"`
+}
+
+// Spread adds to sizes, which is an answer to Sizes, the part of a stream's events that counts. They have
+// so many bytes, and are taken to lie evenly in a range.
+func (q *StreamQuery) Spread(sizes []uint64, stream []byte, r record.Range, bytes uint64) {
+	if floors := q.Removal.Floors; floors[floors.Index(stream)].Prefix != q.Prefix {
+		return
+	}
+	counted, width := r.Within(q.Range), q.Width()
+	before := func(at record.Offset) uint64 {
+		return uint64(float64(bytes) * float64(at-r.From) / float64(r.To-r.From))
+	}
+	for at := max(counted.From, q.Removal.StartOf(stream)); at < counted.To; {
+		part := (at - q.Range.From) / width
+		end := min(q.Range.From+(part+1)*width, counted.To)
+		sizes[part], at = sizes[part]+before(end)-before(at), end
+	}
+}
+
+// Width returns how many offsets each part of Sizes has. The last parts may reach beyond the range.
+func (q *StreamQuery) Width() record.Offset {
+	return (q.Range.To-q.Range.From)/record.Offset(q.Limit) + 1
 }
 
 // A Floor is the position of the first record of a shard that is still needed.

@@ -23,7 +23,12 @@ func (f Floors) Index(stream []byte) int {
 }
 
 // Of returns a stream's floor.
-func (f Floors) Of(stream []byte) Offset { return f[f.Index(stream)].Offset }
+func (f Floors) Of(stream []byte) Offset {
+	if len(f) == 0 {
+		return 0
+	}
+	return f[f.Index(stream)].Offset
+}
 
 // Under returns the lowest and the highest floor that a stream with a prefix can have.
 func (f Floors) Under(prefix string) (lowest, highest Offset) {

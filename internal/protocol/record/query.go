@@ -8,13 +8,13 @@ type Class uint8
 const (
 	// All is every record, bookkeeping included.
 	All Class = iota
-	// Stream is the events of the stream with the filter's name.
+	// Stream is the events, deletions and stubs of the stream with the filter's name.
 	Stream
 	// Service is the changes to the service with the filter's name.
 	Service
 	// Prefix is the changes to every service whose name starts with the filter's.
 	Prefix
-	// Streams is the events of every stream whose name starts with the filter's.
+	// Streams is the same for every stream whose name starts with the filter's.
 	Streams
 	// State is the commands of the filter's machine that have its name, and StatePrefix those whose names start with it.
 	State
@@ -33,13 +33,13 @@ type Filter struct {
 func (f Filter) Matches(r Record) bool {
 	switch name := r.Name(); f.Class {
 	case Stream:
-		return r.Kind() == Event && string(name) == f.Name
+		return r.IsOfStream() && string(name) == f.Name
 	case Service:
 		return r.Kind().IsChange() && string(name) == f.Name
 	case Prefix:
 		return r.Kind().IsChange() && f.isPrefixOf(name)
 	case Streams:
-		return r.Kind() == Event && f.isPrefixOf(name)
+		return r.IsOfStream() && f.isPrefixOf(name)
 	case State:
 		return string(name) == f.Name && r.IsCommandOf(f.Machine)
 	case StatePrefix:
@@ -75,8 +75,17 @@ type Query struct {
 	WholeWrites bool `cbor:",omitempty"`
 	// OnlySure has the records that a rebuilt map is unsure of count as lost.
 	OnlySure bool `cbor:",omitempty"`
+	// NoHoles leaves out each Hole, where an unfiltered page would otherwise have a record for every offset.
+	NoHoles bool `cbor:",omitempty"`
+	// Unpurged has a read of one stream find its trimmed events for as long as they are on the disk, as other reads do.
+	Unpurged bool `cbor:",omitempty"`
 	// A page is full once it has MaxRecords or MaxBytes. Both are positive.
 	MaxRecords, MaxBytes int
+}
+
+// Matches reports whether q asks for r.
+func (q *Query) Matches(r Record) bool {
+	return q.Filter.Matches(r) && (!q.NoHoles || r.Kind() != Removed || r.IsStub())
 }
 
 // Start returns the edge of the range at which reading begins.

@@ -52,6 +52,10 @@ const (
 	FenceChanged
 	// Command belongs to the state machine that its TagMachine names, which alone knows what its data means.
 	Command
+	// Deleted ends a stream. Its earlier events are removed, and its name counts as new.
+	Deleted
+	// Removed stands in for a record that a disk has purged. No writer appends one: see removal.go.
+	Removed
 	kinds
 )
 

@@ -6,7 +6,7 @@ import "github.com/harborline/tideline/internal/protocol/disk"
 func (s *Store) Usage() disk.Usage {
 	usage := s.space.usage()
 	usage.ReadingFor = max(longestSince(s.readers.began), longestSince(s.checkpoints.reading[:]))
-	usage.Packed = s.packedBytes.Load()
+	usage.Packed, usage.PacksWithin = s.packedBytes.Load(), s.packAfter
 	return usage
 }
 

@@ -45,6 +45,7 @@ func (s *Store) runJanitor() {
 		if time.Since(cooled) >= s.mapFor {
 			s.records.handles.cool()
 			s.records.packs.cache.cool()
+			s.logStreams.cool()
 			cooled = time.Now()
 		}
 	}
@@ -90,8 +91,10 @@ func floorOf(floors []disk.Floor, shard record.ShardID) disk.Floor {
 // many at once, so it takes only a few of those, gently, and reports whether there are more.
 func (l *recordLog) drop(floors []disk.Floor) (more bool) {
 	needed := l.needs(floors)
-	retained := func(shard record.ShardID, e entry) bool { return !floorOf(floors, shard).Above(e.epoch, e.end()) }
-	expiring := func(shard record.ShardID, e entry) bool { return floorOf(floors, shard).Above(e.epoch, e.offset+1) }
+	retained := l.retains(floors)
+	expiring := func(shard record.ShardID, e entry) bool {
+		return floorOf(floors, shard).Above(e.epoch, e.offset+1) || l.isExpiring(shard, e)
+	}
 
 	// On a quiet node an active file would never fill, and so never go.
 	for _, h := range l.heads() {
@@ -99,7 +102,7 @@ func (l *recordLog) drop(floors []disk.Floor) (more bool) {
 		if f == nil {
 			continue
 		}
-		due := l.catalog.anySpan(f, expiring) && (time.Since(f.created) >= l.minFileAge || !l.catalog.anySpan(f, needed))
+		due := l.catalog.anySpan(f, expiring) && (time.Since(f.created) >= l.minFileAge || !l.catalog.anySpan(f, retained))
 		// A head that is busy is tried again at the next tick.
 		if due && h.writing.TryLock() {
 			l.closeLocked(h, f)
@@ -126,12 +129,12 @@ func (l *recordLog) drop(floors []disk.Floor) (more bool) {
 		if mayGo && !l.catalog.anySpan(f, needed) && !l.isClosing() {
 			usage := l.space.usage()
 			unhurried := l.catalog.anySpan(f, retained) && !usage.Low && !usage.NearLimit
-			if unhurried && !l.mayDeletePacked(f) {
+			if unhurried && (more || !l.mayDeletePacked(f)) {
 				f.work.Unlock()
 				continue
 			}
 			if freed += l.catalog.sizeOf(f); unhurried && freed >= gentleFiles*l.fileBytes {
-				needed, more = retained, true // The other packed files wait for the next walk.
+				more = true // The other packed files wait for the next walk.
 			}
 			went, aged = went+1, aged || isHistory
 			l.attempt(func() error { return l.delete(f, went <= gentleFiles || unhurried) })

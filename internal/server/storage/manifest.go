@@ -14,7 +14,7 @@ import (
 //
 //	manifest  wall clock | next id | items | checksum (4)
 //	pack      1 | shard | id | written | first epoch, offset | last epoch | length | ms since its check |
-//	          size | record bytes | stamp | damaged | count of stretches | for each: epoch, start, length
+//	          size | record bytes | stamp | damaged | thinned: floors, purged | count of stretches | for each: epoch, start, length
 //	table     2 | shard | end | salt | size
 //
 // Numbers are uvarints. Epochs and offsets after a pack's first are counted from that. scrubtimes.go says what the wall clock is for.
@@ -68,7 +68,7 @@ func (p *packs) encodeManifest() []byte {
 		b = appendNumbers(b, packItem, uint64(info.shard), uint64(info.id), info.written,
 			uint64(first.epoch), uint64(first.offset), uint64(info.end.epoch-first.epoch), uint64(info.end.offset-first.offset),
 			uint64(max(now.Sub(p.opened)-info.checkedAt, 0).Milliseconds()),
-			uint64(info.size), uint64(info.recordBytes), uint64(info.stamp), damaged, uint64(len(stretches)))
+			uint64(info.size), uint64(info.recordBytes), uint64(info.stamp), damaged, info.thinned.floors, uint64(info.thinned.purged), uint64(len(stretches)))
 		for _, s := range stretches {
 			b = appendNumbers(b, uint64(s.Epoch-first.epoch), uint64(s.Range.From-first.offset), uint64(s.Range.To-s.Range.From))
 		}
@@ -110,7 +110,7 @@ func (p *packs) loadManifest() error {
 		}
 		info.end, info.checkedAt = onward(), -sinceSave-time.Duration(next())*time.Millisecond
 		info.size, info.recordBytes, info.stamp, info.damaged = uint32(next()), uint32(next()), uint32(next()), next() == 1
-		stretches = stretches[:0]
+		info.thinned, stretches = thinning{next(), record.Offset(next())}, stretches[:0]
 		for count := next(); ok && count > 0; count-- {
 			at := onward()
 			stretches = append(stretches, record.Stretch{Epoch: at.epoch, Range: record.Range{From: at.offset, To: at.offset + record.Offset(next())}})

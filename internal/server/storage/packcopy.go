@@ -67,7 +67,7 @@ func (s *Store) addPack(shard record.ShardID, described disk.Pack, pieces [][]by
 	if err == nil {
 		err = opened.WriteTable(&table)
 	}
-	if err == nil && (opened.Shard != shard || !slices.Equal(opened.Stretches, described.Stretches) || uint64(opened.Records) != countOf(opened.Stretches)) {
+	if err == nil && (opened.Shard != shard || !slices.Equal(opened.Stretches, described.Stretches)) {
 		err = errors.New("it is not the pack that was offered")
 	}
 	if err != nil {
@@ -76,5 +76,5 @@ func (s *Store) addPack(shard record.ShardID, described disk.Pack, pieces [][]by
 	}
 	p := s.records.packs
 	// Repair has a pace of its own, so this only yields.
-	return p.tolerate(p.store(checkedPack{opened.Contents, buffer.whole, table.Bytes()}, s.records.clock.ago(described.Age), &throttle{env: s.env, hurried: true}))
+	return p.tolerate(p.store(checkedPack{Contents: opened.Contents, file: buffer.whole, table: table.Bytes()}, s.records.clock.ago(described.Age), &throttle{env: s.env, hurried: true}))
 }

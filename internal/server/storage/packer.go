@@ -31,6 +31,8 @@ const (
 	// A pack with less than a smallShare of a pass is small, and may be written again with the records that follow it.
 	// That bounds the number of packs by their bytes, and not by the time for which they are retained.
 	smallShare = 512
+	// maxPackOffsets bounds a pack that is mostly holes, since repair may have to copy those one by one.
+	maxPackOffsets = 1 << 22
 	// gatherPageBytes is how much is read from the log between rests.
 	gatherPageBytes = 64 << 10
 	// entryOverhead is what a record takes in memory beside its bytes, which matters if it is tiny.
@@ -93,7 +95,7 @@ func (s *Store) runPacker() {
 		rest = s.tick
 		if floors := s.records.floors.Load(); floors != nil { // Until then, the janitor would delete no file.
 			p.closeOldFiles()
-			if files := p.choose(*floors); len(files) > 0 && !p.pass(files, *floors) {
+			if files, frees := p.choose(*floors); len(files) > 0 && !p.pass(files, *floors, frees) {
 				rest *= retryTicks
 			}
 		}
@@ -120,20 +122,23 @@ func (p *packer) closeOldFiles() {
 }
 
 // room returns how much a pass may take, since its records are on the disk twice until it ends.
-func (p *packer) room() int64 {
+// One that will free room may use the reserve, or retention could never empty a full disk.
+func (p *packer) room(frees bool) int64 {
 	free, err := p.dir.fs.GetDiskUsage(p.dir.path)
 	switch {
-	case p.space.isFull():
+	case !frees && p.space.isFull():
 		return 0
 	case err != nil:
 		return math.MaxInt64
+	case frees:
+		return int64(free.AvailBytes / 2)
 	}
 	return (int64(free.AvailBytes) - int64(reserveOf(free)*3/2)) / 2
 }
 
 // choose returns the files for a pass, if one is due. It takes the newest first: those are still
 // in the page cache, are searched most, and would stay longest. Retention works on the other end.
-func (p *packer) choose(floors []disk.Floor) (chosen []*file) {
+func (p *packer) choose(floors []disk.Floor) (chosen []*file, frees bool) {
 	l, closedAt := p.records, make(map[*file]time.Time)
 	var waiting []*file
 	var backlog int64
@@ -149,19 +154,28 @@ func (p *packer) choose(floors []disk.Floor) (chosen []*file) {
 	}
 	p.closedAt = closedAt
 	p.unpackedBytes.Store(uint64(backlog))
-	if !due && backlog < p.packAtBytes {
-		return nil
+	// Files that retention has passed go at once, and on a disk that is short of room so do those that it has reached.
+	usage := p.space.usage()
+	short := usage.Tight || usage.NearLimit
+	expired := slices.DeleteFunc(slices.Clone(waiting), func(f *file) bool {
+		return l.catalog.anySpan(f, l.retains(floors)) && (!short || !l.catalog.anySpan(f, l.isThinnable))
+	})
+	due = due || backlog >= p.packAtBytes
+	if frees = len(expired) > 0 && (short || !due); frees {
+		waiting = expired
+	} else if !due {
+		return nil, false
 	}
-	room, size := p.room(), int64(0)
+	room, size := p.room(frees), int64(0)
 	for _, f := range slices.Backward(waiting) {
-		if size += l.catalog.sizeOf(f); size > room || len(chosen) > 0 && chosen[0].number-f.number > micros(p.longestSpan(chosen[0])) {
+		if size += l.catalog.sizeOf(f); size > room && (!frees || len(chosen) > 0) || len(chosen) > 0 && chosen[0].number-f.number > micros(p.longestSpan(chosen[0])) {
 			break
 		}
 		if chosen = append(chosen, f); size >= p.passBytes && backlog-size >= p.passBytes/4 {
 			break
 		}
 	}
-	return chosen
+	return chosen, frees
 }
 
 // longestSpan returns how much older than its newest file a pass may reach. A pack goes only when all its records
@@ -177,8 +191,27 @@ func (l *recordLog) needs(floors []disk.Floor) func(record.ShardID, entry) bool 
 	}
 }
 
+// retains returns whether a span of the log may have records that are neither below their floor nor removed.
+func (l *recordLog) retains(floors []disk.Floor) func(record.ShardID, entry) bool {
+	return func(shard record.ShardID, e entry) bool {
+		lowest, _ := l.packs.removalOf(shard).Floors.Under("")
+		return !floorOf(floors, shard).Above(e.epoch, e.end()) && e.end() > lowest
+	}
+}
+
+// isExpiring reports whether every namespace's floor has reached a span, and isThinnable whether one has passed it.
+func (l *recordLog) isExpiring(shard record.ShardID, e entry) bool {
+	lowest, _ := l.packs.removalOf(shard).Floors.Under("")
+	return e.offset < lowest
+}
+
+func (l *recordLog) isThinnable(shard record.ShardID, e entry) bool {
+	lowest, highest := l.packs.removalOf(shard).Floors.Under("")
+	return lowest < e.end() && e.end() <= highest
+}
+
 // pass packs some files, of which the first is the newest, and reports whether it has packed all of them.
-func (p *packer) pass(files []*file, floors []disk.Floor) (whole bool) {
+func (p *packer) pass(files []*file, floors []disk.Floor, frees bool) (whole bool) {
 	l, needed, pass := p.records, p.records.needs(floors), p.beginPass(files)
 	spans := make(map[record.ShardID][]record.Stretch)
 	for _, f := range files {
@@ -201,8 +234,10 @@ func (p *packer) pass(files []*file, floors []disk.Floor) (whole bool) {
 	defer p.janitorWake.notify()
 	c, whole := cutter{packer: p, written: written}, true
 	for _, shard := range slices.Sorted(maps.Keys(spans)) {
-		whole = !p.space.isFull() && p.pace.rest() == nil && c.packShard(shard, spans[shard], floorOf(floors, shard)) && whole
-		p.keepPace(pass)
+		whole = (frees || !p.space.isFull()) && p.pace.rest() == nil && c.packShard(shard, spans[shard], floorOf(floors, shard)) && whole
+		if p.keepPace(pass); frees && p.space.usage().Tight {
+			p.pace.share = mostPackShare
+		}
 	}
 	return whole
 }
@@ -281,50 +316,77 @@ func (c *cutter) reset() {
 	c.arena.Reset()
 }
 
-// finish makes a pack of what has been gathered, and reports whether it has.
+// finish makes a pack of what has been gathered from the log, and reports whether it has.
 func (c *cutter) finish(shard record.ShardID, floor disk.Floor) bool {
-	defer c.reset()
+	if uint64(len(c.entries)) != countOf(c.stretches) {
+		panic("storage: a cut lacks some records of its stretches")
+	}
 	packs, fresh := c.records.packs, c.bytes-int64(entryOverhead*len(c.entries))
-	absorbed := c.absorb(shard, floor)
+	packs.cutting.Lock()
+	defer packs.cutting.Unlock()
+	c.pace.resume()
+	removal := packs.removalOf(shard)
+	c.entries = removal.Thin(c.entries)
+	if !c.replace(shard, floor, removal, nil) {
+		return false
+	}
+	c.packedBytes.Add(uint64(fresh))
+	return true
+}
+
+// replace makes a pack of the cut, which a removal has thinned, in place of some others. It needs the cutting lock.
+func (c *cutter) replace(shard record.ShardID, floor disk.Floor, removal *record.Removal, old []packInfo) bool {
+	defer c.reset()
+	packs := c.records.packs
+	old = append(old, c.absorb(shard, floor, removal)...)
 	checked, err := c.encode(shard)
 	if err == nil {
+		checked.thinned = thinningBy(removal, checked.Range().To)
 		err = packs.store(checked, c.written, &c.pace)
 	}
 	if !packs.tolerate(err) {
 		return false
 	}
-	c.packedBytes.Add(uint64(fresh))
-	packs.retire(absorbed)
+	packs.retire(old)
 	return true
 }
 
+func weightOf(entries []record.Entry) (bytes int64) {
+	for _, e := range entries {
+		bytes += int64(len(e.Record) + entryOverhead)
+	}
+	return bytes
+}
+
 // absorb adds to the cut the small packs just before it, and returns them. It takes one only if the cut has
-// at least half as much, or if it is tiny, so that a record is written again only a few times. One that
-// retention has reached is left alone, or a quiet shard's oldest records would never leave the disk.
-func (c *cutter) absorb(shard record.ShardID, floor disk.Floor) (absorbed []packInfo) {
-	packs, small := c.records.packs, c.passBytes/smallShare
-	for c.bytes < c.packBytes {
+// at least half as much, or if it is tiny, so that a record is written again only a few times. It doesn't
+// reach across a floor, or a quiet shard's oldest records would never leave the disk.
+func (c *cutter) absorb(shard record.ShardID, floor disk.Floor, removal *record.Removal) (absorbed []packInfo) {
+	packs, small, end := c.records.packs, c.passBytes/smallShare, c.stretches[len(c.stretches)-1].Range.To
+	for c.bytes = weightOf(c.entries); c.bytes < c.packBytes; {
 		start := position{c.stretches[0].Epoch, c.stretches[0].Range.From}
 		before, ok := packs.before(shard, start)
 		size := int64(before.recordBytes)
+		crossed := func(f record.Floor) bool { return before.first.offset < f.Offset && f.Offset < end }
 		if !ok || before.damaged || before.end.offset != start.offset || before.end.epoch > start.epoch ||
-			size >= small || size > max(2*c.bytes, small/32) || floor.Above(before.first.epoch, before.first.offset+1) {
+			size >= small || size > max(2*c.bytes, small/32) || end-before.first.offset > maxPackOffsets ||
+			floor.Above(before.first.epoch, before.first.offset+1) || slices.ContainsFunc(removal.Floors, crossed) {
 			break
 		}
+		thinner := record.Thinner{Removal: removal}
 		opened, err := packs.openFile(before)
-		if err != nil {
+		if err != nil || opened.Thin(&thinner, c.rest) != nil {
 			break // The scrub or a read will see to it.
 		}
-		entries, err := opened.Entries()
-		if err != nil {
-			break
-		}
 		c.stretches = unionOf(slices.Concat(opened.Stretches, c.stretches))
-		c.entries, c.bytes = slices.Insert(c.entries, 0, entries...), c.bytes+size+int64(entryOverhead*len(entries))
-		absorbed = append(absorbed, before)
+		c.entries = removal.Thin(slices.Insert(c.entries, 0, thinner.Finish()...)) // A stream keeps one stub for both.
+		c.bytes, absorbed = weightOf(c.entries), append(absorbed, before)
 	}
 	return absorbed
 }
+
+// rest leaves any error for the next write to meet.
+func (c *cutter) rest() { _ = c.pace.rest() }
 
 // before returns the pack with the last stretch that begins before a position.
 func (p *packs) before(shard record.ShardID, at position) (info packInfo, ok bool) {
@@ -338,12 +400,9 @@ func (p *packs) before(shard record.ShardID, at position) (info packInfo, ok boo
 
 // encode puts the cut's pack in c.file. The log's copy is about to go, so it decodes every record again and compares it.
 func (c *cutter) encode(shard record.ShardID) (checkedPack, error) {
-	cut, err := pack.NewPacedCut(shard, c.stretches, c.entries, func() { _ = c.pace.rest() }) // The next write meets any error.
+	cut, err := pack.NewPacedCut(shard, c.stretches, c.entries, c.rest)
 	if err != nil {
 		return checkedPack{}, err
-	}
-	if uint64(len(c.entries)) != countOf(c.stretches) {
-		panic("storage: a cut lacks some records of its stretches")
 	}
 	if err := cut.WritePack(&pacedWriter{to: &c.file, pace: &c.pace}); err != nil {
 		return checkedPack{}, err
@@ -356,5 +415,5 @@ func (c *cutter) encode(shard record.ShardID) (checkedPack, error) {
 	if err != nil {
 		return checkedPack{}, fmt.Errorf("%w: %w", errReadBack, err)
 	}
-	return checkedPack{cut.Contents, c.file.Bytes(), table.Bytes()}, nil
+	return checkedPack{Contents: cut.Contents, file: c.file.Bytes(), table: table.Bytes()}, nil
 }

@@ -261,7 +261,9 @@ func (p *packs) writeTable(t *table, parts pack.Directory, tables []*table, pace
 		return false
 	}
 	var err error
-	t.size, err = p.dir.writePaced(t.name, pace, func(to io.Writer) error { return parts.Merge(to, t.shard, p.lowest(t.shard)) })
+	t.size, err = p.dir.writePaced(t.name, pace, func(to io.Writer) error {
+		return parts.MergeAndFold(to, t.shard, p.lowest(t.shard), p.removalOf(t.shard).Floors)
+	})
 	if _, unread := errors.AsType[*pack.ReadError](err); unread {
 		p.suspectTables(t.shard, tables)
 		return false

@@ -35,6 +35,11 @@ func (p *packs) openFile(info packInfo) (*pack.Pack, error) {
 	return info.open(p.source(info.name()), int64(info.size))
 }
 
+// cached is openFile through the cache of open packs.
+func (p *packs) cached(info packInfo) (*pack.Pack, error) {
+	return p.cache.get(info.id, func() (*pack.Pack, error) { return p.openFile(info) })
+}
+
 // load reads all of a pack into the reader's buffer.
 func (p *packs) load(info packInfo, dir directory, reader *fileReader) (*pack.Pack, error) {
 	if info.damaged {
@@ -86,7 +91,7 @@ func (p *packs) read(q record.Query, page *record.Page, job *search) *readFailur
 // readPack needs a pack that is listed as holding all of q's range.
 func (p *packs) readPack(info packInfo, q record.Query, page *record.Page) *readFailure {
 	from := page.Next
-	opened, err := p.cache.get(info.id, func() (*pack.Pack, error) { return p.openFile(info) })
+	opened, err := p.cached(info)
 	if err == nil {
 		err = opened.Read(q, page)
 	}

@@ -23,6 +23,8 @@ import (
 //	packindex.go    keeps each shard's directory, which says which packs may have a stream
 //	packread.go     reads them, through a cache of open packs (packcache.go)
 //	packcopy.go     gives and takes whole packs, for repair
+//	purge.go        writes them again without the records that are removed
+//	streams.go      lists and measures the streams in them and in the log
 //	packdrop.go     deletes them
 //	packcheck.go    finds damage, and keeps what it has spared
 //	manifest.go     lists them all in one file, so that a start opens none
@@ -73,7 +75,8 @@ type packInfo struct {
 	checkedAt         time.Duration
 	size, recordBytes uint32
 	// stamp is a hash of the change time that the file had then.
-	stamp uint32
+	stamp   uint32
+	thinned thinning
 	// damaged is set once it has lost records, and empty if it has lost them all.
 	damaged, empty bool
 }
@@ -89,12 +92,15 @@ type shardPacks struct {
 	// size counts the packs' files, and intact the share of that which holds records.
 	size, intact int64
 	reviewed     review
+	// removal is the latest that the node has given, or nil. purgeDue is set if it or the packs have changed since the purger looked.
+	removal  *record.Removal
+	purgeDue bool
 }
 
 // An entry of a pack has the pack's id in place of a log file's contents and place.
 func (e entry) pack() packID { return packID(e.place)<<32 | packID(e.contents) }
 
-// packs is all of a Store's packs. Its locks are taken in this order: work, soundness.changing, env.failedMu, mu.
+// packs is all of a Store's packs. Its locks are taken in this order: cutting, work, soundness.changing, env.failedMu, mu.
 type packs struct {
 	*env
 	dir     directory
@@ -105,6 +111,9 @@ type packs struct {
 	tablesIn string
 
 	indexerWake, keeperWake signal
+
+	// cutting is held to replace packs by another, so that no two goroutines write the same records again.
+	cutting sync.Mutex
 
 	// work is held to change which packs and tables there are, and to save that. It guards the fields below it.
 	work        sync.Mutex
@@ -150,20 +159,26 @@ func (p *packs) shardIDs() []record.ShardID {
 
 // all yields every pack, by shard and then by id. It doesn't hold the lock meanwhile.
 func (p *packs) all(yield func(packInfo) bool) {
-	var some []packInfo
 	for _, shard := range p.shardIDs() {
-		for from := packID(0); ; from = some[len(some)-1].id + 1 {
+		for info := range p.of(shard) {
+			if !yield(info) {
+				return
+			}
+		}
+	}
+}
+
+// of is all for one shard.
+func (p *packs) of(shard record.ShardID) iter.Seq[packInfo] {
+	return func(yield func(packInfo) bool) {
+		var some []packInfo
+		for from := packID(0); from == 0 || len(some) == spansPerHold; from = some[len(some)-1].id + 1 {
 			p.inspect(shard, func(s *shardPacks) {
 				rest := s.from(from)
 				some = append(some[:0], rest[:min(len(rest), spansPerHold)]...)
 			})
-			for _, info := range some {
-				if !yield(info) {
-					return
-				}
-			}
-			if len(some) < spansPerHold {
-				break
+			if len(some) == 0 || slices.ContainsFunc(some, func(info packInfo) bool { return !yield(info) }) {
+				return
 			}
 		}
 	}
@@ -234,7 +249,7 @@ func (s *shardPacks) entriesOf(info packInfo) iter.Seq[entry] {
 
 // add lists a pack that holds some stretches.
 func (s *shardPacks) add(info packInfo, stretches []record.Stretch) {
-	info.empty, s.reviewed = len(stretches) == 0, review{}
+	info.empty, s.reviewed, s.purgeDue = len(stretches) == 0, review{}, true
 	s.infos, s.size = slices.Insert(s.infos, len(s.infos)-len(s.from(info.id)), info), s.size+int64(info.size)
 	records := countOf(stretches)
 	if info.damaged {
@@ -284,6 +299,7 @@ var errReadBack = errors.New("a new pack did not read back as it was written")
 type checkedPack struct {
 	pack.Contents
 	file, table []byte
+	thinned     thinning
 }
 
 // store writes a pack, reads it back from the device, and publishes it.
@@ -297,7 +313,7 @@ func (p *packs) store(checked checkedPack, written uint64, pace *throttle) error
 		return err
 	}
 	info := infoOf(checked.Contents, len(checked.file), written)
-	info.checkedAt = time.Since(p.opened)
+	info.checkedAt, info.thinned = time.Since(p.opened), checked.thinned
 	if err = p.dir.onDevice().compare(temp, checked.file, pace); err != nil {
 		err = fmt.Errorf("%w: %w", errReadBack, err)
 	} else {

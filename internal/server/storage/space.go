@@ -38,9 +38,9 @@ type space struct {
 	dir    directory
 	logger *slog.Logger
 	// pause waits a little, and reports whether a write should go on waiting for room.
-	pause            func() bool
-	measured         atomic.Pointer[disk.Usage]
-	tight, low, full atomic.Bool
+	pause                  func() bool
+	measured               atomic.Pointer[disk.Usage]
+	tight, low, full, none atomic.Bool
 
 	mu sync.Mutex
 	// ballast is the size of the ballast file, if this Store has made one.
@@ -61,6 +61,7 @@ func (s *space) isFull() bool { return s.full.Load() }
 func (s *space) usage() disk.Usage {
 	u := *s.measured.Load()
 	u.Full = s.full.Load()
+	u.RanOut = s.none.Load()
 	u.Low = u.Full || s.low.Load()
 	u.Tight = u.Low || s.tight.Load()
 	return u
@@ -84,6 +85,7 @@ func (s *space) poll() {
 	if time.Since(s.ranOut) < fullFor {
 		return
 	}
+	s.none.Store(false)
 	free, err := s.dir.fs.GetDiskUsage(s.dir.path)
 	if err != nil {
 		s.setFull(false) // Only a failed write can tell.
@@ -160,6 +162,7 @@ func (s *space) dropBallast() {
 func (s *space) runOut() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.none.Store(true)
 	s.ranOut = time.Now()
 	s.dropBallast()
 	s.setFull(true)

@@ -162,7 +162,8 @@ type Store struct {
 
 	appender                                     *appender
 	readers, checkpointers, metadata, backfiller *pool
-	packAdders                                   *pool
+	packAdders, listers, measurers               *pool
+	logStreams                                   logStreams
 	scrub                                        scrubState
 	janitorWake                                  signal
 	background                                   sync.WaitGroup
@@ -218,6 +219,8 @@ func open(o Options, t tuning) (*Store, error) {
 	s.metadata = startPool(1)
 	s.backfiller = startPool(1)
 	s.packAdders = startPool(3)
+	s.listers = startPool(2)
+	s.measurers = startPool(1)
 	s.doubtPacks()
 	s.background.Go(s.runJanitor)
 	s.background.Go(s.runStartCheck)
@@ -227,6 +230,7 @@ func open(o Options, t tuning) (*Store, error) {
 	s.background.Go(s.records.packs.runKeeper)
 	if s.packAfter > 0 {
 		s.background.Go(s.runPacker)
+		s.background.Go(s.runPurger)
 	}
 	return s, nil
 }
@@ -285,6 +289,8 @@ func (s *Store) Close() (err error) {
 		s.metadata.stop()
 		s.backfiller.stop()
 		s.packAdders.stop()
+		s.listers.stop()
+		s.measurers.stop()
 		s.background.Wait()
 		s.note.void()
 		s.records.close()

@@ -55,6 +55,9 @@ type storedEpoch struct {
 	epochKey
 	runs []storedRun
 	held record.Ranges // The union of runs.
+	// thinnedBy is the last removal that was applied, and lowestAdded where the runs since then begin.
+	thinnedBy   *record.Removal
+	lowestAdded record.Offset
 }
 
 type storedRun struct {
@@ -84,7 +87,7 @@ func (im *Image) Clone() *Image {
 	clone.checkpoints, clone.raft = maps.Clone(im.checkpoints), slices.Clone(im.raft)
 	clone.epochs, clone.index, clone.note = nil, nil, nil
 	for _, e := range im.epochs {
-		clone.addEpoch(&storedEpoch{e.epochKey, slices.Clone(e.runs), slices.Clone(e.held)})
+		clone.addEpoch(&storedEpoch{epochKey: e.epochKey, runs: slices.Clone(e.runs), held: slices.Clone(e.held)})
 	}
 	return &clone
 }
@@ -250,7 +253,7 @@ func (im *Image) store(run record.Run, written time.Duration) {
 		e = &storedEpoch{epochKey: epochKey{run.Shard, run.Epoch}}
 		im.addEpoch(e)
 	}
-	im.logBytes += sizeOf(run)
+	im.logBytes, e.lowestAdded = im.logBytes+sizeOf(run), min(e.lowestAdded, run.First)
 	e.runs = append(e.runs, storedRun{Run: run, written: written})
 	e.held = e.held.Add(record.Range{From: run.First, To: run.End()})
 }
@@ -344,7 +347,7 @@ func (im *Image) read(q record.Query) record.Page {
 				break
 			}
 		}
-		if r := run.Records[offset-run.First]; q.Filter.Matches(r) {
+		if r := run.Records[offset-run.First]; q.Matches(r) {
 			page.Add(record.Entry{Epoch: q.Epoch, Offset: offset, Record: r})
 		}
 		page.Next = next

@@ -56,7 +56,7 @@ func (d *Disk) Usage() disk.Usage {
 	// The margin keeps a disk at the edge from taking and refusing by turns.
 	below := func(level uint64, was bool) bool { return free < level || (was && free < level+reserve/4) }
 
-	u.Bytes = d.image.logBytes
+	u.Bytes, u.PacksWithin = d.image.logBytes, PacksWithin
 	u.Full = below(reserve, u.Full)
 	low := reserve + max(reserve/2, u.Bytes/10)
 	u.Low = u.Full || below(low, u.Low)
@@ -123,7 +123,7 @@ func (e *storedEpoch) distinctSizes() []uint64 {
 	for i, run := range slices.Backward(e.runs) {
 		for j, r := range run.Records {
 			if !later.Has(run.First + record.Offset(j)) {
-				sizes[i] += uint64(len(r))
+				sizes[i] += roomOf(r)
 			}
 		}
 		later = later.Add(record.Range{From: run.First, To: run.End()})
@@ -133,7 +133,7 @@ func (e *storedEpoch) distinctSizes() []uint64 {
 
 func sizeOf(run record.Run) (size uint64) {
 	for _, r := range run.Records {
-		size += uint64(len(r))
+		size += roomOf(r)
 	}
 	return size
 }

@@ -104,7 +104,7 @@ func (r *Reader) Read(s Span, log Log, sidecar io.ReaderAt, q record.Query, page
 			if crc32.Checksum(e.Record, castagnoli) != at.sum || e.Record.Check() != nil {
 				return ErrDamaged
 			}
-			if q.Filter.Matches(e.Record) && Fill(page, q, e) {
+			if q.Matches(e.Record) && Fill(page, q, e) {
 				return nil
 			}
 		}

@@ -95,7 +95,7 @@ func busyDirectory(w *workload, cuts int, reads *int) (d Directory) {
 			unit *= fanOut
 		}
 		kept := slices.Index(counts, cut-cut%unit)
-		s := &source{bytes: written(func(to io.Writer, l layout) error { return d[kept:].merge(to, 0, 0, l) }, tableLayout), reads: reads}
+		s := &source{bytes: written(func(to io.Writer, l layout) error { return d[kept:].merge(to, 0, 0, nil, l) }, tableLayout), reads: reads}
 		d, counts = append(d[:kept], must(OpenTable(s, s.size()))), counts[:kept+1]
 	}
 	return d

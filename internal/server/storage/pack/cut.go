@@ -38,7 +38,7 @@ const (
 
 func classOf(r record.Record) byte {
 	switch kind := r.Kind(); {
-	case kind == record.Event:
+	case r.IsOfStream():
 		return classEvents
 	case kind.IsChange():
 		return classChanges
@@ -71,7 +71,7 @@ type Contents struct {
 	Shard record.ShardID `cbor:"1,keyasint"`
 	// Stretches are the offsets that the cut covers, in order, with their epochs. There may be gaps between them.
 	Stretches []record.Stretch `cbor:"3,keyasint"`
-	// Records and Bytes count what it has.
+	// Records and Bytes count what it has. Any other offset in the stretches is a record.Hole.
 	Records int `cbor:"4,keyasint"`
 	Bytes   int `cbor:"5,keyasint"`
 	// Digest is an XXH64 of each record's epoch, offset, size and bytes, in order of offset.

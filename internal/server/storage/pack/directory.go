@@ -2,6 +2,7 @@ package pack
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -117,4 +118,19 @@ func mergedRows(tables []*Table, s scan) iter.Seq2[row, error] {
 			}
 		}
 	}
+}
+
+// Streams visits the extents of the streams with a prefix whose names come after one, in order of name and then of
+// offset, until visit returns false. A name is valid only during its visit. It leaves out the tables that end at or below an offset.
+func (d Directory) Streams(prefix, after string, from record.Offset, visit func(stream []byte, x Extent) bool) error {
+	s, _, _ := scanFor(record.Filter{Class: record.Streams, Name: prefix}, record.Range{})
+	if s.ahead = scanBytes; after >= prefix {
+		s.from = key{append([]byte{classEvents}, after...), math.MaxUint64}
+	}
+	for r, err := range mergedRows(slices.DeleteFunc(slices.Clone(d), func(t *Table) bool { return t.Range.To <= from }), s) {
+		if err != nil || !visit(r.name[1:], r.Extent) {
+			return err
+		}
+	}
+	return nil
 }

@@ -35,7 +35,7 @@ func withCut(d Directory, c *Cut, l layout) Directory {
 }
 
 func merged(d Directory, floor record.Offset, l layout) *Table {
-	return must(openTable(written(func(to io.Writer, l layout) error { return d.merge(to, 3, floor, l) }, l)))
+	return must(openTable(written(func(to io.Writer, l layout) error { return d.merge(to, 3, floor, nil, l) }, l)))
 }
 
 func (d Directory) head(stream string) (record.Offset, error) {

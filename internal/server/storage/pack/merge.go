@@ -16,10 +16,15 @@ func (e *ReadError) Unwrap() error { return e.error }
 
 // Merge writes one table that can replace all of a shard's directory. It leaves out the extents that are wholly below floor.
 func (d Directory) Merge(to io.Writer, shard record.ShardID, floor record.Offset) error {
-	return d.merge(to, shard, floor, tableLayout)
+	return d.merge(to, shard, floor, nil, tableLayout)
 }
 
-func (d Directory) merge(to io.Writer, shard record.ShardID, floor record.Offset, l layout) error {
+// MergeAndFold is Merge, and also leaves each stream at most two extents below its namespace's floor, where it has only stubs.
+func (d Directory) MergeAndFold(to io.Writer, shard record.ShardID, floor record.Offset, floors record.Floors) error {
+	return d.merge(to, shard, floor, floors, tableLayout)
+}
+
+func (d Directory) merge(to io.Writer, shard record.ShardID, floor record.Offset, floors record.Floors, l layout) error {
 	var salts []byte
 	span := Span{Shard: shard, Range: record.Range{To: 1}}
 	if len(d) > 0 {
@@ -29,12 +34,12 @@ func (d Directory) merge(to io.Writer, shard record.ShardID, floor record.Offset
 		salts = le.AppendUint64(salts, t.file.salt)
 		span.Range = record.Range{From: min(span.Range.From, t.Range.From), To: max(span.Range.To, t.Range.To)}
 	}
-	m := merger{tableWriter: tableWriter{fileWriter: fileWriter{layout: l, to: to, salt: xxhash.Sum64(salts)}}}
+	m := merger{floors: floors, tableWriter: tableWriter{fileWriter: fileWriter{layout: l, to: to, salt: xxhash.Sum64(salts)}}}
 	for r, err := range mergedRows(d, wholeFile(scanBytes)) {
 		if err != nil {
 			return &ReadError{err}
 		}
-		if r.To > floor {
+		if r.To > floor && (r.name[0] == classEvents || r.To > floors.Of(nil)) {
 			m.take(r)
 		}
 		if m.err != nil {
@@ -48,6 +53,7 @@ func (d Directory) merge(to io.Writer, shard record.ShardID, floor record.Offset
 // A merger holds a name's extents back until it has them all, since the last may overlap any before it.
 type merger struct {
 	tableWriter
+	floors  record.Floors
 	name    []byte
 	extents []Extent
 }
@@ -65,7 +71,12 @@ func (m *merger) take(r row) {
 }
 
 func (m *merger) endName() {
-	for _, x := range m.extents {
+	for i, x := range m.extents {
+		// The last stays apart, so that a search for the head opens one pack. It may be of an event that was never committed.
+		if i+2 < len(m.extents) && m.extents[i+1].To <= m.floors.Of(m.name[1:]) {
+			m.extents[i+1] = x.join(m.extents[i+1])
+			continue
+		}
 		m.write(row{m.name, x})
 	}
 	m.extents = m.extents[:0]

@@ -128,16 +128,70 @@ func (p *Pack) Read(q record.Query, page *record.Page) error {
 		return err
 	}
 	entries = entries[indexFrom(entries, q.Range.From):indexFrom(entries, q.Range.To)]
+	if q.Filter.Class == record.All && !q.NoHoles && len(entries) < int(q.Range.To-q.Range.From) {
+		fillWithHoles(entries, q, page)
+		return nil
+	}
 	for i := range entries {
 		if q.Backward {
 			i = len(entries) - 1 - i
 		}
-		if q.Filter.Matches(entries[i].Record) && logfile.Fill(page, q, entries[i]) {
+		if q.Matches(entries[i].Record) && logfile.Fill(page, q, entries[i]) {
 			return nil
 		}
 	}
 	page.Next = q.End()
 	return nil
+}
+
+// fillWithHoles reads q's range, of which only some entries are left.
+func fillWithHoles(entries []record.Entry, q record.Query, page *record.Page) {
+	for full := false; !full && page.Next != q.End(); {
+		e := record.Entry{Epoch: q.Epoch, Offset: q.Rest(page.Next).First(), Record: record.Hole}
+		if i := indexFrom(entries, e.Offset); i < len(entries) && entries[i].Offset == e.Offset {
+			e = entries[i]
+		}
+		full = logfile.Fill(page, q, e)
+	}
+}
+
+// Thin gives a Thinner all of the pack's records, and allocates only for those that survive. It calls rest between small steps.
+func (p *Pack) Thin(t *record.Thinner, rest func()) error {
+	var records arena
+	seen := 0
+	for stored, err := range p.file.entries(wholeFile(wholeReadBytes)) {
+		var e record.Entry
+		if err == nil {
+			e, err = p.restore(stored, &records)
+		}
+		if err != nil {
+			return err
+		}
+		if t.Survives(e) {
+			t.Left = append(t.Left, e)
+		} else {
+			records.free = records.beforeLast
+		}
+		if seen++; seen%entriesPerRest == 0 {
+			rest()
+		}
+	}
+	return nil
+}
+
+// HasEvents reports whether the pack has any of a stream's events below an offset. Stubs don't count.
+func (p *Pack) HasEvents(stream string, below record.Offset) (bool, error) {
+	var records arena
+	for stored, err := range p.file.entries(ofName(append([]byte{classEvents}, stream...), record.Range{To: below})) {
+		var e record.Entry
+		if err == nil {
+			e, err = p.restore(stored, &records)
+		}
+		if err != nil || e.Record.Kind() == record.Event {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // isNarrow reports whether a scan takes so little of the file that each page can repeat it.
@@ -254,7 +308,9 @@ func (p *Pack) restore(stored entry, records *arena) (record.Entry, error) {
 // An arena gives many records room from few allocations, which grow so that a short page holds on to little.
 type arena struct {
 	free []byte
-	last int
+	// beforeLast is free as it was before the last take.
+	beforeLast []byte
+	last       int
 }
 
 // take returns an empty slice with room for n bytes.
@@ -265,6 +321,6 @@ func (a *arena) take(n int) []byte {
 		a.free = make([]byte, max(n, a.last))
 	}
 	b := a.free[:0:n]
-	a.free = a.free[n:]
+	a.beforeLast, a.free = a.free, a.free[n:]
 	return b
 }

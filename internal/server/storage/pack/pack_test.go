@@ -108,7 +108,7 @@ func (h *history) query(c *Cut) (record.Query, record.Stretch) {
 	at, far := s.Range.From+record.Offset(h.Uint64N(uint64(s.Range.To-s.Range.From))), record.Offset(h.IntN(200))
 	q := record.Query{
 		Shard: c.Shard, Epoch: s.Epoch, Range: record.Range{From: at, To: at + 1 + far}, Filter: record.Filter{Class: record.Class(h.IntN(7))},
-		Backward: h.IntN(2) == 0, MaxRecords: 1 << h.IntN(8), MaxBytes: 1 << h.IntN(16),
+		Backward: h.IntN(2) == 0, MaxRecords: 1 << h.IntN(8), MaxBytes: 1 << h.IntN(16), NoHoles: far%2 == 0,
 	}
 	if q.Backward {
 		q.Range, q.WholeWrites = record.Range{From: at - min(at, far), To: at + 1}, q.Filter.Class == record.All && h.IntN(2) == 0
@@ -122,7 +122,13 @@ func (h *history) query(c *Cut) (record.Query, record.Stretch) {
 // plainRead is Pack.Read without a file.
 func plainRead(entries []record.Entry, q record.Query, s record.Stretch) (page record.Page) {
 	q.Range = record.Range{From: max(q.Range.From, s.Range.From), To: min(q.Range.To, s.Range.To)}
-	if entries = slices.Clone(entries); q.Backward {
+	entries = slices.Clone(entries)
+	for offset := q.Range.From; offset < q.Range.To && !q.NoHoles; offset++ {
+		if i := indexFrom(entries, offset); i == len(entries) || entries[i].Offset != offset {
+			entries = slices.Insert(entries, i, record.Entry{Epoch: s.Epoch, Offset: offset, Record: record.Hole})
+		}
+	}
+	if q.Backward {
 		slices.Reverse(entries)
 	}
 	for _, e := range entries {

@@ -1,0 +1,217 @@
+package storage
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// The purger writes packs again without the records that the node has removed (record/removal.go). A pack is due
+// when a namespace's floor passes its end, or when it has events that a trim or a deletion has removed. The new pack
+// is synced before the old one is given up, so a crash leaves both, and the old one is then purged again.
+// The log needs no purge, since the packer leaves such records out.
+
+const (
+	// purgeShare is the purger's share of the time, unless room is short or it has over purgeBacklog packs of one shard to do.
+	purgeShare   = 0.2
+	purgeBacklog = 4
+)
+
+// A thinning says which removals a pack has been checked against. It is zero for one from a peer.
+type thinning struct {
+	// floors is a hash of the namespaces whose floors had passed its end, or 0 if none had.
+	floors uint64
+	purged record.Offset
+}
+
+// thinningBy returns that of a pack which ends at an offset. It counts only the namespaces that differ
+// from the one around them, so that adding a namespace doesn't have every pack read again.
+func thinningBy(removal *record.Removal, end record.Offset) thinning {
+	t := thinning{purged: removal.Purged}
+	for i, f := range removal.Floors {
+		if around := removal.Floors[:i].Of([]byte(f.Prefix)); (f.Offset >= end) != (around >= end) {
+			t.floors += xxhash.Sum64String(f.Prefix)
+		}
+	}
+	return t
+}
+
+// Remove implements disk.History.
+func (s *Store) Remove(shard record.ShardID, removal *record.Removal) {
+	s.records.packs.inspect(shard, func(s *shardPacks) {
+		old := cmp.Or(s.removal, noRemoval)
+		// Trims that arrive late come with a higher Purged.
+		s.removal, s.purgeDue = removal, s.purgeDue || old.Purged != removal.Purged || !slices.Equal(old.Floors, removal.Floors)
+	})
+}
+
+var noRemoval = new(record.Removal)
+
+func (p *packs) removalOf(shard record.ShardID) (removal *record.Removal) {
+	p.inspect(shard, func(s *shardPacks) { removal = cmp.Or(s.removal, noRemoval) })
+	return removal
+}
+
+// A purger belongs to its goroutine, and keeps its buffers for one round of the shards.
+type purger struct {
+	cutter
+	reader fileReader
+}
+
+func (s *Store) runPurger() {
+	for rest := s.tick; s.sleep(rest) && s.failure() == nil; {
+		rest = s.tick
+		p := &purger{cutter: cutter{packer: &packer{Store: s, pace: throttle{env: s.env}}}}
+		for _, shard := range s.records.packs.shardIDs() {
+			due, floors := false, s.records.floors.Load()
+			s.records.packs.inspect(shard, func(s *shardPacks) { due, s.purgeDue = s.purgeDue, false })
+			if due && (floors == nil || !p.purgeShard(shard, floorOf(*floors, shard))) {
+				s.records.packs.inspect(shard, func(s *shardPacks) { s.purgeDue = true })
+				rest = retryTicks * s.tick
+			}
+		}
+	}
+}
+
+// purgeShard reports whether it has left nothing to do.
+func (p *purger) purgeShard(shard record.ShardID, floor disk.Floor) (whole bool) {
+	packs := p.records.packs
+	removal := packs.removalOf(shard)
+	_, highest := removal.Floors.Under("")
+	var due, unsure []packInfo
+	p.pace.share = purgeShare
+	for info := range packs.of(shard) {
+		switch {
+		case info.empty || floor.Above(info.end.epoch, info.end.offset):
+		case info.end.offset <= highest && thinningBy(removal, info.end.offset).floors != info.thinned.floors:
+			due = append(due, info)
+		case max(info.thinned.purged, info.first.offset) < removal.Purged:
+			unsure = append(unsure, info)
+		}
+		p.rest()
+	}
+	trimmed, whole := p.withTrimmedEvents(shard, unsure, removal)
+	due = append(due, trimmed...)
+	// In this order each can be joined with what is left of the one before.
+	slices.SortFunc(due, func(a, b packInfo) int { return cmp.Compare(a.first.offset, b.first.offset) })
+	for _, info := range due {
+		if usage := p.space.usage(); usage.Tight || usage.NearLimit || len(due) > purgeBacklog {
+			p.pace.share = 2.5 * purgeShare
+		}
+		whole = p.awaitRoom() && p.purge(info, floor, removal) && whole
+	}
+	return whole
+}
+
+// awaitRoom lets the keeper delete the old packs first, if the disk is nearly full.
+func (p *purger) awaitRoom() bool {
+	packs := p.records.packs
+	for p.space.usage().Low && p.failure() == nil {
+		packs.mu.Lock()
+		doomed := packs.doomedBytes
+		packs.mu.Unlock()
+		if doomed <= p.room(true)/4 || !p.sleep(p.tick) {
+			break
+		}
+		p.pace.resume()
+	}
+	return p.pace.rest() == nil
+}
+
+// withTrimmedEvents returns those of some packs that have events which a trim removes, and notes that the others have none.
+func (p *purger) withTrimmedEvents(shard record.ShardID, infos []packInfo, removal *record.Removal) (due []packInfo, whole bool) {
+	if len(infos) == 0 {
+		return nil, true
+	}
+	packs := p.records.packs
+	tables := packs.tablesOf(shard)
+	slices.SortFunc(infos, func(a, b packInfo) int { return cmp.Compare(a.first.offset, b.first.offset) })
+	found, checked, longest := make([]bool, len(infos)), record.Offset(math.MaxUint64), record.Offset(0)
+	for i, info := range infos {
+		found[i] = len(tables) == 0 || info.id >= tables[len(tables)-1].end // The directory can't rule it out yet.
+		checked, longest = min(checked, max(info.thinned.purged, info.first.offset)), max(longest, info.end.offset-info.first.offset)
+	}
+	directory, err := packs.openTables(tables)
+	for stream, trim := range removal.Trims {
+		if err != nil || trim.At < checked || p.pace.rest() != nil {
+			continue
+		}
+		var extents record.Ranges
+		extents, _, err = directory.Find(record.Filter{Class: record.Stream, Name: stream}, record.Range{To: trim.Purged(removal.Purged)}, false, math.MaxInt)
+		for _, x := range extents {
+			i := sort.Search(len(infos), func(i int) bool { return infos[i].first.offset+longest > x.From })
+			for ; i < len(infos) && infos[i].first.offset < x.To; i++ {
+				found[i] = found[i] || infos[i].end.offset > x.From && packs.mayHaveEvents(infos[i], stream, x.To)
+			}
+		}
+	}
+	if err != nil {
+		packs.suspectTables(shard, tables)
+	}
+	if whole = err == nil && p.pace.rest() == nil; whole {
+		for i, info := range infos {
+			if found[i] {
+				due = append(due, info)
+			} else {
+				packs.noteThinned(info, thinning{info.thinned.floors, removal.Purged})
+			}
+		}
+	}
+	return due, whole
+}
+
+// mayHaveEvents leaves any damage for the purge to meet.
+func (p *packs) mayHaveEvents(info packInfo, stream string, below record.Offset) bool {
+	opened, err := p.cached(info)
+	if err != nil {
+		return true
+	}
+	has, err := opened.HasEvents(stream, below)
+	return has || err != nil
+}
+
+func (p *packs) noteThinned(info packInfo, t thinning) {
+	p.change(info.shard, func(s *shardPacks) {
+		if listed := s.info(info.id); listed != nil {
+			listed.thinned = t
+		}
+	})
+}
+
+// purge replaces a pack by what a removal leaves of it, and reports whether nothing is left to do.
+func (p *purger) purge(info packInfo, floor disk.Floor, removal *record.Removal) bool {
+	packs := p.records.packs
+	packs.cutting.Lock()
+	defer packs.cutting.Unlock()
+	p.pace.resume()
+	info, listed := packs.info(info.packFile)
+	if !listed || info.empty {
+		return true
+	}
+	if info.damaged && p.sound.finding.Load() != 0 {
+		return false // What can't be read of it may be the last copy, and yet prove readable.
+	}
+	thinner := record.Thinner{Removal: removal}
+	opened, err := packs.load(info, packs.dir, &p.reader)
+	if err == nil {
+		err = opened.Thin(&thinner, p.rest)
+	}
+	switch {
+	case isUnreadable(err):
+		packs.recheck(info.packFile, err)
+		return false
+	case err != nil:
+		return false
+	case !thinner.Changed && !info.damaged:
+		packs.noteThinned(info, thinningBy(removal, info.end.offset))
+		return true
+	}
+	p.stretches, p.entries, p.written = opened.Stretches, thinner.Finish(), info.written
+	return p.replace(info.shard, floor, removal, []packInfo{info})
+}

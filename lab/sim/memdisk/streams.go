@@ -1,0 +1,122 @@
+package memdisk
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// PacksWithin is what the disk says of its packing. It is short, so that trims are purged within a run.
+const PacksWithin = 400 * time.Millisecond
+
+// Remove purges all that it may at once, or nothing. It thins each epoch as if that were one pack.
+func (d *Disk) Remove(shard record.ShardID, removal *record.Removal) {
+	_, end := removal.Floors.Under("")
+	if end = max(end, removal.Purged); d.volume.PutsOffDrops {
+		return
+	}
+	for _, e := range d.image.epochs {
+		if e.shard == shard && (e.thinnedBy != removal || e.lowestAdded < end) {
+			d.image.thin(e, removal, end)
+			e.thinnedBy, e.lowestAdded = removal, ^record.Offset(0)
+		}
+	}
+}
+
+// thin applies a removal, which reaches no further than end.
+func (im *Image) thin(e *storedEpoch, removal *record.Removal, end record.Offset) {
+	known := map[record.Offset]record.Record{}
+	for _, run := range e.runs {
+		for at := run.First; at < min(run.End(), end); at++ {
+			if r := run.Records[at-run.First]; r.IsOfStream() || r.Kind() != record.Removed {
+				known[at] = r
+			}
+		}
+	}
+	var entries []record.Entry
+	for _, at := range slices.Sorted(maps.Keys(known)) {
+		entries = append(entries, record.Entry{Epoch: e.epoch, Offset: at, Record: known[at]})
+		known[at] = record.Hole
+	}
+	for _, left := range removal.Thin(entries) {
+		known[left.Offset] = left.Record
+	}
+	for i := range e.runs {
+		run, cloned := &e.runs[i], false
+		for at := run.First; at < min(run.End(), end); at++ {
+			if r, old := known[at], run.Records[at-run.First]; r != nil && r.Kind() == record.Removed && (old.Kind() != record.Removed || len(r) < len(old)) {
+				if !cloned { // Other images share the list.
+					run.Records, cloned = slices.Clone(run.Records), true
+				}
+				run.Records[at-run.First], im.logBytes = r, im.logBytes+roomOf(r)-roomOf(old)
+			}
+		}
+	}
+}
+
+// roomOf returns the room that a record takes. In a pack a hole takes none.
+func roomOf(r record.Record) uint64 {
+	if r.Kind() == record.Removed && !r.IsStub() {
+		return 0
+	}
+	return uint64(len(r))
+}
+
+// events returns those in a query's range, committed or not. Of two at one offset, it has both.
+func (im *Image) events(q disk.StreamQuery) (events []record.Entry) {
+	for _, e := range im.epochs {
+		var seen record.Ranges
+		for _, run := range e.runs {
+			if e.shard != q.Shard {
+				break
+			}
+			for at := max(run.First, q.Range.From); at < min(run.End(), q.Range.To); at++ {
+				r := run.Records[at-run.First]
+				if name := string(r.Name()); r.Kind() == record.Event && name > q.After && strings.HasPrefix(name, q.Prefix) && !seen.Has(at) {
+					events = append(events, record.Entry{Epoch: e.epoch, Offset: at, Record: r})
+				}
+			}
+			seen = seen.Add(record.Range{From: run.First, To: run.End()})
+		}
+	}
+	return events
+}
+
+// Streams implements disk.History.
+func (d *Disk) Streams(q disk.StreamQuery, done func(names []string, through string, ok bool)) {
+	var names []string
+	through := ""
+	d.driver.Perform(Reads, func() bool {
+		for _, e := range d.image.events(q) {
+			if !q.Removal.Removes(e) {
+				names = append(names, string(e.Record.Name()))
+			}
+		}
+		slices.Sort(names)
+		if names = slices.Compact(names); len(names) > q.Limit {
+			names, through = names[:q.Limit], names[q.Limit-1]
+		}
+		return true
+	}, func() { done(names, through, !d.volume.Unavailable) })
+}
+
+// Sizes implements disk.History.
+func (d *Disk) Sizes(q disk.StreamQuery, done func(bytes []uint64)) {
+	sizes := make([]uint64, q.Limit)
+	d.driver.Perform(Reads, func() bool {
+		for _, e := range d.image.events(q) {
+			q.Spread(sizes, e.Record.Name(), record.Range{From: e.Offset, To: e.Offset + 1}, uint64(len(e.Record)))
+		}
+		return true
+	}, func() { done(sizes) })
+}
+
+// HasEvent reports whether any run has an event of a stream below an offset.
+func (im *Image) HasEvent(shard record.ShardID, stream string, below record.Offset) bool {
+	events := im.events(disk.StreamQuery{Shard: shard, Prefix: stream, Range: record.Range{To: below}})
+	return slices.ContainsFunc(events, func(e record.Entry) bool { return string(e.Record.Name()) == stream })
+}
