@@ -15,10 +15,12 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/input"
 	"github.com/harborline/tideline/internal/input/flags"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server"
+	"github.com/harborline/tideline/internal/server/archive/bucket"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/server/storage"
 )
@@ -26,7 +28,7 @@ import (
 type serveCommand struct {
 	shardState              flags.Size
 	config                  server.Config
-	join                    string
+	join, archive           string
 	maxBytes, maxEventBytes flags.Size
 	tokenMemory             flags.Size
 	repairRate              flags.Rate
@@ -53,6 +55,9 @@ different value later has no effect, and the node's log and 'tideline status' sa
 A member that is started with another --zone moves to it, and copies of shards follow.
 Without the flag it keeps the zone that it has.
 
+For an --archive in a bucket, set AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY,
+and AWS_REGION if the server needs one. Give --archive and --local to every node.
+
 To listen beyond loopback, a node needs --certs or --insecure.`,
 		Example: `  # On each of three machines, with its own address in --listen:
   tideline serve --data /var/lib/tideline --listen 10.0.0.1:7400 --certs /etc/tideline/certs \
@@ -67,6 +72,9 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
 			log := newLogWriter(cmd.ErrOrStderr(), s.logFormat == "json")
 			defer log.flush()
+			if cmd.Flags().Changed("local") && s.config.Node.Local == 0 {
+				return usagef("--local must be positive, like 6h: leave it out to keep everything on the disks")
+			}
 			config, err := s.build(log)
 			if err != nil {
 				return err
@@ -117,6 +125,12 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	// than old ones. The gain wasn't measured (journal/limit-and-tenants.md).
 	f.Var(&s.maxBytes, "max-bytes", "keep this node's log under a size, like 500GiB: by shortening retention, or by refusing events if several tenants have history (default: no limit)")
 	f.DurationVar(&c.PackAfter, "pack-after", storage.DefaultPackAfter, "the longest that a record waits to be packed; a busy node packs sooner")
+	// Keeps a copy of all history outside the cluster. Off, since it needs a bucket: turn it on
+	// for a retention that is longer than the disks can hold (journal/archive.md).
+	f.StringVar(&s.archive, "archive", "", "also keep history at a `URL` that all nodes share: s3://BUCKET/PREFIX or file:///DIR")
+	// Makes a disk's size, and the time to refill it, independent of the retention. Off, since old events then
+	// have only the bucket's copy: set it once that is as durable as you need (journal/archive.md).
+	f.DurationVar(&c.Node.Local, "local", 0, "keep only so much of what is archived on the disks, like 6h (default: all of it)")
 	f.DurationVar(&c.Node.Tuning.ScrubPeriod, "scrub-period", 0, "check all data on the disk for damage this often (default: half the retention, from 6h to 7d)")
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 20ms for a node that takes appends, and 60ms for an idle one)")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
@@ -168,6 +182,8 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 		return c, usagef("--scrub-period must be at least 1s, like 12h")
 	case c.PackAfter <= 0:
 		return c, usagef("--pack-after must be positive, like 10m")
+	case c.Node.Local < 0 || c.Node.Local > 0 && s.archive == "":
+		return c, usagef("--local must be positive, like 6h, and needs --archive")
 	case c.Limits.Connections < 1:
 		return c, usagef("--max-connections must be positive")
 	case c.Limits.Bytes < guard.MinBytes:
@@ -187,8 +203,21 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 	case slices.Contains(c.DNS.Prefixes, ""):
 		return c, usagef("--dns-prefix '*' would publish every service: name the prefixes")
 	}
+	if s.archive != "" {
+		if c.Archive, err = parseArchive("--archive", s.archive); err != nil {
+			return c, err
+		}
+	}
 	c.Log, err = s.logger(logTo)
 	return c, err
+}
+
+func parseArchive(flag, url string) (*bucket.Location, error) {
+	location, err := bucket.Parse(url, func(name string) string { return input.Trim(os.Getenv(name)) })
+	if err != nil {
+		return nil, usagef("%s: %w", flag, err)
+	}
+	return location, nil
 }
 
 // clearFoundingDefaults zeroes the founding settings whose flags were not given. The

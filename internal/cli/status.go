@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -117,6 +118,12 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 			"fault": n.Fault, "fault_ms": n.FaultMs, "relieved": n.Relieved, "probation_ms": n.ProbationMs,
 			"oldest_check_ms": n.OldestCheckMs, "scrub_period_ms": n.ScrubPeriodMs,
 		}
+		if a := n.Archive; a != nil {
+			nodes[i]["archive"] = map[string]any{
+				"bytes": a.Bytes, "packs": a.Packs, "local_ms": a.LocalMs, "unarchived_records": a.UnarchivedRecords,
+				"stalled_ms": a.StalledMs, "failed_jobs": a.FailedJobs, "failed_reads": a.FailedReads,
+			}
+		}
 	}
 	object := map[string]any{
 		"cluster": s.Cluster, "history": s.History, "cluster_version": s.ClusterVersion, "leader": s.Leader, "map_version": s.MapVersion, "retention_ms": s.RetentionMs,
@@ -167,6 +174,13 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 	// This is no problem, or a cluster that lives at its limit could never pass --check.
 	if s.ShardsShortened > 0 {
 		fmt.Fprintf(out.stdout, "\n--max-bytes has shortened the retention of %d of %d shards: their oldest events were dropped early.\n", s.ShardsShortened, s.Shards)
+	}
+	if i := slices.IndexFunc(s.Nodes, func(n *api.NodeSummary) bool { return n.Archive != nil }); i >= 0 {
+		a, kept := s.Nodes[i].Archive, "all"
+		if a.LocalMs > 0 {
+			kept = (time.Duration(a.LocalMs) * time.Millisecond).String()
+		}
+		fmt.Fprintf(out.stdout, "\nThe archive has %s in %d packs, and the disks keep %s of it.\n", humanize.IBytes(a.Bytes), a.Packs, kept)
 	}
 	var unheard uint64
 	for _, n := range s.Nodes {

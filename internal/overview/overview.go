@@ -90,6 +90,7 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 		n.Up, n.DiskBytes = true, answer.DiskBytes
 		n.RepairBacklog, n.RepairShards = answer.RepairBacklog, answer.RepairShards
 		n.OldestCheckMs, n.ScrubPeriodMs = answer.OldestCheckMs, answer.ScrubPeriodMs
+		n.Archive = answer.Archive
 		n.Leases, n.Subscriptions, n.Sessions = answer.Leases, answer.Subscriptions, answer.Sessions
 		n.NewestClusterVersion = answer.NewestClusterVersion
 		n.Counters, n.CommitWaits = answer.Counters, answer.CommitWaits

@@ -14,6 +14,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -29,6 +30,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/server/archive/bucket"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/server/nameserver"
 	"github.com/harborline/tideline/internal/server/storage"
@@ -52,6 +54,8 @@ type Config struct {
 	MaxBytes uint64
 	// PackAfter is the longest that a record waits to be packed. 0 is the default.
 	PackAfter time.Duration
+	// Archive is where committed records are copied to, or nil.
+	Archive *bucket.Location
 	// DNS is served only if its Listen is set.
 	DNS nameserver.Config
 	// Certs is the node's directory of certificates. With it the port speaks only TLS,
@@ -173,6 +177,15 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		}
 	}
 
+	// The node goes on reading the archive while it hands over, after ctx has ended.
+	archiving, stopArchiving := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopArchiving()
+	archive, err := c.openArchive(archiving, l.background)
+	if err != nil {
+		return fmt.Errorf("--archive: %w", err)
+	}
+	c.Node.PackAfter = cmp.Or(c.PackAfter, storage.DefaultPackAfter)
+
 	listener, err := c.listen()
 	if err != nil {
 		return fmt.Errorf("%w: free the port, or choose another with --listen", err)
@@ -207,6 +220,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		ClientLag: l.clientLag, WriteLag: l.writeLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
 		Problems:  c.problems(ctx),
 		TimeOfDay: time.Now,
+		Archive:   archive,
 	})
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {

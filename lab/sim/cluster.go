@@ -60,6 +60,8 @@ type Config struct {
 	MaxBytes uint64
 	// PackRecords is about how many records each disk puts in a pack, or 0 for no packs.
 	PackRecords int
+	// ArchiveAfter, if set, gives the nodes an archive and is their --pack-after. Local is their --local.
+	ArchiveAfter, Local time.Duration
 	// Capacity is the size of each node's volume. The default is AmpleCapacity.
 	Capacity uint64
 	// Drift is the most by which a clock runs fast or slow, in parts per million.
@@ -114,6 +116,9 @@ type Cluster struct {
 	// ClientBytes and LaneBytes count what clients and nodes have sent on links of limited rate.
 	ClientBytes int
 	LaneBytes   [peer.Lanes]int
+	// Bucket is the archive's, if there is one. ArchiveHarmed stops the check of its objects.
+	Bucket        *Bucket
+	ArchiveHarmed bool
 
 	t       T
 	config  Config
@@ -125,6 +130,8 @@ type Cluster struct {
 	// departures is by shard too.
 	departures []departures
 	digest     uint64
+	// archiveUnchecked is set when the archive has changed.
+	archiveUnchecked bool
 
 	cuts      map[[2]*Node]bool
 	unplugged []*Node
@@ -149,6 +156,9 @@ func New(t T, config Config) *Cluster {
 		KeyLifetime: cmp.Or(config.Tuning.KeyLifetime, api.KeysKeptFor),
 		Fail:        func(v check.Violation) { c.Failf("%v", v) },
 	})
+	if config.ArchiveAfter > 0 {
+		c.Bucket = c.NewBucket()
+	}
 	c.Every(250*time.Millisecond, c.patrol)
 	for range config.Nodes {
 		c.newNode()
@@ -404,6 +414,7 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 		m := m.Recorded()
 		if c.newest != nil {
 			c.noteUnplannedChanges(m)
+			c.noteArchive(m)
 		}
 		c.noteSegments(m)
 		c.newest = m
@@ -437,6 +448,7 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 			c.checker.Opened(record.ShardID(id), segment.Epoch, segment.Start)
 		}
 		c.checker.Trimmed(record.ShardID(id), s.Horizon)
+		c.checker.Evicted(record.ShardID(id), s.Archive.Evicted)
 	}
 }
 

@@ -107,9 +107,9 @@ func (c *Cluster) exposed(mayBeAway func(shard int) bool) error {
 // them, it is the replicas that must have the open epoch.
 func (c *Cluster) lacksCopies(id record.ShardID, mayBeAway bool) error {
 	s := c.newest.Shards[id]
-	ofHomes := record.Range{From: s.Horizon, To: c.checker.Next(id)}
+	ofHomes := record.Range{From: s.OnDisksFrom(), To: c.checker.Next(id)}
 	if mayBeAway {
-		open := record.Range{From: max(s.Open().Start, s.Horizon), To: ofHomes.To}
+		open := record.Range{From: max(s.Open().Start, s.OnDisksFrom()), To: ofHomes.To}
 		for _, n := range c.Replicas(id) {
 			if err := n.lacks(id, open); err != nil {
 				return err
@@ -165,5 +165,6 @@ func (c *Cluster) patrol() {
 	if faulty || down > 1 {
 		c.disturb()
 	}
+	c.checkArchive()
 	c.checker.Tick(c.newest)
 }

@@ -39,6 +39,9 @@ type Node struct {
 	ClockError time.Duration
 	// Searches counts the reads of its disk that had a filter.
 	Searches int
+	// Bucket is the archive for the next Start, or nil, and Local is that flag.
+	Bucket *Bucket
+	Local  time.Duration
 	// Join is the flag for the next Start.
 	Join []string
 	// Err is why the last process stopped by itself, if it did.
@@ -69,6 +72,7 @@ func (c *Cluster) newNode() *Node {
 	address := func(index int) string { return fmt.Sprintf("n%d:7400", index+1) }
 	n := &Node{Addr: address(len(c.Nodes)), Disk: new(memdisk.Image), cluster: c, index: len(c.Nodes)}
 	n.SetLinkRate(c.config.LinkRate)
+	n.Bucket, n.Local = c.Bucket, c.config.Local
 	n.Volume = memdisk.Volume{Capacity: c.config.Capacity, MaxBytes: c.config.MaxBytes, PackRecords: c.config.PackRecords}
 	for i := range c.config.Nodes {
 		n.Join = append(n.Join, address(i))

@@ -21,6 +21,7 @@ type process struct {
 	machine   *Node
 	node      *node.Node
 	disk      *memdisk.Disk
+	bucket    *Bucket
 	clock     clock
 	cpu       *cpu          // nil if work takes no time.
 	seen      *shardmap.Map // The last map shown to the checkers.
@@ -73,6 +74,7 @@ func newProcess(n *Node) *process {
 	p.node = node.New(node.Config{
 		Addr: n.Addr, Zone: n.zone, Join: n.Join,
 		Shards: c.config.Shards, Retention: c.config.Retention, Tuning: c.config.Tuning,
+		Local: n.Local, PackAfter: c.config.ArchiveAfter,
 	}, node.World{
 		Now:   func() time.Duration { return p.clock.read(c.Now()) },
 		Rand:  rand.New(rand.NewPCG(c.Rand.Uint64(), 0)),
@@ -89,6 +91,7 @@ func newProcess(n *Node) *process {
 		Outflow:    p.outflow,
 		RenewalLag: func() (_, _ time.Duration, _ map[access.Tenant]time.Duration) { return p.clientLag(), 0, nil },
 		Background: p.background,
+		Archive:    p.openArchive(),
 		InTurns:    func() time.Duration { return n.Busy },
 		Applied:    c.checker.StoreApplied,
 		Forwarded:  p.checkForwarded,

@@ -58,7 +58,7 @@ func (c *Cluster) CheckProbes() {
 			if !slices.Contains(s.Homes, n.ID()) || s.IsTemporaryHome(n.ID()) {
 				continue
 			}
-			if err := n.lacks(record.ShardID(id), record.Range{From: c.newest.Shards[id].Horizon, To: s.Open().Start}); err != nil {
+			if err := n.lacks(record.ShardID(id), record.Range{From: c.newest.Shards[id].OnDisksFrom(), To: s.Open().Start}); err != nil {
 				c.Failf("a node is ready, but %v\n%s", err, c.Describe())
 			}
 		}
@@ -81,7 +81,7 @@ func (c *Cluster) shortOfCopies(id record.ShardID) error {
 	s := c.newest.Shards[id]
 	due := max(s.Open().Start, c.checker.NextAt(id, c.Now()-thirdCopyWithin))
 	for segment, span := range c.epochs(id).Backward(shardmap.NoEnd) {
-		span = record.Range{From: max(span.From, s.Horizon), To: min(span.To, due)}
+		span = record.Range{From: max(span.From, s.OnDisksFrom()), To: min(span.To, due)}
 		var held []record.Ranges
 		for _, n := range c.Nodes {
 			if c.newest.Has(n.ID()) {

@@ -51,6 +51,14 @@ var (
 	PackCopied        = branch("pack_copied")
 )
 
+// The archive.
+var (
+	Uploaded        = branch("archive_uploaded")
+	UploadRejected  = branch("archive_upload_rejected")
+	ArchiveMended   = branch("archive_mended")
+	ReadFromArchive = branch("archive_read")
+)
+
 // Forwarding for clients.
 var (
 	Forwarded     = branch("request_forwarded")

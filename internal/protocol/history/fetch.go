@@ -51,6 +51,10 @@ func (s *Shard) FetchMissing(q record.Query, done func(record.Page, error)) {
 // search is Fetch, but if nothing in q's range matches, the page may also cover some of the
 // stretches beyond it. They must follow on from that range, and from each other.
 func (s *Shard) search(q record.Query, beyond []record.Stretch, done func(record.Page, error)) {
+	if q.Epoch == anyEpoch {
+		s.readArchive(q, done)
+		return
+	}
 	finish := func(page record.Page, passed int, err error) {
 		if passed > 0 {
 			page.Next = q.In(beyond[passed-1]).End()
@@ -88,8 +92,11 @@ func (s *Shard) fetchPreferring(first shardmap.NodeID, request peer.Fetch, done 
 	q := request.Query
 	c := &peerFetch{request: request, sources: s.sources(first, q.Epoch), held: s.all.Disk.Held(s.ID, q.Epoch)}
 	c.done = func(answer peer.Fetched, err error) {
+		if err != nil && s.fetchArchived(q, done) {
+			return
+		}
 		if errors.Is(err, ErrNowhere) {
-			err = lossAtStart(q, c.held)
+			err = lossAtStart(q, c.held.Add(s.Info().Archived()))
 		}
 		done(answer, err)
 	}

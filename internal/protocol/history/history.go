@@ -11,6 +11,9 @@
 //	losses.go     remember what no member has
 //	retention.go  move the horizons, and let the disk drop what is below them
 //	release.go    give up copies that the homes have
+//	archive.go    read from the archive what the disks no longer have
+//	archiver.go   share the work on the archive among the homes
+//	upload.go     send it records, and then let the disks give them up
 //
 // Package shardlog decides what is committed, and is seen from here only as a Replica. Like
 // it, this package is a state machine, used only in the node's turns.
@@ -43,6 +46,7 @@ type Config struct {
 	Propose func(shardmap.Command)
 	// Sync calls done once all that the node has appended is on its disk.
 	Sync func(done func())
+	ArchiveConfig
 }
 
 // A Replica is one shard's replication at this node, whether or not the open epoch names it.
@@ -74,6 +78,7 @@ type History struct {
 	fetches    []*peerFetch
 	lastFetch  uint64
 	repair     repair
+	archiver   archiver
 	excessLog  excessLog
 	keeping    keeping
 	losses     []seenLoss
@@ -89,6 +94,7 @@ type Shard struct {
 	segment   shardmap.Segment
 	index     EpochIndex
 	inventory inventory
+	archiver  shardArchiver
 	// released is where the records end that the disk may drop since the homes have them, and
 	// holders has those that have said so of the epochs before the open one. See release.go.
 	released record.Offset

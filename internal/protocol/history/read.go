@@ -74,7 +74,7 @@ const maxStretches = 256
 func (s *Shard) stretchesAfter(step, q record.Query) (stretches []record.Stretch) {
 	for len(stretches) < maxStretches {
 		var err error
-		if step, err = s.nextStep(q, record.Page{Next: step.End()}); err != nil || step.Range.From >= step.Range.To {
+		if step, err = s.nextStep(q, record.Page{Next: step.End()}); err != nil || step.Range.From >= step.Range.To || step.Epoch == anyEpoch {
 			break
 		}
 		stretches = append(stretches, record.Stretch{Epoch: step.Epoch, Range: step.Range})
@@ -105,7 +105,7 @@ func (s *Shard) nextStep(q record.Query, page record.Page) (record.Query, error)
 			return q, &LostError{Range: lost, Accepted: true}
 		}
 	}
-	epoch, span, known := s.locate(first)
+	epoch, span, known := s.locateStep(first)
 	if !known {
 		return q, ErrUnavailable
 	}

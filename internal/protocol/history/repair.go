@@ -116,10 +116,10 @@ func (s *Shard) gaps() (gaps []gap, more bool) {
 	}
 	open := s.Info().Open()
 	if s.IsHome() {
-		gaps, more = s.closedGaps(record.Range{From: s.Horizon(), To: open.Start})
+		gaps, more = s.closedGaps(record.Range{From: s.Info().OnDisksFrom(), To: open.Start})
 	}
 	if p := s.replica.Progress(); p.IsReplica {
-		gaps = append(gaps, s.gapsIn(open.Epoch, record.Range{From: max(open.Start, s.Horizon()), To: min(p.Synced, p.Commit)})...)
+		gaps = append(gaps, s.gapsIn(open.Epoch, record.Range{From: max(open.Start, s.Info().OnDisksFrom()), To: min(p.Synced, p.Commit)})...)
 	}
 	return gaps, more
 }
@@ -253,7 +253,7 @@ func (h *History) ContinueRepair(now time.Duration) {
 	for len(r.plan) > 0 {
 		next := heap.Pop(&r.plan).(*shardRepair)
 		s := next.shard
-		next.dropBelow(s.Horizon())
+		next.dropBelow(s.Info().OnDisksFrom())
 		wanted := s.replica.Progress().IsReplica || s.IsHome()
 		if wanted && len(next.gaps) > 0 && s.HasRoomToRepair(usage) {
 			if next.datedAt != next.gaps[len(next.gaps)-1].To {

@@ -100,7 +100,7 @@ func (h *History) logExcess(reports []shardmap.Progress, now time.Duration) {
 
 // floor returns where the records begin that this node must keep.
 func (s *Shard) floor() disk.Floor {
-	floor := disk.Floor{Offset: s.Horizon()}
+	floor := disk.Floor{Offset: s.Info().OnDisksFrom()}
 	if s.releaseHolds() {
 		floor.Offset = max(floor.Offset, s.released)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -45,6 +46,9 @@ type Config struct {
 	Shards        int
 	Retention     time.Duration
 	MaxEventBytes int
+
+	// Local and PackAfter are as in history.ArchiveConfig.
+	Local, PackAfter time.Duration
 
 	Tuning Tuning
 }
@@ -113,6 +117,8 @@ type World struct {
 	Outflow func(addr string) peer.Outflow
 	Disk    disk.Disk
 	Log     *slog.Logger
+	// Archive is nil if the node has none.
+	Archive history.Archive
 	// ClientLag returns how long a request that has reached this machine may have been
 	// waiting for the node to be given it.
 	ClientLag func() time.Duration

@@ -28,6 +28,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/epochstore"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/forward"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -44,10 +45,11 @@ var ErrReplaced = epochstore.ErrReplaced
 
 // A Node is one boot of one member.
 type Node struct {
-	config Config
-	given  Config // config before its defaults were filled in
-	send   func(addr string, lane peer.Lane, e *peer.Envelope)
-	host   *host.Host
+	config  Config
+	given   Config // config before its defaults were filled in
+	send    func(addr string, lane peer.Lane, e *peer.Envelope)
+	host    *host.Host
+	archive history.ArchiveConfig
 
 	detector *detector.Detector
 	store    *epochstore.Store
@@ -122,6 +124,7 @@ func New(given Config, w World) *Node {
 		}
 	}}
 	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag}
+	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter}
 	n.rationing.writeLag = w.WriteLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
@@ -147,6 +150,7 @@ func (n *Node) onMap() {
 			PendingBytes: t.PendingBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond,
 		}, n.host, n.detector, n.store, n.newShard)
+		n.log.History.ArchiveConfig = n.archive
 		n.host.Disk.ScrubEvery(n.config.scrubPeriod(n.host.Map.Settings.Retention))
 		for _, problem := range ignoredFlags(n.given, n.host.Map) {
 			n.host.Log.Warn(problem)
@@ -290,7 +294,11 @@ func (n *Node) tick(now time.Duration) {
 	n.thawLeft = n.thawLeftAt(now)
 	if now-n.lastComplained >= timing.ProblemLogGap {
 		n.lastComplained = now
-		for _, problem := range n.problems() {
+		problems := n.problems()
+		if n.log != nil {
+			problems = append(problems, n.log.History.ArchiveProblems()...)
+		}
+		for _, problem := range problems {
 			n.host.Log.Warn(problem.Text)
 		}
 	}
@@ -328,6 +336,7 @@ func (n *Node) tick(now time.Duration) {
 		n.expireTokens(now)
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.
 		n.doubts.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now), now)
+		n.log.History.SweepArchive(now)
 		n.sweepLeases(now)
 		n.balance(now)
 		for _, s := range n.shards {

@@ -98,6 +98,8 @@ func (n *Node) Status() *api.NodeStatus {
 	records, shards := n.log.History.RepairBacklog()
 	status.RepairBacklog, status.RepairShards = records, uint32(shards)
 	status.Trimming = n.log.History.Trimming()
+	status.Archive = n.log.History.ArchiveStatus()
+	status.Report(n.log.History.ArchiveProblems()...)
 	status.ClusterVersion = uint32(m.ClusterVersion())
 	status.RetentionMs, status.Overloaded = uint64(m.Settings.Retention.Milliseconds()), view.Overloaded()
 	for i := range view.Members {

@@ -63,6 +63,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	s := scrape(out)
 	s.health(status)
+	s.archive(status.Archive)
 	s.faults(status)
 	s.shards(status)
 	s.work(status)

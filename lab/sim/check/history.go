@@ -78,6 +78,12 @@ func (c *Checker) Stored(serial uint64, run record.Run, backfilled bool) {
 	h.stored[serial] = append(h.stored[serial], stored)
 }
 
+// Evicted notes that a map lets the disks give up a shard's records below an offset, since they are archived.
+func (c *Checker) Evicted(shard record.ShardID, below record.Offset) {
+	s := &c.history.shards[shard]
+	s.evicted = max(s.evicted, below)
+}
+
 // Dropped checks a run that the disk with this serial number has deleted. atHomes has,
 // for each home on another machine, the offsets of the run's epoch that it holds now.
 // It is empty if the disk has not been near a limit on retained bytes.
@@ -86,7 +92,7 @@ func (c *Checker) Dropped(serial uint64, run record.Run, atHomes []record.Ranges
 	if h.waived {
 		return
 	}
-	horizon := h.shards[run.Shard].horizon
+	horizon := max(h.shards[run.Shard].horizon, h.shards[run.Shard].evicted)
 	spells := h.spells[serial]
 	kept := len(spells) == 0 || spells[len(spells)-1].kept[run.Shard]
 	for offset := max(run.First, horizon); offset < min(run.End(), h.next(run.Shard)); offset++ {

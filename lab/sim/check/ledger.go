@@ -29,6 +29,8 @@ type shardLedger struct {
 	keyed   []*entry      // The part of log that changes keys.
 	epochs  []epochStart
 	horizon record.Offset
+	// evicted is where the records end that only the archive need have.
+	evicted record.Offset
 }
 
 type epochStart struct {

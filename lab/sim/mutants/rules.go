@@ -224,7 +224,7 @@ var All = append([]Mutant{
 		{"protocol/node/head.go", "h.next = max(h.next, e.Offset+1)", ""},
 	}},
 	{"11j", "records that a disk holds, and can't read now, are taken for lost", []Edit{
-		{"protocol/history/fetch.go", "lossAtStart(q, c.held)", "lossAtStart(q, nil)"},
+		{"protocol/history/fetch.go", "lossAtStart(q, c.held.Add(s.Info().Archived()))", "lossAtStart(q, nil)"},
 	}},
 	{"12a", "a renewal is acknowledged without a second replica", []Edit{
 		{"protocol/node/leases.go", "s.confirm(r.session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},

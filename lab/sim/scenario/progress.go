@@ -20,6 +20,9 @@ func (s *story) calmDown() {
 	s.Tracef("the faults stop")
 	s.over, s.Weather = true, sim.Weather{}
 	s.Heal()
+	if s.Bucket != nil {
+		s.calmBucket()
+	}
 	for _, n := range s.Nodes {
 		n.Volume.Capacity = sim.AmpleCapacity // The operator gives a disk that is too small more room.
 		n.ResumeDisk()
@@ -80,6 +83,9 @@ func (s *story) requireProgress() {
 		return nil
 	})
 	s.AwaitRepair()
+	if s.Bucket != nil {
+		s.requireArchiving()
+	}
 	s.users[0].Timeout = serveWithin
 	for shard := range record.ShardID(s.config.Shards) {
 		s.users[0].ReadAll(shard, &api.Filter{Kind: api.Filter_SHARD})

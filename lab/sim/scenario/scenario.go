@@ -97,6 +97,9 @@ func chooseConfig(random *rand.Rand) sim.Config {
 	config.Tuning.KeyLifetime = pick(random, 0, 760*time.Millisecond, 3960*time.Millisecond)
 	config.Tuning.GroupWindow = pick(random, 0, 0, 6)
 	config.PackRecords = pick(random, 0, 3, 8, 30)
+	if random.IntN(5) == 0 && config.MaxBytes == 0 {
+		config.ArchiveAfter, config.Local = pick(random, 50*time.Millisecond, 300*time.Millisecond), pick(random, 0, time.Millisecond, time.Millisecond, time.Second)
+	}
 	return config
 }
 
@@ -149,6 +152,9 @@ func (s *story) tell() {
 	} else {
 		s.Weather = s.chooseWeather()
 		s.scheduleFaults()
+		if s.Bucket != nil {
+			s.troubleBucket()
+		}
 	}
 	s.Run(s.spread(2*time.Second, 16*time.Second))
 	if s.Chance(0.05) {

@@ -1,0 +1,167 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// An Archive keeps committed records in a bucket. shardmap/archive.go has the rules, and package archive the objects.
+// Every method but Go may wait for the bucket, and so is called only from the work that is given to Go.
+type Archive interface {
+	// Go runs work outside any turn, and then done in one.
+	Go(work, done func())
+	// Read answers a query whose range is archived, whatever its epochs. Unless it fails, the page covers at least one offset.
+	Read(of ArchivedShard, q record.Query) (record.Page, error)
+	// Extend uploads all the records of a range that follows the archived ones.
+	Extend(of ArchivedShard, span record.Range, pages [][]record.Entry) (shardmap.Volume, error)
+	// Mend makes a volume again from the sound packs in the bucket, as far as those go without a gap.
+	Mend(of ArchivedShard, damaged shardmap.Volume) (shardmap.Volume, error)
+	// ReadBack checks every byte that the staged volume has added to the bucket.
+	ReadBack(of ArchivedShard) error
+	// Collect deletes the objects that no volume will name again, and fails if the bucket lacks one that is named.
+	Collect(of ArchivedShard) error
+	// Mirror keeps the volumes' indexes, and no others, on this node. It can then tell without the bucket that a stream is not in it.
+	Mirror(of ArchivedShard) error
+}
+
+// An ArchivedShard is what one version of the map says of a shard's archive.
+type ArchivedShard struct {
+	shardmap.Archive
+	Cluster uint64
+	Shard   record.ShardID
+	// Node is this one.
+	Node shardmap.NodeID
+	// Floor is where the records begin that are still wanted.
+	Floor record.Offset
+}
+
+// An ArchiveDamage says that the bucket has answered, and that an object is missing or is not as it was written.
+// Any other error of an Archive says nothing about the objects.
+type ArchiveDamage struct {
+	Name string
+	// Volume is the one that names the object, if a job has found the damage.
+	Volume shardmap.Volume
+	Object shardmap.Object
+	// InIndex is set if the object is an index, which can be made again from the packs.
+	InIndex bool
+	Cause   error
+}
+
+func (e *ArchiveDamage) Error() string { return fmt.Sprintf("object %s: %v", e.Name, e.Cause) }
+
+// ArchiveConfig is how a node uses the archive.
+type ArchiveConfig struct {
+	// Archive is nil if the node has none.
+	Archive Archive
+	// Local is as in shardmap.ArchiveFlags.
+	Local time.Duration
+	// PackAfter is the longest that the disk waits to pack a record.
+	PackAfter time.Duration
+}
+
+// maxArchiveReads bounds the goroutines and the memory that a bucket can tie up by not answering.
+const maxArchiveReads = 256
+
+var (
+	errNoArchive   = errors.New("this node was started without --archive")
+	errArchiveBusy = errors.New("too many reads are waiting for it")
+	errArchiveSlow = fmt.Errorf("it has not answered in %v", timing.ArchiveReadTimeout)
+)
+
+// An archiveRead is under way. done is nil once it has been given up.
+type archiveRead struct {
+	began time.Duration
+	done  func(error)
+}
+
+func (s *Shard) archived() ArchivedShard {
+	return ArchivedShard{Archive: s.Info().Archive, Cluster: s.all.Map.Cluster, Shard: s.ID, Node: s.all.ID(), Floor: s.Info().ArchiveFloor()}
+}
+
+// readArchive answers q from the archive. A failure always counts as Unavailable: an object
+// that is missing or damaged may be put back, or be so only as this node sees the bucket.
+func (s *Shard) readArchive(q record.Query, done func(record.Page, error)) {
+	var page record.Page
+	s.askArchive(func(a Archive, of ArchivedShard) (err error) {
+		page, err = a.Read(of, q)
+		return err
+	}, func(err error) {
+		if err != nil {
+			done(record.Page{Next: q.Start()}, err)
+			return
+		}
+		s.all.Count(coverage.ReadFromArchive)
+		done(page, nil)
+	})
+}
+
+// askArchive runs work for a reader. If done gets an error, work may still be running.
+func (s *Shard) askArchive(work func(Archive, ArchivedShard) error, done func(error)) {
+	h, of := s.all, s.archived()
+	read := &archiveRead{began: h.Now(), done: func(err error) {
+		if err != nil {
+			h.archiver.failedReads++
+			err = fmt.Errorf("the records are in the archive, which can't be read: %w", err)
+			h.archiver.readFailure, h.archiver.readFailedAt = err, h.Now()
+		}
+		done(err)
+	}}
+	switch {
+	case h.Archive == nil:
+		read.done(errNoArchive)
+	case len(h.archiver.reads) >= maxArchiveReads:
+		read.done(errArchiveBusy)
+	default:
+		h.archiver.reads = append(h.archiver.reads, read)
+		var err error
+		h.Archive.Go(func() { err = work(h.Archive, of) }, func() {
+			h.archiver.reads = slices.DeleteFunc(h.archiver.reads, func(other *archiveRead) bool { return other == read })
+			if read.done != nil {
+				read.done(err)
+			}
+		})
+	}
+}
+
+func (h *History) expireArchiveReads(now time.Duration) {
+	for _, read := range h.archiver.reads {
+		if done := read.done; done != nil && now-read.began > timing.ArchiveReadTimeout {
+			read.done = nil
+			done(errArchiveSlow)
+		}
+	}
+}
+
+// fetchArchived answers a fetch that no peer could, and reports whether the archive has its first record.
+func (s *Shard) fetchArchived(q record.Query, done func(peer.Fetched, error)) bool {
+	archived, first := s.Info().Archived(), q.First()
+	epoch, span, known := s.locate(first)
+	if first < archived.From || first >= archived.To || !known || epoch != q.Epoch {
+		return false
+	}
+	q.Range = q.Range.Within(span).Within(archived)
+	s.readArchive(q, func(page record.Page, err error) { done(peer.Fetched{Page: page}, err) })
+	return true
+}
+
+// anyEpoch is that of a step which the archive answers. No record is in epoch 0.
+const anyEpoch record.Epoch = 0
+
+// locateStep is locate for a read, to which all that the disks have given up is one segment.
+func (s *Shard) locateStep(offset record.Offset) (record.Epoch, record.Range, bool) {
+	info := s.Info()
+	if offset < info.Archive.Evicted {
+		return anyEpoch, record.Range{From: info.ArchiveFloor(), To: info.Archive.Evicted}, true
+	}
+	epoch, span, known := s.locate(offset)
+	span.From = max(span.From, info.Archive.Evicted)
+	return epoch, span, known
+}

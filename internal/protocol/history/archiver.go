@@ -1,0 +1,276 @@
+package history
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// Any of a shard's homes may do any of its jobs for the archive, and the map takes the first result. To spare
+// the work, they stand in line, and each acts only once a job has waited a little longer than for the one before.
+
+// archiveJobsAtOnce bounds a node's memory for the archive, at a few times archivedPackBytes each.
+const archiveJobsAtOnce = 4
+
+type archiver struct {
+	jobs      int
+	nextShard int
+	// proposeAt is when the steps that the map has yet to take are proposed next.
+	proposeAt time.Duration
+
+	reads                   []*archiveRead
+	failedReads, failedJobs uint64
+	readFailure             error
+	readFailedAt            time.Duration
+}
+
+// shardArchiver is a node's work on one shard's archive.
+type shardArchiver struct {
+	busy bool
+	// step is the result of the last job, until the map has it or has moved on.
+	step *shardmap.ArchiveStep
+	// failure is the last job's. Jobs have failed since failingSince, and the next waits until retryAt.
+	failure               error
+	failingSince, retryAt time.Duration
+
+	// seen is the map's entry at the last look, which has had the same staged volume, or none, since changedAt.
+	seen      shardmap.Archive
+	changedAt time.Duration
+	// Some records have waited to be archived since backlogSince, and been due since dueSince. Either may be 0.
+	backlogSince, dueSince time.Duration
+	collectAt, evictAt     time.Duration
+	// mirrored has the volumes whose indexes this node has, or has found damaged.
+	mirrored []shardmap.Volume
+	// damage is the latest that a job has found. unmendable is set once mending it has been tried.
+	damage       *ArchiveDamage
+	unmendable   bool
+	damagedSince time.Duration
+	// uncollected is the failure of the last collection.
+	uncollected error
+}
+
+// SweepArchive starts the jobs that are due, and tells the map of those that are done.
+func (h *History) SweepArchive(now time.Duration) {
+	if h.Map.ClusterVersion() < api.ClusterVersionHeaders {
+		return
+	}
+	if h.Archive != nil {
+		h.expireArchiveReads(now)
+		h.startArchiveJobs(now)
+	}
+	if now < h.archiver.proposeAt {
+		return
+	}
+	report := shardmap.ArchiveReport{Node: h.ID(), Flags: shardmap.ArchiveFlags{On: h.Archive != nil, Local: h.Local}}
+	for _, s := range h.shards {
+		if step := s.archiver.step; step != nil {
+			report.Steps = append(report.Steps, *step)
+		}
+	}
+	if self, isMember := h.Map.Member(h.ID()); isMember && (self.Archive != report.Flags || len(report.Steps) > 0) {
+		h.Propose(shardmap.Command{Archiving: &report})
+	}
+	h.archiver.proposeAt = now + timing.LongestMarkGap
+}
+
+// startArchiveJobs takes the shards in turn, so that one with a backlog starves no other.
+func (h *History) startArchiveJobs(now time.Duration) {
+	first := h.archiver.nextShard
+	for i := range h.shards {
+		s := h.shards[(first+i)%len(h.shards)]
+		s.followArchive(now)
+		if a := &s.archiver; !a.busy && a.step == nil && !s.evict(now) && now >= a.retryAt && h.archiver.jobs < archiveJobsAtOnce {
+			if s.startArchiveJob(now); a.busy {
+				h.archiver.nextShard = int(s.ID) + 1
+			}
+		}
+	}
+}
+
+// followArchive takes note of what has changed in the map.
+func (s *Shard) followArchive(now time.Duration) {
+	a, is := &s.archiver, s.Info().Archive
+	if a.step != nil && !s.all.Map.WantsStep(s.all.ID(), *a.step) {
+		a.step = nil
+	}
+	if a.changedAt == 0 || is.NextChange != a.seen.NextChange || (is.Staged == nil) != (a.seen.Staged == nil) {
+		a.changedAt = now
+	}
+	if !slices.Equal(is.Volumes, a.seen.Volumes) {
+		a.backlogSince, a.dueSince = 0, 0
+	}
+	if _, stands := s.damagedVolume(); !stands {
+		a.damage = nil
+	}
+	a.seen = is
+}
+
+func (s *Shard) startArchiveJob(now time.Duration) {
+	a, staged := &s.archiver, s.Info().Archive.Staged
+	// Each rejection in a row doubles the wait, since every attempt uploads the same records again.
+	mayStage := staged == nil && s.IsHome() && now-a.changedAt >= min(timing.ArchiveRetry<<min(a.seen.Failing, 16), timing.LongestArchiveRetry)-timing.ArchiveRetry
+	switch {
+	case !slices.Equal(a.mirrored, s.volumesToMirror()):
+		s.mirror()
+	case staged != nil && s.hasTurn(now-a.changedAt, staged.By):
+		s.readBack(staged.Volume)
+	case mayStage && a.damage != nil && !a.unmendable && s.hasTurn(now-a.damagedSince, 0):
+		s.mend()
+	case s.collectionIsDue(now):
+		s.collect()
+	case mayStage && s.uploadIsDue(now):
+		s.upload()
+	default:
+		a.failure = nil // Another node has done the job.
+	}
+}
+
+// hasTurn reports whether this node should do a job that has waited so long, and that one node may not do.
+// Each rejection turns the line, so that a home which sees another bucket than the rest can't stop them.
+func (s *Shard) hasTurn(waited time.Duration, except shardmap.NodeID) bool {
+	var line []shardmap.NodeID
+	for _, home := range s.Info().Homes {
+		if member, _ := s.all.Map.Member(home); home != except && member.Archive.On && (home == s.all.ID() || s.all.detector.View().Reachable(home)) {
+			line = append(line, home)
+		}
+	}
+	i := slices.Index(line, s.all.ID())
+	return i >= 0 && waited >= time.Duration((i+s.Info().Archive.Rejections)%len(line))*timing.ArchivePatience
+}
+
+func (s *Shard) beginArchiveJob() {
+	s.archiver.busy = true
+	s.all.archiver.jobs++
+}
+
+// endArchiveJob waits, after a failure, for about as long as jobs have been failing.
+func (s *Shard) endArchiveJob(err error) {
+	h, a, now := s.all, &s.archiver, s.all.Now()
+	if a.failure == nil {
+		a.failingSince = now
+	}
+	if a.failure = err; err != nil {
+		h.archiver.failedJobs++
+		a.retryAt = now + min(max(now-a.failingSince, timing.ArchiveRetry), timing.LongestArchiveRetry)
+	}
+	a.busy = false
+	h.archiver.jobs--
+}
+
+// runArchiveJob gives the error of work to finish, which returns it unless it has dealt with it.
+func (s *Shard) runArchiveJob(of ArchivedShard, work func(Archive, ArchivedShard) error, finish func(error) error) {
+	h := s.all
+	s.beginArchiveJob()
+	var err error
+	h.Archive.Go(func() { err = work(h.Archive, of) }, func() {
+		s.endArchiveJob(finish(err))
+		h.startArchiveJobs(h.Now())
+	})
+}
+
+func (s *Shard) takeStep(step shardmap.ArchiveStep) {
+	step.Shard = s.ID
+	s.archiver.step, s.all.archiver.proposeAt = &step, 0
+}
+
+func (s *Shard) volumesToMirror() []shardmap.Volume {
+	if s.keeps() || s.replica.Progress().IsReplica {
+		return s.Info().Archive.Volumes
+	}
+	return nil
+}
+
+func (s *Shard) mirror() {
+	of := s.archived()
+	of.Volumes = s.volumesToMirror()
+	s.runArchiveJob(of, Archive.Mirror, func(err error) error {
+		if err = s.noteDamage(err); err == nil {
+			s.archiver.mirrored = of.Volumes
+		}
+		return err
+	})
+}
+
+func (s *Shard) readBack(staged shardmap.Volume) {
+	s.runArchiveJob(s.archived(), Archive.ReadBack, func(err error) error {
+		if _, damaged := errors.AsType[*ArchiveDamage](err); damaged {
+			s.all.Count(coverage.UploadRejected)
+			s.takeStep(shardmap.ArchiveStep{Reject: &staged})
+		} else if err == nil {
+			s.takeStep(shardmap.ArchiveStep{Accept: &staged})
+		}
+		return err
+	})
+}
+
+// collectionIsDue spreads the shards' first collections over a period.
+func (s *Shard) collectionIsDue(now time.Duration) bool {
+	a := &s.archiver
+	if a.collectAt == 0 {
+		a.collectAt = now + s.all.collectionPeriod()*time.Duration(s.ID+1)/time.Duration(len(s.all.shards))
+	}
+	// Whoever has found a problem looks again, or it would report it for ever.
+	return now >= a.collectAt && (a.seen.NextChange > 0 && s.hasTurn(0, 0) || a.uncollected != nil || a.damage != nil)
+}
+
+// collectionPeriod is long enough for the listings to cost less than the uploads.
+func (h *History) collectionPeriod() time.Duration {
+	const uploads = 6
+	return uploads * min(h.PackAfter, timing.LongestCollectionGap/uploads)
+}
+
+// collect doesn't count as a failing job, or keys that may not delete would slow the uploads.
+func (s *Shard) collect() {
+	s.archiver.collectAt = s.all.Now() + s.all.collectionPeriod()
+	s.runArchiveJob(s.archived(), Archive.Collect, func(err error) error {
+		if err == nil {
+			s.archiver.damage = nil
+		}
+		if s.archiver.uncollected = s.noteDamage(err); s.archiver.uncollected != nil {
+			s.archiver.collectAt = min(s.archiver.collectAt, s.all.Now()+timing.LongestArchiveRetry)
+		}
+		return nil
+	})
+}
+
+// noteDamage remembers an error that is damage, and returns any other.
+func (s *Shard) noteDamage(err error) error {
+	damage, ok := errors.AsType[*ArchiveDamage](err)
+	if !ok {
+		return err
+	}
+	if s.archiver.damage == nil || s.archiver.unmendable {
+		s.archiver.damagedSince = s.all.Now()
+	}
+	s.archiver.damage, s.archiver.unmendable = damage, !damage.InIndex && s.hasEvictedFrom(damage.Object.Range.From)
+	return nil
+}
+
+// damagedVolume returns the volume in which damage was found, unless a later change has replaced it.
+func (s *Shard) damagedVolume() (shardmap.Volume, bool) {
+	if d := s.archiver.damage; d != nil && slices.Contains(s.Info().Archive.Volumes, d.Volume) {
+		return d.Volume, true
+	}
+	return shardmap.Volume{}, false
+}
+
+// mend may cut the archive off at the damage. What followed is then uploaded again from the disks.
+func (s *Shard) mend() {
+	damaged, _ := s.damagedVolume()
+	var mended shardmap.Volume
+	s.runArchiveJob(s.archived(), func(a Archive, of ArchivedShard) (err error) {
+		mended, err = a.Mend(of, damaged)
+		return err
+	}, func(err error) error {
+		if s.archiver.unmendable = err == nil; err == nil && (mended.Index.Range.To == damaged.Index.Range.To || !s.hasEvictedFrom(mended.Index.Range.To)) {
+			s.all.Count(coverage.ArchiveMended)
+			s.takeStep(shardmap.ArchiveStep{Stage: &mended})
+		}
+		return err
+	})
+}

@@ -1,0 +1,148 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// The archive has packs of its own. A disk's may hold records that were never committed, and no two
+// disks cut theirs alike. So an upload reads the log as any reader does, soon after the disk has packed it.
+
+const (
+	// archivedPackBytes is about the most that one upload takes.
+	archivedPackBytes = 16 << 20
+	// packsPerLook bounds the time in a turn of a walk over the disk's packs.
+	packsPerLook = 256
+)
+
+// unarchived returns the committed offsets that follow the archived ones, from the first that has a record.
+func (s *Shard) unarchived() record.Range {
+	info := s.Info()
+	from := info.Lost.Reach(info.Archived().To)
+	if s.all.Map.IsAhead(s.ID) {
+		return record.Range{From: from, To: from} // No offset may enter the map before the end of the epoch before it.
+	}
+	to := info.Open().Start
+	if p := s.replica.Progress(); p.Ready {
+		to = max(to, p.Commit)
+	}
+	return record.Range{From: from, To: max(from, to)}
+}
+
+// packedFrom returns how far the disk has the records from an offset on in packs of at least some age.
+func (s *Shard) packedFrom(next record.Offset, age time.Duration) record.Offset {
+	for range packsPerLook {
+		first := s.Info().Lost.Reach(next)
+		epoch, span, known := s.locate(first)
+		p, packed := s.all.Disk.PackWith(s.ID, epoch, first)
+		if !known || !packed || p.Age < age {
+			break
+		}
+		for _, stretch := range p.Stretches {
+			if stretch.Epoch == epoch && stretch.Range.From <= first && first < stretch.Range.To {
+				next = min(stretch.Range.To, span.To)
+			}
+		}
+	}
+	return next
+}
+
+// uploadIsDue doesn't wait for ever for the disk, which may lack the records, or the room to pack them.
+func (s *Shard) uploadIsDue(now time.Duration) bool {
+	a, backlog := &s.archiver, s.unarchived()
+	if backlog.From == backlog.To {
+		return false
+	}
+	a.backlogSince = cmp.Or(a.backlogSince, now)
+	if a.dueSince == 0 && ((now-a.backlogSince)/2 >= s.all.PackAfter || s.packedFrom(backlog.From, 0) > backlog.From) {
+		a.dueSince = now
+	}
+	return a.dueSince != 0 && s.hasTurn(now-a.dueSince, 0)
+}
+
+// An upload is records on their way to the archive.
+type upload struct {
+	of ArchivedShard
+	// span is what has been gathered, and goes to end at most.
+	span  record.Range
+	end   record.Offset
+	pages [][]record.Entry
+	bytes int
+}
+
+func (s *Shard) upload() {
+	backlog, from := s.unarchived(), s.Info().Archived().To
+	if packed := s.packedFrom(backlog.From, 0); packed > backlog.From {
+		backlog.To = min(backlog.To, packed) // The shared log takes a read for each record.
+	}
+	s.beginArchiveJob()
+	s.gather(&upload{of: s.archived(), span: record.Range{From: from, To: from}, end: backlog.To})
+}
+
+func (s *Shard) gather(u *upload) {
+	next := s.Info().Lost.Reach(u.span.To)
+	if next >= u.end || u.bytes >= archivedPackBytes {
+		s.all.archiver.jobs-- // The same job goes on.
+		s.extend(u)
+		return
+	}
+	q := record.Query{Range: record.Range{From: next, To: u.end}, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}
+	s.Read(q, func(page record.Page, err error) {
+		switch {
+		case errors.Is(err, ErrTrimmed):
+			s.endArchiveJob(nil)
+		case err != nil:
+			s.endArchiveJob(fmt.Errorf("reading the records to upload: %w", err))
+		default:
+			u.span.To, u.pages, u.bytes = page.Next, append(u.pages, page.Entries), u.bytes+page.Bytes
+			s.gather(u)
+		}
+	})
+}
+
+func (s *Shard) extend(u *upload) {
+	var extended shardmap.Volume
+	s.runArchiveJob(u.of, func(a Archive, of ArchivedShard) (err error) {
+		extended, err = a.Extend(of, u.span, u.pages)
+		return err
+	}, func(err error) error {
+		if err == nil {
+			s.all.Count(coverage.Uploaded)
+			s.takeStep(shardmap.ArchiveStep{Stage: &extended})
+		}
+		return err
+	})
+}
+
+// evict lets the disks give up the archived records that are old enough, and reports whether there are any.
+// It is left to the node that collects, which knows if the bucket has lost some of them since they were read back.
+func (s *Shard) evict(now time.Duration) bool {
+	const stepsPerRetention = 16
+	a, info := &s.archiver, s.Info()
+	if s.all.Local == 0 || now < a.evictAt {
+		return false
+	}
+	a.evictAt = now + min(max(s.all.Local/stepsPerRetention, timing.ShortestAgeStep), timing.LongestAgeStep)
+	local := s.all.Map.LocalRetention()
+	if local == 0 || !s.hasTurn(0, 0) || a.damage != nil && a.damage.Object.Range.To > info.OnDisksFrom() {
+		return false
+	}
+	end := min(s.packedFrom(info.OnDisksFrom(), local), info.Archived().To, info.Saved)
+	if end > info.OnDisksFrom() {
+		s.takeStep(shardmap.ArchiveStep{Evict: end})
+	}
+	return a.step != nil
+}
+
+// hasEvictedFrom reports whether the disks may have given up any record from an offset on that is still wanted.
+func (s *Shard) hasEvictedFrom(offset record.Offset) bool {
+	return max(offset, s.Info().ArchiveFloor()) < s.Info().Archive.Evicted
+}

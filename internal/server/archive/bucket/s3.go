@@ -1,0 +1,145 @@
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+// The endpoint and the keys are always given. There is no default host and no search for credentials,
+// so a node never sends records, or a request, anywhere that its operator has not named.
+const (
+	endpointVariable = "AWS_ENDPOINT_URL"
+	keyVariable      = "AWS_ACCESS_KEY_ID"
+	secretVariable   = "AWS_SECRET_ACCESS_KEY"
+)
+
+// A request may take requestTimeout, and as long again as its bytes need at slowestRate a second.
+const (
+	requestTimeout = 15 * time.Second
+	slowestRate    = 256 << 10
+	listTimeout    = 2 * time.Minute
+)
+
+type s3Config struct {
+	endpoint               *url.URL
+	bucket, prefix, region string
+	keys                   *credentials.Credentials
+}
+
+func parseS3(u *url.URL, getenv func(string) string) (*s3Config, error) {
+	options, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return nil, err
+	}
+	for option := range options {
+		if option != "endpoint" && option != "region" {
+			return nil, fmt.Errorf("the URL's options are endpoint and region, not %q", option)
+		}
+	}
+	if err := s3utils.CheckValidBucketName(u.Host); err != nil || u.Port() != "" {
+		return nil, fmt.Errorf("%q is not a bucket's name: use s3://BUCKET/PREFIX?endpoint=URL", u.Host)
+	}
+	c := &s3Config{bucket: u.Host, region: cmp.Or(options.Get("region"), getenv("AWS_REGION"), getenv("AWS_DEFAULT_REGION"))}
+	if prefix := strings.Trim(u.Path, "/"); prefix != "" {
+		c.prefix = prefix + "/"
+	}
+	e, err := url.Parse(cmp.Or(options.Get("endpoint"), getenv(endpointVariable+"_S3"), getenv(endpointVariable)))
+	if err != nil || e.Scheme != "http" && e.Scheme != "https" || e.Host == "" || e.User != nil || strings.Trim(e.Path, "/") != "" {
+		return nil, fmt.Errorf("name the bucket's server in %s or with ?endpoint=, like https://s3.eu-west-1.amazonaws.com", endpointVariable)
+	}
+	// Without a region, minio-go would ask the server for it before the first request.
+	c.endpoint, c.region = e, cmp.Or(c.region, s3utils.GetRegionFromURL(*e), "us-east-1")
+	if getenv(keyVariable) == "" || getenv(secretVariable) == "" {
+		return nil, fmt.Errorf("set %s and %s to the bucket's keys", keyVariable, secretVariable)
+	}
+	c.keys = credentials.NewStaticV4(getenv(keyVariable), getenv(secretVariable), getenv("AWS_SESSION_TOKEN"))
+	return c, nil
+}
+
+type s3 struct {
+	*s3Config
+	client *minio.Core
+	ctx    context.Context
+}
+
+func (c *s3Config) open(ctx context.Context) (*s3, error) {
+	secure := c.endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // One read may ask for dozens of packs at once.
+	// The node and its clients retry by themselves, and should hear of a failure soon.
+	const attempts = 2
+	client, err := minio.NewCore(c.endpoint.Host, &minio.Options{Creds: c.keys, Secure: secure, Region: c.region, Transport: transport, MaxRetries: attempts})
+	return &s3{c, client, ctx}, err
+}
+
+func (s *s3) request(bytes int) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(s.ctx, requestTimeout+time.Duration(bytes/slowestRate)*time.Second)
+}
+
+// Put sends no hash of the contents. That would double an upload's CPU, and another node reads the object back anyway.
+func (s *s3) Put(name string, contents []byte) error {
+	ctx, cancel := s.request(len(contents))
+	defer cancel()
+	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(contents), int64(len(contents)), "", "", minio.PutObjectOptions{DisableContentSha256: true})
+	return err
+}
+
+func (s *s3) ReadAt(name string, b []byte, at int64) error {
+	ctx, cancel := s.request(len(b))
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(at, at+int64(len(b))-1); err != nil {
+		return err
+	}
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, options)
+	switch code := minio.ToErrorResponse(err).Code; {
+	case code == minio.NoSuchKey:
+		return fs.ErrNotExist
+	case code == minio.InvalidRange:
+		return io.EOF
+	case err != nil:
+		return errors.New(err.Error()) // A broken connection's io.EOF must not pass for a short object.
+	}
+	defer body.Close()
+	if info.Size >= 0 && info.Size < int64(len(b)) {
+		return io.EOF
+	}
+	if _, err := io.ReadFull(body, b); err != nil {
+		return errors.New("the bucket's answer broke off: " + err.Error())
+	}
+	return nil
+}
+
+func (s *s3) List(folder string) (map[string]int64, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, listTimeout)
+	defer cancel()
+	sizes := map[string]int64{}
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder, Recursive: true}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		sizes[strings.TrimPrefix(object.Key, s.prefix+folder)] = object.Size
+	}
+	return sizes, ctx.Err() // A listing that runs out of time just ends.
+}
+
+func (s *s3) Delete(name string) error {
+	ctx, cancel := s.request(0)
+	defer cancel()
+	return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+}

@@ -1,0 +1,133 @@
+package archive
+
+import (
+	"cmp"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/server/storage/pack"
+)
+
+// isForeign reports whether an object was uploaded by a history that a recovery has given up.
+func isForeign(of history.ArchivedShard, o shardmap.Object) bool {
+	return of.Foreign.Has(record.Offset(o.Change))
+}
+
+// Collect implements history.Archive.
+func (a *Archive) Collect(of history.ArchivedShard) error {
+	sizes, err := a.bucket.List(folderOf(of))
+	if err != nil {
+		return err
+	}
+	// unknown has the ranges of the volumes whose packs can't be told from garbage. damage is the
+	// newest, since the disks may still have those records.
+	named, unknown, damage := map[shardmap.Object]bool{}, record.Ranges{}, error(nil)
+	for _, v := range of.Volumes {
+		expect := func(o shardmap.Object, k kind) {
+			named[o] = true
+			if size, listed := sizes[baseName(o, k)]; !listed {
+				damage = blame(fs.ErrNotExist, of, v, o, k)
+			} else if size != o.Size {
+				damage = blame(errOtherContents, of, v, o, k)
+			}
+		}
+		expect(v.Index, indexKind)
+		err := a.useIndex(of, v, func(x *index) error {
+			for _, o := range x.packs {
+				if o.Range.To > of.Floor {
+					expect(o, packKind)
+				}
+			}
+			return nil
+		})
+		if isDamage(err) {
+			damage, unknown = err, unknown.Add(v.Index.Range)
+		} else if err != nil {
+			return err
+		}
+	}
+	for _, base := range slices.Sorted(maps.Keys(sizes)) {
+		o, _, ours := parseName(base)
+		// A foreign pack may be the last copy of records that the recovery gave up.
+		wanted := o.Range.To > of.Floor && (named[o] || unknown.Overlaps(o.Range) || isForeign(of, o))
+		if ours && o.Change < of.NextChange && !wanted {
+			if err := a.bucket.Delete(folderOf(of) + base); err != nil {
+				return err
+			}
+		}
+	}
+	return damage
+}
+
+// A salvage looks for sound packs with a damaged volume's records. Every pack in the folder has only committed
+// records, whether or not its upload was accepted, so any will do.
+type salvage struct {
+	*Archive
+	of history.ArchivedShard
+	// listed has those of the volume's index, if that can be read. candidates has those first, and then the rest, from the newest.
+	listed, candidates []shardmap.Object
+}
+
+func (a *Archive) newSalvage(of history.ArchivedShard, v shardmap.Volume) (*salvage, error) {
+	s := &salvage{Archive: a, of: of}
+	if x, err := a.loadIndex(of, v); err == nil {
+		s.listed = x.packs
+	} else if !isDamage(err) {
+		return nil, err
+	}
+	sizes, err := a.bucket.List(folderOf(of))
+	for _, base := range slices.Sorted(maps.Keys(sizes)) {
+		// Another history has the same records only in the volumes from before the two parted.
+		if o, k, ok := parseName(base); ok && k == packKind && (!isForeign(of, o) || o.Change > v.Index.Change) && o.Change < of.NextChange {
+			s.candidates = append(s.candidates, o)
+		}
+	}
+	slices.SortStableFunc(s.candidates, func(a, b shardmap.Object) int { return cmp.Compare(b.Change, a.Change) })
+	s.candidates = slices.Concat(s.listed, s.candidates)
+	return s, err
+}
+
+func (s *salvage) packWith(offset record.Offset) (p checkedPack, found bool, err error) {
+	for _, o := range s.candidates {
+		if has(o.Range, offset) {
+			if p, err = s.downloadPack(s.of, o); !isDamage(err) {
+				return p, err == nil, err
+			}
+		}
+	}
+	return p, false, nil
+}
+
+// Mend implements history.Archive.
+func (a *Archive) Mend(of history.ArchivedShard, damaged shardmap.Volume) (shardmap.Volume, error) {
+	s, err := a.newSalvage(of, damaged)
+	if err != nil {
+		return shardmap.Volume{}, err
+	}
+	var packs []shardmap.Object
+	var tables pack.Directory
+	whole := damaged.Index.Range
+	span := record.Range{From: whole.From, To: max(whole.From, of.Floor)}
+	for span.To < whole.To {
+		p, found, err := s.packWith(span.To)
+		if found && !slices.Contains(s.listed, p.Object) {
+			// Another node may be about to delete it as garbage, so the volume needs a copy of its own.
+			p.Change, p.By, p.Range = of.NextChange, of.Node, p.Range.Within(record.Range{From: span.To, To: whole.To})
+			err = a.bucket.Put(nameOf(of, p.Object, packKind), p.contents)
+		}
+		if err != nil {
+			return shardmap.Volume{}, err
+		} else if !found {
+			break
+		}
+		packs, tables, span.To = append(packs, p.Object), append(tables, p.table), min(p.Range.To, whole.To)
+	}
+	if len(packs) == 0 {
+		return shardmap.Volume{Index: shardmap.Object{Change: of.NextChange, By: of.Node, Range: span}}, nil
+	}
+	return a.putIndex(of, span, packs, tables)
+}

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/server/archive"
+)
+
+// The nodes run package archive itself, on buckets in memory. Each job runs all at once, some time after it
+// was started, so it goes by a map that may be stale. Reads may be made at the same time, and so draw no random numbers.
+
+// A Bucket is an archive.Bucket whose faults may be changed at any time.
+type Bucket struct {
+	Objects map[string][]byte
+	BucketFaults
+	cluster *Cluster
+}
+
+// BucketFaults leave the objects as they are.
+type BucketFaults struct {
+	Down bool
+	// Delay is the longest that a job waits to run, and then again to be finished.
+	Delay time.Duration
+	// Flaky is the chance that a put or a delete fails. Half of those take effect all the same, up to seconds later.
+	Flaky float64
+	// The objects whose names contain Hidden seem to be missing, and those with Garbled are read with a wrong byte.
+	Hidden, Garbled string
+}
+
+var errBucketDown = errors.New("the bucket is down")
+
+// NewBucket returns an empty one.
+func (c *Cluster) NewBucket() *Bucket { return &Bucket{Objects: map[string][]byte{}, cluster: c} }
+
+// Names returns those of the objects that end with a suffix, in order.
+func (b *Bucket) Names(suffix string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.Objects)), func(name string) bool { return !strings.HasSuffix(name, suffix) })
+}
+
+func strikes(fault, name string) bool { return fault != "" && strings.Contains(name, fault) }
+
+func (b *Bucket) change(apply func()) error {
+	c := b.cluster
+	if b.Down {
+		return errBucketDown
+	}
+	if !c.Chance(b.Flaky) {
+		apply()
+		return nil
+	}
+	if c.Chance(0.5) {
+		c.After(c.Between(0, 3*time.Second), apply)
+	}
+	return errBucketDown
+}
+
+// Put implements archive.Bucket.
+func (b *Bucket) Put(name string, contents []byte) error {
+	return b.change(func() { b.Objects[name] = contents })
+}
+
+// Delete implements archive.Bucket.
+func (b *Bucket) Delete(name string) error {
+	return b.change(func() {
+		delete(b.Objects, name)
+		b.cluster.archiveUnchecked = b.cluster.archiveUnchecked || b == b.cluster.Bucket
+	})
+}
+
+// ReadAt implements archive.Bucket.
+func (b *Bucket) ReadAt(name string, p []byte, at int64) error {
+	contents, found := b.Objects[name]
+	switch {
+	case b.Down:
+		return errBucketDown
+	case !found || strikes(b.Hidden, name):
+		return fs.ErrNotExist
+	case at+int64(len(p)) > int64(len(contents)):
+		return io.EOF
+	}
+	if copy(p, contents[at:]); strikes(b.Garbled, name) {
+		p[len(p)/2] ^= 1
+	}
+	return nil
+}
+
+// List implements archive.Bucket.
+func (b *Bucket) List(folder string) (map[string]int64, error) {
+	if b.Down {
+		return nil, errBucketDown
+	}
+	sizes := map[string]int64{}
+	for name, contents := range b.Objects {
+		if base, inside := strings.CutPrefix(name, folder); inside && !strikes(b.Hidden, name) {
+			sizes[base] = int64(len(contents))
+		}
+	}
+	return sizes, nil
+}
+
+func (p *process) openArchive() history.Archive {
+	c, bucket := p.cluster, p.machine.Bucket
+	if p.bucket = bucket; bucket == nil {
+		return nil
+	}
+	later := func(f func()) { c.After(c.Between(0, time.Millisecond+bucket.Delay), f) }
+	return archive.New(bucket, c.NewBucket(), func(work, done func()) {
+		later(func() {
+			work()
+			later(func() { p.input(done) })
+		})
+	})
+}
+
+// checkArchive checks rules A1 to A3: the cluster's bucket has every record that the newest map
+// says is archived, just as it was committed. A script that harms the objects themselves must set ArchiveHarmed.
+func (c *Cluster) checkArchive() {
+	if !c.archiveUnchecked || c.ArchiveHarmed || c.checker.Waived() {
+		return
+	}
+	c.archiveUnchecked = false
+	reader := archive.New(&Bucket{Objects: c.Bucket.Objects}, c.NewBucket(), nil)
+	for id, s := range c.newest.Shards {
+		of := history.ArchivedShard{Archive: s.Archive, Cluster: c.newest.Cluster, Shard: record.ShardID(id), Floor: s.ArchiveFloor()}
+		log := c.Log(of.Shard)
+		for q := (record.Query{Shard: of.Shard, Range: s.Archived(), MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}); q.Range.From < q.Range.To; {
+			page, err := reader.Read(of, q)
+			if err != nil {
+				c.Failf("L3: the archive lacks offset %d of shard %d: %v", q.Range.From, id, err)
+			}
+			for i, e := range page.Entries {
+				at := int(e.Offset - log[0].Offset)
+				if e.Offset != q.Range.From+record.Offset(i) || at >= len(log) || e.Epoch != log[at].Epoch || !bytes.Equal(e.Record, log[at].Record) {
+					c.Failf("P1: offset %d of shard %d is not in the archive as it was committed", e.Offset, id)
+				}
+			}
+			q = q.Rest(page.Next)
+		}
+	}
+}
+
+// noteArchive takes the map that follows the newest.
+func (c *Cluster) noteArchive(m *shardmap.Map) {
+	for id, s := range m.Shards {
+		old := c.newest.Shards[id]
+		c.archiveUnchecked = c.archiveUnchecked || !slices.Equal(s.Archive.Volumes, old.Archive.Volumes)
+		if s.Archive.Evicted > s.Archived().To || s.Archive.Evicted > old.Archive.Evicted && c.config.Local == 0 {
+			c.Failf("L3: the disks may give up shard %d below %d, and the archive ends at %d", id, s.Archive.Evicted, s.Archived().To)
+		}
+	}
+}
+
+// ShareBucket has the node see the cluster's bucket from now on, without a restart, as a mount would.
+func (n *Node) ShareBucket() {
+	if n.Bucket = n.cluster.Bucket; n.Running() {
+		n.process.bucket.Objects = n.Bucket.Objects
+	}
+}

@@ -1,0 +1,45 @@
+package scenario
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// troubleBucket gives the bucket one fault after another, with calm spells between. Now and then one node has a bucket of its own.
+func (s *story) troubleBucket() {
+	some := pick(s.Rand, ".", ".index", ".pack", "0.", "1.", "a", "b")
+	s.Bucket.BucketFaults = pick(s.Rand,
+		sim.BucketFaults{}, sim.BucketFaults{}, sim.BucketFaults{}, sim.BucketFaults{},
+		sim.BucketFaults{Down: true}, sim.BucketFaults{Flaky: 0.3}, sim.BucketFaults{Hidden: some}, sim.BucketFaults{Garbled: some},
+		sim.BucketFaults{Delay: s.spread(10*time.Millisecond, 3*time.Second)},
+	)
+	s.Tracef("the bucket has the faults %+v", s.Bucket.BucketFaults)
+	if s.Chance(0.05) {
+		s.anyNode().Bucket = s.NewBucket()
+	}
+	s.later(s.spread(100*time.Millisecond, 3*time.Second), s.troubleBucket)
+}
+
+// calmBucket also mounts the cluster's bucket in place of any node's own.
+func (s *story) calmBucket() {
+	s.Bucket.BucketFaults = sim.BucketFaults{}
+	for _, n := range s.Nodes {
+		n.ShareBucket()
+	}
+}
+
+// requireArchiving waits for all that is committed now to be archived.
+func (s *story) requireArchiving() {
+	for shard := range record.ShardID(s.config.Shards) {
+		committed := record.Offset(len(s.Log(shard)))
+		s.Await("the archive", func() error {
+			if end := s.Map().Shards[shard].Archived().To; end < committed {
+				return fmt.Errorf("shard %d is archived up to %d of %d", shard, end, committed)
+			}
+			return nil
+		})
+	}
+}

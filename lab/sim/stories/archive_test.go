@@ -1,0 +1,223 @@
+package stories
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// archiving checkpoints every record, since eviction waits for that.
+func archiving(local time.Duration) sim.Config {
+	return sim.Config{Shards: 1, PackRecords: 5, ArchiveAfter: 100 * time.Millisecond, Local: local, Tuning: node.Tuning{CheckpointBytes: 1}}
+}
+
+func (s *story) archived() record.Offset { return s.Map().Shards[0].Archived().To }
+func (s *story) evicted() record.Offset  { return s.Map().Shards[0].Archive.Evicted }
+
+// archiveMany saves events in many uploads, over several epochs.
+func (s *story) archiveMany(uploads int) (events []string) {
+	for i := range uploads {
+		for range 10 {
+			events = append(events, s.client.Unique())
+			s.save(events[len(events)-1])
+		}
+		s.until(func() bool { return int(s.archived()) >= len(s.Log(0)) })
+		if epoch := s.Epoch(0); i%3 == 1 {
+			s.Seal(0)
+			s.untilClosed(epoch)
+		}
+	}
+	return events
+}
+
+// untilEvicted waits until no disk has the first events.
+func (s *story) untilEvicted() {
+	first := s.Log(0)[0]
+	s.Run(40 * time.Second)
+	s.until(func() bool {
+		return !slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return n.Disk.Intact(0, first.Epoch).Has(first.Offset) })
+	})
+}
+
+func (s *story) restartEach() {
+	for _, n := range s.Nodes {
+		n.Stop()
+		n.Start()
+		s.Settle()
+	}
+}
+
+func (s *story) expectArchiveError() {
+	op := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders)}).Wait()
+	s.expect(op.Err != nil && strings.Contains(op.Err.Error(), "the archive"), "an old read gave %v", op.Err)
+	s.expect(len(s.Losses()) == 0, "the nodes report the losses %v", s.Losses())
+}
+
+func TestEvictedEventsAreReadFromTheArchive(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	events := s.archiveMany(12)
+	s.untilEvicted()
+	s.expectList(s.client.Read(orders), events...)
+	s.expectList(payloads(s.client.ReadAll(0, &api.Filter{Kind: api.Filter_SHARD})), events...)
+	s.expectReached(coverage.ReadFromArchive)
+	volumes := len(s.Map().Shards[0].Archive.Volumes)
+	s.expect(volumes <= 3 && len(s.Bucket.Names(".index")) == volumes, "%d volumes have the indexes %v", volumes, s.Bucket.Names(".index"))
+}
+
+func TestANewDiskIsNotFilledWithWhatWasEvicted(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	events := s.archiveMany(6)
+	s.untilEvicted()
+	s.Bucket.Down = true
+	for _, n := range s.Nodes {
+		n.Wipe()
+		n.Start()
+		s.Settle()
+		s.expect(n.Status().Incomplete == "" && n.Disk.Intact(0, s.Log(0)[0].Epoch).Count() == 0, "%v is incomplete, or has copied old records", n)
+	}
+	s.Bucket.Down = false
+	s.end(events...)
+}
+
+func TestNothingIsEvictedUnlessEveryNodeIsToldTo(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	s.Nodes[1].Local = 0
+	s.restartEach()
+	s.archiveMany(3)
+	s.Run(time.Minute)
+	s.expect(s.evicted() == 0, "the disks have given up %d records", s.evicted())
+	s.untilSaid("other nodes have --local")
+}
+
+func TestAFaultOfTheBucketFailsOldReadsAndNothingElse(t *testing.T) {
+	for name, fault := range map[string]sim.BucketFaults{
+		"down": {Down: true}, "hung": {Delay: 24 * time.Hour}, "missing": {Hidden: ".pack"}, "garbled": {Garbled: ".pack"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, archiving(time.Millisecond))
+			events := s.archiveMany(4)
+			s.untilEvicted()
+			archived := s.archived()
+			s.Bucket.BucketFaults = fault
+			s.expectArchiveError()
+			events = append(events, s.saveMany(20)...)
+			if fault.Delay == 0 { // The simulator delays a whole job, also one that needs only the mirror.
+				s.client.AppendIf("new", 0, "first").Must()
+				s.expectList(s.client.Read("new"), "first")
+			}
+			s.Run(time.Minute)
+			s.untilSaid("archive")
+			s.expect(s.evicted() <= archived && len(s.Losses()) == 0, "%d records are evicted, of %d, with the losses %v", s.evicted(), archived, s.Losses())
+
+			if s.Bucket.BucketFaults = (sim.BucketFaults{}); fault.Delay > 0 {
+				s.restartEach() // This stands for the requests' timeouts.
+			}
+			s.until(func() bool { return int(s.archived()) >= len(s.Log(0)) })
+			s.expectList(s.client.Read(orders), events...)
+			s.until(func() bool {
+				return !slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return len(n.Status().Problems) > 0 })
+			})
+		})
+	}
+}
+
+func TestAPackUnderAnothersNameIsNoAnswer(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	s.archiveMany(4)
+	s.untilEvicted()
+	packs := s.Bucket.Names(".pack")
+	s.ArchiveHarmed, s.Bucket.Objects[packs[0]] = true, s.Bucket.Objects[packs[1]]
+	s.expectArchiveError()
+}
+
+func TestNodesWithADirectoryEachEvictNothing(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	for _, n := range s.Nodes {
+		n.Bucket = s.NewBucket()
+	}
+	s.restartEach()
+	events := s.saveMany(30)
+	s.untilSaid("another can't read back")
+	s.Run(5 * time.Minute)
+	s.expect(s.archived() == 0 && s.evicted() == 0, "%d records count as archived, and %d are evicted", s.archived(), s.evicted())
+	for _, n := range s.Nodes {
+		s.expect(len(n.Bucket.Objects) <= 6, "%v has kept %d objects of rejected uploads", n, len(n.Bucket.Objects))
+		n.ShareBucket()
+	}
+	s.untilEvicted()
+	s.end(events...)
+}
+
+func TestANodeThatSeesAnotherBucketNeitherStopsNorEmptiesTheArchive(t *testing.T) {
+	for odd := range 3 {
+		s := newStory(t, archiving(0))
+		s.archiveMany(3)
+		first := s.Bucket.Names(".pack")[0]
+		s.Nodes[odd].Bucket = s.NewBucket()
+		s.restartEach()
+		s.archiveMany(3)
+		s.Run(10 * time.Second)
+		s.expect(s.Bucket.Objects[first] != nil, "the first pack has been given up")
+	}
+}
+
+func TestAnEmptiedBucketIsFilledAgainFromTheDisks(t *testing.T) {
+	s := begin(t, archiving(0))
+	s.archiveMany(7)
+	s.ArchiveHarmed = true
+	clear(s.Bucket.Objects)
+	s.Run(20 * time.Second)
+	s.ArchiveHarmed = false
+	s.archiveMany(1)
+	s.Run(time.Second)
+	s.expectReached(coverage.ArchiveMended)
+}
+
+func TestLostIndexesAreMadeAgainFromThePacks(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	events := s.archiveMany(7)
+	s.untilEvicted()
+	s.ArchiveHarmed = true
+	for _, name := range s.Bucket.Names(".index") {
+		delete(s.Bucket.Objects, name)
+	}
+	for _, n := range s.Nodes {
+		n.Restart() // The simulator's mirrors don't outlive that.
+	}
+	s.Run(20 * time.Second)
+	s.ArchiveHarmed = false
+	s.end(events...)
+}
+
+func TestRecordsThatEveryDiskHasLostAreRepairedFromTheArchive(t *testing.T) {
+	s := begin(t, archiving(0))
+	events := s.archiveMany(3)
+	s.Run(40 * time.Second)
+	lost := s.Log(0)[3]
+	s.Bucket.Down = true
+	for _, n := range s.Nodes {
+		n.Disk.DamageRun(0, lost.Epoch, lost.Offset)
+		n.Disk.Scrub()
+	}
+	s.Run(10 * time.Second)
+	s.expect(len(s.Losses()) == 0, "the nodes report the losses %v", s.Losses())
+	s.Bucket.Down = false
+	s.until(func() bool { return s.Nodes[0].Disk.Intact(0, lost.Epoch).Has(lost.Offset) })
+	s.end(events...)
+}
+
+func TestRetentionEmptiesTheBucket(t *testing.T) {
+	config := archiving(0)
+	config.Retention = 20 * time.Second
+	s := begin(t, config)
+	s.archiveMany(4)
+	s.Run(15 * time.Second)
+	s.until(func() bool { return len(s.Bucket.Objects) == 0 })
+}
