@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
@@ -225,13 +227,16 @@ func sortInstances(instances []Instance) {
 
 func decodeSnapshot(pieces [][]byte) ([]Instance, error) {
 	instances := make([]Instance, 0, countItems(pieces))
-	for _, piece := range pieces {
-		var some api.Instances
-		if err := some.UnmarshalVTUnsafe(piece); err != nil {
-			return nil, fmt.Errorf("malformed snapshot: %w", err)
-		}
-		for _, in := range some.Instances {
-			instances = append(instances, instanceOf(in))
+	var in api.Instance // Decoding a piece as an api.Instances would allocate one of these for each.
+	for _, rest := range pieces {
+		for len(rest) > 0 {
+			_, _, tag := protowire.ConsumeTag(rest)
+			encoded, length := protowire.ConsumeBytes(rest[max(tag, 0):])
+			in = api.Instance{}
+			if err := cmp.Or(protowire.ParseError(min(tag, length)), in.UnmarshalVTUnsafe(encoded)); err != nil {
+				return nil, fmt.Errorf("malformed snapshot: %w", err)
+			}
+			instances, rest = append(instances, instanceOf(&in)), rest[tag+length:]
 		}
 	}
 	return instances, nil
