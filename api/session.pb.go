@@ -2090,8 +2090,11 @@ type Admin struct {
 	// Answered with a status that has only namespaces: those whose prefix starts with this. It takes only the right to read that.
 	ListNamespaces *string          `protobuf:"bytes,130,opt,name=list_namespaces,json=listNamespaces,proto3,oneof" json:"list_namespaces,omitempty"`
 	SetNamespace   *NamespaceChange `protobuf:"bytes,131,opt,name=set_namespace,json=setNamespace,proto3" json:"set_namespace,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Proposes that two shards exchange their homes. Each has only shard and its present homes. The
+	// answer is RETRY until the node's map has the change, and CONFLICT if it can't be made.
+	SwapHomes     []*ShardStatus `protobuf:"bytes,140,rep,name=swap_homes,json=swapHomes,proto3" json:"swap_homes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Admin) Reset() {
@@ -2239,6 +2242,13 @@ func (x *Admin) GetListNamespaces() string {
 func (x *Admin) GetSetNamespace() *NamespaceChange {
 	if x != nil {
 		return x.SetNamespace
+	}
+	return nil
+}
+
+func (x *Admin) GetSwapHomes() []*ShardStatus {
+	if x != nil {
+		return x.SwapHomes
 	}
 	return nil
 }
@@ -4275,7 +4285,9 @@ type ShardStatus struct {
 	// Whether this node has just begun a planned change of epoch, or is taking up the shard after one.
 	Moving bool `protobuf:"varint,8,opt,name=moving,proto3" json:"moving,omitempty"`
 	// Whether --max-bytes has dropped records that the retention would still keep.
-	Shortened     bool `protobuf:"varint,130,opt,name=shortened,proto3" json:"shortened,omitempty"`
+	Shortened bool `protobuf:"varint,130,opt,name=shortened,proto3" json:"shortened,omitempty"`
+	// The size of the shard's packs on this node.
+	PackedBytes   uint64 `protobuf:"varint,140,opt,name=packed_bytes,json=packedBytes,proto3" json:"packed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4371,6 +4383,13 @@ func (x *ShardStatus) GetShortened() bool {
 		return x.Shortened
 	}
 	return false
+}
+
+func (x *ShardStatus) GetPackedBytes() uint64 {
+	if x != nil {
+		return x.PackedBytes
+	}
+	return 0
 }
 
 type SegmentStatus struct {
@@ -4826,7 +4845,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xa1\x05\n" +
+	"\b_history\"\xdb\x05\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -4846,7 +4865,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\x11raise_floor_above\x18\xca\x01 \x01(\x04H\x00R\x0fraiseFloorAbove\x88\x01\x01\x12&\n" +
 	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgrade\x12-\n" +
 	"\x0flist_namespaces\x18\x82\x01 \x01(\tH\x01R\x0elistNamespaces\x88\x01\x01\x12B\n" +
-	"\rset_namespace\x18\x83\x01 \x01(\v2\x1c.tideline.v1.NamespaceChangeR\fsetNamespaceB\x14\n" +
+	"\rset_namespace\x18\x83\x01 \x01(\v2\x1c.tideline.v1.NamespaceChangeR\fsetNamespace\x128\n" +
+	"\n" +
+	"swap_homes\x18\x8c\x01 \x03(\v2\x18.tideline.v1.ShardStatusR\tswapHomesB\x14\n" +
 	"\x12_raise_floor_aboveB\x12\n" +
 	"\x10_list_namespaces\"\x8b\x01\n" +
 	"\x0fNamespaceChange\x12\x0e\n" +
@@ -5099,7 +5120,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\fprobation_ms\x18\n" +
 	" \x01(\x04R\vprobationMs\x12\x1f\n" +
 	"\vvoted_until\x18\x1d \x01(\x04R\n" +
-	"votedUntil\"\x8f\x02\n" +
+	"votedUntil\"\xb3\x02\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05homes\x18\x02 \x03(\tR\x05homes\x126\n" +
@@ -5109,7 +5130,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x17\n" +
 	"\ain_sync\x18\a \x03(\tR\x06inSync\x12\x16\n" +
 	"\x06moving\x18\b \x01(\bR\x06moving\x12\x1d\n" +
-	"\tshortened\x18\x82\x01 \x01(\bR\tshortened\"o\n" +
+	"\tshortened\x18\x82\x01 \x01(\bR\tshortened\x12\"\n" +
+	"\fpacked_bytes\x18\x8c\x01 \x01(\x04R\vpackedBytes\"o\n" +
 	"\rSegmentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
@@ -5261,43 +5283,44 @@ var file_api_session_proto_depIdxs = []int32{
 	25, // 29: tideline.v1.Admin.found:type_name -> tideline.v1.Order
 	25, // 30: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
 	23, // 31: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
-	48, // 32: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
-	49, // 33: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
-	42, // 34: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	28, // 35: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	3,  // 36: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	28, // 37: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 38: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	30, // 39: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 40: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	43, // 41: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	13, // 42: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	0,  // 43: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	50, // 44: tideline.v1.Response.run:type_name -> tideline.v1.Run
-	33, // 45: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	36, // 46: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	27, // 47: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 48: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
-	5,  // 49: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	44, // 50: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	31, // 51: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	35, // 52: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	34, // 53: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	37, // 54: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	38, // 55: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	40, // 56: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	45, // 57: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	51, // 58: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
-	24, // 59: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	52, // 60: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
-	53, // 61: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
-	54, // 62: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
-	39, // 63: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	38, // 32: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
+	48, // 33: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
+	49, // 34: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
+	42, // 35: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	28, // 36: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	3,  // 37: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
+	28, // 38: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 39: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	30, // 40: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 41: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	43, // 42: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	13, // 43: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	0,  // 44: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
+	50, // 45: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	33, // 46: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	36, // 47: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	27, // 48: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 49: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
+	5,  // 50: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	44, // 51: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	31, // 52: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	35, // 53: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	34, // 54: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	37, // 55: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	38, // 56: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	40, // 57: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	45, // 58: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	51, // 59: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	24, // 60: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	52, // 61: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	53, // 62: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	54, // 63: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	39, // 64: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
