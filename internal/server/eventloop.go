@@ -222,8 +222,8 @@ func (l *eventLoop) handle(in *input) {
 	case in.envelope != nil:
 		l.node.Receive(in.envelope)
 		in.envelope.Recycle()
-	case in.pooled != nil:
-		in.session.opened().HandleAppend(in.pooled)
+	case in.append.Encoded != nil:
+		in.session.opened().HandleAppend(in.append)
 	case in.session != nil:
 		in.session.handle(in.request)
 	default:

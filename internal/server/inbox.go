@@ -86,8 +86,8 @@ type input struct {
 	envelope *peer.Envelope
 	session  *session
 	request  *api.Request
-	// pooled is what request is part of, or nil.
-	pooled *flat.Append
+	// append takes the place of request, unless it is zero.
+	append flat.Append
 	class  class
 	// payer is whose share of the queue it takes. A peer's is access.NoTenant.
 	payer  access.Tenant

@@ -10,9 +10,9 @@ const appendsPerPrefetch = 32
 // prefetchAppends prepares for the appends among the first few inputs.
 func prefetchAppends(q *prefetch.Queue, inputs []input) {
 	for i := range inputs[:min(len(inputs), appendsPerPrefetch)] {
-		if in := &inputs[i]; in.pooled != nil {
+		if in := &inputs[i]; in.append.Encoded != nil {
 			prefetch.Value(in.session)
-			prefetch.Value(in.pooled)
+			in.append.Prefetch()
 			prefetch.Later(q, in, (*input).prefetchSession, 0)
 		}
 	}
@@ -22,9 +22,7 @@ func prefetchAppends(q *prefetch.Queue, inputs []input) {
 func (in *input) prefetchSession(q *prefetch.Queue, _ uint64) {
 	if in.session.open != nil {
 		prefetch.Value(in.session.open)
-		prefetch.String(in.request.Write.Name)
-		prefetch.Slice(in.request.Write.Events[0])
-		prefetch.Later(q, in, func(in *input, q *prefetch.Queue, _ uint64) { in.session.open.PrefetchAppend(q, in.pooled) }, 0)
+		prefetch.Later(q, in, func(in *input, q *prefetch.Queue, _ uint64) { in.session.open.PrefetchAppend(q, in.append) }, 0)
 	}
 }
 

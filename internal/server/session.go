@@ -76,7 +76,8 @@ func (s *session) Frame(payload []byte) error {
 		s.receiving = false
 		s.partial.Resize(0)
 	}
-	r, pooled, err := s.decode(payload)
+	waiting := &s.loop.arrivals[s.Set()]
+	r, isAppend, err := s.decode(&waiting.appends, payload)
 	if err != nil {
 		id := api.RequestID(payload)
 		if id == 0 || !errors.Is(err, api.ErrTooManyFields) {
@@ -91,16 +92,20 @@ func (s *session) Frame(payload []byte) error {
 	case denial != nil:
 		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
 	default:
-		waiting := &s.loop.arrivals[s.Set()]
-		waiting.list = append(waiting.list, arrival{input{session: s, request: r, pooled: pooled, payer: payerOf(s.pass)}, classOf(r), weightOf(r, len(payload))})
+		in := input{session: s, request: r, payer: payerOf(s.pass)}
+		if isAppend {
+			in.request, in.append = nil, waiting.appends.Copy(payload)
+		}
+		waiting.list = append(waiting.list, arrival{in, classOf(r), weightOf(r, len(payload))})
 	}
 	return nil
 }
 
 // arrivals is padded, so that no two socket threads write to one cache line.
 type arrivals struct {
-	list []arrival
-	_    [64]byte
+	list    []arrival
+	appends flat.Decoder
+	_       [64]byte
 }
 
 // offerArrivals is poller.Config.Read. A socket thread reads for many clients, so a
@@ -112,6 +117,9 @@ func (l *eventLoop) offerArrivals(set int) {
 	}
 	refused := l.inbox.offerAll(waiting.list)
 	for _, a := range refused {
+		if a.request == nil {
+			a.request = &api.Request{Id: api.RequestID(a.append.Encoded)}
+		}
 		if a.request.IsFlowControl() {
 			a.session.Close(errFlooding) // These have no answer, so they can't be refused.
 		} else {
@@ -124,9 +132,9 @@ func (l *eventLoop) offerArrivals(set int) {
 
 // decode counts a large request's fields first. It may run on the thread that
 // also reads peers, so one slow frame could make them seem dead.
-func (s *session) decode(payload []byte) (*api.Request, *flat.Append, error) {
-	if pooled := flat.DecodeAppend(payload); pooled != nil {
-		return &pooled.Request, pooled, nil
+func (s *session) decode(appends *flat.Decoder, payload []byte) (_ *api.Request, isAppend bool, _ error) {
+	if r := appends.Decode(payload); r != nil {
+		return r, true, nil
 	}
 	r := new(api.Request)
 	if len(payload) > api.MaxRequestFields {
@@ -135,10 +143,10 @@ func (s *session) decode(payload []byte) (*api.Request, *flat.Append, error) {
 			limit = maxAdminFields
 		}
 		if err := api.CheckFields(payload, r, limit); err != nil {
-			return nil, nil, err
+			return nil, false, err
 		}
 	}
-	return r, nil, r.UnmarshalVT(payload)
+	return r, false, r.UnmarshalVT(payload)
 }
 
 // weightOf returns what a request of size bytes counts for in the inbox.

@@ -55,6 +55,7 @@ type server struct {
 	parcels                []parcel
 	answers                []answer
 	toClients              []byte
+	appends                flat.Decoder
 	prefetches             prefetch.Queue
 
 	// posted has the callbacks of the disk and of background work, and syncs counts those of Sync that are owed.
@@ -65,7 +66,7 @@ type server struct {
 
 // A request has one of its fields.
 type request struct {
-	pooled *flat.Append
+	append flat.Append
 	other  *api.Request
 }
 
@@ -209,8 +210,10 @@ func (s *server) eachFrame(buffer *[]byte, take func(i int, payload []byte)) {
 
 func (s *server) decodeRequests() {
 	s.eachFrame(&s.fromClients, func(_ int, payload []byte) {
-		r := request{pooled: flat.DecodeAppend(payload)}
-		if r.pooled == nil {
+		var r request
+		if s.appends.Decode(payload) != nil {
+			r.append = s.appends.Copy(payload)
+		} else {
 			r.other = new(api.Request)
 			s.cluster.check(r.other.UnmarshalVT(payload))
 		}
@@ -235,8 +238,8 @@ func (s *server) turn() {
 		if i%appendsPerPrefetch == 0 {
 			s.prefetchAppends(i)
 		}
-		if session := s.senders[i].session; r.pooled != nil {
-			session.HandleAppend(r.pooled)
+		if session := s.senders[i].session; r.other == nil {
+			session.HandleAppend(r.append)
 		} else {
 			session.Handle(r.other)
 		}
@@ -253,12 +256,10 @@ func (s *server) prefetchAppends(first int) {
 	end := min(first+appendsPerPrefetch, len(s.requests))
 	for i := first; i < end; i++ {
 		prefetch.Value(s.senders[i].session)
-		prefetch.Value(s.requests[i].pooled)
+		s.requests[i].append.Prefetch()
 	}
 	for i := first; i < end; i++ {
-		if a := s.requests[i].pooled; a != nil {
-			prefetch.String(a.Request.Write.Name)
-			prefetch.Slice(a.Request.Write.Events[0])
+		if a := s.requests[i].append; a.Encoded != nil {
 			s.senders[i].session.PrefetchAppend(&s.prefetches, a)
 		}
 	}

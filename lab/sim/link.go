@@ -79,14 +79,15 @@ func (l *link) request(r *api.Request) {
 	})
 }
 
-// handle gives an append to the node as a server does, in memory that the next may overwrite.
+// handle gives an append to the node as a server does, in memory that the node may overwrite.
 func (l *link) handle(r *api.Request) {
 	if r.Write != nil {
-		if pooled := flat.DecodeAppend(frame.Marshal(nil, r)); pooled != nil {
+		if encoded := frame.Marshal(nil, r); new(flat.Decoder).Decode(encoded) != nil {
+			a := flat.Append{Encoded: encoded, Producer: r.Write.Producer, Shard: r.Shard}
 			var q prefetch.Queue // Prefetching changes nothing, but must not fail in any state.
-			l.session.PrefetchAppend(&q, pooled)
+			l.session.PrefetchAppend(&q, a)
 			q.Run()
-			l.session.HandleAppend(pooled)
+			l.session.HandleAppend(a)
 			return
 		}
 	}

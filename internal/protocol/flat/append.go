@@ -1,63 +1,89 @@
 package flat
 
 import (
-	"math/bits"
+	"bytes"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/reuse"
 )
 
-// An Append is a request to append events, in memory that is used again. Its strings
-// never change, but nothing else of it may be kept once it has been recycled.
+// An Append is a request to append events, as it came from the client. It goes from the thread that read it to the
+// turn in this form, because decoding it again there costs less than fetching an api.Request from another core's cache.
+// The node then makes the last event's record in these very bytes, so that the turn never touches that event.
 type Append struct {
-	Request api.Request
-	write   api.Write
-	events  [1][]byte
-	// encoded is what the events point into. Its capacity is the power of two of its pool.
-	encoded []byte
-	// names has the streams of this use and earlier ones, so that a dozen share an allocation.
-	names strings.Builder
+	// Encoded is nil in the zero Append.
+	Encoded []byte
+	// These are the request's, for prefetching.
+	Producer uint64
+	Shard    uint32
 }
 
+// Prefetch asks for the bytes that come before the event, as a rule.
+func (a Append) Prefetch() { prefetch.Slice(a.Encoded[:min(len(a.Encoded), 96)]) }
+
 const (
-	// The pools are for requests of up to 1<<smallestPool bytes, twice that, and so on.
-	smallestPool = 7
-	largestPool  = 12
-	namesBytes   = 256
+	// maxAppendBytes is the largest request that a Decoder takes.
+	maxAppendBytes = reuse.SlabBytes / 4
+	namesBytes     = 256
 )
 
-var appends [largestPool + 1]reuse.Pool[Append]
+// A Decoder decodes one append after another into the same memory. The zero Decoder is ready.
+type Decoder struct {
+	last *decoded
+	// names has the streams of the last few appends, so that a dozen share an allocation.
+	names strings.Builder
+	// copies is where Appends are kept.
+	copies reuse.Slab[byte]
+}
 
-func poolFor(bytes int) int { return max(bits.Len(uint(bytes-1)), smallestPool) }
+type decoded struct {
+	request api.Request
+	write   api.Write
+	events  [1][]byte
+}
 
-// DecodeAppend returns nil unless encoded is a well-formed request for this node to append a few
-// kilobytes of events, without a fence. Any other is for UnmarshalVT. It keeps nothing of encoded.
-func DecodeAppend(encoded []byte) *Append {
-	if len(encoded) > 1<<largestPool || !hasWrite(encoded) {
+// Decode returns nil unless encoded is a well-formed request for this node to append a few kilobytes of events,
+// without a fence. Any other is for UnmarshalVT. The request points into encoded, and is good until the next
+// call. Only its stream's name may be kept.
+func (d *Decoder) Decode(encoded []byte) *api.Request {
+	if len(encoded) > maxAppendBytes || !hasWrite(encoded) {
 		return nil
 	}
-	pool := poolFor(len(encoded))
-	a := appends[pool].Get()
-	if a.encoded == nil {
-		a.encoded = make([]byte, 0, 1<<pool)
+	if d.last == nil {
+		d.last = new(decoded)
 	}
-	a.encoded = append(a.encoded[:0], encoded...)
-	r, w := &a.Request, &a.write
-	*r, *w = api.Request{Write: w}, api.Write{Events: a.events[:0]}
-	if r.UnmarshalVTUnsafe(a.encoded) != nil || !isPlainAppend(r) {
-		a.Recycle()
+	*d.last = decoded{}
+	r, w := &d.last.request, &d.last.write
+	r.Write, w.Events = w, d.last.events[:0]
+	if r.UnmarshalVTUnsafe(encoded) != nil || !isPlainAppend(r) {
 		return nil
 	}
-	if a.names.Cap()-a.names.Len() < len(w.Name) {
-		a.names.Reset()
-		a.names.Grow(namesBytes)
+	if d.names.Cap()-d.names.Len() < len(w.Name) {
+		d.names.Reset()
+		d.names.Grow(namesBytes)
 	}
-	a.names.WriteString(w.Name)
-	w.Name = a.names.String()[a.names.Len()-len(w.Name):]
-	return a
+	d.names.WriteString(w.Name)
+	w.Name = d.names.String()[d.names.Len()-len(w.Name):]
+	return r
+}
+
+// Copy returns a copy of the append that Decode has just taken. It shares its memory with those before and after it.
+func (d *Decoder) Copy(encoded []byte) Append {
+	return Append{append(d.copies.Take(len(encoded))[:0], encoded...), d.last.write.Producer, d.last.request.Shard}
+}
+
+// Keep makes the last request good for ever. It gets memory of its own, so that it keeps no other appends alive.
+func (d *Decoder) Keep() {
+	w := &d.last.write
+	for i, event := range w.Events {
+		w.Events[i] = bytes.Clone(event)
+	}
+	w.IdempotencyKey, w.Headers = bytes.Clone(w.IdempotencyKey), bytes.Clone(w.Headers)
+	d.last.events[0], d.last = w.Events[0], nil
 }
 
 // isPlainAppend rules out every string but the name in a request that a node would number, since those
@@ -82,6 +108,3 @@ func hasWrite(b []byte) bool {
 		b = b[tagBytes+valueBytes:]
 	}
 }
-
-// Recycle says that nothing points to the request any more. Calling it is optional.
-func (a *Append) Recycle() { appends[poolFor(cap(a.encoded))].Put(a) }

@@ -22,17 +22,32 @@ func FuzzDecodeAppend(f *testing.F) {
 		f.Add(frame.Marshal(nil, r))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		DecodeAppend(frame.Marshal(nil, rich)).Recycle() // Nothing of this may show in the next use.
+		var d Decoder
+		d.Decode(frame.Marshal(nil, rich)) // Nothing of this may show in the next use.
 		borrowed := bytes.Clone(encoded)
-		got := DecodeAppend(borrowed)
-		if clear(borrowed); got == nil {
+		if d.Decode(borrowed) == nil {
 			return
 		}
-		defer got.Recycle()
-		if want := new(api.Request); want.UnmarshalVT(encoded) != nil || !bytes.Equal(canonical(&got.Request), canonical(want)) {
-			t.Errorf("got %v, want %v", &got.Request, want)
+		copied := d.Copy(borrowed)
+		clear(borrowed)
+		got := d.Decode(copied.Encoded)
+		if want := new(api.Request); want.UnmarshalVT(encoded) != nil || !bytes.Equal(canonical(got), canonical(want)) {
+			t.Errorf("got %v, want %v", got, want)
 		}
 	})
+}
+
+func TestAKeptRequestOutlastsItsBytesAndTheNext(t *testing.T) {
+	want := appendTo("orders", []byte("a"), []byte("b"))
+	want.Write.IdempotencyKey, want.Write.Headers = []byte("key"), []byte{1}
+	var d Decoder
+	encoded := frame.Marshal(nil, want)
+	got := d.Decode(encoded)
+	d.Keep()
+	clear(encoded)
+	if d.Decode(frame.Marshal(nil, appendTo("s", []byte("x")))); !proto.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
 }
 
 // canonical encodes a request with its maps in order. One with a name that isn't UTF-8 gives what it can.
@@ -41,29 +56,29 @@ func canonical(r *api.Request) []byte {
 	return encoded
 }
 
-func TestOnlyPlainAppendsArePooled(t *testing.T) {
+func TestOnlyPlainAppendsAreDecodedInPlace(t *testing.T) {
 	for name, change := range map[string]func(*api.Request){
 		"fenced":    func(r *api.Request) { r.Write.Fence = &api.Fence{Lock: "l", Token: 1} },
 		"forwarded": func(r *api.Request) { r.To = "other:1" },
 		"tokens":    func(r *api.Request) { r.Tokens = new(api.Tokens) },
 		"hello":     func(r *api.Request) { r.Hello = new(api.Hello) },
-		"large":     func(r *api.Request) { r.Write.Events[0] = make([]byte, 1<<largestPool) },
+		"large":     func(r *api.Request) { r.Write.Events[0] = make([]byte, maxAppendBytes) },
 		"cursor":    func(r *api.Request) { r.Write.Events, r.Write.Cursor = nil, []byte("c") },
 	} {
 		r := appendTo("s", []byte("x"))
-		if change(r); DecodeAppend(frame.Marshal(nil, r)) != nil {
-			t.Errorf("%s: the request was pooled", name)
+		if change(r); new(Decoder).Decode(frame.Marshal(nil, r)) != nil {
+			t.Errorf("%s: the request was taken", name)
 		}
 	}
 }
 
 func TestANameOutlastsItsRequest(t *testing.T) {
 	var got, want []string
+	var d Decoder
 	for i := range 200 {
 		want = append(want, string(bytes.Repeat([]byte{'a' + byte(i%26)}, 1+i%40)))
-		a := DecodeAppend(frame.Marshal(nil, appendTo(want[i], []byte("x"))))
-		got = append(got, a.Request.Write.Name)
-		a.Recycle()
+		r := d.Decode(frame.Marshal(nil, appendTo(want[i], []byte("x"))))
+		got = append(got, r.Write.Name)
 	}
 	for i := range want {
 		if got[i] != want[i] {

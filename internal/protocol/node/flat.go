@@ -8,20 +8,31 @@ import (
 
 // This file takes appends and answers them without allocating. See package flat.
 
-// HandleAppend is Handle, and then recycles the request if its events have been copied into
-// records. On any other path, such as parking or a refusal, the node may have kept it.
-func (s *Session) HandleAppend(a *flat.Append) {
-	r, shards := &a.Request, s.node.shards
-	if int64(r.Shard) >= int64(len(shards)) {
-		s.Handle(r)
-		return
+// appending is the state of HandleAppend.
+type appending struct {
+	decoder flat.Decoder
+	// request is the one that is being handled, until its events are in the log, and encoded is what it points into.
+	request *api.Request
+	encoded []byte
+}
+
+// HandleAppend is Handle for an append that a flat.Decoder has copied. The node takes over its bytes.
+func (s *Session) HandleAppend(a flat.Append) {
+	current := &s.node.appending
+	current.request, current.encoded = current.decoder.Decode(a.Encoded), a.Encoded
+	if s.Handle(current.request); current.request != nil {
+		current.decoder.Keep() // On any other path, such as parking, the node may have kept it.
 	}
-	shard := shards[r.Shard]
-	shard.unnumbered = r
-	if s.Handle(r); shard.unnumbered == nil {
-		a.Recycle()
+	current.request, current.encoded = nil, nil
+}
+
+// useUp notes that nothing will look at a request once its events are records. It returns any bytes that those may overwrite.
+func (a *appending) useUp(r *api.Request) []byte {
+	if a.request != r {
+		return nil
 	}
-	shard.unnumbered = nil
+	a.request = nil
+	return a.encoded
 }
 
 // SendFlat implements flat.Conn.

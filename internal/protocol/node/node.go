@@ -95,12 +95,13 @@ type Node struct {
 	// These record how much each token has used of the limits in confirm.go, congestion.go, head.go, fulldisk.go and limit.go.
 	confirming, waitingReads, headLookups, writtenWhileFull, writtenAtLimit fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
-	loopback []*peer.Envelope
-	counters map[string]uint64
-	served   served
-	waited   commitWaits
-	loads    loads
-	quotas   quotas
+	loopback  []*peer.Envelope
+	counters  map[string]uint64
+	appending appending
+	served    served
+	waited    commitWaits
+	loads     loads
+	quotas    quotas
 
 	// clearingDamage is set while the disk has a ClearDamage under way.
 	clearingDamage bool

@@ -9,14 +9,14 @@ import (
 // This file asks for the memory that appends are about to need. It changes nothing. See package prefetch.
 
 // PrefetchAppend prepares for HandleAppend. A driver may call it for a batch, and then run the queue.
-func (s *Session) PrefetchAppend(q *prefetch.Queue, a *flat.Append) {
-	if r := &a.Request; int64(r.Shard) < int64(len(s.node.shards)) {
-		producer := r.Write.Producer
+func (s *Session) PrefetchAppend(q *prefetch.Queue, a flat.Append) {
+	if int64(a.Shard) < int64(len(s.node.shards)) {
+		producer := a.Producer
 		if producer == s.lastProducer.chosen {
 			producer = s.lastProducer.scoped
 		}
-		prefetch.Value(s.node.shards[r.Shard])
-		s.node.log.PrefetchWrite(q, record.ShardID(r.Shard), producer)
+		prefetch.Value(s.node.shards[a.Shard])
+		s.node.log.PrefetchWrite(q, record.ShardID(a.Shard), producer)
 	}
 }
 

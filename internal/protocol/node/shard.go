@@ -53,9 +53,6 @@ type shard struct {
 	// unsearched says how far the searches before accepted losses had got when they paused.
 	unsearched map[searchBeforeLoss]record.Offset
 
-	// unnumbered is the request that HandleAppend is handling, until its events are in the log.
-	unnumbered *api.Request
-
 	// requests counts those that the shard has served since the last report of load.
 	requests uint64
 

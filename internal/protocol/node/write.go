@@ -142,15 +142,17 @@ func (s *shard) appendEvents(next record.Parts, w write, answer dedup.Reply) {
 	fields := s.eventFields(append(room[:0], next.Fields...), w)
 	parts := next
 	parts.Fields = fields
+	encoded := s.node.appending.useUp(w.request)
 	for i, event := range w.Events {
 		parts.Data, parts.More = event, i < len(w.Events)-1
-		records = append(records, parts.EncodeIn(s.Slab()))
+		r := parts.EncodeOver(encoded) // Only the last event can be the request's end, and the others are copied by then.
+		if r == nil {
+			r = parts.EncodeIn(s.Slab())
+		}
+		records = append(records, r)
 		parts = record.Parts{Kind: record.Event, Name: next.Name, Fields: fields[len(next.Fields):]}
 	}
 	s.Append(records, &answer)
-	if s.unnumbered == w.request {
-		s.unnumbered = nil
-	}
 	s.node.served.events += uint64(len(records))
 	if h := s.heads[next.Name]; h != nil {
 		h.next = s.Next()
