@@ -22,6 +22,18 @@ func Value[T any](p *T) {
 	}
 }
 
+// Line asks for only the first cache line of *p.
+func Line[T any](p *T) { lines(unsafe.Pointer(p), 1) }
+
+// Behind asks for the start of what an interface points to. x may be nil.
+func Behind(x any) {
+	const startBytes = 64
+	// An interface is two words, of which the second is a pointer. Package reflect would read the type first.
+	if p := (*[2]unsafe.Pointer)(unsafe.Pointer(&x))[1]; p != nil {
+		lines(p, startBytes)
+	}
+}
+
 // Slice asks for the start of a slice's items.
 func Slice[T any](s []T) {
 	if len(s) > 0 {

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/tideline/internal/frame"
-	"github.com/harborline/tideline/internal/prefetch"
 )
 
 const (
@@ -56,6 +55,8 @@ type Conn struct {
 
 	handler Handler
 	options Options
+	// layers is for prefetching.
+	layers [4]any
 
 	// These belong to the thread that serves the set.
 	frames frame.Splitter
@@ -92,12 +93,6 @@ func (c *Conn) Set() int { return c.set.number }
 // Send queues a message of about size bytes, which must not change afterwards.
 // It is for the owner's turns, and the message leaves when the turn has ended.
 func (c *Conn) Send(m Message, size int) { c.set.sent = append(c.set.sent, c.letter(m, size)) }
-
-// PrefetchSend asks for the memory that Send and Congested need. The rest is for the connection's thread to keep in its cache.
-func (c *Conn) PrefetchSend() {
-	prefetch.Value(&c.set)
-	prefetch.Value(&c.abandoned)
-}
 
 // SendNow is Send for any goroutine.
 func (c *Conn) SendNow(m Message, size int) { c.set.postNow(c.letter(m, size)) }

@@ -179,7 +179,7 @@ func (p *Poller) Adopt(conn net.Conn, o Options, handler func(*Conn) Handler) er
 	if err != nil {
 		return err
 	}
-	c := &Conn{set: p.setFor(o.Class), options: o, socket: socket, stream: conn, blocked: true}
+	c := &Conn{set: p.setFor(o.Class), options: o, layers: layersOf(conn), socket: socket, stream: conn, blocked: true}
 	c.handler = handler(c)
 	if err := c.set.add(c); err != nil {
 		unix.Close(socket.fd)

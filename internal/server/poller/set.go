@@ -105,7 +105,10 @@ func (s *set) read(t *thread) (done bool) {
 	if len(s.waiting) == 0 {
 		s.list()
 	}
-	for len(s.waiting) > 0 && !(s.isOrdinary() && t.slice.over) {
+	for n := 0; len(s.waiting) > 0 && !(s.isOrdinary() && t.slice.over); n++ {
+		if n%connsPerPrefetch == 0 {
+			t.prefetchReads(s.waiting)
+		}
 		if c := s.waiting[0].conn; c != nil {
 			if s.waiting[0].writable {
 				s.makeWritable(c)
@@ -177,7 +180,10 @@ func (s *set) write(t *thread) (done bool) {
 	s.mailMu.Lock()
 	s.mail, s.sorting = s.sorting[:0], s.mail
 	s.mailMu.Unlock()
-	for _, l := range s.sorting {
+	for i, l := range s.sorting {
+		if i%messagesPerPrefetch == 0 {
+			t.prefetchSorting(s.sorting[i:])
+		}
 		if l.message != nil {
 			l.to.outbox = append(l.to.outbox, l.outgoing)
 		}
@@ -190,6 +196,9 @@ func (s *set) write(t *thread) (done bool) {
 		c := s.writable[n]
 		if s.isOrdinary() && (t.slice.over || hasHelp && c.Backlog() >= bulkBytes) {
 			break
+		}
+		if n%connsPerPrefetch == 0 {
+			t.prefetchWrites(s.writable[n:])
 		}
 		c.listed = false
 		if !c.write(t) {

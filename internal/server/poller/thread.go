@@ -3,6 +3,7 @@ package poller
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/server/stall"
 )
 
@@ -34,12 +35,13 @@ type thread struct {
 	// lookedAt is a time just before ready was found.
 	lookedAt time.Duration
 	// rounds counts them, so that each set in turn goes first.
-	rounds  int
-	slice   slice
-	input   []byte
-	encoded []byte
-	spent   spent
-	lapAt   time.Duration
+	rounds     int
+	slice      slice
+	input      []byte
+	prefetches prefetch.Queue
+	encoded    []byte
+	spent      spent
+	lapAt      time.Duration
 	// unfinished counts the rounds in a row that have run out of time.
 	unfinished int
 	// turnDue is when the protocol thread must give the next turn.
