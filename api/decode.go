@@ -1,8 +1,13 @@
 package api
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"slices"
 
-const entriesField protowire.Number = 9
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// These are fields of a Response, of Routes and of a Route.
+const entriesField, routesField, shardsField, replicasField protowire.Number = 9, 17, 6, 3
 
 // Clear empties r, and keeps its entries' memory for the next Decode.
 func (r *Response) Clear() {
@@ -14,48 +19,92 @@ func (r *Response) Clear() {
 }
 
 // Decode fills a new or cleared Response, whose fields will point into b. It is
-// UnmarshalVTUnsafe, with at most two allocations for all the entries.
+// UnmarshalVTUnsafe, with two allocations for all the entries, and three for all the shards' routes.
 func (r *Response) Decode(b []byte) error {
-	count := 0
+	return decodeAround(b, r, entriesField, routesField, func(number protowire.Number, field, rest []byte) error {
+		if number == routesField {
+			if r.Routes == nil {
+				r.Routes = new(Routes)
+			}
+			return r.Routes.decode(field)
+		}
+		return nextItem(&r.Entries, number, rest).UnmarshalVTUnsafe(field)
+	})
+}
+
+// decode must be quick, because in a failover every client gets routes at once, while appends wait.
+func (r *Routes) decode(b []byte) error {
+	indexes := make([]uint32, 0, len(b)/4)
+	return decodeAround(b, r, shardsField, shardsField, func(number protowire.Number, field, rest []byte) error {
+		route := nextItem(&r.Shards, number, rest)
+		return decodeAround(field, route, replicasField, replicasField, func(_ protowire.Number, packed, _ []byte) error {
+			indexes = append(indexes[len(indexes):], route.Replicas...)
+			for len(packed) > 0 {
+				index, size := protowire.ConsumeVarint(packed)
+				if size < 0 {
+					return protowire.ParseError(size)
+				}
+				indexes, packed = append(indexes, uint32(index)), packed[size:]
+			}
+			route.Replicas = slices.Clip(indexes)
+			return nil
+		})
+	})
+}
+
+// decodeAround has the generated code add b's fields to m, but gives take the content of each
+// length-delimited field that has one of two numbers, and the fields after it.
+func decodeAround(b []byte, m interface{ UnmarshalVTUnsafe([]byte) error }, one, other protowire.Number, take func(_ protowire.Number, field, rest []byte) error) error {
 	for rest := b; len(rest) > 0; {
-		number, _, size := protowire.ConsumeField(rest)
+		number, kind, tagSize := protowire.ConsumeTag(rest)
+		if tagSize < 0 {
+			return protowire.ParseError(tagSize)
+		}
+		size := protowire.ConsumeFieldValue(number, kind, rest[tagSize:])
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
-		if rest = rest[size:]; number == entriesField {
-			count++
+		before, value := b[:len(b)-len(rest)], rest[tagSize:]
+		if rest = value[size:]; (number != one && number != other) || kind != protowire.BytesType {
+			continue
 		}
-	}
-	if count > cap(r.Entries) {
-		entries := make([]Entry, count)
-		r.Entries = make([]*Entry, count)
-		for i := range entries {
-			r.Entries[i] = &entries[i]
-		}
-	}
-	r.Entries = r.Entries[:count]
-	for _, e := range r.Entries {
-		others, encoded, rest := cutEntry(b)
-		if err := r.UnmarshalVTUnsafe(others); err != nil { // This adds to what r has.
+		if err := m.UnmarshalVTUnsafe(before); err != nil {
 			return err
 		}
-		if err := e.UnmarshalVTUnsafe(encoded); err != nil {
+		field, _ := protowire.ConsumeBytes(value)
+		if err := take(number, field, rest); err != nil {
 			return err
 		}
 		b = rest
 	}
-	return r.UnmarshalVTUnsafe(b)
+	return m.UnmarshalVTUnsafe(b)
 }
 
-// cutEntry splits well-formed fields around the first entry.
-func cutEntry(b []byte) (before, entry, after []byte) {
-	for at := 0; at < len(b); {
-		number, kind, size := protowire.ConsumeTag(b[at:])
-		if number == entriesField && kind == protowire.BytesType {
-			entry, n := protowire.ConsumeBytes(b[at+size:])
-			return b[:at], entry, b[at+size+n:]
+// nextItem lengthens a repeated field by an empty message. If the list has none to spare
+// beyond its end, it makes as many at once as it will need for those in rest too.
+func nextItem[T any](list *[]*T, number protowire.Number, rest []byte) *T {
+	length := len(*list)
+	if length == cap(*list) {
+		items := make([]T, max(1+countNumbered(rest, number), length))
+		longer := append(make([]*T, 0, length+len(items)), *list...)
+		for i := range items {
+			longer = append(longer, &items[i])
 		}
-		at += size + protowire.ConsumeFieldValue(number, kind, b[at+size:])
+		*list = longer
 	}
-	return b, nil, nil
+	*list = (*list)[:length+1]
+	return (*list)[length]
+}
+
+// countNumbered counts those that have a number, as far as b is well formed.
+func countNumbered(b []byte, number protowire.Number) (count int) {
+	for {
+		its, _, size := protowire.ConsumeField(b)
+		if size < 0 {
+			return count
+		}
+		if b = b[size:]; its == number {
+			count++
+		}
+	}
 }

@@ -15,6 +15,11 @@ func FuzzDecode(f *testing.F) {
 	whole, _ := r.MarshalVT()
 	earlier, _ := (&Response{Message: "old", Entries: []*Entry{{Unsure: true}, {Headers: []byte("old")}}}).MarshalVT()
 	few, _ := (&Response{Id: 8, Entries: r.Entries[:2]}).MarshalVT()
+	routes, _ := (&Response{Id: 9, History: 4, Routes: &Routes{Version: 3, Nodes: []string{"a", "b"}, KnowsHeaders: true, Shards: []*Route{
+		{Epoch: 2, Replicas: []uint32{0, 300, 1}, Successor: 2}, {Shard: 1}, {Shard: 2, Replicas: make([]uint32, 40), Start: 7},
+	}}}).MarshalVT()
+	f.Add(routes)
+	f.Add(bytes.Repeat(routes, 2))
 	f.Add(few)
 	f.Add(whole)
 	f.Add(whole[:len(whole)-100])
@@ -25,7 +30,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		got.Clear()
 		err := got.Decode(b)
-		if err != nil && bytes.Equal(b, whole) {
+		if err != nil && (bytes.Equal(b, whole) || bytes.Equal(b, routes)) {
 			t.Fatal(err)
 		}
 		if err == nil && want.UnmarshalVT(b) == nil && !proto.Equal(got, want) {
