@@ -149,9 +149,9 @@ func (c *Client) AppendAsyncWith(ctx context.Context, stream string, o AppendOpt
 		return err
 	}
 	if a.onResult == nil {
-		a.onResult = a.finish
+		a.onResult, a.memory = a.finish, new(clientcore.WriteMemory)
 	}
-	c.session.WriteCalledAt(a.called, &a.write, a.deadline, a.onResult)
+	c.session.WriteIn(a.memory, a.called, &a.write, a.deadline, a.onResult)
 	c.unlock()
 	return nil
 }
@@ -167,16 +167,22 @@ func (c *Client) Rationed() bool {
 // An admitted append holds its weight of Client.pending. What it needs is in one
 // struct, to save allocations.
 type admitted struct {
+	appendCall
+	copied   []byte                  // holds the events
+	onResult func(clientcore.Result) // finish, bound once
+	memory   *clientcore.WriteMemory // made with onResult
+}
+
+// An appendCall is the part of an admitted append that the next one keeps nothing of.
+type appendCall struct {
 	client   *Client
 	write    api.Write
 	single   [1][]byte // backs write.Events in the usual case
-	copied   []byte    // holds the events
 	weight   int64
 	called   time.Duration // only with a key
 	deadline time.Duration
 	done     func(Ack, error)
 	result   clientcore.Result
-	onResult func(clientcore.Result) // finish, bound once
 }
 
 func (a *admitted) finish(r clientcore.Result) {

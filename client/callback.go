@@ -10,6 +10,7 @@ func (f callbackFunc) run() { f() }
 // unlock is for a caller's goroutine. Callbacks never run there, since the caller
 // may hold a lock that they need.
 func (c *Client) unlock() {
+	c.flush()
 	c.armTimer()
 	if len(c.callbacks) > 0 && !c.dispatching {
 		go func() {
@@ -23,6 +24,7 @@ func (c *Client) unlock() {
 // dispatch unlocks, and runs the callbacks that are due unless another goroutine
 // is already doing so.
 func (c *Client) dispatch() {
+	c.flush()
 	c.armTimer()
 	for len(c.callbacks) > 0 && !c.dispatching {
 		batch := c.callbacks

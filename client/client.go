@@ -59,6 +59,7 @@ type Client struct {
 	session     *clientcore.Session
 	links       []*link
 	linkIDs     []clientcore.LinkID // of links, in the same order
+	unflushed   []*link             // those that are idle and have requests
 	timer       *time.Timer
 	timerAt     time.Duration
 	callbacks   []callback

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// A request is written at once by whoever makes it, which spares a wake-up,
-	// unless it follows another within gatherWithin. Then a goroutine sends it,
-	// with up to writeBatchBytes of whatever has gathered behind it.
+	// What one hold of the client's lock sends is written when it ends, by the same goroutine, which
+	// spares a wake-up. If it follows the last write within gatherWithin, another goroutine
+	// sends it, with up to writeBatchBytes of whatever has gathered behind it.
 	gatherWithin    = 100 * time.Microsecond
 	writeBatchBytes = 64 << 10
 	// A slow link can collect writes whose callers have given up and moved on. When it
@@ -46,7 +46,9 @@ type link struct {
 
 	// idle is set while there is a connection and no goroutine sends on it.
 	idle, closed bool
-	sentAt       time.Duration
+	// unflushed is set while the link is in Client.unflushed.
+	unflushed bool
+	sentAt    time.Duration
 	// Writes may be large and many, so everything else, renewals above all, goes first.
 	others, writes queue[*batch]
 	backlog        int // the bytes in both
@@ -118,30 +120,45 @@ func (l *link) receive(b []byte) error {
 
 // send encodes r, so the link keeps nothing of it.
 func (l *link) send(r *api.Request) {
-	now := l.client.now()
-	// Renewals fall due in batches. The goroutine that sends them waits for the client's lock, so it gets them all.
-	lone := l.idle && now-l.sentAt > gatherWithin && r.Renew == nil
-	if l.sentAt = now; l.closed {
+	if l.closed {
 		return
 	}
 	lane := &l.others
 	if r.IsOrderedWithWrites() {
 		lane = &l.writes
 	}
-	if lone && weigh(r.Write.GetEvents(), r.Write.GetHeaders()) < writeBatchBytes {
-		b := batches.Get()
-		*b = frame.AppendMessage(*b, r)
-		sent := l.conn.Send(*b)
-		if b.recycle(); sent {
-			return
-		}
-	} else if l.enqueue(lane, r); l.backlog/backlogFactor > max(l.client.config.MaxPendingBytes, api.MaxBatchBytes) {
+	if l.enqueue(lane, r); l.backlog/backlogFactor > max(l.client.config.MaxPendingBytes, api.MaxBatchBytes) {
 		l.close(errBacklog)
 	}
-	if l.idle {
-		l.idle = false
-		go l.sendQueued()
+	if l.idle && !l.unflushed {
+		l.unflushed, l.client.unflushed = true, append(l.client.unflushed, l)
 	}
+}
+
+// flush must end each hold of the lock in which the session may have sent something. Requests that
+// have one cause, such as renewals that fall due or work that a new route moves, then share a packet.
+func (c *Client) flush() {
+	for _, l := range c.unflushed {
+		now := c.now()
+		lone := now-l.sentAt > gatherWithin && l.backlog < writeBatchBytes
+		if l.unflushed, l.sentAt = false, now; !l.closed && (!lone || !l.sendAll()) {
+			l.idle = false
+			go l.sendQueued()
+		}
+	}
+	clear(c.unflushed)
+	c.unflushed = c.unflushed[:0]
+}
+
+// sendAll writes all that is queued without waiting, and reports whether the socket had room for it.
+func (l *link) sendAll() bool {
+	all := l.pop()
+	for b := l.pop(); b != nil; b = l.pop() {
+		*all = append(*all, *b...)
+		b.recycle()
+	}
+	defer all.recycle()
+	return l.conn.Send(*all)
 }
 
 func (l *link) enqueue(lane *queue[*batch], r *api.Request) {
@@ -173,12 +190,22 @@ func (l *link) sendQueued() {
 func (l *link) dequeue() *batch {
 	l.client.mu.Lock()
 	defer l.client.mu.Unlock()
+	b := l.pop()
+	if l.idle = b == nil; !l.idle {
+		l.sentAt = l.client.now()
+	}
+	return b
+}
+
+// pop returns the batch to send next, or nil.
+func (l *link) pop() *batch {
+	if l.backlog == 0 {
+		return nil
+	}
 	b, ok := l.others.pop()
 	if !ok {
-		b, ok = l.writes.pop()
+		b, _ = l.writes.pop()
 	}
-	if l.idle = !ok; ok {
-		l.backlog -= len(*b)
-	}
+	l.backlog -= len(*b)
 	return b
 }

@@ -48,7 +48,8 @@ func (c *Client) recycle(r *api.Response) {
 
 func (a *admitted) recycle() {
 	if a.client.ownsMessages() && cap(a.copied) <= maxPooledEvents {
-		*a = admitted{copied: a.copied[:0], onResult: a.onResult}
+		a.appendCall, a.copied = appendCall{}, a.copied[:0]
+		a.memory.Reset()
 		appends.Put(a)
 	}
 }

@@ -38,16 +38,26 @@ type hedgeBudget struct {
 	inquiry      inquiry
 	// askAt is the earliest time for the next inquiry.
 	askAt time.Duration
+	// unheeded counts the inquiries in a row that have had no answer in time, and askAgain fires at askAt after one.
+	unheeded int
+	askAgain timer
 }
 
-// An inquiry is a ping that asks whether the cluster has room for hedges. A late answer counts as no.
+// An inquiry is a ping that asks whether the cluster has room for hedges. A late answer counts as no,
+// but the session soon asks again: whatever made one node seem silent has often held up the ping too,
+// and a client that then stopped hedging for seconds would be the slowest in a real failover.
 type inquiry struct{ attempt }
 
 func (in *inquiry) onAnswer(r *api.Response) {
-	s := in.node.s
+	s, b := in.node.s, &in.node.s.hedges
 	s.release(&in.attempt)
-	if r.Code == api.Code_OK && s.world.Now()-in.sent < s.vigil.patience {
-		s.hedges.welcomeUntil, s.hedges.askAt = in.sent+hedgeWelcome, in.sent+hedgeWelcome
+	switch {
+	case r.Code != api.Code_OK:
+		b.askAt = in.sent + hedgePause
+		s.timers.stop(&b.askAgain)
+	case s.world.Now()-in.sent < s.vigil.patience:
+		b.welcomeUntil, b.askAt, b.unheeded = in.sent+hedgeWelcome, in.sent+hedgeWelcome, 0
+		s.timers.stop(&b.askAgain)
 		s.hedgeAll()
 	}
 }
@@ -64,7 +74,9 @@ func (s *Session) wayForHedge(n *node, cost int) *link {
 	case !l.healthy():
 	case !welcome:
 		s.release(&b.inquiry.attempt)
-		b.inquiry.owner, b.askAt = &b.inquiry, now+hedgePause
+		b.inquiry.owner, b.askAt = &b.inquiry, now+min(s.vigil.patience<<min(3*b.unheeded, 9), hedgePause)
+		b.unheeded++
+		s.timers.set(&b.askAgain, b.askAt)
 		s.sendHedge(&b.inquiry.attempt, n, l, nil, &api.Request{Ping: true, RoutesVersion: s.version})
 	case b.take(cost, now):
 		return l

@@ -170,6 +170,27 @@ func TestABusyClusterIsSentNoHedgeUntilItHasRoomAgain(t *testing.T) {
 	s.takeN("b", 2)
 }
 
+func TestOneLateInquiryDoesNotKeepTheNextFailoverFromBeingHedged(t *testing.T) {
+	s := newHedgingStory(t)
+	s.silent["b"] = true // The test answers its pings.
+	s.append(time.Minute)
+	first, inquiry := s.take("a"), s.await("b", longestPatience)
+	s.pass(firstPatience)
+	s.say(first, api.Code_OK)
+	s.say(inquiry, api.Code_OK)
+	s.silent["b"] = false
+	s.pass(200 * ms)
+	s.hedgedAppend(time.Second)
+}
+
+func TestInquiriesThatGetNoAnswerBecomeRare(t *testing.T) {
+	s := newHedgingStory(t)
+	s.silent["b"] = true
+	s.append(time.Minute)
+	s.pass(pingAfter - 10*ms)
+	s.takeN("b", 3)
+}
+
 func TestAFarClientLearnsNotToHedge(t *testing.T) {
 	s, hedges := newHedgingStory(t), 0
 	for range 500 {

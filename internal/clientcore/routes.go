@@ -127,10 +127,7 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 		if route.Epoch < sh.epoch || (route.Epoch == sh.epoch && r.Version <= sh.version) {
 			continue
 		}
-		replicas := make([]*node, len(route.Replicas))
-		for i, index := range route.Replicas {
-			replicas[i] = nodes[index]
-		}
+		replicas := s.replicaSets.of(route.Replicas, nodes)
 		if sh.successor = nil; route.Successor != 0 {
 			sh.successor = replicas[route.Successor]
 		}
@@ -143,6 +140,25 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 		m.findNodes()
 	}
 	s.keepSpares()
+}
+
+// replicaSets lets shards that have the same replicas share one list, so that new routes seldom allocate.
+// A list takes the place of any other with the same hash.
+type replicaSets [128][]*node
+
+func (sets *replicaSets) of(indexes []uint32, nodes []*node) []*node {
+	var hash uint32
+	for _, index := range indexes {
+		hash = 5*hash + index
+	}
+	set := &sets[hash%uint32(len(sets))]
+	if !slices.EqualFunc(*set, indexes, func(n *node, index uint32) bool { return n == nodes[index] }) {
+		*set = make([]*node, len(indexes))
+		for i, index := range indexes {
+			(*set)[i] = nodes[index]
+		}
+	}
+	return *set
 }
 
 // reroute is the client's half of a failover. Everything that waits on the shard

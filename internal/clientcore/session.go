@@ -110,6 +110,7 @@ type Session struct {
 	active        []*shard // those that have work, and some that had
 	writes        uint64   // how many it has been given
 	survey        survey
+	replicaSets   replicaSets
 
 	seeds      []*node
 	onlySeeds  bool
@@ -154,6 +155,7 @@ func New(config Config, world World) *Session {
 	s.leasePhase = s.producer // It is random, and differs from client to client.
 	s.vigil = vigil{patience: firstPatience, checkAt: Never}
 	s.hedges = hedgeBudget{left: leastHedgeBudget, toppedUpAt: world.Now()}
+	s.hedges.askAgain.fire = s.hedgeAll
 	s.side.init(s, "")
 	s.side.owedSince, s.side.turns, s.timedOutAt = Never, s.rotation, -retryAllSilent
 	s.sweep.fire = s.sweepSubscriptions
@@ -246,6 +248,7 @@ func (s *Session) Close() {
 	}
 	s.timers.stop(&s.sweep)
 	s.timers.stop(&s.stalls.check)
+	s.timers.stop(&s.hedges.askAgain)
 	s.release(&s.hedges.inquiry.attempt)
 	s.vigil.checkAt = Never
 }

@@ -38,8 +38,8 @@ const (
 	lateSilenceCheck = 4 * time.Millisecond
 	// hedgeTopUp is how often a budget for hedges that has run out is given its minimum again.
 	hedgeTopUp = 10 * time.Second
-	// A node's word that the cluster has room for hedges holds for hedgeWelcome. Without
-	// that word, none is sent and no node is asked again for hedgePause.
+	// A node's word that the cluster has room for hedges holds for hedgeWelcome. Without that word none
+	// is sent. After a no, or several answers that came late, no node is asked again for hedgePause.
 	hedgeWelcome = time.Second
 	hedgePause   = 5 * time.Second
 )

@@ -23,7 +23,20 @@ func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result))
 
 // WriteCalledAt is Write for a call that began earlier, and has waited in the driver.
 func (s *Session) WriteCalledAt(called time.Duration, w *api.Write, deadline time.Duration, done func(Result)) Op {
-	op := &write{body: w, done: done, called: called}
+	return s.WriteIn(new(WriteMemory), called, w, deadline, done)
+}
+
+// A WriteMemory is what the session needs for one write. A driver that pools these spares each append its allocations.
+type WriteMemory struct{ write write }
+
+// Reset prepares m for another write. The last one must have ended, the call into the
+// session that ended it must have returned, and nothing may hold its Op or its requests.
+func (m *WriteMemory) Reset() { m.write = write{deadline: timer{fire: m.write.deadline.fire}} }
+
+// WriteIn is WriteCalledAt with memory that is new, or has been Reset.
+func (s *Session) WriteIn(m *WriteMemory, called time.Duration, w *api.Write, deadline time.Duration, done func(Result)) Op {
+	op := &m.write
+	op.body, op.done, op.called = w, done, called
 	q, producer := s.queueFor(w)
 	w.Producer, w.Sequence = producer, q.count+1
 	if op.keyed() {
@@ -35,7 +48,10 @@ func (s *Session) WriteCalledAt(called time.Duration, w *api.Write, deadline tim
 
 func (q *writeQueue) start(op *write, deadline time.Duration) Op {
 	s := q.s
-	op.owner, op.deadline.fire, op.began = op, op.expire, s.watchForStalls()
+	if op.deadline.fire == nil {
+		op.deadline.fire = op.expire
+	}
+	op.owner, op.began = op, s.watchForStalls()
 	s.timers.set(&op.deadline, deadline)
 	q.push(op)
 	s.markActive(q.shard)
@@ -69,6 +85,8 @@ type write struct {
 	// write can't be called refused, unless a final answer says so.
 	uncertain bool
 	strays    []*stray
+	// firstRequest is that of the first attempt, which is nearly always the only one.
+	firstRequest api.Request
 }
 
 // A writeQueue holds one producer's unfinished writes to a shard, in order of sequence:
@@ -193,7 +211,7 @@ func (q *writeQueue) sendNext(l *link) {
 		w.offer(l)
 	} else {
 		w.prepare()
-		q.s.send(&w.attempt, q.shard.writer(), l, q.shard, &api.Request{Write: w.body})
+		q.s.send(&w.attempt, q.shard.writer(), l, q.shard, w.request())
 		w.noteSent(w.sent)
 	}
 }
@@ -222,6 +240,15 @@ func (w *write) prepare() {
 	if b.KeyKnown != nil {
 		w.dateKey(q.s.world.Now(), q.shard.known)
 	}
+}
+
+// request returns the request for another attempt.
+func (w *write) request() *api.Request {
+	if w.firstRequest.Write != nil {
+		return &api.Request{Write: w.body}
+	}
+	w.firstRequest.Write = w.body
+	return &w.firstRequest
 }
 
 func (w *write) noteSent(at time.Duration) {
