@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -41,6 +40,8 @@ type Restored struct {
 	Floor uint64
 	// OvertakenCursors names those after which some events were already gone. They say resync first.
 	OvertakenCursors []string
+	// Repeating names the groups, and the cursors of all shards, that will be given some events again, since the shards are others.
+	Repeating []string
 	// TrimmedShards counts those whose oldest events the new cluster's limits have removed already.
 	TrimmedShards int
 }
@@ -79,6 +80,12 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 	if err := checkTarget(ctx, c, cluster, contents); err != nil {
 		return Restored{}, err
 	}
+	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: o.Unsure, room: semaphore.NewWeighted(bytesInFlight)}
+	if cluster.Shards != int(contents.Shards) {
+		if err := r.followGroups(); err != nil {
+			return Restored{}, err
+		}
+	}
 	// The fences' tokens have no say, since any writer may name any number.
 	floor, err := c.RaiseFloor(ctx, max(o.Above, contents.lastOffset+writtenSince))
 	if errors.Is(err, client.ErrDenied) {
@@ -86,7 +93,8 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 	} else if err != nil {
 		return Restored{}, fmt.Errorf("nothing was restored, since fencing tokens could not be put above the old cluster's: %v", err)
 	}
-	r := newRestoring(c, cluster, contents, o.Unsure, floor)
+	r.result = Restored{Cluster: cluster.ID, Floor: floor}
+	r.followPlaces(floor)
 	if err = r.appendEvents(ctx, file, progress); err == nil {
 		err = r.saveCursors(ctx)
 	}
@@ -113,12 +121,10 @@ func checkTarget(ctx context.Context, c *client.Client, cluster client.Cluster, 
 	switch {
 	case cluster.ID == contents.Cluster:
 		return errors.New("the backup is of this very cluster: restore it into a new one")
-	case cluster.Shards != int(contents.Shards):
-		return fmt.Errorf("the backup has %d shards and this cluster %d: start a new one with --shards %[1]d", contents.Shards, cluster.Shards)
 	case cluster.MaxEventBytes < contents.largestEvent:
 		return fmt.Errorf("the backup has an event of %d bytes: start a new cluster with at least that --max-event-bytes", contents.largestEvent)
 	}
-	for shard := range contents.Shards {
+	for shard := range uint32(cluster.Shards) {
 		for after, more := client.Cursor(""), true; more; {
 			page, err := c.ReadShard(ctx, shard, client.ReadOptions{After: after})
 			if err != nil {
@@ -138,65 +144,12 @@ type restoring struct {
 	cluster  client.Cluster
 	contents *Contents
 	unsure   Unsure
-	shards   []restoringShard
-	room     *semaphore.Weighted // of bytesInFlight
-	result   Restored
-}
-
-// A restoringShard moves each place that a cursor or a state refers to, to just after the new copy of
-// the last event that it had passed. The new offsets are pointers, because they are handed
-// out as events are sent, and filled in as those are acknowledged.
-type restoringShard struct {
-	// ahead has the old offsets that the events sent so far have not reached, in order.
-	ahead []uint64
-	moved map[uint64]*uint64
-	// next is the offset after the last event that was sent.
-	next *uint64
-}
-
-// reach moves the places at or before an old offset.
-func (s *restoringShard) reach(offset uint64) {
-	for ; len(s.ahead) > 0 && s.ahead[0] <= offset; s.ahead = s.ahead[1:] {
-		s.moved[s.ahead[0]] = s.next
-	}
-}
-
-func newRestoring(c *client.Client, cluster client.Cluster, contents *Contents, unsure Unsure, floor uint64) *restoring {
-	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: unsure, result: Restored{Cluster: cluster.ID, Floor: floor}}
-	r.room = semaphore.NewWeighted(bytesInFlight)
-	var places []*api.BackupPart_Place
-	for _, cursor := range contents.Cursors {
-		places = append(places, placesOf(cursor)...)
-	}
-	for _, state := range contents.States {
-		places = append(places, state.Places...)
-	}
-	slices.SortFunc(places, func(a, b *api.BackupPart_Place) int { return cmp.Compare(a.Next, b.Next) })
-	for range contents.Shards {
-		r.shards = append(r.shards, restoringShard{moved: map[uint64]*uint64{}, next: new(floor)})
-	}
-	for _, p := range places {
-		r.shards[p.Shard].ahead = append(r.shards[p.Shard].ahead, p.Next)
-	}
-	return r
-}
-
-func placesOf(cursor *api.BackupPart_SavedCursor) (places []*api.BackupPart_Place) {
-	if cursor.Nexts == nil {
-		return []*api.BackupPart_Place{{Shard: cursor.Shard, Next: cursor.GetNext()}}
-	}
-	for shard, next := range cursor.Nexts {
-		places = append(places, &api.BackupPart_Place{Shard: uint32(shard), Next: next})
-	}
-	return places
-}
-
-// moved returns where an old place is now, and whether the backup may lack an event after it.
-// All events must have been acknowledged.
-func (r *restoring) moved(shard uint32, old uint64) (next uint64, overtaken bool) {
-	s := &r.shards[shard]
-	s.reach(math.MaxUint64)
-	return *s.moved[old], old < r.contents.shards[shard].wholeFrom
+	// shards are the old ones. ends has, for each new one, the offset after the last event that was sent.
+	shards      []restoringShard
+	ends        []*uint64
+	regroupings []*regrouping
+	room        *semaphore.Weighted // of bytesInFlight
+	result      Restored
 }
 
 // appendEvents keeps as many appends in flight as there is room for. One client's
@@ -229,7 +182,6 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 	if page.Shard >= r.contents.Shards {
 		return fmt.Errorf("%w: it has changed since it was verified", ErrDamaged)
 	}
-	shard := &r.shards[page.Shard]
 	for _, e := range page.Events {
 		if e.Offset < r.contents.shards[page.Shard].horizon {
 			continue // Retention overtook the backup here, and these would stand before a gap.
@@ -242,9 +194,7 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 		if err := r.room.Acquire(ctx, weight); err != nil {
 			return err
 		}
-		shard.reach(e.Offset)
-		next := new(uint64)
-		shard.next = next
+		next := r.sending(page.Shard, e)
 		inFlight.Add(1)
 		err := r.client.AppendAsyncWith(ctx, e.Stream, client.AppendOptions{Headers: e.Headers, Time: new(time.UnixMilli(e.TimeMs))}, func(ack client.Ack, err error) {
 			defer inFlight.Done()
@@ -272,17 +222,14 @@ func (r *restoring) saveCursors(ctx context.Context) error {
 	saving.SetLimit(cursorsInFlight)
 	byOffset := func(a, b *api.BackupPart_SavedCursor) int { return cmp.Compare(a.GetNext(), b.GetNext()) }
 	for _, old := range slices.SortedStableFunc(slices.Values(r.contents.Cursors), byOffset) {
-		var nexts []uint64
-		overtaken := old.Overtaken
-		for _, p := range placesOf(old) {
-			next, lacks := r.moved(p.Shard, p.Next)
-			nexts, overtaken = append(nexts, next), overtaken || lacks
-		}
-		placeless := old.Next == nil && old.Nexts == nil
-		if overtaken && !placeless {
+		moved, placeless := r.moveCursor(old), old.Next == nil && old.Nexts == nil
+		if moved.overtaken && !placeless {
 			r.result.OvertakenCursors = append(r.result.OvertakenCursors, old.Name)
 		}
-		cursor := r.cluster.RestoredCursorOf(old.Shard, nexts, overtaken || placeless)
+		if moved.repeats {
+			r.result.Repeating = append(r.result.Repeating, old.Name)
+		}
+		cursor := r.cluster.RestoredCursorOf(moved.first, moved.nexts, moved.overtaken || moved.repeats || placeless)
 		saving.Go(func() error {
 			value := old.Value
 			if value == nil {
@@ -321,7 +268,7 @@ func (r *restoring) raiseFences(ctx context.Context) error {
 func (r *restoring) checkKept(ctx context.Context) error {
 	horizons, err := r.settledHorizons(ctx)
 	for id, horizon := range horizons {
-		switch next := *r.shards[id].next; {
+		switch next := *r.ends[id]; {
 		case next == r.result.Floor || horizon <= r.result.Floor:
 		case horizon < next:
 			r.result.TrimmedShards++
@@ -334,7 +281,7 @@ func (r *restoring) checkKept(ctx context.Context) error {
 
 // settledHorizons waits until the horizons stand still and no node means to move one, since a limit takes a while to act.
 func (r *restoring) settledHorizons(ctx context.Context) ([]uint64, error) {
-	before := make([]uint64, len(r.shards))
+	before := make([]uint64, len(r.ends))
 	for calm, still := 0, 0; calm < settleLooks; {
 		select {
 		case <-time.After(timing.LongestMarkGap):
@@ -365,12 +312,12 @@ func (r *restoring) trimming(ctx context.Context) bool {
 
 // horizons goes no further than each shard's last event.
 func (r *restoring) horizons(ctx context.Context) (horizons []uint64, _ error) {
-	for shard := range r.contents.Shards {
+	for shard := range uint32(len(r.ends)) {
 		page, err := r.client.ReadShard(ctx, shard, client.ReadOptions{Limit: 1})
 		if err != nil {
 			return nil, err
 		}
-		horizons = append(horizons, min(page.Horizon, *r.shards[shard].next))
+		horizons = append(horizons, min(page.Horizon, *r.ends[shard]))
 	}
 	return horizons, nil
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/operation"
@@ -42,7 +41,7 @@ func (t *taking) state(ctx context.Context, machine string, shard uint32) error 
 // importStates restores one machine after another, in the file's order, because an entry may refer to one
 // of an earlier machine in another shard. A shard would drop the progress of a group that isn't defined yet.
 func (r *restoring) importStates(ctx context.Context) error {
-	for left := r.contents.States; len(left) > 0; {
+	for left := r.movedStates(); len(left) > 0; {
 		n := 1
 		for n < len(left) && left[n].Machine == left[0].Machine {
 			n++
@@ -57,12 +56,8 @@ func (r *restoring) importStates(ctx context.Context) error {
 
 // importMachine restores the shards side by side, and each one's entries in order.
 func (r *restoring) importMachine(ctx context.Context, states []*api.BackupPart_State) error {
-	byShard := make([][]*api.BackupPart_State, len(r.shards))
-	for _, old := range states {
-		entry := proto.CloneOf(old)
-		for _, p := range entry.Places {
-			p.Next, p.Overtaken = r.moved(p.Shard, p.Next)
-		}
+	byShard := make([][]*api.BackupPart_State, len(r.ends))
+	for _, entry := range states {
 		byShard[entry.Shard] = append(byShard[entry.Shard], entry)
 	}
 	importing, ctx := errgroup.WithContext(ctx)

@@ -23,8 +23,8 @@ func newRestoreCommand() *cobra.Command {
 	cmd := clientCommand(&cobra.Command{
 		Use:   "restore FILE",
 		Short: "Fill a new cluster from a backup",
-		Long: `Verify a backup, and append it to a new cluster that has the same number of
-shards and no events. Keep other clients away until it is done.
+		Long: `Verify a backup, and append it to a new cluster that has no events.
+Keep other clients away until it is done.
 
 Events come back in their order, at new positions, and their retention starts
 again. Any cursor that the old cluster gave out is refused by the new one.
@@ -32,6 +32,11 @@ again. Any cursor that the old cluster gave out is refused by the new one.
 Cursors that were saved in the cluster are moved to the same place among the
 events. A watch of a stream goes on exactly, unless retention or a loss had
 overtaken its cursor. That one says "resync" first, as does any other watch.
+
+The new cluster may have another number of shards. Each stream keeps its order, and its
+saved cursors and groups go on exactly. A watcher of a prefix that was behind, or a group that
+was far behind, may get some events again, and the restore names those. A watcher of a shard
+must start afresh.
 
 Under --max-bytes, the new cluster may remove the oldest events at once. The
 restore says so, and fails unless every shard has kept its newest.
@@ -95,6 +100,9 @@ func (r *restoreCommand) run(ctx context.Context, in invocation) error {
 	if len(done.OvertakenCursors) > 0 {
 		in.out.note("Events after these saved cursors were already gone, so they will say resync first: %s", strings.Join(done.OvertakenCursors, " "))
 	}
+	if len(done.Repeating) > 0 {
+		in.out.note("These saved cursors and groups were behind, so in the new shards they will get some events again: %s", strings.Join(done.Repeating, " "))
+	}
 	if done.TrimmedShards > 0 {
 		in.out.note("Warning: --max-bytes or --retention has already removed the oldest events of %d shards. To keep them, restore with a higher limit.", done.TrimmedShards)
 	}
@@ -102,5 +110,6 @@ func (r *restoreCommand) run(ctx context.Context, in invocation) error {
 	return in.out.result(map[string]any{
 		"type": "restored", "cluster": cluster, "floor": done.Floor, "events": done.Events, "cursors": done.Cursors, "fences": done.Fences,
 		"overtaken_cursors": append([]string{}, done.OvertakenCursors...), "trimmed_shards": done.TrimmedShards,
+		"repeating": append([]string{}, done.Repeating...),
 	}, "Restored %d events and %d saved cursors into cluster %s", done.Events, done.Cursors, cluster)
 }

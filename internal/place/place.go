@@ -226,6 +226,10 @@ func (p Place) Reaches(earlier Place) bool {
 	if p.Cluster != earlier.Cluster {
 		return false
 	}
+	if earlier.Missed != MissedNothing && len(p.Next) == 1 && len(earlier.Next) > max(int(p.First), 1) {
+		// A restore into other shards leaves a stream's watcher a cursor of them all.
+		earlier.First, earlier.Next = p.First, earlier.Next[p.First:][:1]
+	}
 	if p.First != earlier.First || len(p.Next) != len(earlier.Next) {
 		// A restore leaves a prefix's watcher a cursor of one shard, and its next has them all.
 		return earlier.Missed != MissedNothing && len(p.Next) > len(earlier.Next)

@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"errors"
 	"iter"
 
 	"github.com/harborline/tideline/api"
@@ -9,21 +10,33 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// Export implements machine.Durable. The places are Next, and then both ends of each backlog and each parked event.
+// Export implements machine.Durable.
 func (l *Ledger) Export(after string) iter.Seq[*api.BackupPart_State] {
-	return machine.ExportMap(l.committed, after, func(p *Progress, entry *api.BackupPart_State) {
-		c, offsets := p.Whole(), []record.Offset{p.Next}
-		for _, b := range c.Backlogs {
-			offsets = append(offsets, b.From, b.End)
-		}
-		for _, parked := range c.Parked {
-			offsets = append(offsets, parked.Key.Offset, parked.Key.Offset+1)
-		}
-		for _, offset := range offsets {
-			entry.Places = append(entry.Places, &api.BackupPart_Place{Shard: uint32(l.shard), Next: uint64(offset)})
-		}
-		entry.Data = codec.Append(nil, c)
-	})
+	return machine.ExportMap(l.committed, after, func(p *Progress, entry *api.BackupPart_State) { p.Whole().ExportTo(entry, l.shard) })
+}
+
+// ExportTo puts a group's whole progress in an entry. The places are Next, and then both ends of each backlog and each parked event.
+func (c *Change) ExportTo(entry *api.BackupPart_State, shard record.ShardID) {
+	offsets := []record.Offset{c.Marks.Next}
+	for _, b := range c.Backlogs {
+		offsets = append(offsets, b.From, b.End)
+	}
+	for _, parked := range c.Parked {
+		offsets = append(offsets, parked.Key.Offset, parked.Key.Offset+1)
+	}
+	for _, offset := range offsets {
+		entry.Places = append(entry.Places, &api.BackupPart_Place{Shard: uint32(shard), Next: uint64(offset)})
+	}
+	entry.Data = codec.Append(nil, c)
+}
+
+// ProgressIn returns what ExportTo put in an entry, with the offsets that it had then.
+func ProgressIn(entry *api.BackupPart_State) (*Progress, error) {
+	var c Change
+	if codec.Decode(entry.Data, &c) != nil || c.Begin == nil || c.Drop {
+		return nil, errors.New("its progress is malformed")
+	}
+	return (*Progress)(nil).apply(&c), nil
 }
 
 // Import implements machine.Durable. If the backup lacks events that the group had yet to handle, that is a gap.

@@ -1,0 +1,173 @@
+package backup
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/groups"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// With another number of shards, the events that a group has handled lie among those that it hasn't. So its
+// progress is made anew: it is at each shard's end, with a backlog for every stream that it is behind in.
+
+// maxBacklogs bounds those in one shard, so that they fit a record. A group that is behind in more
+// streams goes on from its first event of one of the others, and may get some after that again.
+const maxBacklogs = 4096
+
+// A regrouping is one group's progress on its way to other shards.
+type regrouping struct {
+	definition *api.BackupPart_State
+	identity   groups.Identity
+	old        []*groups.Progress
+	shards     []regroupedShard
+	// overtaken is set if the group has yet to be told that it missed events.
+	overtaken bool
+}
+
+type regroupedShard struct {
+	backlogs map[string]*newBacklog
+	parked   []newParked
+	// stop points after the first event that no backlog had room for, if any. repeats is set if a handled one follows.
+	stop    *uint64
+	repeats bool
+}
+
+// The pointers of a newBacklog and a newParked are to the offsets after their events.
+type newBacklog struct {
+	groups.Backlog
+	first, last *uint64
+}
+
+type newParked struct {
+	groups.Parked
+	event *uint64
+}
+
+// followGroups reads each group's progress in the old shards.
+func (r *restoring) followGroups() error {
+	byName := map[string]*regrouping{}
+	for _, entry := range r.contents.States {
+		var err error
+		switch g := byName[entry.Name]; {
+		case entry.Machine == groups.Definitions.Name:
+			g, err = r.newRegrouping(entry)
+			byName[entry.Name], r.regroupings = g, append(r.regroupings, g)
+		case entry.Machine == groups.Ledgers.Name && g != nil:
+			var p *groups.Progress
+			if p, err = groups.ProgressIn(entry); err == nil && p.Generation == g.identity.Generation {
+				g.old[entry.Shard] = p
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%w: group %q: %v", ErrDamaged, entry.Name, err)
+		}
+	}
+	for _, g := range r.regroupings {
+		for shard, p := range g.old {
+			wholeFrom := record.Offset(r.contents.shards[shard].wholeFrom)
+			g.overtaken = g.overtaken || p.Next < wholeFrom
+			for _, b := range p.Backlogs {
+				g.overtaken = g.overtaken || b.From < wholeFrom
+			}
+			for key := range p.Parked {
+				g.overtaken = g.overtaken || key.Offset < wholeFrom || key.Stream == groups.NoticeStream
+			}
+		}
+	}
+	return nil
+}
+
+func (r *restoring) newRegrouping(entry *api.BackupPart_State) (*regrouping, error) {
+	d := new(api.GroupDefinition)
+	err := d.UnmarshalVT(entry.Data)
+	g := &regrouping{
+		identity: groups.Identity{Generation: d.Generation, Streams: d.Streams},
+		shards:   make([]regroupedShard, r.cluster.Shards),
+	}
+	for _, shard := range r.contents.shards {
+		g.old = append(g.old, &groups.Progress{Marks: groups.Marks{Next: record.Offset(shard.horizon)}})
+	}
+	for _, start := range entry.Places {
+		p := g.old[start.Shard]
+		if p.Next = record.Offset(start.Next); slices.Contains(d.Overtaken, start.Shard) {
+			notice := groups.Notice(p.Next)
+			p.Parked = map[groups.ParkedKey]groups.Parked{notice.Key: notice}
+		}
+	}
+	d.Overtaken = nil
+	g.definition = &api.BackupPart_State{Machine: entry.Machine, Name: entry.Name, Shard: r.cluster.ShardOf(entry.Name)}
+	g.definition.Data, _ = d.MarshalVT() // It can't fail.
+	return g, err
+}
+
+func (g *regrouping) sending(old uint32, e *api.Event, shard uint32, next *uint64) {
+	if !strings.HasPrefix(e.Stream, g.identity.Streams) {
+		return
+	}
+	p, s, offset := g.old[old], &g.shards[shard], record.Offset(e.Offset)
+	backlog := p.Backlogs[e.Stream]
+	parked, isParked := p.Parked[groups.ParkedKey{Stream: e.Stream, Offset: offset}]
+	due := !isParked && (offset >= p.Next || backlog.From <= offset && offset < backlog.End)
+	switch b := s.backlogs[e.Stream]; {
+	case s.stop != nil:
+		s.repeats = s.repeats || !due
+	case isParked:
+		s.parked = append(s.parked, newParked{parked, next})
+	case !due:
+	case b != nil:
+		b.last, b.Count = next, b.Count+1
+	case len(s.backlogs) == maxBacklogs:
+		s.stop = next
+	default:
+		if s.backlogs == nil {
+			s.backlogs = map[string]*newBacklog{}
+		}
+		s.backlogs[e.Stream] = &newBacklog{groups.Backlog{Stream: e.Stream, Count: 1, TimeMs: e.TimeMs, Failures: backlog.Failures}, next, next}
+	}
+}
+
+// progress returns the group's entry for each new shard. All events must have been acknowledged.
+func (g *regrouping) progress(ends []*uint64) (entries []*api.BackupPart_State) {
+	for shard, s := range g.shards {
+		c := &groups.Change{Begin: &g.identity, Marks: groups.Marks{Next: record.Offset(*ends[shard])}}
+		if s.stop != nil {
+			c.Marks.Next = record.Offset(*s.stop - 1)
+		}
+		for _, stream := range slices.Sorted(maps.Keys(s.backlogs)) {
+			b := s.backlogs[stream]
+			b.From, b.End = record.Offset(*b.first-1), record.Offset(*b.last)
+			c.Backlogs = append(c.Backlogs, b.Backlog)
+		}
+		for _, p := range s.parked {
+			p.Key.Offset = record.Offset(*p.event - 1)
+			c.Parked = append(c.Parked, p.Parked)
+		}
+		entry := &api.BackupPart_State{Machine: groups.Ledgers.Name, Name: g.definition.Name, Shard: uint32(shard)}
+		c.ExportTo(entry, record.ShardID(shard))
+		entry.Places[0].Overtaken = g.overtaken
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// movedStates returns the entries to import, a machine's together.
+func (r *restoring) movedStates() (entries []*api.BackupPart_State) {
+	for _, g := range r.regroupings {
+		entries = append(entries, g.definition)
+	}
+	for _, g := range r.regroupings {
+		if entries = append(entries, g.progress(r.ends)...); slices.ContainsFunc(g.shards, func(s regroupedShard) bool { return s.repeats }) {
+			r.result.Repeating = append(r.result.Repeating, g.definition.Name)
+		}
+	}
+	for _, old := range r.contents.States {
+		if !r.reshards() || old.Machine != groups.Definitions.Name && old.Machine != groups.Ledgers.Name {
+			entries = append(entries, r.moveState(old))
+		}
+	}
+	return entries
+}
