@@ -104,6 +104,8 @@
 // tried every node in vain, allow twice the silence, up to 1.6 s. Take a renewal that has
 // failed, or waited a sixth of its TTL, to another node, however well yours looks. A node
 // that has sent nothing for 5 s, as when it was frozen or you didn't read, ends the call.
+// To move sooner, open a pipeline to the next node after 100 ms of silence, and go there
+// if its pulse comes first. Do that only at a node that has kept you for 10 s.
 //
 // DEADLINES. A call without one is given 30 seconds, unless it is a stream. That is
 // too long for a renewal: give it about a sixth of the TTL, then try another node.
@@ -889,8 +891,11 @@ type AppendManyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 1000, which succeed or fail one by one.
 	Appends []*AppendRequest `protobuf:"bytes,1,rep,name=appends,proto3" json:"appends,omitempty"`
-	// How long the node tries each, from when it reads this. 0, or over 30 s, is 30 s.
+	// How long the node tries each, from sent_ms, or else from when it reads this. 0, or over 30 s, is 30 s.
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// When you sent this, counted from when you began the call. Under overload the node reads late,
+	// and with this it starts no append whose time is over.
+	SentMs *uint64 `protobuf:"varint,3,opt,name=sent_ms,json=sentMs,proto3,oneof" json:"sent_ms,omitempty"`
 	// 16 to 255 bytes. The call's first message names it, and later ones need not.
 	Producer string `protobuf:"bytes,80,opt,name=producer,proto3" json:"producer,omitempty"`
 	// The mark that you held when you first sent these appends. Empty is the last message's.
@@ -943,6 +948,13 @@ func (x *AppendManyRequest) GetAppends() []*AppendRequest {
 func (x *AppendManyRequest) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *AppendManyRequest) GetSentMs() uint64 {
+	if x != nil && x.SentMs != nil {
+		return *x.SentMs
 	}
 	return 0
 }
@@ -6530,15 +6542,18 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06writer\x18\x05 \x01(\tR\x06writer\x12\x1f\n" +
 	"\vwriter_boot\x18K \x01(\x06R\n" +
 	"writerBoot\x12\x1a\n" +
-	"\brevision\x18\x14 \x01(\x04R\brevision\"\xc6\x01\n" +
+	"\brevision\x18\x14 \x01(\x04R\brevision\"\xf0\x01\n" +
 	"\x11AppendManyRequest\x124\n" +
 	"\aappends\x18\x01 \x03(\v2\x1a.tideline.v1.AppendRequestR\aappends\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x1a\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x1c\n" +
+	"\asent_ms\x18\x03 \x01(\x04H\x00R\x06sentMs\x88\x01\x01\x12\x1a\n" +
 	"\bproducer\x18P \x01(\tR\bproducer\x12\x12\n" +
 	"\x04mark\x18Q \x01(\fR\x04mark\x12\x14\n" +
 	"\x05floor\x18R \x01(\x04R\x05floor\x12\x16\n" +
-	"\x06resent\x18S \x01(\bR\x06resent\"i\n" +
+	"\x06resent\x18S \x01(\bR\x06resentB\n" +
+	"\n" +
+	"\b_sent_ms\"i\n" +
 	"\bOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.tideline.v1.OutcomeR\boutcomes\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\bR\x06cutOff\x12\x12\n" +
@@ -7323,6 +7338,7 @@ func file_api_tideline_proto_init() {
 		(*FenceRequest_Stream)(nil),
 		(*FenceRequest_CursorName)(nil),
 	}
+	file_api_tideline_proto_msgTypes[9].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[12].OneofWrappers = []any{
 		(*ReadRequest_Stream)(nil),
 		(*ReadRequest_Shard)(nil),

@@ -104,6 +104,8 @@
 // tried every node in vain, allow twice the silence, up to 1.6 s. Take a renewal that has
 // failed, or waited a sixth of its TTL, to another node, however well yours looks. A node
 // that has sent nothing for 5 s, as when it was frozen or you didn't read, ends the call.
+// To move sooner, open a pipeline to the next node after 100 ms of silence, and go there
+// if its pulse comes first. Do that only at a node that has kept you for 10 s.
 //
 // DEADLINES. A call without one is given 30 seconds, unless it is a stream. That is
 // too long for a renewal: give it about a sixth of the TTL, then try another node.

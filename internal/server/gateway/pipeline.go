@@ -84,7 +84,7 @@ func (g *Gateway) RenewPipeline(stream api.Tideline_RenewPipelineServer) error {
 		if p.lapsed() {
 			return errLapsed
 		}
-		return startAll(p, r.Leases, r.TimeoutMs, p.startRenewal)
+		return startAll(p, r.Leases, timeoutOf(r.TimeoutMs), p.startRenewal)
 	})
 }
 
@@ -97,7 +97,7 @@ func (g *Gateway) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.
 		if err := p.connect(); err != nil {
 			return nil, err
 		}
-		if err := startAll(p, r.Leases, r.TimeoutMs, p.startRenewal); err != nil {
+		if err := startAll(p, r.Leases, timeoutOf(r.TimeoutMs), p.startRenewal); err != nil {
 			return nil, err
 		}
 		all := &api.Outcomes{Outcomes: make([]*api.Outcome, len(r.Leases))}
@@ -125,6 +125,7 @@ type pipeline struct {
 	client  *client.Client
 	budget  guard.InFlight
 	tenant  *tenant
+	began   time.Time
 	// appends is set by the first message of appends. Only the receiver uses it.
 	appends bool
 	// cluster is set by connect.
@@ -167,7 +168,7 @@ type result struct {
 
 func newPipeline(ctx context.Context, g *Gateway, t *tenant) *pipeline {
 	return &pipeline{
-		ctx: ctx, gateway: g, client: t.client, tenant: t, budget: guard.NewInFlight(ctx), lastPulse: time.Now(),
+		ctx: ctx, gateway: g, client: t.client, tenant: t, budget: guard.NewInFlight(ctx), began: time.Now(), lastPulse: time.Now(),
 		finished: make(chan struct{}, 1), room: make(chan struct{}, 1), marks: make(chan []byte), needs: newNeeds(time.Now()),
 	}
 }
@@ -252,7 +253,7 @@ func (p *pipeline) receiveAll(receive func(*pipeline) error) error {
 }
 
 // startAll starts one message's requests in order, and waits for none of them.
-func startAll[Request any](p *pipeline, requests []Request, timeoutMs uint32, start func(context.Context, Request)) error {
+func startAll[Request any](p *pipeline, requests []Request, timeout time.Duration, start func(context.Context, Request)) error {
 	if len(requests) > api.MaxManyRequests {
 		return errTooManyRequests
 	}
@@ -261,7 +262,7 @@ func startAll[Request any](p *pipeline, requests []Request, timeoutMs uint32, st
 		// An outcome settles its sequence, so the call's own deadline must end the call without one.
 		call = context.WithoutCancel(call)
 	}
-	ctx, cancel := context.WithTimeout(call, timeoutOf(timeoutMs))
+	ctx, cancel := context.WithTimeout(call, timeout)
 	defer cancel() // A request that has started keeps only the deadline.
 	defer context.AfterFunc(p.ctx, cancel)()
 	for _, r := range requests {
@@ -277,6 +278,16 @@ func timeoutOf(timeoutMs uint32) time.Duration {
 		return longestTimeout
 	}
 	return min(duration(timeoutMs), longestTimeout)
+}
+
+// timeLeft returns how long a message's appends may still take. Under overload a message can wait
+// unread for longer than its timeout, and its appends would be stored after their caller had given up.
+func (p *pipeline) timeLeft(r *api.AppendManyRequest) time.Duration {
+	left, age := timeoutOf(r.TimeoutMs), uint64(time.Since(p.began).Milliseconds())
+	if r.SentMs != nil && *r.SentMs < age {
+		left -= time.Duration(age-*r.SentMs) * time.Millisecond
+	}
+	return left
 }
 
 func appendSize(r *api.AppendRequest) int {

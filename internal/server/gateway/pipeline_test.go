@@ -287,3 +287,34 @@ func numberedAppends(producer string, after int) *api.AppendManyRequest {
 	}
 	return m
 }
+
+func TestAnAppendThatIsReadAfterItsTimeIsNotStarted(t *testing.T) {
+	for _, c := range []struct {
+		sentMs *uint64
+		resent bool
+		want   codes.Code
+	}{
+		{want: codes.OK},
+		{sentMs: new(uint64(1500)), want: codes.OK},
+		{sentMs: new(uint64(1 << 63)), want: codes.OK},
+		{sentMs: new(uint64(0)), want: codes.Aborted},
+		{sentMs: new(uint64(500)), resent: true, want: codes.Unknown},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			call := openAppends(t, 0, node.Reach{})
+			time.Sleep(2 * time.Second)
+			m := numberedAppends("a producer's long name", 0)
+			m.Appends, m.TimeoutMs, m.SentMs, m.Resent = m.Appends[:1], 1000, c.sentMs, c.resent
+			check(t, call.Send(m))
+			var outcomes []*api.Outcome
+			for len(outcomes) == 0 {
+				answer, err := call.Recv()
+				check(t, err)
+				outcomes = answer.Outcomes
+			}
+			if got := codes.Code(outcomes[0].Code); got != c.want {
+				t.Errorf("a message sent at %d ms and read at 2,000 got %v, want %v", m.GetSentMs(), got, c.want)
+			}
+		})
+	}
+}

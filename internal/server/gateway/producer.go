@@ -43,9 +43,9 @@ func (p *pipeline) startAppends(r *api.AppendManyRequest) error {
 				a.Mark = r.Mark
 			}
 		}
-		return startAll(p, r.Appends, r.TimeoutMs, p.startAppend)
+		return startAll(p, r.Appends, p.timeLeft(r), p.startAppend)
 	}
-	return startAll(p, r.Appends, r.TimeoutMs, func(ctx context.Context, a *api.AppendRequest) {
+	return startAll(p, r.Appends, p.timeLeft(r), func(ctx context.Context, a *api.AppendRequest) {
 		p.startNumbered(ctx, a, client.Numbering{Sequence: a.Sequence, Floor: r.Floor, Mark: p.producer.mark, Resent: r.Resent})
 	})
 }

@@ -85,6 +85,8 @@ type Client struct {
 
 	appends  *pipeline[*api.AppendRequest]
 	renewals *pipeline[*api.LeaseRequest]
+	// scouted is a connection to the next node, or nil. One visit sets it, and the next takes it.
+	scouted *grpc.ClientConn
 
 	mu sync.Mutex // guards the rest
 	// visit is nil between nodes. arrived is closed when the next visit begins.
@@ -111,6 +113,9 @@ func New(config Config) *Client {
 	c.appends.sheds, c.renewals.sheds = config.Sheds, config.Sheds
 	c.renewals.repeat = c.renewElsewhere
 	go c.roam()
+	if config.Sheds {
+		go c.keepDeadlines()
+	}
 	return c
 }
 
@@ -128,15 +133,30 @@ func (c *Client) Cluster(ctx context.Context) (client.Cluster, error) {
 
 func (c *Client) newKey() string { return c.keyPrefix + strconv.FormatUint(c.keys.Add(1), 36) }
 
+// keepDeadlines ends requests whose time is over, also while no node reads or answers.
+func (c *Client) keepDeadlines() {
+	for sleep(c.life, nodesHeadStart) {
+		c.appends.dropStale()
+		c.appends.endOverdue()
+		c.renewals.dropStale()
+		c.renewals.endOverdue()
+	}
+}
+
 // roam visits node after node. Each client has an order of its own, so those that leave
 // a node spread over all the others.
 func (c *Client) roam() {
 	defer c.renewals.close()
 	defer c.appends.close()
+	defer func() {
+		if c.scouted != nil {
+			c.scouted.Close()
+		}
+	}()
 	order := mathrand.Perm(len(c.config.Addrs))
 	for allowed, failures, i := api.PulseTimeout, 0, 0; c.life.Err() == nil; i++ {
 		began := time.Now()
-		err := c.stayWith(c.config.Addrs[order[i%len(order)]], allowed)
+		err := c.stayWith(c.config.Addrs[order[i%len(order)]], c.config.Addrs[order[(i+1)%len(order)]], allowed)
 		c.appends.takeBack(err)
 		c.renewals.takeBack(err)
 		if time.Since(began) >= settledAfter {
@@ -152,9 +172,9 @@ func (c *Client) roam() {
 	}
 }
 
-// stayWith uses a node for as long as it is good, and returns why it no longer is.
-func (c *Client) stayWith(addr string, allowed time.Duration) error {
-	conn, err := grpc.NewClient("passthrough:///"+addr, c.dialOptions()...)
+// stayWith uses a node for as long as it is good, and returns why it no longer is. next is the node to follow it.
+func (c *Client) stayWith(addr, next string, allowed time.Duration) error {
+	conn, err := c.connect(addr)
 	if err != nil {
 		return err
 	}
@@ -168,12 +188,18 @@ func (c *Client) stayWith(addr string, allowed time.Duration) error {
 	// The timer runs from the dial on, since a frozen node's kernel still accepts connections.
 	began, silence := time.Now(), time.AfterFunc(allowed, func() { leave(errSilent) })
 	defer silence.Stop()
+	late := make(chan struct{}, 1)
+	var messages atomic.Uint64
+	overdue := time.AfterFunc(api.PulseInterval, func() { signal(late) })
+	defer overdue.Stop()
 	arrive := sync.OnceFunc(func() { c.arrive(v) })
 	heard := func(message *api.Outcomes) {
 		if message.CutOff {
 			leave(errCutOff)
 			return
 		}
+		messages.Add(1)
+		overdue.Reset(api.PulseInterval)
 		if time.Since(began) < settledAfter {
 			silence.Reset(allowed)
 		} else {
@@ -183,6 +209,21 @@ func (c *Client) stayWith(addr string, allowed time.Duration) error {
 	}
 
 	var pipelines errgroup.Group
+	pipelines.Go(func() error {
+		for {
+			select {
+			case <-late:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+			// A caller that has lately moved waits the whole silence, so that a busy cluster's don't move in herds.
+			if before := messages.Load(); time.Since(began) >= settledAfter {
+				if c.scout(ctx, next, func() bool { return messages.Load() == before }) {
+					leave(errSilent)
+				}
+			}
+		}
+	})
 	pipelines.Go(func() error {
 		call, err := v.service.AppendPipeline(ctx)
 		if err == nil {
@@ -202,6 +243,44 @@ func (c *Client) stayWith(addr string, allowed time.Duration) error {
 		return context.Cause(ctx)
 	})
 	return pipelines.Wait()
+}
+
+// connect returns the connection that a scout has left, or a new one.
+func (c *Client) connect(addr string) (*grpc.ClientConn, error) {
+	if conn := c.scouted; conn != nil {
+		c.scouted = nil
+		return conn, nil
+	}
+	return c.dial(addr)
+}
+
+func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+addr, c.dialOptions()...)
+}
+
+// scout reports whether another node has a pulse while this one is still silent. If so, it leaves its connection for the next visit.
+func (c *Client) scout(ctx context.Context, addr string, stillSilent func() bool) bool {
+	conn, err := c.dial(addr)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, api.PulseTimeout)
+	defer cancel()
+	if call, err := api.NewTidelineClient(conn).RenewPipeline(ctx); err == nil {
+		if pulse, err := call.Recv(); err == nil && !pulse.CutOff && stillSilent() {
+			c.scouted = conn
+			return true
+		}
+	}
+	conn.Close()
+	return false
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 func (c *Client) withToken(ctx context.Context) context.Context {

@@ -45,7 +45,7 @@ func (c *Client) spare(addr string) (*grpc.ClientConn, error) {
 	if conn := c.spares[addr]; conn != nil {
 		return conn, nil
 	}
-	conn, err := grpc.NewClient("passthrough:///"+addr, c.dialOptions()...)
+	conn, err := c.dial(addr)
 	if err == nil {
 		c.spares[addr] = conn
 		context.AfterFunc(c.life, func() { conn.Close() })

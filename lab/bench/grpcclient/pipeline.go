@@ -26,6 +26,8 @@ const (
 	// sequenceWindow is how far a new sequence may be above the floor. A shard has room
 	// to remember twelve producers that are all this far ahead, for when they resend.
 	sequenceWindow = api.MaxWritesInFlight / 2
+	// nodesHeadStart is how long after its deadline a request waits for the node's outcome, which may say that it was refused.
+	nodesHeadStart = 200 * time.Millisecond
 	// firstWindow is how many requests a call begins with, if the last was short. Each outcome adds one.
 	firstWindow = 64
 	// batchBytes is the size at which a message takes no more requests. A caller that sheds sends less at once.
@@ -106,8 +108,6 @@ type pipeline[Body sized] struct {
 	window, opening int
 	// oldest is at most the lowest index in sent.
 	oldest uint64
-	// checked is the lowest index that endOverdue may have to end.
-	checked uint64
 	// sequence is the last that was given out. mark is the newest from any node, or nil.
 	sequence uint64
 	mark     *[]byte
@@ -131,8 +131,10 @@ func newPipeline[Body sized](try time.Duration, setSequence func(Body, uint64)) 
 // sendAppends returns a function that sends batches on one call.
 func sendAppends(call api.Tideline_AppendPipelineClient, producer string) func(batch[*api.AppendRequest]) error {
 	var lastMark *[]byte
+	began := time.Now()
 	return func(b batch[*api.AppendRequest]) error {
 		message := &api.AppendManyRequest{Appends: b.bodies, TimeoutMs: b.timeoutMs, Floor: b.floor, Resent: b.resent}
+		message.SentMs = new(uint64(time.Since(began).Milliseconds()))
 		if b.mark != lastMark {
 			message.Producer, message.Mark, lastMark = producer, *b.mark, b.mark
 		}
@@ -161,12 +163,7 @@ func (p *pipeline[Body]) setMark(mark []byte) {
 	p.wakeSender()
 }
 
-func (p *pipeline[Body]) wakeSender() {
-	select {
-	case p.wake <- struct{}{}:
-	default:
-	}
-}
+func (p *pipeline[Body]) wakeSender() { signal(p.wake) }
 
 // run uses one call until it fails, which it must once ctx ends. It shows every message to heard.
 func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes, error), heard func(*api.Outcomes), send func(batch[Body]) error) error {
@@ -187,9 +184,6 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 		for _, outcome := range message.Outcomes {
 			p.settle(outcome)
 		}
-		if p.sheds {
-			p.endOverdue()
-		}
 		p.wakeSender() // The floor may have risen.
 	}
 }
@@ -197,9 +191,6 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 // sendAll sends whatever has gathered while it sent the last message, and never waits for more.
 func (p *pipeline[Body]) sendAll(ctx context.Context, send func(batch[Body]) error) {
 	for ctx.Err() == nil {
-		if p.sheds {
-			p.dropStale()
-		}
 		b := p.takeBatch()
 		if len(b.bodies) == 0 {
 			select {
@@ -214,18 +205,19 @@ func (p *pipeline[Body]) sendAll(ctx context.Context, send func(batch[Body]) err
 
 // dropStale refuses the new requests that have waited two thirds of their time to be sent. They would
 // wait again in gRPC's buffers, and in a long overload each would reach the node just too late.
+// It ends any other that is unsent at its deadline.
 func (p *pipeline[Body]) dropStale() {
+	var dropped []*request[Body]
 	p.mu.Lock()
-	now, stale := time.Now(), 0
-	for _, r := range p.unsent {
-		if r.sequence != 0 || r.made.IsZero() || now.Sub(r.made) < 2*r.deadline.Sub(now) {
-			break
+	now := time.Now()
+	p.unsent = slices.DeleteFunc(p.unsent, func(r *request[Body]) bool {
+		isNew := r.sequence == 0 && !r.made.IsZero()
+		stale := now.After(r.deadline) || (isNew && now.Sub(r.made) >= 2*r.deadline.Sub(now))
+		if stale {
+			dropped = append(dropped, r)
 		}
-		stale++
-	}
-	dropped := slices.Clone(p.unsent[:stale])
-	clear(p.unsent[:stale])
-	p.unsent = p.unsent[stale:]
+		return stale
+	})
 	p.mu.Unlock()
 	for _, r := range dropped {
 		r.done(nil, status.Error(codes.Aborted, "the node has not asked for it in time"), r.doubtful)
@@ -309,18 +301,13 @@ func (p *pipeline[Body]) settle(outcome *api.Outcome) {
 	r.done(nil, status.Error(code, outcome.Message), r.doubtful)
 }
 
-// endOverdue gives up on the oldest requests that were sent, once their time is over. A node counts their
-// timeout from when it reads them, and under overload it reads late.
+// endOverdue gives up on the requests that were sent, once their time is over. Under overload a node reads them late.
 func (p *pipeline[Body]) endOverdue() {
-	const nodesHeadStart = 200 * time.Millisecond // Its own outcome may say that the request was refused.
-	p.mu.Lock()
 	var overdue []*request[Body]
-	for ; p.checked < p.next; p.checked++ {
-		r := p.sent[p.checked]
-		if r != nil && time.Since(r.deadline) < nodesHeadStart {
-			break
-		}
-		if r != nil {
+	p.mu.Lock()
+	now := time.Now()
+	for _, r := range p.sent {
+		if !r.ended && now.Sub(r.deadline) >= nodesHeadStart {
 			r.ended, overdue = true, append(overdue, r)
 		}
 	}
@@ -341,7 +328,7 @@ func (p *pipeline[Body]) takeBack(cause error) {
 		}
 	}
 	clear(p.sent)
-	p.next, p.oldest, p.checked = 0, 0, 0
+	p.next, p.oldest = 0, 0
 	now := time.Now()
 	p.unsent = slices.DeleteFunc(append(again, p.unsent...), func(r *request[Body]) bool {
 		over := p.closed || now.After(r.deadline)
