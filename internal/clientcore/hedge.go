@@ -84,6 +84,14 @@ func (s *Session) wayForHedge(n *node, cost int) *link {
 	return nil
 }
 
+// presumeWelcome spares the inquiry after a connection has broken, which no busy cluster explains.
+// An earlier inquiry's no still holds.
+func (b *hedgeBudget) presumeWelcome(now time.Duration) {
+	if b.unheeded == 0 || now >= b.askAt {
+		b.welcomeUntil = now + hedgeWelcome
+	}
+}
+
 func (b *hedgeBudget) earn(cost int) { b.left = min(b.left+cost/hedgeShare, mostHedgeBudget) }
 
 // take reports whether the budget covers a hedge, and charges for it if so.

@@ -74,6 +74,14 @@ func TestAWriteIsHedgedAtOnceWhenItsConnectionBreaks(t *testing.T) {
 	equal(t, "the write that the second follows", s.takeN("b", 2)[1].Write.After, 1)
 }
 
+func TestAHedgeAfterABrokenConnectionWaitsForNoInquiry(t *testing.T) {
+	s := newHedgingStory(t)
+	s.append(time.Second)
+	s.silent["a"], s.silent["b"] = true, true
+	s.disconnect("a")
+	equal(t, "whether the successor's first request is the write", s.take("b").Write != nil, true)
+}
+
 func TestAHedgeIsNotSentAgainWhenItsNodeTakesOver(t *testing.T) {
 	s := newHedgingStory(t)
 	e, _, hedge := s.hedgedAppend(time.Second)

@@ -43,6 +43,9 @@ func (s *Session) Broken(id LinkID, err error) {
 	if l == nil {
 		return
 	}
+	if l.healthy() {
+		s.hedges.presumeWelcome(s.world.Now())
+	}
 	s.fail(l, err)
 	if n := l.node; n.failures > 1 && n.via == nil {
 		s.failAdmin(n, err)
