@@ -118,6 +118,9 @@ func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.Nod
 		return cmp.Or(cmp.Compare(a.MapVersion, b.MapVersion), cmp.Compare(a.SavedMapVersion, b.SavedMapVersion))
 	})
 	if newest.MapVersion == 0 && newest.MovedFrom == "" {
+		if len(s.Silent) > 0 {
+			return refuse("no node that answers has a map, and %v did not answer: start any whose disk is left", slices.Sorted(maps.Keys(s.Silent)))
+		}
 		return refuse("no node that answers has a map, so there is nothing to go on from")
 	}
 	order = newOrder()
