@@ -26,7 +26,8 @@ func (s *Shard) sendCopies(now time.Duration) {
 		}
 	}
 	if len(targets) < 2 || now > r.decidedAt {
-		for _, replica := range s.successors() {
+		// A plan may name only nodes that are gone, and the tail would then never get its second copy.
+		for _, replica := range s.bestReplicas() {
 			targets = append(targets, replica.Node)
 		}
 	}

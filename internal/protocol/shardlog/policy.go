@@ -132,12 +132,17 @@ func (s *Shard) Moving() bool {
 	return s.isDraining() || s.isReplica && s.segment.Reason.IsPlanned() && now-s.enteredAt < timing.ReportWaitAfter
 }
 
-// successors returns the next epoch's replicas. Its writer is the one that the recovery
-// began with, or else a replica that has nothing to catch up on, this node if possible.
+// successors returns the next epoch's replicas.
 func (s *Shard) successors() []shardmap.Replica {
 	if planned := s.Info().Planned; planned != nil && !s.Info().IsAbandoned() {
 		return planned.Replicas
 	}
+	return s.bestReplicas()
+}
+
+// bestReplicas returns the replicas that a recovery would choose if there were no plan. The writer is the
+// one that the recovery began with, or else a replica that has nothing to catch up on, this node if possible.
+func (s *Shard) bestReplicas() []shardmap.Replica {
 	r, self := s.recovery, s.log.ID()
 	candidates := []shardmap.NodeID{r.writer}
 	if s.Ready() {

@@ -194,3 +194,26 @@ func TestATakeoverOfAPlannedEpochWarnsOfLeasesThatMayBeLate(t *testing.T) {
 	answer := s.client.Lookup(0, sim.Service(billing), 0).Must().Response
 	s.expect(answer.ExpiryHeld, "a writer that has no timers gave no warning")
 }
+
+// The writer's last record needs a second copy before the epoch can end, and the plan names no other node that is left.
+func TestAWriterOutlivesBothFollowersOfItsPlan(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.save("before")
+	writer, a, b := s.cast()
+	epoch := s.Epoch(0)
+	_, held := s.strand("stranded")
+	a.Restart()
+	s.untilPlanned()
+	planned := s.Map().Shards[0].Planned.Replicas
+	s.expect(planned[0].Node == writer.ID(), "the plan moves the writer")
+	for _, n := range []*sim.Node{a, b, s.NodeOf(planned[1].Node), s.NodeOf(planned[2].Node)} {
+		n.Pause()
+	}
+	held.Discard()
+	s.untilClosed(epoch)
+	s.save("after")
+	for _, n := range s.Nodes {
+		n.Resume()
+	}
+	s.end("before", "stranded", "after")
+}
