@@ -6,6 +6,7 @@
 package memory
 
 import (
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -25,7 +26,7 @@ const (
 	startUp = 2 * time.Second
 )
 
-// Tune lets room bytes of garbage build up between collections, or as much as is
+// Tune lets up to room bytes of garbage build up between collections, or as much as is
 // live if that is more, until stop is called. Call it when the process starts. If
 // GOGC or GOMEMLIMIT is set, it only asks for huge pages.
 //
@@ -64,7 +65,7 @@ func collect(room uint64, period time.Duration, pages *reservation, stopping <-c
 	defer ticker.Stop()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	started := time.Now()
-	collected := started
+	collected, share := started, randomShare()
 	var growth recentGrowth
 	for percent, before := 0, uint64(0); ; {
 		metrics.Read(samples)
@@ -83,12 +84,13 @@ func collect(room uint64, period time.Duration, pages *reservation, stopping <-c
 		if !starting {
 			pages.touch(min(used+growth.perSecond(), (live+garbage)*5/4))
 		}
-		if starting || time.Since(collected) > period {
+		garbage = max(uint64(share*float64(room)), live)
+		if starting || time.Since(collected).Seconds() > share*period.Seconds() {
 			garbage = max(leastGarbage, min(scannable, live))
 		}
 		if before = used; used > live+garbage {
 			runtime.GC()
-			collected = time.Now()
+			collected, share = time.Now(), randomShare()
 			continue
 		}
 		select {
@@ -98,6 +100,11 @@ func collect(room uint64, period time.Duration, pages *reservation, stopping <-c
 		}
 	}
 }
+
+// randomShare returns how much of the room and the period the next collection waits for. Nodes
+// that start together under equal loads would otherwise collect together for ever. A commit
+// needs only two of three replicas, so it gets round one that is collecting, but not round all.
+func randomShare() float64 { return 1 - rand.Float64()/3 }
 
 // recentGrowth is how much the heap grew before each of the last few checks.
 type recentGrowth [3]uint64

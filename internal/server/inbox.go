@@ -32,14 +32,15 @@ const (
 	replication
 	// reads come before writes, so that discovery and watches go on under overload.
 	reads
-	// subscriptions has those that begin and end. They come through lines: see subscribing.go.
-	subscriptions
 	// forwardedReads and forwardedWrites have other nodes' batches of requests and answers.
 	forwardedReads
 	forwardedWrites
 	// changes is the writes to the registry, and appends is the others.
 	changes
 	appends
+	// subscriptions has those that begin and end. They come through lines: see subscribing.go. Thousands
+	// move in a failover, and must not keep its appends waiting. Each turn still takes its share of them.
+	subscriptions
 	bulk
 	classes
 )

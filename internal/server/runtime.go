@@ -11,7 +11,7 @@ import (
 const (
 	// A busy node makes garbageBytes in about collectEvery.
 	garbageBytes = 320 << 20
-	collectEvery = 2 * time.Second
+	collectEvery = 5 * time.Second
 	// A node has work for a few threads. With more, the collector takes every
 	// core of the machine whenever it runs.
 	maxThreads = 8
