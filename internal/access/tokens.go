@@ -124,6 +124,19 @@ func (t Tokens) Find(serial TokenID) *Token {
 	return &t.Live[i]
 }
 
+// SeveralTenants reports whether more than one has a token whose rights pass a test.
+func (t Tokens) SeveralTenants(with func(*Rights) bool) bool {
+	first := NoTenant
+	for i := range t.Live {
+		if token := &t.Live[i]; with(&token.Rights) {
+			if first = cmp.Or(first, token.Tenant()); first != token.Tenant() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // CheckNext says what is wrong with a new token.
 func (t Tokens) CheckNext(next Token) error {
 	if len(next.Hash) != sha256.Size {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -110,12 +111,19 @@ func (m *Map) MayShorten() bool {
 	case slices.ContainsFunc(table[1:], func(n Namespace) bool { return !n.Removed }):
 		return false
 	case table[0].WhenFull == api.WhenFull_WHEN_FULL_UNSET:
-		return !m.hasHadTokens() && table[0].Retention != api.Forever && !m.hasArchive()
+		return !m.mayHaveTenants() && table[0].Retention != api.Forever && !m.hasArchive()
 	}
 	return table[0].WhenFull == api.WhenFull_TRIM
 }
 
-func (m *Map) hasHadTokens() bool { return m.Tokens.Issued > m.SkippedTokens }
+// mayHaveTenants reports whether the cluster has ever had a token. Until its upgrade is finished nobody
+// can ask for the ring, so it then takes two tenants that may write, beside the cluster's admins.
+func (m *Map) mayHaveTenants() bool {
+	if m.ClusterVersion() > api.FirstClusterVersion {
+		return m.Tokens.Issued > m.SkippedTokens
+	}
+	return m.Tokens.SeveralTenants(func(r *access.Rights) bool { return len(r.Write)+len(r.Admin) > 0 && !r.RunsCluster() })
+}
 
 func (m *Map) changeNamespace(c NamespaceChange) {
 	table, step := m.Namespaces(), m.AgeStep()

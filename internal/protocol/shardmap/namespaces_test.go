@@ -123,7 +123,7 @@ func TestAnExcessAfterATokenDropsNothingButInAnOldRaftLog(t *testing.T) {
 		m := cluster(3, 1, 1)
 		m.Settings.Version = version
 		m = apply(m, Command{Tokens: &access.Change{Create: &access.Token{Serial: 1}}})
-		if m = apply(m, Command{Progress: []Progress{{Excess: 9}}}); m.Shards[0].Aged != want || m.MayShorten() {
+		if m = apply(m, Command{Progress: []Progress{{Excess: 9}}}); m.Shards[0].Aged != want {
 			t.Errorf("at version %d, the shard has aged to %d", version, m.Shards[0].Aged)
 		}
 	}
@@ -156,5 +156,22 @@ func TestARecoveryKeepsTheNamespacesAndTheRing(t *testing.T) {
 	m = pass(setNamespace(m, Namespace{Prefix: "a/", Retention: time.Second, Rate: 5}), 30*time.Second, nil)
 	if after := m.Recover(Recovery{History: 1}); !reflect.DeepEqual(after.Table, m.Table) || !reflect.DeepEqual(after.Floors(0), m.Floors(0)) {
 		t.Errorf("the namespaces are %v, with floors %v", after.Table, after.Floors(0))
+	}
+}
+
+func TestBeforeTheUpgradeIsFinishedALoneTenantKeepsItsRing(t *testing.T) {
+	root, app := access.Token{Serial: 1, Rights: access.All()}, access.Token{Serial: 2, Rights: access.Rights{Admin: []string{"a/"}}}
+	for name, c := range map[string]struct {
+		other access.Token
+		ring  bool
+	}{
+		"a reader":       {access.Token{Serial: 3, Rights: access.Rights{Read: []string{""}}}, true},
+		"its own writer": {access.Token{Serial: 3, Sponsor: 2, Rights: access.Rights{Write: []string{"a/"}}}, true},
+		"another writer": {access.Token{Serial: 3, Rights: access.Rights{Write: []string{"b/"}}}, false},
+	} {
+		m := cluster(3, 1, 1)
+		if m.Tokens = (access.Tokens{Issued: 3, Live: []access.Token{root, app, c.other}}); m.MayShorten() != c.ring {
+			t.Errorf("beside %s, MayShorten is %t", name, !c.ring)
+		}
 	}
 }

@@ -203,7 +203,7 @@ var All = append([]Mutant{
 		{"protocol/history/release.go", " && s.all.Now()-s.releasedAt < timing.ReleaseLifetime", ""},
 	}},
 	{"11g", "a limit on retained bytes drops records unasked in a cluster with tokens", []Edit{
-		{"protocol/shardmap/namespaces.go", "!m.hasHadTokens() && ", ""},
+		{"protocol/shardmap/namespaces.go", "!m.mayHaveTenants() && ", ""},
 	}},
 	{"11h", "a limit on retained bytes drops records while there are several namespaces", []Edit{
 		{"protocol/shardmap/namespaces.go", "slices.ContainsFunc(table[1:], ", "slices.ContainsFunc(table[:0], "},
