@@ -107,6 +107,10 @@ func (c secureCluster) sessionWays() (ways []way) {
 	add("groups", readsApp, func(cl *client.Client) error { return errOf(cl.GroupStatuses(ctx, "app/")) })
 	add("all groups", readsAll, func(cl *client.Client) error { return errOf(cl.Groups(ctx, "")) })
 	add("status", runsAll, func(cl *client.Client) error { return errOf(cl.Status(ctx)) })
+	add("namespaces", readsApp, func(cl *client.Client) error { return errOf(cl.Namespaces(ctx, "app/")) })
+	add("all namespaces", readsAll, func(cl *client.Client) error { return errOf(cl.Namespaces(ctx, "")) })
+	add("set namespace", runsAll, func(cl *client.Client) error { return cl.SetNamespace(ctx, "app/", client.NamespaceOptions{}) })
+	add("create a monitor", runsAll, func(cl *client.Client) error { return errOf(cl.CreateToken(ctx, "sees", client.Rights{Monitor: true})) })
 	add("accept loss", runsAll, func(cl *client.Client) error { return cl.AcceptLoss(ctx, nil, client.LossOptions{}) })
 	add("create token", runsAll, func(cl *client.Client) error { return errOf(cl.CreateToken(ctx, "made", readsAll)) })
 	add("revoke token", runsAll, func(cl *client.Client) error {

@@ -73,6 +73,20 @@ func TestPageFollowsAFailover(t *testing.T) {
 	await(t, page.text("#shard"), fmt.Sprintf("Epoch %d", ack.Epoch))
 }
 
+func TestPageShowsTenants(t *testing.T) {
+	c := startCluster(t)
+	const stream = "app/<i>x</i>"
+	check(t, c.client.SetNamespace(t.Context(), "app/", client.NamespaceOptions{Retention: client.Forever, Quota: new(uint64(1 << 30))}))
+	check(t, c.client.CreateGroup(t.Context(), client.Group{Name: "billing", Streams: "app/"}, client.Start{}))
+	page := openTab(t, "http://"+c.addr)
+	await(t, func() string {
+		c.append(stream, "x")
+		return page.text("#hot")()
+	}, stream)
+	await(t, page.text("#namespaces"), "app/*", "for ever", "1.0 GiB, then refuse")
+	await(t, page.text("#groups"), "billing")
+}
+
 // Epoch 0 is only where a new shard's map begins, and has no writer to show.
 func TestPageShowsAFreshShardsFirstEpochOnly(t *testing.T) {
 	page := openTab(t, "http://"+startCluster(t).addr)
