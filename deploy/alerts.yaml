@@ -112,7 +112,7 @@ groups:
 
       # These two cover each kind of problem that has no rule of its own.
       - alert: TidelineCriticalProblem
-        expr: tideline_problem{kind=~"split|checkpoint_unusable"} == 1
+        expr: tideline_problem{kind=~"split|checkpoint_unusable|archive_damaged"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:
