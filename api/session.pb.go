@@ -909,7 +909,10 @@ type Write struct {
 	Headers []byte `protobuf:"bytes,180,opt,name=headers,proto3" json:"headers,omitempty"`
 	// With events that are copied from elsewhere: their time, as in Entry. The writer moves it to no
 	// earlier than the shard's last, and no later than its own clock. 0 stores them without one.
-	TimeMs        *int64   `protobuf:"varint,181,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
+	TimeMs *int64 `protobuf:"varint,181,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
+	// With cursor or fence_change, from an admin of the cluster: this restores what a backup had. It is charged to
+	// no tenant, since all tenants' together are more than one share.
+	Restoring     bool     `protobuf:"varint,130,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	Command       *Command `protobuf:"bytes,27,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1125,6 +1128,13 @@ func (x *Write) GetTimeMs() int64 {
 		return *x.TimeMs
 	}
 	return 0
+}
+
+func (x *Write) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
 }
 
 func (x *Write) GetCommand() *Command {
@@ -2253,8 +2263,8 @@ func (x *Admin) GetSwapHomes() []*ShardStatus {
 	return nil
 }
 
-// A NamespaceChange is answered RETRY until the node's map has it, with the revision of the node's table.
-// It is CONFLICT if it needs confirm.
+// A NamespaceChange is answered RETRY until the node's map has it, or CONFLICT if it needs confirm.
+// If the node's table has another revision, the answer is OVERTAKEN and has that.
 type NamespaceChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and the same in every attempt.
@@ -4703,7 +4713,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\x92\b\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xb1\b\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -4735,7 +4745,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05fence\x18\x17 \x01(\v2\x12.tideline.v1.FenceR\x05fence\x12;\n" +
 	"\ffence_change\x18\x18 \x01(\v2\x18.tideline.v1.FenceChangeR\vfenceChange\x12\x19\n" +
 	"\aheaders\x18\xb4\x01 \x01(\fR\aheaders\x12\x1d\n" +
-	"\atime_ms\x18\xb5\x01 \x01(\x03H\bR\x06timeMs\x88\x01\x01\x12.\n" +
+	"\atime_ms\x18\xb5\x01 \x01(\x03H\bR\x06timeMs\x88\x01\x01\x12\x1d\n" +
+	"\trestoring\x18\x82\x01 \x01(\bR\trestoring\x12.\n" +
 	"\acommand\x18\x1b \x01(\v2\x14.tideline.v1.CommandR\acommandB\n" +
 	"\n" +
 	"\b_if_nextB\t\n" +

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
@@ -86,6 +87,7 @@ func (c *Client) changeFence(ctx context.Context, f KeptFence, remove bool) (Ack
 	if err != nil {
 		return Ack{}, refused(err)
 	}
+	w.Restoring = access.IsForRestore(ctx)
 	return c.ack(c.write(ctx, w, c.now(), deadline), 1)
 }
 

@@ -65,28 +65,25 @@ func (c *Client) ChangeNamespace(ctx context.Context, r *api.SetNamespaceRequest
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
 	change, why := &api.NamespaceChange{Id: rand.Uint64(), Request: r}, "no node answered"
-	proposed := false
 	for try := 0; ctx.Err() == nil; try++ {
 		nodes := c.nodes()
 		result := c.askOne(ctx, deadline, nodes[try%len(nodes)], &api.Admin{SetNamespace: change})
 		switch err, answer := result.Err, result.Response; {
-		case err == nil, errors.Is(err, ErrClosed):
+		case err == nil, errors.Is(err, ErrClosed), errors.Is(err, ErrDenied), errors.Is(err, ErrInvalid), errors.Is(err, ErrConflict):
 			return err
-		case errors.Is(err, ErrDenied), errors.Is(err, ErrInvalid), errors.Is(err, ErrConflict):
-			return err
-		case answer != nil && (change.Revision == nil || answer.Revision > *change.Revision):
+		case answer.GetCode() == api.Code_OVERTAKEN && (change.Revision == nil || answer.Revision > *change.Revision):
 			change = &api.NamespaceChange{Id: change.Id, Request: r, Revision: &answer.Revision}
-			proposed = true
+			try-- // That node answers.
 			continue
-		case answer != nil:
-			why = answer.Message
+		case ctx.Err() == nil:
+			why = err.Error()
 		}
 		select {
 		case <-time.After(adminInterval / 4):
 		case <-ctx.Done():
 		}
 	}
-	if !proposed {
+	if change.Revision == nil {
 		return &clientcore.Error{Outcome: ErrRefused, Cause: ctx.Err(), Detail: why}
 	}
 	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: why}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
@@ -57,6 +58,7 @@ func (c *Client) store(ctx context.Context, what, name string, data []byte, pres
 	} else if !o.OnlyForwards {
 		clientcore.Replacing(w)
 	}
+	w.Restoring = access.IsForRestore(ctx)
 	return c.replaceAck(c.write(ctx, w, c.now(), deadline), present)
 }
 

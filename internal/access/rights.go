@@ -51,6 +51,11 @@ func All() Rights { return Rights{Admin: []string{""}} }
 // RunsCluster reports whether r has the admin right over every name.
 func (r *Rights) RunsCluster() bool { return slices.Contains(r.Admin, "") }
 
+// OnlyLooks reports whether r is for reading or monitoring, and for nothing else.
+func (r *Rights) OnlyLooks() bool {
+	return len(r.Write)+len(r.Admin) == 0 && (r.Monitor || len(r.Read) > 0)
+}
+
 // Check says what is wrong with the rights for a new token.
 func (r *Rights) Check() error {
 	prefixes := slices.Concat(r.Read, r.Write, r.Admin)

@@ -124,11 +124,11 @@ func (t Tokens) Find(serial TokenID) *Token {
 	return &t.Live[i]
 }
 
-// SeveralTenants reports whether more than one has a token whose rights pass a test.
-func (t Tokens) SeveralTenants(with func(*Rights) bool) bool {
+// SeveralTenants reports whether more than one may write, beside the cluster's admins.
+func (t Tokens) SeveralTenants() bool {
 	first := NoTenant
 	for i := range t.Live {
-		if token := &t.Live[i]; with(&token.Rights) {
+		if token := &t.Live[i]; !token.Rights.RunsCluster() && !token.Rights.OnlyLooks() {
 			if first = cmp.Or(first, token.Tenant()); first != token.Tenant() {
 				return true
 			}

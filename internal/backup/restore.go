@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -73,6 +74,7 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 	if contents.Unsure > 0 && o.Unsure == "" {
 		return Restored{}, fmt.Errorf("%d events are unsure, and would become ordinary history: give --unsure keep or --unsure drop", contents.Unsure)
 	}
+	ctx = access.ForRestore(ctx)
 	cluster, err := c.Cluster(ctx)
 	if err != nil {
 		return Restored{}, err

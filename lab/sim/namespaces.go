@@ -10,17 +10,22 @@ import (
 // does, until one gives a final answer or Patience has passed. It doesn't wait.
 func (c *Cluster) StartSettingNamespace(r *api.SetNamespaceRequest) *Call {
 	call, limit, id := &Call{cluster: c}, c.Now()+Patience, c.Rand.Uint64()
+	var attempts Call
+	var revision *uint64
 	var try func()
 	try = func() {
-		if c.Now() > limit || call.IsFinal() {
-			return
+		for _, answer := range attempts.Answers {
+			if answer.Code == api.Code_OVERTAKEN {
+				revision = &answer.Revision
+			} else if !call.IsFinal() {
+				call.Answers = append(call.Answers, answer)
+			}
 		}
-		change := &api.NamespaceChange{Id: id, Request: r}
-		for _, answer := range call.Answers {
-			change.Revision = new(max(change.GetRevision(), answer.Revision))
+		if attempts.Answers = nil; c.Now() <= limit && !call.IsFinal() {
+			change := &api.NamespaceChange{Id: id, Revision: revision, Request: r}
+			c.tell(c.Nodes[c.Rand.IntN(len(c.Nodes))], &api.Admin{SetNamespace: change}, &attempts)
+			c.After(orderGap, try)
 		}
-		c.tell(c.Nodes[c.Rand.IntN(len(c.Nodes))], &api.Admin{SetNamespace: change}, call)
-		c.After(orderGap, try)
 	}
 	try()
 	return call

@@ -43,6 +43,8 @@ type Usage struct {
 	// Low is set well before Full, and whenever Full is. Repair waits meanwhile, so
 	// that copies of old records never take the room that new ones need.
 	Low bool
+	// LowRoom is how much lies between Low and Full.
+	LowRoom uint64
 	// Tight is set well before Low, and whenever Low is. Copies for a node that is away
 	// wait meanwhile, so that they never take the room that this node's own repair needs.
 	Tight bool

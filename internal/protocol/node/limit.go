@@ -1,39 +1,63 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// Unless the map lets a limit on retained bytes drop records (shardmap.Map.MayShorten), this file keeps
-// the log to it by refusing events. The last eighth of the limit is shared out, so the tenant that floods is
-// refused first, and those that write little go on.
+// Where no quota stops a tenant from filling a node, the node's last room is shared out: its
+// margin. The tenant that floods is then refused first, and those that write little go on.
 
 const (
 	limitAdvice = "raise the limit, add a node, or give the busiest namespace a quota. While the default namespace is the only one," +
 		" `tideline namespace set '' --when-full trim` has the limit drop the oldest events instead, whoever wrote them"
 	limitReason  = "a node of this shard is at its --max-bytes, and this tenant has used its share of what is left: wait for the retention to free room, " + limitAdvice
 	limitProblem = "the log is at --max-bytes, and the busiest tenants' events are refused: " + limitAdvice
+
+	lowDiskAdvice  = "free some space, add a node, or give the busiest namespace a quota"
+	lowDiskReason  = "a disk of this shard is nearly full, and this tenant has used its share of what is left: " + lowDiskAdvice
+	lowDiskProblem = "the disk is nearly full, too few other nodes have room, and the busiest tenants' events are refused: " + lowDiskAdvice
 )
 
-// checkLimit refuses a tenant's events once it has used its share of a limit's last eighth.
-func (s *shard) checkLimit(w *write) verdict {
-	if m := s.node.host.Map; m.Limited && len(w.Events) > 0 && !m.MayShorten() && !s.takeLimitRoom(w.Write.Write, w.session.tenant) {
-		return turnAway(api.Code_FULL, limitReason)
-	}
-	return admitted
+// margins is what a writer knows of the nodes that are running out of room, as of the last tick.
+type margins struct {
+	// scarce says that some node has a margin.
+	scarce bool
+	// shards counts those that this node writes. Each writer may use that part of a margin.
+	shards int
+	// written has what each tenant has appended to shards with such a node.
+	written fairshare.Account
 }
 
-func (s *shard) takeLimitRoom(w *api.Write, tenant access.Tenant) bool {
+// ownMargin returns the room that this node wants shared out, or 0, and whether its limit is the reason.
+func (n *Node) ownMargin(usage disk.Usage) (bytes uint64, ofLimit bool) {
+	m := n.host.Map
+	if usage.NearLimit && !m.MayShorten() {
+		return usage.Limit / 8, true
+	}
+	// While other nodes have room, the shards move there once this disk is full, and nobody need be refused.
+	roomy := func(other *health.Member) bool { return other.ID != n.host.ID() && other.Reachable && !other.Said.Low }
+	if usage.Low && n.detector.View().Count(roomy) < 2 && m.Tokens.SeveralTenants() {
+		return usage.LowRoom, false
+	}
+	return 0, false
+}
+
+// checkLimit refuses a tenant's events once it has used its share of a margin.
+func (s *shard) checkLimit(w *write) verdict {
 	n := s.node
-	var least uint64
+	if !n.margins.scarce || len(w.Events) == 0 {
+		return admitted
+	}
+	least, reason := uint64(0), ""
 	consider := func(id shardmap.NodeID) {
-		if limit := n.limitReachedBy(id); limit > 0 && (least == 0 || limit < least) {
-			least = limit
+		if m := n.detector.View().Member(id); hasMargin(m) && (least == 0 || m.Said.Margin < least) {
+			if least, reason = m.Said.Margin, lowDiskReason; m.Said.MarginOfLimit {
+				reason = limitReason
+			}
 		}
 	}
 	for _, r := range s.Info().Open().Replicas {
@@ -42,23 +66,24 @@ func (s *shard) takeLimitRoom(w *api.Write, tenant access.Tenant) bool {
 	for _, home := range s.Info().Homes {
 		consider(home)
 	}
-	// Every member may be writing to that node.
-	return least == 0 || n.writtenAtLimit.Take(tenant, w.SizeVT()+writeOverhead, int(least/8)/len(n.host.Map.Members))
-}
-
-// limitReachedBy returns a member's limit if its log is within an eighth of that, and otherwise 0.
-func (n *Node) limitReachedBy(id shardmap.NodeID) uint64 {
-	if m := n.detector.View().Member(id); m.Reachable {
-		return m.Said.LimitReached
+	if least == 0 || n.margins.written.Take(w.session.tenant, w.SizeVT()+writeOverhead, int(least)*max(n.margins.shards, 1)/len(n.shards)) {
+		return admitted
 	}
-	return 0
+	return turnAway(api.Code_FULL, reason)
 }
 
-// sweepLimits shares the room out afresh once no node is at its limit.
-func (n *Node) sweepLimits() {
-	m := n.host.Map
-	reached := func(member shardmap.Member) bool { return n.limitReachedBy(member.ID) > 0 }
-	if n.writtenAtLimit.Total() > 0 && (m.MayShorten() || !slices.ContainsFunc(m.Members, reached)) {
-		n.writtenAtLimit = fairshare.Account{}
+func hasMargin(m *health.Member) bool { return m.Reachable && m.Said.Margin > 0 }
+
+// tickMargins shares the room out afresh once no node has a margin.
+func (n *Node) tickMargins() {
+	if n.detector.View().Count(hasMargin) == 0 {
+		n.margins = margins{}
+		return
+	}
+	n.margins.scarce, n.margins.shards = true, 0
+	for _, s := range n.shards {
+		if s.IsWriter() {
+			n.margins.shards++
+		}
 	}
 }

@@ -17,7 +17,7 @@ func (s *Session) setNamespace(r *api.Request) {
 	case m.ClusterVersion() < api.ClusterVersionHeaders:
 		s.fail(r, api.Code_INVALID, "there are no namespaces until the cluster's upgrade is finished: run `tideline upgrade finish`")
 	case change.Revision == nil || *change.Revision != m.TableRevision:
-		s.Send(&api.Response{Id: r.Id, Code: api.Code_RETRY, Message: "the node has another revision of the namespaces", Revision: m.TableRevision})
+		s.Send(&api.Response{Id: r.Id, Code: api.Code_OVERTAKEN, Message: "the node has another revision of the namespaces", Revision: m.TableRevision})
 	case err != nil:
 		s.fail(r, api.Code_INVALID, err.Error())
 	case danger != "" && !change.Request.Confirm:

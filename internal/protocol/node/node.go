@@ -92,16 +92,18 @@ type Node struct {
 	congestionCheckAt time.Duration
 	// snapshotBytes has what each tenant has been sent in this turn.
 	snapshotBytes map[access.Tenant]int
-	// These record how much each token has used of the limits in confirm.go, congestion.go, head.go, fulldisk.go and limit.go.
-	confirming, waitingReads, headLookups, writtenWhileFull, writtenAtLimit fairshare.Account
+	// These record how much each token has used of the limits in confirm.go, congestion.go, head.go and fulldisk.go.
+	confirming, waitingReads, headLookups, writtenWhileFull fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
-	loopback  []*peer.Envelope
-	counters  map[string]uint64
-	appending appending
-	served    served
-	waited    commitWaits
-	loads     loads
-	quotas    quotas
+	loopback   []*peer.Envelope
+	counters   map[string]uint64
+	appending  appending
+	served     served
+	waited     commitWaits
+	loads      loads
+	quotas     quotas
+	margins    margins
+	watchShare watchShare
 
 	// clearingDamage is set while the disk has a ClearDamage under way.
 	clearingDamage bool
@@ -326,13 +328,14 @@ func (n *Node) tick(now time.Duration) {
 	n.shareTokens()
 	n.renewAuthority(now)
 	n.quotas.Refill(now)
+	n.tickMargins()
 	n.markProgress(now - n.lastTick)
 	if sweep {
 		n.lastSweep = now
 		n.watches.Sweep()
 		n.groups.Sweep(now)
 		n.renewFullDiskAllowance()
-		n.sweepLimits()
+		n.sweepWatchShare(now)
 		n.sweepQuotas(now)
 		n.expireTokens(now)
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.
@@ -350,9 +353,8 @@ func (n *Node) tick(now time.Duration) {
 func (n *Node) health(now time.Duration) peer.Health {
 	usage := n.host.Disk.Usage()
 	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0, NewestVersion: n.config.Tuning.NewestVersion}
-	if usage.NearLimit {
-		h.LimitReached = usage.Limit
-	}
+	h.Low = usage.Low
+	h.Margin, h.MarginOfLimit = n.ownMargin(usage)
 	for _, since := range [...]time.Duration{n.log.SyncingSince(), n.store.SavingSince()} {
 		// After a pause of the whole node, a finished sync is just waiting to be noticed.
 		if since != 0 && now-max(since, n.detector.AwakeSince()) > timing.StuckAfter {

@@ -69,7 +69,7 @@ func (s *shard) newWrite(session *Session, r *api.Request, arrived time.Duration
 	op := operation.Of(r)
 	w := write{session: session, request: r, op: op, priority: op.Priority, machine: s.machine(op.Machine)}
 	w.Write = machine.Write{Write: r.Write, Producer: session.producer(r.Write.Producer), Tenant: session.tenant, Offset: s.Next(), Arrived: arrived}
-	if op.Restores && session.runsCluster() {
+	if op.Restores && (w.Restoring || w.Command != nil) && session.runsCluster() {
 		w.Tenant = access.NoTenant
 	}
 	if len(w.IdempotencyKey) > 0 {

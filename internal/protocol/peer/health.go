@@ -80,8 +80,11 @@ type Health struct {
 	BeyondLimit bool `cbor:"83,keyasint,omitempty"`
 	// NewestVersion is the newest cluster version that the sender's binary knows.
 	NewestVersion api.ClusterVersion `cbor:"180,keyasint,omitempty"`
-	// LimitReached is the limit on retained bytes of a sender that is NearLimit, and otherwise 0.
-	LimitReached uint64 `cbor:"84,keyasint,omitempty"`
+	// Margin is the last room of a sender that wants it shared among the tenants, or 0. It is
+	// that of its limit on retained bytes, or else of its disk. Low is as in disk.Usage.
+	Margin        uint64 `cbor:"84,keyasint,omitempty"`
+	MarginOfLimit bool   `cbor:"130,keyasint,omitempty"`
+	Low           bool   `cbor:"131,keyasint,omitempty"`
 }
 
 // An Echo names the last heartbeat that the sender has had from the receiver. It

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -122,7 +121,7 @@ func (m *Map) mayHaveTenants() bool {
 	if m.ClusterVersion() > api.FirstClusterVersion {
 		return m.Tokens.Issued > m.SkippedTokens
 	}
-	return m.Tokens.SeveralTenants(func(r *access.Rights) bool { return len(r.Write)+len(r.Admin) > 0 && !r.RunsCluster() })
+	return m.Tokens.SeveralTenants()
 }
 
 func (m *Map) changeNamespace(c NamespaceChange) {

@@ -10,8 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/server/calls"
+	"github.com/harborline/tideline/internal/access"
 )
 
 // forKnownHosts stops DNS rebinding. A web site can point its own name at 127.0.0.1, and
@@ -70,9 +69,17 @@ func (c Config) forTokens(serve func(http.ResponseWriter, *request) error) http.
 	})
 }
 
-func (c Config) forAdmins(next http.HandlerFunc) http.Handler {
+// A need fails unless the caller's rights are enough.
+type need func(*access.Rights) error
+
+var (
+	monitors need = (*access.Rights).NeedMonitor
+	admins   need = func(r *access.Rights) error { return r.Need(access.Admin, "") }
+)
+
+func (c Config) only(those need, next http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := c.checkAdmin(r); err != nil {
+		if err := c.check(those, r); err != nil {
 			failureOf(err).write(w)
 			return
 		}
@@ -80,11 +87,13 @@ func (c Config) forAdmins(next http.HandlerFunc) http.Handler {
 	})
 }
 
-// checkAdmin fails unless the caller may see the cluster's status.
-func (c Config) checkAdmin(r *http.Request) error {
+func (c Config) check(enough need, r *http.Request) error {
 	pass, err := c.Guard.Enter(connOf(r).Conn, r.Header.Get("Authorization"), true)
 	if err != nil {
 		return err
 	}
-	return pass.Allow(calls.Of(api.Tideline_Status_FullMethodName), &api.StatusRequest{})
+	if err := enough(&pass.Rights); err != nil {
+		return status.Error(codes.PermissionDenied, err.Error())
+	}
+	return nil
 }

@@ -61,17 +61,17 @@ type Config struct {
 func Handler(c Config) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", c.forTokens(newRoutes(c.Service).serve))
-	mux.Handle("GET /metrics", c.forAdmins(c.Metrics.ServeHTTP))
+	mux.Handle("GET /metrics", c.only(monitors, c.Metrics.ServeHTTP))
 	mux.HandleFunc("GET /healthz", c.healthz)
 	mux.HandleFunc("GET /readyz", c.readyz)
 	mux.HandleFunc("GET /servingz", c.servingz)
 	mux.Handle("GET /{$}", page())
 	mux.Handle("GET /page/", http.StripPrefix("/page", page()))
 	if c.Profiling {
-		mux.Handle("/debug/pprof/", c.forAdmins(pprof.Index))
-		mux.Handle("/debug/pprof/profile", c.forAdmins(pprof.Profile))
-		mux.Handle("/debug/pprof/symbol", c.forAdmins(pprof.Symbol))
-		mux.Handle("/debug/pprof/trace", c.forAdmins(pprof.Trace))
+		mux.Handle("/debug/pprof/", c.only(admins, pprof.Index))
+		mux.Handle("/debug/pprof/profile", c.only(admins, pprof.Profile))
+		mux.Handle("/debug/pprof/symbol", c.only(admins, pprof.Symbol))
+		mux.Handle("/debug/pprof/trace", c.only(admins, pprof.Trace))
 	}
 	// Otherwise any site that a developer visits could post to their local cluster.
 	return metered(c.forKnownHosts(http.NewCrossOriginProtection().Handler(mux)))
@@ -123,9 +123,9 @@ func (c Config) servingz(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// failProbe gives the reasons only to an admin.
+// failProbe gives the reasons only to those who may see the status.
 func (c Config) failProbe(w http.ResponseWriter, r *http.Request, verdict string, reasons []string) {
-	if c.checkAdmin(r) == nil {
+	if c.check(monitors, r) == nil {
 		verdict += ": " + strings.Join(reasons, "; ")
 	}
 	http.Error(w, verdict, http.StatusServiceUnavailable)

@@ -59,7 +59,7 @@ func (d *Disk) Usage() disk.Usage {
 	u.Bytes, u.PacksWithin = d.image.logBytes, PacksWithin
 	u.Full = below(reserve, u.Full)
 	low := reserve + max(reserve/2, u.Bytes/10)
-	u.Low = u.Full || below(low, u.Low)
+	u.Low, u.LowRoom = u.Full || below(low, u.Low), low-reserve
 	u.Tight = u.Low || free < low+low/2
 	u.Limit = limit
 	u.NearLimit = limit > 0 && d.image.logBytes > limit-limit/8

@@ -6,14 +6,10 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
 func TestAnAdminsCursorsLeaveRoomForAnotherToken(t *testing.T) {
-	if knownbug.Expect(t, "admins-cursors-take-all-the-room", `another token's first cursor got STATE_FULL`) {
-		return
-	}
 	const admin, tenant = 1, 2
 	s := begin(t, sim.Config{})
 	s.WaivePromises() // The checkers know nothing of tokens.

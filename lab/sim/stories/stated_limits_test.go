@@ -14,9 +14,6 @@ import (
 // These stories show limits that the documents state, and that are open bugs all the same.
 
 func TestOneTokenCannotFillTheDisksForAnother(t *testing.T) {
-	if knownbug.Expect(t, "one-tenant-fills-the-disks", `another token's first append got FULL`) {
-		return
-	}
 	const busy, quiet = 1, 2
 	s := begin(t, sim.Config{})
 	s.WaivePromises() // The checkers know nothing of tokens.
