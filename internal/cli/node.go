@@ -24,12 +24,12 @@ const forcedWarning = `Until then, start no node at %s, or they may take it for 
 
 func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "node (drain | remove) HOST:PORT",
-		Short: "Take a node out of the cluster",
+		Use:   "node (drain | remove | balance)",
+		Short: "Take a node out of the cluster, or even out the disks",
 		Long: `Take a node out of the cluster. To retire a working one: drain it, stop it, and
 remove it. A restart needs neither, and to add a node, just start it with --join.`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return usagef("say drain or remove") },
+		RunE: func(*cobra.Command, []string) error { return usagef("say drain, remove or balance") },
 	}
 	new(clientFlags).add(cmd)
 	cmd.AddCommand(
@@ -44,6 +44,7 @@ If fewer than three other nodes are left meanwhile, the drain is called off.`,
 			Args:    arguments(1, 1),
 		}, drainNode),
 		newRemoveCommand(),
+		newBalanceCommand(),
 	)
 	return cmd
 }

@@ -33,6 +33,8 @@ func (s *Session) admin(r *api.Request) {
 		s.finishUpgrade(r)
 	case m.SetNamespace != nil:
 		s.setNamespace(r)
+	case len(m.SwapHomes) > 0:
+		s.swapHomes(r)
 	case m.Hold != 0:
 		s.changePin(r, shardmap.PinChange{ID: m.Hold, Release: m.ReleaseHold})
 	case m.Drain != "":

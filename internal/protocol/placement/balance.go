@@ -27,6 +27,7 @@ const (
 
 // A Balancer gathers the load of each shard, on the epoch store's leader.
 type Balancer struct {
+	Zones WriterZones
 	// The present window began at since, and is doublings times doubled.
 	since     time.Duration
 	doublings int
@@ -61,6 +62,9 @@ func (b *Balancer) Add(report peer.LoadReport) {
 // While the whole cluster is overloaded the window starts again: there is no room to
 // move work into, and the move itself would add to it.
 func (b *Balancer) Plan(now time.Duration, m *shardmap.Map, overloaded bool) []shardmap.Reorder {
+	if plan := b.Zones.reorders(m); len(plan) > 0 && !overloaded {
+		return plan
+	}
 	window := timing.ShortestLoadWindow << b.doublings
 	if b.measured == nil || overloaded {
 		b.restart(now, len(m.Shards))
@@ -72,7 +76,7 @@ func (b *Balancer) Plan(now time.Duration, m *shardmap.Map, overloaded bool) []s
 	if slices.Min(b.measured) == 0 {
 		return nil // Some shard had no writer, so its load is not known.
 	}
-	plan := Balance(m, b.loads())
+	plan := Balance(m, b.loads(), b.Zones)
 	switch {
 	case !movesWriter(m, plan):
 		b.doublings = max(b.doublings-1, 0)
@@ -107,11 +111,12 @@ func movesWriter(m *shardmap.Map, plan []shardmap.Reorder) bool {
 
 // Balance returns the orders of homes that even out the writers' loads, both with every
 // node serving and with any one lost. loads has each shard's requests a second.
-func Balance(m *shardmap.Map, loads []float64) (plan []shardmap.Reorder) {
+func Balance(m *shardmap.Map, loads []float64, zones WriterZones) (plan []shardmap.Reorder) {
 	shards := make([]loadedShard, len(m.Shards))
 	var total float64
 	for id, s := range m.Shards {
-		shards[id] = loadedShard{homes: slices.Clone(s.Homes), load: idleLoad + loads[id]}
+		homes, eligible := zones.order(m, s.Homes)
+		shards[id] = loadedShard{homes: homes, eligible: eligible, load: idleLoad + loads[id]}
 		total += shards[id].load
 	}
 	mean := total / float64(len(m.Members))
@@ -130,7 +135,9 @@ func Balance(m *shardmap.Map, loads []float64) (plan []shardmap.Reorder) {
 
 type loadedShard struct {
 	homes []shardmap.NodeID
-	load  float64
+	// eligible counts the homes at the front that may change places.
+	eligible int
+	load     float64
 }
 
 // loadsWithout returns what each node would write if one were lost, or none for 0.
@@ -154,7 +161,7 @@ func level(shards []loadedShard, place int, loads map[shardmap.NodeID]float64, m
 		var bestHome int
 		var bestGain float64
 		for _, s := range shards {
-			for i := place + 1; i < len(s.homes); i++ {
+			for i := place + 1; i < s.eligible; i++ {
 				gap := loads[s.homes[place]] - loads[s.homes[i]]
 				// The gain is half of the fall in the sum of the squared loads.
 				gain := s.load * (gap - s.load)

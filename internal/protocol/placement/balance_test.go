@@ -55,7 +55,7 @@ func TestBalanceEvensTheLoadAndThenLeavesItAlone(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		m, loads := found(random, 5), skewed(random)
-		m = apply(m, Balance(m, loads))
+		m = apply(m, Balance(m, loads, nil))
 		if got := busiest(m, loads, 0); got > 1.12 {
 			t.Errorf("seed %d: the busiest node has %.2f times the mean", seed, got)
 		}
@@ -72,7 +72,7 @@ func TestBalanceEvensTheLoadAndThenLeavesItAlone(t *testing.T) {
 			for i := range measured {
 				measured[i] *= 1 + 0.02*random.NormFloat64()
 			}
-			plan := Balance(m, measured)
+			plan := Balance(m, measured, nil)
 			if movesWriter(m, plan) {
 				moves++
 			}
@@ -88,7 +88,7 @@ func TestALightLoadMovesNothing(t *testing.T) {
 	loads := make([]float64, shards)
 	loads[7] = 30
 	m := found(rand.New(rand.NewPCG(1, 0)), 5)
-	if plan := Balance(m, loads); movesWriter(m, plan) {
+	if plan := Balance(m, loads, nil); movesWriter(m, plan) {
 		t.Errorf("got %v", plan)
 	}
 }

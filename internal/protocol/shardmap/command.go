@@ -32,6 +32,8 @@ type Command struct {
 	// Namespace and Trims need api.ClusterVersionHeaders.
 	Namespace *NamespaceChange `cbor:"132,keyasint,omitempty"`
 	Trims     []QuotaTrim      `cbor:"133,keyasint,omitempty"`
+	// Swap needs api.ClusterVersionHeaders.
+	Swap *Swap `cbor:"140,keyasint,omitempty"`
 	// Plans need api.ClusterVersionHeaders. See handover.go.
 	Plans []Plan `cbor:"10,keyasint,omitempty"`
 	// Archiving needs api.ClusterVersionHeaders too.
@@ -125,6 +127,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	if c.Archiving != nil {
 		next.noteArchiving(*c.Archiving)
+	}
+	if c.Swap != nil {
+		next.swap(*c.Swap)
 	}
 	next.introduce(c.Introduce)
 	if c.Upgrade != nil {

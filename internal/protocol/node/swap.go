@@ -1,0 +1,35 @@
+package node
+
+import (
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// swapHomes proposes an operator's exchange of two shards' homes.
+func (s *Session) swapHomes(r *api.Request) {
+	m := s.node.host.Map
+	var swap shardmap.Swap
+	if len(r.Admin.SwapHomes) != len(swap.Shards) {
+		s.fail(r, api.Code_INVALID, "a swap takes two shards")
+		return
+	}
+	for i, shard := range r.Admin.SwapHomes {
+		swap.Shards[i] = record.ShardID(shard.Shard)
+		for _, addr := range shard.Homes {
+			member, _ := m.MemberAt(addr)
+			swap.Homes[i] = append(swap.Homes[i], member.ID)
+		}
+	}
+	switch refusal := m.RefusesSwap(swap); {
+	case m.Swapped(swap):
+		s.Send(&api.Response{Id: r.Id})
+	case m.ClusterVersion() < api.ClusterVersionHeaders:
+		s.fail(r, api.Code_CONFLICT, "the cluster's upgrade is not finished: run `tideline upgrade finish`")
+	case refusal != "":
+		s.fail(r, api.Code_CONFLICT, refusal)
+	default:
+		s.propose(shardmap.Command{Swap: &swap})
+		s.fail(r, api.Code_RETRY, "the map does not have the change yet")
+	}
+}

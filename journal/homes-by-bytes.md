@@ -1,0 +1,1 @@
+# Disks are evened out by swapping shards' homes, on request
