@@ -27,6 +27,7 @@ type benchCommand struct {
 	config               bench.Config
 	addr, nodeFlags, api string
 	part, start, records string
+	calm                 bool
 	skew                 time.Duration
 	credentials          credentialFlags
 	verdict
@@ -84,6 +85,9 @@ workloads/README.md describes the files and the report.`,
 	f.StringVar(&b.start, "start", "", "the `TIME` at which all parts start, in RFC 3339")
 	f.DurationVar(&b.skew, "skew", 10*time.Millisecond, "how far this machine's clock may be from the true time, with --part")
 	f.StringVar(&b.records, "records", "", "write this part's records to `FILE`, for bench merge")
+	// These two compare a running cluster with the floor on the same machines (journal/ten-times-harborline.md).
+	f.BoolVar(&b.calm, "calm", false, "leave out the events, and all else that the floor can't serve")
+	f.BoolVar(&c.Floor, "floor", false, "the nodes at --addr are the floor's; implies --calm and --api thin")
 	cmd.MarkFlagsRequiredTogether("part", "start", "records")
 	cmd.MarkFlagsMutuallyExclusive("addr", "secure")
 	withoutEnv(cmd, "addr", "data", "part", "start", "records")
@@ -97,7 +101,10 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if c.Scale == 0 {
 		return usagef("--scale must be positive")
 	}
-	c.GRPC, c.Thin = b.api == "grpc", b.api == "thin"
+	c.GRPC, c.Thin = b.api == "grpc", b.api == "thin" || c.Floor
+	if c.Floor && (c.GRPC || b.addr == "") {
+		return usagef("--floor needs --addr, and can't serve --api grpc")
+	}
 	if c.Balancer && (c.Thin || c.Secure || b.addr != "") {
 		return usagef("--balancer needs the bench's own cluster without --secure, and --api go or grpc")
 	}
@@ -106,6 +113,9 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	if c.Workload, err = workload.Load(args[0]); err != nil {
 		return usagef("%w", err)
+	}
+	if b.calm || c.Floor {
+		c.Workload.Calm()
 	}
 	if c.Workload.Links != nil && b.addr == "" && !links.InNewNamespace() {
 		return rerunInNewNamespace(cmd)

@@ -201,6 +201,7 @@ func (r *run) play(ctx context.Context, j *judge) (problems []error, err error) 
 	}
 	r.origin = history.OriginAt(start)
 	clock := history.NewClock(r.origin)
+	r.announceEvents(clock)
 	ownHistory, ownOutput := io.Pipe()
 	r.own = load.Config{Plan: r.plan, Addrs: r.Addrs, Credentials: r.Credentials, Clock: clock, Recorder: history.NewRecorder(ownOutput, clock)}
 

@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/lab/bench/faults"
+	"github.com/harborline/tideline/lab/bench/history"
 	"github.com/harborline/tideline/lab/bench/load"
 	"github.com/harborline/tideline/lab/bench/workload"
 )
@@ -134,4 +135,18 @@ func (r *run) close() (err error) {
 		err = errors.Join(err, r.releaseCores())
 	}
 	return err
+}
+
+// announceEvents says when to make each fault, in a cluster that is not the bench's own.
+func (r *run) announceEvents(clock history.Clock) {
+	for _, e := range r.plan.Workload.Events {
+		if r.injector != nil || !faults.Handles(e) {
+			continue
+		}
+		at, which := r.plan.Measured()+e.At.D(), ""
+		if _, replicas := r.observer.Route(r.plan.BusiestShard(at)); e.Node == workload.Busiest && len(replicas) > 0 {
+			which = ", which is now " + replicas[0]
+		}
+		r.say("at %s: %s%s", clock.Time(at).UTC().Format("15:04:05.000Z"), describe(e), which)
+	}
 }

@@ -52,12 +52,9 @@ func (c *comparison) sides() []*side {
 	return sides
 }
 
-// calm takes out of a workload what the floor can't serve, so that every side gets the same load.
+// calm makes a workload one that every side can be given.
 func (c *comparison) calm(w *workload.Workload) {
-	w.Events, w.Links, w.Replays, w.Executions = nil, nil, workload.Replays{}, workload.Executions{}
-	for i := range w.Registrations {
-		w.Registrations[i].Abandon = 0
-	}
+	w.Calm()
 	w.Duration = min(w.Duration, workload.Duration(c.longest))
 	if c.nodeCores >= 0 {
 		w.NodeCores = c.nodeCores

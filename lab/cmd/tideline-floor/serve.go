@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -22,7 +23,9 @@ const gcPercent = 2000
 func serve(ctx context.Context, args []string) (err error) {
 	flags := flag.NewFlagSet("serve", flag.ExitOnError)
 	dir := flags.String("data", "", "the directory for the log")
-	addr := flags.String("listen", "", "this node's address")
+	addr := flags.String("listen", "", "the address to listen on")
+	advertise := flags.String("advertise", "", "this node's address in --join, if that is not --listen")
+	flags.Bool("insecure", false, "ignored")
 	join := flags.String("join", "", "every node's address")
 	shards := flags.Int("shards", 256, "how many shards")
 	for _, name := range []string{"certs", "retention", "zone", "max-event-bytes"} {
@@ -31,8 +34,8 @@ func serve(ctx context.Context, args []string) (err error) {
 	_ = flags.Parse(args) // It exits if they are wrong.
 
 	config := floor.Config{Addrs: strings.Split(*join, ","), Shards: *shards}
-	if config.Index = slices.Index(config.Addrs, *addr); config.Index < 0 {
-		return fmt.Errorf("--join %q lacks --listen %q", *join, *addr)
+	if config.Index = slices.Index(config.Addrs, cmp.Or(*advertise, *addr)); config.Index < 0 {
+		return fmt.Errorf("--join %q lacks this node's address, %q", *join, cmp.Or(*advertise, *addr))
 	}
 	if err := os.MkdirAll(*dir, 0o755); err != nil {
 		return err

@@ -1,0 +1,1 @@
+# Ten times Harborline
