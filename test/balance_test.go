@@ -1,0 +1,43 @@
+package test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/overview"
+)
+
+func TestBalanceMovesShardsOffTheFullestDisk(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, localcluster.Config{Nodes: 5, Shards: 10, Args: []string{"--pack-after", "100ms"}}), deadline(t)
+	own, full := c.ownClient(), c.Node(0).Addr
+	shardsOfFull := func() (shards []*api.ShardStatus) {
+		status, err := own.Status(ctx)
+		check(t, err)
+		if i := slices.IndexFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Address == full }); i >= 0 {
+			shards = status.Nodes[i].Shards
+		}
+		return slices.DeleteFunc(shards, func(s *api.ShardStatus) bool { return !slices.Contains(s.Homes, full) })
+	}
+	var large []*api.ShardStatus
+	eventually(t, "the node lists its shards", func() bool { large = shardsOfFull(); return len(large) > 0 })
+	for _, shard := range large {
+		check(t, errOf(own.Append(ctx, nameInShard("s", shard.Shard), make([]byte, 100_000))))
+	}
+	packed := func() int {
+		return len(slices.DeleteFunc(shardsOfFull(), func(s *api.ShardStatus) bool { return s.PackedBytes == 0 }))
+	}
+	eventually(t, "the events are packed", func() bool { return packed() == len(large) })
+	eventually(t, "the node has given up a large shard", func() bool {
+		_ = c.start("node", "balance", "--apply").cmd.Wait() // It refuses while any node is slow to answer.
+		left := packed()
+		return 0 < left && left < len(large)
+	})
+	for _, shard := range large {
+		if page, err := own.ReadLast(ctx, nameInShard("s", shard.Shard), 1, 0); err != nil || len(page.Events) != 1 {
+			t.Errorf("shard %d has %d events: %v", shard.Shard, len(page.Events), err)
+		}
+	}
+}
