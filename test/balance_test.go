@@ -6,12 +6,13 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/localcluster"
-	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
 func TestBalanceMovesShardsOffTheFullestDisk(t *testing.T) {
 	t.Parallel()
-	c, ctx := startCluster(t, localcluster.Config{Nodes: 5, Shards: 10, Args: []string{"--pack-after", "100ms"}}), deadline(t)
+	nodes := clustertest.Start(t, localcluster.Config{Nodes: 5, Shards: 10, Args: []string{"--pack-after", "100ms"}})
+	c, ctx := cluster{nodes, shell{t, nodes.Addrs()}}, deadline(t)
 	own, full := c.ownClient(), c.Node(0).Addr
 	shardsOfFull := func() (shards []*api.ShardStatus) {
 		status, err := own.Status(ctx)
@@ -31,7 +32,7 @@ func TestBalanceMovesShardsOffTheFullestDisk(t *testing.T) {
 	}
 	eventually(t, "the events are packed", func() bool { return packed() == len(large) })
 	eventually(t, "the node has given up a large shard", func() bool {
-		_ = c.start("node", "balance", "--apply").cmd.Wait() // It refuses while any node is slow to answer.
+		c.start("node", "balance", "--apply").wait() // It refuses while any node is slow to answer.
 		left := packed()
 		return 0 < left && left < len(large)
 	})

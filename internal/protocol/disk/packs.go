@@ -16,6 +16,8 @@ type Packs interface {
 	// AddPack checks that the pieces make a sound file with just the described stretches, syncs it,
 	// and then holds its records. If they don't, or there is no room, it adds nothing. Several may be under way.
 	AddPack(shard record.ShardID, described Pack, pieces [][]byte, done func(added bool))
+	// PackedBytes returns the size of a shard's packs.
+	PackedBytes(shard record.ShardID) uint64
 	// GiveWay asks the disk to put off packing for a time, so that a failover has the cores and the device.
 	GiveWay(time.Duration)
 }

@@ -2,7 +2,7 @@ package storage
 
 import "github.com/harborline/tideline/internal/protocol/record"
 
-// PackedBytes returns the size of a shard's packs.
+// PackedBytes implements disk.Packs.
 func (s *Store) PackedBytes(shard record.ShardID) (bytes uint64) {
 	p := s.records.packs
 	p.mu.Lock()

@@ -111,3 +111,6 @@ func (d *Disk) AddPack(shard record.ShardID, described disk.Pack, pieces [][]byt
 
 // GiveWay implements disk.Packs. This disk's packing takes no time.
 func (d *Disk) GiveWay(time.Duration) {}
+
+// PackedBytes implements disk.Packs. This disk keeps none.
+func (d *Disk) PackedBytes(record.ShardID) uint64 { return 0 }
