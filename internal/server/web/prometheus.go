@@ -37,6 +37,9 @@ func (rs *routes) servePrometheus(w http.ResponseWriter, r *request) error {
 	if request.AllowPartial {
 		return invalid(errors.New("a list for Prometheus can't say that it is partial: leave out allow_partial"))
 	}
+	if request.Since != "" {
+		return invalid(errors.New("a list for Prometheus must be whole: leave out since"))
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, discoveryTimeout)
 	defer cancel()
 	var targets json.RawMessage
