@@ -117,6 +117,9 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	// a node can't know what fails with it: set it where racks or zones fail apart. The gain wasn't
 	// measured (journal/bugs/wiped-founders.md).
 	f.StringVar(&c.Node.Zone, "zone", "", "the node's failure `ZONE`; a shard's copies go to different ones")
+	// Keeps writers out of a far zone, where each append takes two long round trips. Empty, since the other zones'
+	// nodes then do all the writing: set it if one zone is far (journal/homes-by-bytes.md).
+	f.StringSliceVar(&c.Node.Tuning.WriterZones, "writer-zones", nil, "write shards from the zones `NAME,...` while a node there can; give every node the same (default: any zone)")
 	f.IntVar(&c.Node.Shards, "shards", node.DefaultShards, "how many shards a new cluster has, for good")
 	f.DurationVar(&c.Node.Retention, "retention", timing.Retention, "how long a new cluster keeps events")
 	f.Var(&s.maxEventBytes, "max-event-bytes", "the largest event that a new cluster takes")

@@ -37,6 +37,7 @@ func (n *Node) balance(now time.Duration) {
 	}
 	l.reportedAt = now
 
+	l.balancer.Zones = n.config.Tuning.WriterZones
 	if leader != n.host.ID() {
 		l.balancer = placement.Balancer{}
 	} else if plan := l.balancer.Plan(now, n.host.Map, n.detector.View().Overloaded()); len(plan) > 0 {

@@ -69,6 +69,8 @@ type Tuning struct {
 	ScrubPeriod time.Duration
 	// MaxStateBytes is in place of api.MaxShardStateBytes, for the shards that the node writes.
 	MaxStateBytes int
+	// WriterZones is a placement.WriterZones. That of the epoch store's leader counts.
+	WriterZones []string
 	// RaftEntries is how many entries the epoch store keeps behind its snapshot.
 	RaftEntries int
 	// NewestVersion is the newest cluster version that the node knows. Tests lower it to play an older release.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -19,6 +20,11 @@ func ignoredFlags(given Config, m *shardmap.Map) (problems []string) {
 	}
 	if given.MaxEventBytes != 0 && given.MaxEventBytes != m.Settings.MaxEventBytes {
 		problems = append(problems, fmt.Sprintf(founded, "--max-event-bytes", given.MaxEventBytes, m.Settings.MaxEventBytes))
+	}
+	for _, zone := range given.Tuning.WriterZones {
+		if !slices.ContainsFunc(m.Members, func(n shardmap.Member) bool { return n.Zone == zone }) {
+			problems = append(problems, fmt.Sprintf("--writer-zones names %q, which is no member's --zone: restart this node without it", zone))
+		}
 	}
 	return problems
 }
