@@ -376,7 +376,9 @@ func (w *Watcher) decodeNotice(d clientcore.Delivery) (e Event, err error) {
 		}
 		switch w.machine {
 		case "":
-			e.Instances, err = decodeSnapshot(r.Snapshot)
+			if e.Instances, err = decodeSnapshot(r.Snapshot); w.subset != nil {
+				sortInstances(e.Instances) // They come in the order of the ring.
+			}
 		case api.ValuesMachine:
 			e.Values, err = decodeValues(r.Snapshot)
 		default:

@@ -46,6 +46,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Waiting work goes to the successor, and one node tells each client](hedging-to-the-successor.md)
 - [The herd: 20,000 watchers that return at once](herd.md)
 - [A test for each heuristic](heuristics.md)
+- [Disks are evened out by swapping shards' homes, on request](homes-by-bytes.md)
 - [Idempotency keys](idempotency-keys.md)
 - [The holder checks its own health, and the shard keeps an operator's drain](instance-health.md)
 - [Large services are sent in pages of one state](large-services.md)
@@ -94,6 +95,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The suspicion timeout](suspicion-timeout.md)
 - [Seeing the harm of a reaction in the simulator](sweep.md)
 - [Shortening a takeover, and why it still waits for Raft](takeover.md)
+- [Ten times Harborline](ten-times-harborline.md)
 - [What the Go clients cost in the bench, and why their calm waits were long](the-go-clients-cost.md)
 - [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
 - [Tokens: where they live and who checks them](tokens.md)

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -22,10 +23,14 @@ func TestBalanceMovesShardsOffTheFullestDisk(t *testing.T) {
 		}
 		return slices.DeleteFunc(shards, func(s *api.ShardStatus) bool { return !slices.Contains(s.Homes, full) })
 	}
+	streams := map[uint32]string{}
+	for i := 0; len(streams) < 10; i++ {
+		streams[api.ShardOf(fmt.Sprint(i), 10)] = fmt.Sprint(i)
+	}
 	var large []*api.ShardStatus
 	eventually(t, "the node lists its shards", func() bool { large = shardsOfFull(); return len(large) > 0 })
 	for _, shard := range large {
-		check(t, errOf(own.Append(ctx, nameInShard("s", shard.Shard), make([]byte, 100_000))))
+		check(t, errOf(own.Append(ctx, streams[shard.Shard], make([]byte, 100_000))))
 	}
 	packed := func() int {
 		return len(slices.DeleteFunc(shardsOfFull(), func(s *api.ShardStatus) bool { return s.PackedBytes == 0 }))
@@ -37,7 +42,7 @@ func TestBalanceMovesShardsOffTheFullestDisk(t *testing.T) {
 		return 0 < left && left < len(large)
 	})
 	for _, shard := range large {
-		if page, err := own.ReadLast(ctx, nameInShard("s", shard.Shard), 1, 0); err != nil || len(page.Events) != 1 {
+		if page, err := own.ReadLast(ctx, streams[shard.Shard], 1, 0); err != nil || len(page.Events) != 1 {
 			t.Errorf("shard %d has %d events: %v", shard.Shard, len(page.Events), err)
 		}
 	}

@@ -34,7 +34,7 @@ func TestBadUsageExits2AndSaysWhatIsWrong(t *testing.T) {
 		"register s i --endpoint a:1 --meta k":  "KEY=VALUE",
 		"register s i --endpoint a:1 --ttl 1ms": "--ttl",
 		"discover":                              "SERVICE or --prefix",
-		"node":                                  "drain or remove",
+		"node":                                  "drain, remove or balance",
 		"node drian a:1":                        "drian",
 		"node drain":                            "HOST:PORT",
 		"dev --nodes 2":                         "at least 3",
