@@ -33,7 +33,7 @@ groups:
           summary: No node has a copy of some records. Bring back a disk, or run `tideline accept-loss`.
 
       - alert: TidelineDiskFull
-        expr: tideline_disk_full == 1
+        expr: tideline_disk_full == 1 or on (job, instance) tideline_problem{kind="disk_full"} == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is nearly full. Its shards move away, or refuse events if too few nodes have room. Free some space, set --max-bytes, or add a node."
