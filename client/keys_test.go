@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/protocol/node"
 )
 
 func TestAppendsWaitForRoomForTheirKeys(t *testing.T) {
 	t.Parallel()
-	own := startTunedCluster(t.TempDir(), time.Hour, node.Tuning{MaxKeys: 40, KeyLifetime: time.Second})
+	own := startTunedCluster(t.TempDir(), time.Hour, map[string]any{"MaxKeys": 40, "KeyLifetime": time.Second})
 	t.Cleanup(own.stopAll)
 	ctx, c := connect(t, client.Config{Addrs: own.addrs})
 	const count = 100

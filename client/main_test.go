@@ -2,29 +2,43 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"log"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/protocol/node"
-	"github.com/harborline/tideline/internal/server"
 )
 
-// These tests run real nodes, inside the test's process.
+// These tests run real nodes, in processes of their own. If they imported the server, `go mod tidy`
+// would download its storage engine and Raft for every program that imports the client.
 
 const testShards = 4
 
 // nodes are the addresses of a cluster that the tests and examples share.
 var nodes []string
+
+var nodeProgram string
+
+// buildNode builds nodeProgram, with the race detector if the tests have it.
+func buildNode() {
+	info, _ := debug.ReadBuildInfo()
+	race := fmt.Sprint("-race=", slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}))
+	output, err := exec.Command("go", "build", race, "-o", nodeProgram, "../internal/localcluster/clustertest/tunednode").CombinedOutput()
+	if err != nil {
+		log.Fatalf("building a node: %v\n%s", err, output)
+	}
+}
 
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "tideline-client-")
@@ -32,6 +46,8 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(dir)
+	nodeProgram = filepath.Join(dir, "node")
+	buildNode()
 	shared := startCluster(dir, time.Hour)
 	defer shared.stopAll()
 	nodes = shared.addrs
@@ -44,25 +60,25 @@ type cluster struct {
 }
 
 func startCluster(dir string, retention time.Duration) cluster {
-	return startTunedCluster(dir, retention, node.Tuning{})
+	return startTunedCluster(dir, retention, nil)
 }
 
-func startTunedCluster(dir string, retention time.Duration, tuning node.Tuning) cluster {
+// startTunedCluster takes fields of node.Tuning by name.
+func startTunedCluster(dir string, retention time.Duration, tuning map[string]any) cluster {
 	c := cluster{addrs: freeAddrs(3), stop: make(map[string]func())}
+	config := must(json.Marshal(map[string]any{"Join": c.addrs, "Shards": testShards, "Retention": retention, "MaxEventBytes": 1 << 20, "Tuning": tuning}))
 	for i, addr := range c.addrs {
-		ctx, cancel := context.WithCancel(context.Background())
+		cmd := exec.Command(nodeProgram, filepath.Join(dir, fmt.Sprint(i)), addr, string(config))
+		cmd.Stderr = os.Stderr
+		input := must(cmd.StdinPipe())
 		var running sync.WaitGroup
 		running.Go(func() {
-			err := server.Run(ctx, server.Config{
-				Dir: filepath.Join(dir, fmt.Sprint(i)), Listen: addr, Log: slog.New(slog.DiscardHandler),
-				Node: node.Config{Join: c.addrs, Shards: testShards, Retention: retention, MaxEventBytes: 1 << 20, Tuning: tuning},
-			})
-			if err != nil {
+			if err := cmd.Run(); err != nil {
 				log.Fatalf("node %s: %v", addr, err)
 			}
 		})
 		c.stop[addr] = func() {
-			cancel()
+			input.Close()
 			running.Wait()
 		}
 	}
