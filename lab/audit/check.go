@@ -77,6 +77,12 @@ func check(ops []op) *checker {
 	c.checkBookmarks()
 	c.checkTokens()
 	c.checkRetries()
+	c.checkGroup()
+	c.checkLock()
+	c.checkValues()
+	for o := range c.each(kindBreach) {
+		c.breach(o.Promise, "in %s, at %v: %s", o.Client, o.Got, o.Error)
+	}
 	for _, loss := range c.losses {
 		c.checkLoss(loss)
 	}
@@ -224,12 +230,11 @@ func describe(instances []entry, shard uint32) string {
 	return strings.Join(lines, " ")
 }
 
-// judge prints what a record holds and what is wrong with it, and fails if anything is.
-func judge(ops []op) error {
-	c := check(ops)
+// report prints what the record holds and what is wrong with it, and fails if anything is. It returns the counts that it printed.
+func (c *checker) report() (map[string]int, error) {
 	counts := map[string]int{}
-	for i := range ops {
-		counts[label(&ops[i])]++
+	for i := range c.ops {
+		counts[strings.TrimPrefix(c.ops[i].Client+": "+label(&c.ops[i]), ": ")]++
 	}
 	epochs := map[position]bool{}
 	for _, f := range c.facts {
@@ -255,7 +260,16 @@ func judge(ops []op) error {
 		fmt.Printf("BROKEN %s, %d times:\n  %s\n", promise, len(found), strings.Join(found[:min(len(found), 4)], "\n  "))
 	}
 	if len(c.findings) > 0 {
-		return fmt.Errorf("%d promises were broken", len(c.findings))
+		return nil, fmt.Errorf("%d promises were broken", len(c.findings))
+	}
+	return counts, nil
+}
+
+// judge fails if a record breaks a promise, or is too thin to prove anything.
+func judge(ops []op) error {
+	counts, err := check(ops).report()
+	if err != nil {
+		return err
 	}
 	if counts[kindReadBack] == 0 || counts["append"] == 0 {
 		return fmt.Errorf("the record proves nothing: it lacks appends or the read-back")

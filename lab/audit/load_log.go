@@ -104,7 +104,9 @@ func (l *load) finishRead(o op, page client.Page, from, next uint64, err error) 
 	} else if err == nil {
 		o.Spans = []span{{Shard: page.Shard, From: from, Next: next, End: page.End, Horizon: page.Horizon, Staleness: page.Staleness}}
 		for _, ev := range page.Events {
-			o.Entries = append(o.Entries, observedEntry(ev))
+			if !strings.Contains(ev.Name, "#") { // The clients register under such names by themselves, for locks and groups.
+				o.Entries = append(o.Entries, observedEntry(ev))
+			}
 		}
 	}
 	l.finish(o, err)

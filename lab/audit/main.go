@@ -1,10 +1,11 @@
 // Audit checks Tideline's promises from the outside. It knows only the public
-// client, the gRPC service and the tideline command, and shares no code with the bench.
+// client, the gRPC service and the tideline command, and its checker shares no code with the bench's.
 //
 //	audit record -addr ADDRS FILE   load an unused cluster, and write down every call
 //	audit check FILE [FAULTS]       check a record against the promises
 //	audit tamper FILE [FAULTS]      falsify a good record, and expect each lie to be caught
 //	audit run -binary FILE          all three, on a local cluster that suffers faults
+//	audit conform [NAME=COMMAND...] the conformance suite, for the Go client and for these drivers
 //
 // README.md lists the promises, and how each is checked.
 package main
@@ -31,9 +32,12 @@ func main() {
 		"check":  func(_ context.Context, args []string) error { return withRecord(args, judge) },
 		"tamper": func(_ context.Context, args []string) error { return withRecord(args, tamper) },
 		"run":    runCommand,
+
+		"conform":   conformCommand,
+		"go-driver": goDriverCommand,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-		fmt.Fprintln(os.Stderr, "usage: audit (record | check | tamper | run) ...")
+		fmt.Fprintln(os.Stderr, "usage: audit (record | check | tamper | run | conform) ...")
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -40,6 +40,13 @@ const (
 	kindLoad     = "load-cursor"
 	kindGrant    = "create-token"
 	kindRevoke   = "revoke-token"
+
+	// Only the conformance suite has these.
+	kindDelivery = "delivery" // A group's member had the event in hand from Sent to Got.
+	kindHeld     = "held"     // At some time from Sent to Got, a client held the lock.
+	kindGet      = "get"      // The entry has the key, and the value as its ID.
+	kindPut      = "put"      // The empty value is a deletion.
+	kindBreach   = "breach"   // The load has seen for itself that a promise is broken.
 )
 
 // An op is one line of a record: what a client sent, and what it got. Times are
@@ -59,6 +66,13 @@ type op struct {
 	Entries []entry `json:",omitempty"`
 	// Spans say which part of each shard an answer stands for.
 	Spans []span `json:",omitempty"`
+
+	// Client is the language of the client, in the conformance suite. Promise is the one that a breach breaks.
+	Client, Promise string `json:",omitempty"`
+	// Fence is the token of a lock's holder.
+	Fence uint64 `json:",omitempty"`
+	// IfValue is the value whose revision a put names.
+	IfValue *string `json:",omitempty"`
 
 	Token     string `json:",omitempty"` // Its name.
 	Writer    string `json:",omitempty"`
@@ -185,7 +199,7 @@ func (r *recorder) finish(o op, err error) {
 	o.Got = r.now()
 	if err != nil {
 		o.Error, o.Refused = err.Error(), errors.Is(err, client.ErrRefused)
-		for _, cause := range []error{client.ErrConflict, client.ErrNoLease, client.ErrReplaced, client.ErrTrimmed, client.ErrLost, client.ErrBadCursor, client.ErrDenied, errPartial} {
+		for _, cause := range []error{client.ErrConflict, client.ErrNoLease, client.ErrReplaced, client.ErrTrimmed, client.ErrLost, client.ErrBadCursor, client.ErrDenied, errPartial, errUnplaced, errHandlerFailed} {
 			if errors.Is(err, cause) {
 				o.Cause = cause.Error()
 			}
