@@ -3,7 +3,7 @@ TOOL := go tool -modfile=tools/go.mod
 # Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
 export CGO_ENABLED := 0
 
-.PHONY: audit build compile test test-slow test-tools demo chaos measure floor floor-capacity nosync race fuzz sim sim-long sim-flap sim-noisy sim-cuts sweep sim-mutants heuristics model lint lint-scripts generate
+.PHONY: audit build compile test test-slow test-tools test-packages bench-packages demo chaos measure floor floor-capacity nosync race fuzz sim sim-long sim-flap sim-noisy sim-cuts sweep sim-mutants heuristics model lint lint-scripts lint-packages generate
 
 build:
 	go build -o bin/tideline ./cmd/tideline
@@ -29,7 +29,15 @@ test-slow:
 
 # test-tools needs the outside programs that .ci/run installs.
 test-tools:
-	go test -tags tools -count=1 -timeout 20m ./test/tools
+	go test -tags tools -count=1 -timeout 20m -skip TestPackages ./test/tools
+
+# test-packages builds, lints and installs the TypeScript and Python packages in a copy of the repository, and runs the
+# conformance suite with them. bench-packages times their appends. Both need the programs of .ci/packages.yml.
+test-packages:
+	go test -tags tools -count=1 -timeout 30m -run TestPackages ./test/tools
+
+bench-packages:
+	go test -tags tools -run NONE -bench Packages -benchtime 1x ./test/tools
 
 # race runs the tests of PACKAGES, and the nodes that they start, under the race
 # detector, which needs a C compiler. By default that is every package but two. The
@@ -139,12 +147,16 @@ lint:
 	$(TOOL) staticcheck -tags tools,slow ./...
 	$(MAKE) -C lab/rivals lint
 
-# lint-scripts needs ruff, mypy and shellcheck, which .ci/run installs.
+# lint-scripts needs ruff and shellcheck, which .ci/run installs.
 lint-scripts:
-	ruff check --no-cache examples
-	ruff format --no-cache --line-length 120 --diff examples/python
-	mypy --strict --cache-dir /dev/null examples/python
+	ruff check --no-cache --config clients/python/pyproject.toml clients/python examples/python
+	ruff format --no-cache --config clients/python/pyproject.toml --diff clients/python examples/python
 	shellcheck .ci/run $$(git ls-files '*.sh')
+
+# lint-packages needs mypy, and the code that building the packages generates. test-packages runs it.
+lint-packages:
+	npm run lint
+	mypy --config-file clients/python/pyproject.toml --python-executable python3 --cache-dir /dev/null clients/python/src examples/python
 
 # The generated decoders let a map's key or value run on past its entry. See api/generated_test.go.
 generate:
@@ -152,3 +164,4 @@ generate:
 	for file in api/*_vtproto.pb.go; do \
 		sed -E 's/(if post(StringIndexmap(key|value)|bytesIndex)) > l /\1 > postIndex /' $$file >$$file.new && mv $$file.new $$file; \
 	done
+	$(TOOL) buf build api/tideline.proto --as-file-descriptor-set -o - | go run ./lab/cmd/openapi >api/openapi.json.new && mv api/openapi.json.new api/openapi.json

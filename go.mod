@@ -2,6 +2,8 @@ module github.com/harborline/tideline
 
 go 1.26.0
 
+ignore ./node_modules
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.3.0
 	github.com/KimMachineGun/automemlimit v1.0.2

@@ -1,0 +1,27 @@
+"""The asyncio client of Tideline, an event log and a service registry. Start with `Tideline`.
+
+Answers are the messages of api/tideline.proto, which are all in `api`.
+"""
+
+from . import tideline_pb2 as api
+from ._client import Tideline
+from ._errors import ConflictError, GapError, LeaseLostError, RefusedError, TidelineError, UnknownOutcomeError
+from ._lease import Lease
+from ._lock import Lock
+from ._watch import offered
+from .tideline_pb2 import Event
+
+__all__ = [
+    "ConflictError",
+    "Event",
+    "GapError",
+    "Lease",
+    "LeaseLostError",
+    "Lock",
+    "RefusedError",
+    "Tideline",
+    "TidelineError",
+    "UnknownOutcomeError",
+    "api",
+    "offered",
+]

@@ -1,0 +1,267 @@
+import asyncio
+import math
+import os
+import re
+from collections.abc import AsyncGenerator, Iterable, Mapping
+from contextlib import AbstractAsyncContextManager
+from time import monotonic
+from typing import Self, TypeVar
+
+from google.protobuf.message import Message
+
+from . import _group, _lock, _values, _watch
+from . import tideline_pb2 as api
+from ._cluster import Cluster, closed_error
+from ._config import configure
+from ._connection import SERVICE
+from ._errors import invalid
+from ._lease import Lease, register
+from ._waiting import pause
+
+Response = TypeVar("Response", bound=Message)
+_READS = re.compile("Read|Get|List|Load|Discover|Groups$|Parked$|Namespaces$|Status$|Mark$")
+
+
+def _bytes(payload: str | bytes) -> bytes:
+    return payload.encode() if isinstance(payload, str) else bytes(memoryview(payload))
+
+
+def _ms(seconds: float) -> int:
+    return math.ceil(seconds * 1000)
+
+
+def _ttl_ms(ttl: float) -> int:
+    if not 1 <= ttl <= 24 * 3600:
+        raise invalid(f"a TTL of {ttl} seconds: use 1 second to 24 hours")
+    return _ms(ttl)
+
+
+class Tideline:
+    """A client of a Tideline cluster. Make it inside the event loop that will use it. One is enough for a process.
+
+    It connects in the background, leaves a node that falls silent, and repeats calls where that is safe.
+    A call that fails raises RefusedError if it has had no effect, and otherwise UnknownOutcomeError.
+    A write that is cancelled may still take effect. Times are in seconds, and a str is stored as UTF-8.
+
+    Args:
+        addrs: Several of the cluster's nodes, each as HOST:PORT. Without this, the variables TIDELINE_ADDR,
+            TIDELINE_CA and TIDELINE_TOKEN give the defaults, as on the command line.
+        ca: The certificates to trust, as the path of a PEM file or as its bytes. The default is gRPC's.
+        token: From `tideline token create`. It turns on TLS, and so do `ca` and an address with https://.
+        timeout: How long a call may take, with all its tries. The limit is 60.
+        max_pending_bytes: Appends are refused while those without an outcome have this many bytes.
+    """
+
+    def __init__(
+        self,
+        addrs: str | Iterable[str] | None = None,
+        *,
+        ca: str | os.PathLike[str] | bytes | None = None,
+        token: str | None = None,
+        timeout: float = 30,
+        max_pending_bytes: int = 64 << 20,
+    ) -> None:
+        self._cluster = Cluster(configure(addrs, ca, token, timeout, max_pending_bytes))
+
+    def append(
+        self,
+        stream: str,
+        *events: str | bytes,
+        headers: Mapping[str, str] | None = None,
+        if_last: str | None = None,
+        fence: api.FencingToken | None = None,
+    ) -> asyncio.Future[api.WriteResponse]:
+        """Adds events to a stream, all or none and at most once. The future is done when they are on two disks.
+
+        Appends to one stream that succeed are stored in the order of the calls, so there is no need to await
+        each before the next. It is a ConflictError if a later holder of `fence`'s lock has written the stream,
+        or if `if_last` is given and is not the cursor of the stream's last event, or "" for an empty stream.
+        """
+        if self._cluster.closed:
+            raise closed_error()
+        request = api.AppendRequest(
+            stream=stream, events=map(_bytes, events), headers=headers, if_last=if_last, fence=fence
+        )
+        return self._cluster.producer.append(request)
+
+    async def read(self, stream: str, *, after: str = "", limit: int = 0, max_staleness: float = 0) -> api.ReadResponse:
+        """Returns one page of a stream, from its oldest retained event. While it has `more`, go on `after` its cursor.
+
+        With `max_staleness`, any replica may answer that is at most so stale. The default is linearizable.
+        """
+        request = api.ReadRequest(stream=stream, after=after, limit=limit, max_staleness_ms=_ms(max_staleness))
+        return await self._cluster.call("Read", request, api.ReadResponse)
+
+    async def read_last(self, stream: str, count: int = 1, *, max_staleness: float = 0) -> api.ReadResponse:
+        """Returns a stream's newest events, oldest first."""
+        request = api.ReadLastRequest(stream=stream, count=count, max_staleness_ms=_ms(max_staleness))
+        return await self._cluster.call("ReadLast", request, api.ReadResponse)
+
+    def watch(
+        self,
+        stream: str | None = None,
+        *,
+        streams: str | None = None,
+        service: str | None = None,
+        prefix: str | None = None,
+        values: str | None = None,
+        after: str = "",
+    ) -> AsyncGenerator[api.Event]:
+        """Follows one stream or service, or the `streams`, services (`prefix`) or `values` under a prefix.
+
+        It starts `after` a cursor, or when the first event is asked for. Events come in order within each stream,
+        service or key, once each, and with no gap but after a RESYNC. Once it has begun it outlasts any outage.
+        A PROGRESS comes every 2 s, with a newer cursor.
+        """
+        if [stream, streams, service, prefix, values].count(None) != 4:
+            raise TypeError("give one of stream, streams, service, prefix and values")
+        request = api.WatchRequest(
+            stream=stream, streams=streams, service=service, prefix=prefix, values=values, after=after
+        )
+        return _watch.watch(self._cluster, request)
+
+    async def register(
+        self,
+        service: str,
+        instance: str,
+        *,
+        endpoint: str = "",
+        meta: Mapping[str, str] | None = None,
+        draining: bool = False,
+        ttl: float = 10,
+        linger: float | None = None,
+        if_absent: bool = False,
+    ) -> Lease:
+        """Registers an instance, in place of any of that name, and renews it until the lease ends.
+
+        It outlives its last renewal by `ttl`, and then stays unheard for `linger`. By default the cluster decides that.
+        With `if_absent`, it is a ConflictError if the instance is live.
+        """
+        registration = api.Registration(
+            service=service, instance=instance, endpoint=endpoint, meta=meta, draining=draining, ttl_ms=_ttl_ms(ttl)
+        )
+        if linger is not None:
+            registration.linger_ms = _ms(linger)
+        return await register(self._cluster, registration, if_absent)
+
+    async def discover(
+        self,
+        service: str | None = None,
+        *,
+        prefix: str | None = None,
+        meta: Mapping[str, str] | None = None,
+        subset: api.Subset | None = None,
+        include_unheard: bool = False,
+        max_staleness: float = 0,
+    ) -> api.DiscoverResponse:
+        """Lists the live instances of a service, or of all under a prefix, that have all of `meta`.
+
+        With `subset` it lists at most so many, and the same ones for the same key.
+        """
+        if (service is None) == (prefix is None):
+            raise TypeError("give either service or prefix")
+        request = api.DiscoverRequest(service=service, prefix=prefix, meta=meta, subset=subset)
+        request.include_unheard, request.max_staleness_ms = include_unheard, _ms(max_staleness)
+        listing = api.DiscoverResponse()
+        for page in await self._cluster.repeat(lambda node, seconds: node.pages("DiscoverPages", request, seconds)):
+            listing.MergeFrom(page)
+        return listing
+
+    def watch_instances(self, service: str) -> AsyncGenerator[list[api.Registration]]:
+        """Yields the list that `discover` would return, now and after each change."""
+        return _watch.watch_registrations(self._cluster, service, _watch.offered)
+
+    def lock(self, name: str, *, ttl: float = 10, value: str = "") -> AbstractAsyncContextManager[_lock.Lock]:
+        """Waits for its turn at a lock, through any outage, and holds it for the body of `async with`.
+
+        If its lease is at risk, the body is cancelled before any other can hold the lock, and LeaseLostError is raised.
+        A holder that dies keeps it for `ttl`. To elect a leader, have every candidate give its address as `value`.
+        """
+        return _lock.hold(self._cluster, name, _ttl_ms(ttl), value)
+
+    async def lock_queue(self, name: str) -> list[api.LockQueue.Holder]:
+        """Returns a lock's holder, and then those who wait. It is linearizable."""
+        return list((await self._cluster.call("GetLock", api.GetLockRequest(lock=name), api.LockQueue)).queue)
+
+    def watch_lock(self, name: str) -> AsyncGenerator[list[api.LockQueue.Holder]]:
+        """Yields `lock_queue` now and after each change. While the cluster can't be reached, it is silent."""
+        return _lock.watch_lock(self._cluster, name)
+
+    async def get(self, key: str) -> api.Value | None:
+        """Returns a key's value and revision, if it has one. It is linearizable. A saved cursor is a value too."""
+        return await _values.get(self._cluster, key)
+
+    async def put(
+        self, key: str, value: str | bytes, *, if_revision: int | None = None, fence: api.FencingToken | None = None
+    ) -> int:
+        """Gives a key a value of up to 64 KiB, and returns its revision.
+
+        It is a ConflictError if a later holder of `fence`'s lock has written the key,
+        or if `if_revision` is given and is not the key's. That of an absent key is 0.
+        """
+        return await _values.store(self._cluster, key, _bytes(value), if_revision, fence)
+
+    async def delete(self, key: str, *, if_revision: int | None = None, fence: api.FencingToken | None = None) -> None:
+        """Removes a key's value, if it has one."""
+        await _values.store(self._cluster, key, None, if_revision, fence)
+
+    async def values(self, prefix: str) -> list[api.Value]:
+        """Returns the values whose keys start with a prefix, in order of key."""
+        return list((await self._cluster.call("ListValues", api.ListValuesRequest(prefix=prefix), api.Values)).values)
+
+    async def consume(
+        self,
+        group: str,
+        streams: str,
+        handler: _group.Handler,
+        *,
+        start: str = "oldest",
+        park_after: int = 0,
+        ttl: float = 10,
+        concurrency: int = 32,
+        on_resync: _group.Handler = _group.warn,
+    ) -> None:
+        """Is a member of a consumer group, through any outage, until it is cancelled. It then passes its streams on.
+
+        `handler` gets each stream's events one at a time, in order, and at least once. To return acknowledges the
+        event. If it raises, the event is tried again after a growing pause, and only its own stream waits.
+        It is cancelled when the member ends or its lease is at risk, since another may then be given the event.
+
+        Args:
+            streams: The prefix of the streams' names. The group is created if need be.
+            start: For a new group: "oldest", "now", a time in RFC 3339, or a duration ago such as "2h".
+            park_after: For a new group: an event that has failed so often is set aside. With 0 none ever is.
+            ttl: How long this member's streams wait for it if it dies.
+            concurrency: How many streams are handled side by side, up to 1,000.
+            on_resync: Hears that retention may have removed events before the group got to them.
+        """
+        request = api.ConsumeRequest(
+            group=group, streams=streams, park_after=park_after, ttl_ms=_ttl_ms(ttl), max_batches=concurrency
+        )
+        setattr(request, "from", start)
+        await _group.consume(self._cluster, request, handler, on_resync)
+
+    async def call(self, method: str, request: Message, response: type[Response]) -> Response:
+        """Makes any call of api/tideline.proto that has one answer, such as those that manage groups and fences.
+
+        Only reads are repeated. A write whose answer is lost raises UnknownOutcomeError.
+        """
+        found = SERVICE.methods_by_name[method]
+        if found.server_streaming or (found.input_type, found.output_type) != (request.DESCRIPTOR, response.DESCRIPTOR):
+            raise TypeError(f"{method} is no call from one {type(request).__name__} to one {response.__name__}")
+        return await self._cluster.call(method, request, response, None if _READS.match(method) else "fail")
+
+    async def close(self) -> None:
+        """Waits for the outcomes of appends, and ends all else. Leases that are still held expire after their TTL."""
+        deadline = self._cluster.deadline()
+        try:
+            while self._cluster.producer.pending_bytes and monotonic() < deadline:
+                await pause(0.005)
+        finally:
+            await self._cluster.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()

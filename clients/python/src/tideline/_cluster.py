@@ -1,0 +1,207 @@
+import asyncio
+import contextlib
+import math
+import random
+from collections.abc import Awaitable, Callable, Coroutine
+from time import monotonic
+from typing import Any, Literal, TypeVar
+
+import grpc
+from google.protobuf.message import Message
+
+from ._config import Config
+from ._connection import Connection
+from ._errors import RefusedError, TidelineError, is_transient, unknown
+from ._producer import Producer
+from ._waiting import Watchdog, pause, wait
+
+# The silence that a node is allowed. It doubles after each lap in which no node would do.
+SHORTEST_SILENCE, LONGEST_SILENCE = 0.4, 1.6
+# A node that has kept the client for this long ends a series of failures.
+SETTLED_AFTER = 10
+# How long a node keeps a caller that waits for a shard beyond its reach.
+STRANDED_AFTER = 1
+# A spare connection takes new calls for so long, and is closed after twice that. So a dead one is soon replaced.
+SPARE_LIFE = 5
+
+T = TypeVar("T")
+# What a write does after a try whose outcome is unknown. A read has None.
+InDoubt = Literal["repeat", "fail"] | None
+
+
+def closed_error() -> RefusedError:
+    return RefusedError("CANCELLED", "the client is closed")
+
+
+class Cluster:
+    """Uses one node at a time, and leaves it when its pulse stops. See THE PULSE in api/tideline.proto."""
+
+    def __init__(self, config: Config) -> None:
+        self.config = config
+        self.producer = Producer(config.timeout, config.max_pending_bytes)
+        self.closed = False
+        # Each client has an order of its own, so those that leave a node spread over all the others.
+        self._addrs = random.sample(config.addrs, len(config.addrs))
+        self._visits = 0
+        self._current: Connection | None = None
+        # Why the last node was left, while there is no current one.
+        self._trouble: TidelineError | None = None
+        self._changed = asyncio.Event()
+        self._spares: dict[str, Connection] = {}
+        self._connections: set[Connection] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._closings: set[asyncio.Task[None]] = set()
+        self.spawn(self._roam())
+        self.spawn(self._sweep())
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Starts a task that ends with the client."""
+        return _track(work, self._tasks)
+
+    def dial(self, addr: str) -> Connection:
+        if self.closed:
+            raise closed_error()
+        connection = Connection(addr, self.config, self._forget)
+        self._connections.add(connection)
+        return connection
+
+    def _forget(self, connection: Connection) -> None:
+        self._connections.remove(connection)
+        _track(connection.channel.close(), self._closings)
+
+    async def close(self) -> None:
+        self.closed = True
+        self._changed.set()
+        self.producer.expire(math.inf, closed_error)
+        for task in self._tasks:
+            task.cancel()
+        for connection in list(self._connections):
+            connection.close()
+        await asyncio.gather(*self._tasks, *self._closings, return_exceptions=True)
+        await asyncio.sleep(0.05)  # gRPC's thread reports cancelled calls late, and complains if the loop has closed.
+
+    def deadline(self) -> float:
+        return monotonic() + self.config.timeout
+
+    async def _sweep(self) -> None:
+        while True:
+            await asyncio.sleep(0.1)
+            self.producer.expire(monotonic(), lambda: self._timed_out(self._trouble))
+
+    async def _roam(self) -> None:
+        silence, failures = SHORTEST_SILENCE, 0
+        while True:
+            began = monotonic()
+            await self._visit(self.addr_after(0), silence)
+            self._visits += 1
+            if monotonic() - began >= SETTLED_AFTER:
+                silence, failures = SHORTEST_SILENCE, 0
+                continue
+            self.producer.slow_start(monotonic() - began >= STRANDED_AFTER)
+            failures += 1
+            if failures % len(self._addrs) == 0:
+                # The whole cluster may be busy, with a crowd such as this client is part of.
+                await pause(silence / 8)
+                silence = min(2 * silence, LONGEST_SILENCE)
+
+    async def _visit(self, addr: str, silence: float) -> None:
+        """Uses a node for as long as it is good."""
+        node = self.dial(addr)
+        # It runs from the dial on, since a frozen node's kernel still accepts connections.
+        watchdog = Watchdog(silence, lambda: node.close(f"{addr} is silent"))
+        with contextlib.closing(watchdog), node.pipeline() as call:
+            sending = self.spawn(self._send(call))
+            try:
+                await self._receive(node, call, watchdog)
+            except TidelineError as error:
+                why = error
+            sending.cancel()
+        self._move(None, why)
+        node.close(why.message)
+        self.producer.detach(why)
+        if why.code == "UNAUTHENTICATED":
+            self.producer.expire(math.inf, lambda: why)
+
+    async def _send(self, call: Any) -> None:
+        with contextlib.suppress(grpc.RpcError, grpc.aio.BaseError, asyncio.InvalidStateError):  # _receive learns why.
+            while True:
+                await call.write(await self.producer.next_message())
+
+    async def _receive(self, node: Connection, call: Any, watchdog: Watchdog) -> None:
+        settled = monotonic() + SETTLED_AFTER
+        while True:
+            message = await node.read(call)
+            watchdog.heard()
+            if monotonic() > settled:
+                watchdog.limit = SHORTEST_SILENCE
+            self.producer.receive(message)
+            if message.cut_off:
+                raise TidelineError("UNAVAILABLE", f"{node.addr} is cut off from the cluster, or from a shard")
+            if not self._current:
+                self._move(node, None)
+
+    def _move(self, to: Connection | None, trouble: TidelineError | None) -> None:
+        self._current, self._trouble = to, trouble
+        self._changed.set()
+
+    def _timed_out(self, why: TidelineError | None) -> RefusedError:
+        detail = f": {why.message}" if why else ""
+        return RefusedError("DEADLINE_EXCEEDED", f"no answer in {self.config.timeout} s{detail}")
+
+    async def current(self, deadline: float) -> Connection:
+        """Waits until the client is with a node that has a pulse."""
+        while not self.closed:
+            if self._current:
+                return self._current
+            if monotonic() >= deadline:
+                raise self._timed_out(self._trouble)
+            await wait(self._changed, deadline - monotonic())
+            if self._trouble and self._trouble.code == "UNAUTHENTICATED":
+                raise RefusedError(self._trouble.code, self._trouble.message)
+        raise closed_error()
+
+    def addr_after(self, steps: int) -> str:
+        """The address that is so many steps after the current node's."""
+        return self._addrs[(self._visits + steps) % len(self._addrs)]
+
+    def spare(self, addr: str) -> Connection:
+        """A connection that carries no appends, for one call of at most SPARE_LIFE."""
+        if addr not in self._spares:
+            self._spares[addr] = self.dial(addr)
+            asyncio.get_running_loop().call_later(SPARE_LIFE, self._spares.pop, addr)
+            asyncio.get_running_loop().call_later(2 * SPARE_LIFE, self._spares[addr].close)
+        return self._spares[addr]
+
+    async def call(self, method: str, request: Message, _: type[T], in_doubt: InDoubt = None, deadline: float = 0) -> T:
+        return await self.repeat(lambda node, seconds: node.unary(method, request, seconds), in_doubt, deadline)
+
+    async def repeat(
+        self, attempt: Callable[[Connection, float], Awaitable[T]], in_doubt: InDoubt = None, deadline: float = 0
+    ) -> T:
+        """Makes a call until it has a final answer, at whichever node the client is with."""
+        deadline, doubtful = deadline or self.deadline(), False
+        try:
+            while True:
+                node = await self.current(deadline)
+                try:
+                    return await attempt(node, deadline - monotonic())
+                except TidelineError as error:
+                    if not is_transient(error):
+                        raise
+                    doubtful |= in_doubt is not None and error.code != "ABORTED"
+                    if doubtful and in_doubt == "fail":
+                        raise
+                    await pause()
+                    if monotonic() >= deadline:
+                        raise self._timed_out(error) from None
+        except TidelineError as error:
+            if doubtful:
+                raise unknown(error) from error
+            raise
+
+
+def _track(work: Coroutine[Any, Any, None], tasks: set[asyncio.Task[None]]) -> asyncio.Task[None]:
+    task = asyncio.create_task(work)
+    tasks.add(task)
+    task.add_done_callback(tasks.remove)
+    return task

@@ -1,0 +1,154 @@
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Awaitable, Callable
+from time import monotonic
+
+from . import tideline_pb2 as api
+from ._cluster import Cluster
+from ._connection import Connection
+from ._errors import LeaseLostError, TidelineError, may_resume
+from ._waiting import pause, wait
+
+# How long a node has to take a new member in, and to let one go.
+JOIN_TIMEOUT, LEAVE_TIMEOUT = 10, 2
+
+Handler = Callable[[api.Event], Awaitable[object]]
+log = logging.getLogger("tideline")
+
+
+async def warn(event: api.Event) -> None:
+    log.warning("events of shard %d may have been gone before the group got to them", event.shard)
+
+
+async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handler, on_resync: Handler) -> None:
+    joined = False
+    while True:
+        # A member that moves leaves its streams waiting for a TTL. So it has its own connection, and stays there.
+        node = cluster.dial((await cluster.current(math.inf if joined else cluster.deadline())).addr)
+        member = _Member(node, request, handler, on_resync)
+        running = asyncio.create_task(member.run(cluster))
+        try:
+            why = await asyncio.shield(running)
+        except asyncio.CancelledError:
+            member.end(TidelineError("CANCELLED", "the member is leaving"))
+            await asyncio.shield(running)
+            raise
+        joined |= bool(member.name)
+        if not may_resume(why, joined) and not (member.name and why.code == "NOT_FOUND"):
+            raise why
+        await pause()
+
+
+class _Member:
+    """One call of Consume."""
+
+    def __init__(self, node: Connection, request: api.ConsumeRequest, handler: Handler, on_resync: Handler) -> None:
+        self.name = ""
+        self._node = node
+        self._request = request
+        self._handler = handler
+        self._on_resync = on_resync
+        # Set once no more work may begin.
+        self._why: TidelineError | None = None
+        self._changed = asyncio.Event()
+        self._valid = asyncio.Event()
+        self._valid_until = 0.0
+        self._expiry = asyncio.get_running_loop().call_later(JOIN_TIMEOUT, self._expire)
+        self._running: set[asyncio.Task[None]] = set()
+        # What the next Acknowledge has to say.
+        self._handled: list[int] = []
+        self._unfinished: list[api.AcknowledgeRequest.Failure] = []
+
+    async def run(self, cluster: Cluster) -> TidelineError:
+        """Returns why the member has ended, once no handler runs."""
+        receiving = asyncio.create_task(self._receive())
+        while not self.name and not self._why:
+            await wait(self._changed, 1)
+            if not self.name and cluster.addr_after(0) != self._node.addr:
+                self.end(TidelineError("UNAVAILABLE", "the client has left the node that was to take the member in"))
+
+        # This goes on while handlers finish, or their streams could pass to another member under them.
+        interval = min(self._request.ttl_ms / 4000, 2)
+        while not self._is_over():
+            try:
+                await self._acknowledge(2 * interval)
+                if not (self._handled or self._unfinished or self._is_over()):
+                    await wait(self._changed, interval)
+            except TidelineError as error:
+                if not may_resume(error, True):
+                    self.end(error)
+                await pause()
+        if self.name:
+            with contextlib.suppress(TidelineError):  # The lease then expires.
+                await self._acknowledge(LEAVE_TIMEOUT, leave=True)
+        self._expiry.cancel()
+        self._node.close()
+        receiving.cancel()
+        assert self._why
+        return self._why
+
+    def _is_over(self) -> bool:
+        return self._why is not None and not self._running
+
+    def end(self, why: TidelineError) -> None:
+        if not self._why:
+            self._why = why
+            for task in self._running:
+                task.cancel()
+            self._changed.set()
+
+    def _expire(self) -> None:
+        self.end(LeaseLostError("DEADLINE_EXCEEDED", "the member's lease is at risk"))
+
+    def _may_work(self) -> bool:
+        """It reads the clock, since the timer is late if the event loop has been blocked."""
+        if monotonic() >= self._valid_until:
+            self._expire()
+        return not self._why
+
+    async def _acknowledge(self, seconds: float, leave: bool = False) -> None:
+        sent = monotonic()
+        request = api.AcknowledgeRequest(member=self.name, ids=self._handled, failures=self._unfinished, leave=leave)
+        response: api.AcknowledgeResponse = await self._node.unary("Acknowledge", request, seconds)
+        del self._handled[: len(request.ids)], self._unfinished[: len(request.failures)]
+        self._valid_until = max(self._valid_until, sent + response.valid_ms / 1000)
+        self._expiry.cancel()
+        self._expiry = asyncio.get_running_loop().call_later(self._valid_until - monotonic(), self._expire)
+        self._valid.set()
+
+    async def _receive(self) -> None:
+        try:
+            async for batch in self._node.stream("Consume", self._request, JOIN_TIMEOUT):
+                if not self.name:
+                    self.name = batch.member
+                    self._changed.set()
+                    await self._valid.wait()
+                if batch.events and self._may_work():
+                    task = asyncio.create_task(self._handle(batch))
+                    self._running.add(task)
+                    task.add_done_callback(self._finish)
+        except TidelineError as error:
+            self.end(error)
+
+    def _finish(self, task: asyncio.Task[None]) -> None:
+        self._running.remove(task)
+        self._changed.set()
+
+    async def _handle(self, batch: api.Batch) -> None:
+        rest = api.AcknowledgeRequest.Failure(id=batch.id, interrupted=True)
+        try:
+            while rest.handled < len(batch.events) and self._may_work():
+                event = batch.events[rest.handled]
+                await (self._on_resync if event.type == api.Event.RESYNC else self._handler)(event)
+                rest.handled += 1
+                await asyncio.sleep(0)  # A handler that never waits must not keep the acknowledgements from going out.
+        except (Exception, asyncio.CancelledError) as error:
+            if self._may_work():  # Otherwise it was interrupted, which is no fault of the event's.
+                log.warning("an event of %s has failed", batch.events[0].stream, exc_info=True)
+                rest.interrupted, rest.error = False, repr(error)[:1000]
+        if rest.handled == len(batch.events):
+            self._handled.append(batch.id)
+        else:
+            self._unfinished.append(rest)

@@ -1,0 +1,48 @@
+import asyncio
+import contextlib
+import math
+import random
+from collections.abc import Callable
+
+
+async def pause(seconds: float = 0.05) -> None:
+    """Waits so long, give or take half, so that clients which failed together don't retry together."""
+    await asyncio.sleep(seconds * (0.5 + random.random()))
+
+
+async def wait(event: asyncio.Event, seconds: float) -> None:
+    """Returns when the event is next set, or after so long."""
+    event.clear()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(seconds if seconds < math.inf else None):
+            await event.wait()
+
+
+class Watchdog:
+    """Calls `silent` once `heard` has not been called for `limit` seconds.
+
+    It counts ticks, not time. Otherwise a program that blocks its event loop would take
+    that for the node's silence, though the messages are waiting in its socket.
+    """
+
+    def __init__(self, limit: float, silent: Callable[[], object]) -> None:
+        self.limit = limit
+        self._silent = silent
+        self._ticks = -1.0
+        self._tick()
+
+    def _tick(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(self.limit / 8, self._tick)
+        self._ticks += 1
+        if self._ticks > 8:
+            self._silent()
+
+    def heard(self) -> None:
+        self._ticks = 0
+
+    def suspend(self) -> None:
+        """Stops counting until the next `heard`."""
+        self._ticks = -math.inf
+
+    def close(self) -> None:
+        self._timer.cancel()

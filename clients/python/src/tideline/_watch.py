@@ -1,0 +1,79 @@
+import contextlib
+import math
+from collections.abc import AsyncGenerator, Callable, Sequence
+from typing import TypeVar
+
+from . import tideline_pb2 as api
+from ._cluster import Cluster
+from ._connection import Connection, SilenceError
+from ._errors import TidelineError, may_resume
+from ._waiting import pause
+from .tideline_pb2 import Event
+
+# A watch hears something every 2 s. The limit doubles while no node does better, as behind a crowd of new watches.
+SHORTEST_SILENCE, LONGEST_SILENCE = 5, 40
+
+T = TypeVar("T")
+
+
+async def watch(cluster: Cluster, request: api.WatchRequest) -> AsyncGenerator[Event]:
+    """Yields each event once and in order, through any number of calls."""
+    request.pages, begun, silences = True, False, 0
+    while True:
+        async with contextlib.AsyncExitStack() as stack:
+            if silences:  # A node that has a pulse may still be unable to hear the watched shards.
+                node = stack.enter_context(contextlib.closing(cluster.dial(cluster.addr_after(silences))))
+            else:
+                node = await cluster.current(math.inf if begun else cluster.deadline())
+            events = _whole_events(node, request, min(SHORTEST_SILENCE << silences, LONGEST_SILENCE))
+            stack.push_async_callback(events.aclose)
+            try:
+                async for event in events:
+                    request.after, begun, silences = event.cursor or request.after, True, 0
+                    yield event
+            except TidelineError as error:
+                if not may_resume(error, begun):
+                    raise
+                silences = silences + 1 if isinstance(error, SilenceError) else 0
+        await pause()
+
+
+async def _whole_events(node: Connection, request: api.WatchRequest, silence: float) -> AsyncGenerator[Event]:
+    """Yields one call's events, with the pages of each snapshot put together."""
+    pages = Event()
+    async with contextlib.aclosing(node.stream("Watch", request, silence)) as events:
+        async for event in events:
+            if event.type in (Event.PAGE, Event.SNAPSHOT, Event.RESYNC):
+                pages.MergeFrom(event)
+                if event.type == Event.PAGE:
+                    continue
+                event, pages = pages, Event()
+            yield event
+
+
+async def watch_registrations(
+    cluster: Cluster, service: str, view: Callable[[Sequence[api.Registration]], T]
+) -> AsyncGenerator[T]:
+    """Yields a view of all of a service's instances, the unheard included, now and after each change."""
+    instances: dict[str, api.Registration] = {}
+    async with contextlib.aclosing(watch(cluster, api.WatchRequest(service=service))) as events:
+        async for event in events:
+            match event.type:
+                case Event.SNAPSHOT | Event.RESYNC:
+                    instances = {one.instance: one for one in event.instances}
+                case Event.REGISTERED | Event.UPDATED:
+                    instances[event.registration.instance] = event.registration
+                case Event.DEREGISTERED | Event.EXPIRED:
+                    instances.pop(event.registration.instance, None)
+                case _:
+                    continue
+            yield view(list(instances.values()))
+
+
+def offered(service: Sequence[api.Registration]) -> list[api.Registration]:
+    """Those of a service's instances that a look-up would list: the heard, and some unheard if those are over half."""
+    heard = [i for i in service if not i.unheard]
+    spares = sorted((i for i in service if i.unheard and not i.draining and not i.lock), key=lambda i: -i.marked_at)
+    serving = sum(not i.draining for i in heard)
+    size = min(max([1] + [i.heard_among for i in spares]), serving + len(spares))
+    return heard + spares[: max(size - 2 * serving, 0)]

@@ -1,0 +1,151 @@
+"""What the conformance suite doesn't cover. It needs an unused cluster without TLS at TIDELINE_ADDR."""
+
+import asyncio
+import contextlib
+import socket
+import time
+import unittest
+import uuid
+
+from tideline import ConflictError, Event, LeaseLostError, RefusedError, Tideline, UnknownOutcomeError, api, offered
+
+
+async def until(iterator, wanted):
+    async for value in iterator:
+        if wanted(value):
+            return value
+
+
+class ClientTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        asyncio.get_running_loop().set_debug(False)
+        self.client = await self.enterAsyncContext(Tideline(timeout=60))
+        self.name = f"python/{uuid.uuid4()}"
+
+    async def assert_refused(self, code, call):
+        with self.assertRaises(RefusedError) as caught:
+            await call
+        self.assertEqual(caught.exception.code, code)
+
+    async def texts(self):
+        return [event.data.decode() for event in (await self.client.read_last(self.name, 5)).events]
+
+    async def create(self, key, value):
+        """Creating a key is not repeated if its answer is lost, which on a slow machine can happen without a fault."""
+        while not await self.client.get(key):
+            with contextlib.suppress(UnknownOutcomeError):
+                await self.client.put(key, value)
+
+    async def test_an_append_keeps_its_bytes_headers_and_condition(self):
+        buffer = bytearray(b"one")
+        appending = self.client.append(self.name, buffer, "två", headers={"type": "a"}, if_last="")
+        buffer[0] = 0
+        write = await appending
+        with self.assertRaises(ConflictError):
+            await self.client.append(self.name, "rival", if_last="")
+        await self.client.append(self.name, "three", if_last=write.cursor)
+        self.assertEqual(await self.texts(), ["one", "två", "three"])
+        self.assertEqual((await self.client.read_last(self.name, 2)).events[0].headers, {"type": "a"})
+
+    async def test_a_bad_or_cancelled_append_fails_alone(self):
+        append = self.client.append
+        calls = [append(self.name, "before"), self.assert_refused("INVALID_ARGUMENT", append("no spaces", "x"))]
+        for events in [], [""] * 50_000, [bytes(2 << 20)], [bytes(9 << 20)]:
+            calls.append(self.assert_refused("INVALID_ARGUMENT", append(self.name, *events)))
+        self.assertRaises(TypeError, append, self.name, 17)
+        append(f"{self.name}/cancelled", "x").cancel()
+        await asyncio.gather(*calls, append(self.name, "after"))
+        self.assertEqual(await self.texts(), ["before", "after"])
+
+    async def test_many_tiny_events_dont_make_a_message_that_a_node_refuses(self):
+        await asyncio.gather(*(self.client.append(self.name, *[""] * 999, str(i)) for i in range(40)))
+        self.assertEqual((await self.texts())[-1], "39")
+
+    async def test_a_full_buffer_refuses_at_once_and_close_waits_for_the_rest(self):
+        async with Tideline(max_pending_bytes=1000) as small:
+            first = small.append(self.name, bytes(1000))
+            await self.assert_refused("RESOURCE_EXHAUSTED", small.append(self.name, "x"))
+        self.assertTrue(first.result().cursor)
+        await self.assert_refused("CANCELLED", small.get(self.name))
+
+    async def test_calls_that_reach_no_node_are_refused(self):
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        async with Tideline(f" http://127.0.0.1:{silent.getsockname()[1]}/,\n", timeout=1) as lost:
+            calls = lost.append("s", "x"), lost.put("k", "x"), anext(lost.watch("s")), lost.lock("l").__aenter__()
+            await asyncio.gather(*(self.assert_refused("DEADLINE_EXCEEDED", call) for call in calls))
+        self.assertRaisesRegex(RefusedError, "use HOST:PORT", Tideline, "localhost")
+
+    async def test_a_list_of_instances_follows_the_registry_and_a_replaced_lease_ends(self):
+        lists = self.client.watch_instances(self.name)
+        self.assertEqual(await anext(lists), [])
+        old = await self.client.register(self.name, "a", ttl=1, linger=600)
+        async with await self.client.register(self.name, "a", meta={"zone": "x"}, ttl=600) as lease:
+            self.assertEqual((await old.ended()).code, "ALREADY_EXISTS")
+            await self.assert_refused("FAILED_PRECONDITION", self.client.register(self.name, "a", if_absent=True))
+            await old.deregister()
+            await lease.update(draining=True)
+            self.assertEqual((await until(lists, lambda found: found and found[0].draining))[0].meta, {"zone": "x"})
+        await until(lists, lambda found: not found)
+
+    async def test_the_unheard_are_offered_only_beyond_half_of_a_service(self):
+        for unheard, wanted in (2, ["2", "3"]), (3, ["3", "2", "1"]):
+            service = [
+                api.Registration(instance=str(i), unheard=i < unheard, marked_at=i, heard_among=4) for i in range(4)
+            ]
+            self.assertEqual([one.instance for one in offered(service)], wanted)
+
+    async def test_large_lists_come_whole(self):
+        meta = {"padding": "x" * 60_000}
+        await asyncio.gather(*(self.client.register(self.name, str(i), meta=meta, ttl=600) for i in range(40)))
+        await self.client.register(self.name, "0", ttl=600)  # Its conflict has a large trailer.
+        self.assertEqual(len((await self.client.discover(self.name)).instances), 40)
+        snapshot = await anext(self.client.watch(service=self.name))
+        self.assertEqual((snapshot.type, len(snapshot.instances)), (Event.SNAPSHOT, 40))
+
+    async def test_a_value_may_be_empty_and_is_fenced(self):
+        await self.create(self.name, "")
+        self.assertEqual([value.value for value in await self.client.values(self.name)], [b""])
+        await self.client.put(self.name, "new", fence=api.FencingToken(lock="l", token=2))
+        late = self.client.put(self.name, "old", fence=api.FencingToken(lock="l", token=1))
+        await self.assert_refused("FAILED_PRECONDITION", late)
+
+    async def test_a_contender_that_gives_up_leaves_the_queue(self):
+        async with self.client.lock(self.name, value="first", ttl=600) as lock:
+            second = asyncio.create_task(self.client.lock(self.name, ttl=600).__aenter__())
+            await until(self.client.watch_lock(self.name), lambda queue: len(queue) == 2)
+            second.cancel()
+            with self.assertRaises(asyncio.CancelledError):
+                await second
+            self.assertEqual([holder.value for holder in await self.client.lock_queue(self.name)], ["first"])
+        self.assertFalse(lock.held)
+
+    async def test_a_holder_is_interrupted_after_its_process_has_been_blocked_for_a_ttl(self):
+        with self.assertRaises(LeaseLostError):
+            async with self.client.lock(self.name, ttl=1) as lock:
+                time.sleep(1.1)  # noqa: ASYNC251
+                self.assertFalse(lock.held)
+                await asyncio.sleep(60)
+
+    async def test_a_failing_event_is_parked_and_an_interrupted_one_is_not(self):
+        await self.client.append(f"{self.name}/s", "bad", "good", "slow")
+        arrived = asyncio.Queue()
+
+        async def handle(event):
+            if event.data == b"bad":
+                raise ValueError("no such customer")
+            if event.data == b"slow":
+                arrived.put_nowait(event)
+                await asyncio.Future()
+
+        with self.assertLogs("tideline"):
+            for _ in range(2):
+                member = asyncio.create_task(self.client.consume(self.name, f"{self.name}/", handle, park_after=1))
+                await asyncio.wait_for(arrived.get(), 120)
+                member.cancel()
+                await asyncio.wait([member])
+        parked = await self.client.call("Parked", api.ParkedRequest(group=self.name), api.ParkedResponse)
+        self.assertEqual([event.error for event in parked.events], ["ValueError('no such customer')"])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,201 @@
+import { setMaxListeners } from "node:events";
+
+import type { ServiceError } from "@grpc/grpc-js";
+
+import type { Config } from "./config.js";
+import { Connection, type Method, prepare, type Request, type Response } from "./connection.js";
+import { fromStatus, hasCode, isTransient, RefusedError, TidelineError, UnknownOutcomeError } from "./errors.js";
+import type { Outcomes } from "./generated/tideline.js";
+import { Producer } from "./producer.js";
+import { Condition, now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
+
+/** The silence that a node is allowed. It doubles after each lap in which no node would do. */
+const SHORTEST_SILENCE = 400;
+const LONGEST_SILENCE = 1600;
+/** A node that has kept the client for this long ends a series of failures. */
+const SETTLED_AFTER = 10_000;
+/** How long a node keeps a caller that waits for a shard beyond its reach. */
+const STRANDED_AFTER = 1000;
+/** A spare connection takes new calls for so long, and is closed after twice that. So a dead one is soon replaced. */
+export const SPARE_LIFE = 5000;
+
+export interface CallOptions {
+  /** Gives up the call, which then throws the signal's reason. A write may still take effect. */
+  signal?: AbortSignal;
+}
+
+interface Policy extends CallOptions {
+  deadline?: number;
+  /** Set for a write. It says what to do after a try whose outcome is unknown. */
+  inDoubt?: "repeat" | "fail";
+}
+
+/** Uses one node at a time, and leaves it when its pulse stops. See THE PULSE in `api/tideline.proto`. */
+export class Cluster {
+  readonly producer: Producer;
+  readonly #life = new AbortController();
+  /** Each client has an order of its own, so those that leave a node spread over all the others. */
+  readonly #addrs: string[];
+  readonly #spares = new Map<string, Connection>();
+  readonly #changed = new Condition();
+  #current?: Connection;
+  #visits = 0;
+  /** Why the last node was left, while there is no current one. */
+  #trouble?: TidelineError;
+
+  constructor(readonly config: Config) {
+    setMaxListeners(0, this.closed);
+    this.producer = new Producer(config);
+    const ranked = config.addrs.map((addr) => ({ addr, rank: Math.random() }));
+    this.#addrs = ranked.sort((a, b) => a.rank - b.rank).map(({ addr }) => addr);
+    void this.#roam();
+  }
+
+  get closed(): AbortSignal {
+    return this.#life.signal;
+  }
+
+  close(): void {
+    this.#life.abort(new RefusedError("CANCELLED", "the client is closed"));
+  }
+
+  deadline(): number {
+    return now() + this.config.timeoutMs;
+  }
+
+  async #roam(): Promise<void> {
+    const sweeper = setInterval(() => this.producer.expire(now(), () => this.#timedOut()), 100);
+    for (let silence = SHORTEST_SILENCE, failures = 0; !this.closed.aborted; this.#visits++) {
+      const began = now();
+      const why = await this.#visit(this.addrAfter(0), silence);
+      this.producer.detach(why);
+      if (why.code === "UNAUTHENTICATED") this.producer.expire(Infinity, () => why);
+      if (now() - began >= SETTLED_AFTER) {
+        [silence, failures] = [SHORTEST_SILENCE, 0];
+        continue;
+      }
+      this.producer.slowStart(now() - began >= STRANDED_AFTER);
+      if (++failures % this.#addrs.length === 0) {
+        // The whole cluster may be busy, with a crowd such as this client is part of.
+        await pause(silence / 8);
+        silence = Math.min(2 * silence, LONGEST_SILENCE);
+      }
+    }
+    clearInterval(sweeper);
+    this.producer.expire(Infinity, () => this.closed.reason as TidelineError);
+  }
+
+  /** Uses a node for as long as it is good, and returns why it no longer is. */
+  async #visit(addr: string, silence: number): Promise<TidelineError> {
+    let end!: (why: TidelineError) => void;
+    const ended = new Promise<TidelineError>((resolve) => (end = resolve));
+    const leave = (why: string) => end(new TidelineError("UNAVAILABLE", `${addr} ${why}`));
+    const unhook = onAbort([this.closed], () => leave("was left, since the client is closed"));
+    // It runs from the dial on, since a frozen node's kernel still accepts connections.
+    let watchdog = new Watchdog(silence, () => leave("is silent"));
+    const settling = setTimeout(() => {
+      watchdog.stop();
+      watchdog = new Watchdog(SHORTEST_SILENCE, () => leave("is silent"));
+    }, SETTLED_AFTER);
+
+    const connection = new Connection(addr, this.config);
+    const receive = (message: Outcomes) => {
+      watchdog.heard();
+      this.producer.receive(message);
+      if (message.cutOff) leave("is cut off from the cluster, or from a shard");
+      else if (!this.#current) this.#move(connection, undefined);
+    };
+    const pipeline = connection.pipeline().on("data", receive);
+    pipeline.on("error", (error: ServiceError) => end(fromStatus(error)));
+    this.producer.attach((message) => pipeline.write(message));
+
+    const why = await ended;
+    pipeline.off("data", receive); // A late outcome would be taken for one of the next call's.
+    unhook();
+    watchdog.stop();
+    clearTimeout(settling);
+    this.#move(undefined, why);
+    connection.close(why.message);
+    return why;
+  }
+
+  #move(to: Connection | undefined, trouble: TidelineError | undefined): void {
+    this.#current = to;
+    this.#trouble = trouble;
+    this.#changed.notify();
+  }
+
+  #timedOut(why = this.#trouble): RefusedError {
+    const detail = why ? `: ${why.message}` : "";
+    return new RefusedError("DEADLINE_EXCEEDED", `no answer in ${this.config.timeoutMs} ms${detail}`);
+  }
+
+  /** Waits until the client is with a node that has a pulse. */
+  async current(deadline: number, signal?: AbortSignal): Promise<Connection> {
+    this.closed.throwIfAborted();
+    signal?.throwIfAborted();
+    while (!this.#current) {
+      if (now() >= deadline) throw this.#timedOut();
+      await this.#changed.wait(deadline - now(), signal, this.closed);
+      if (this.#trouble?.code === "UNAUTHENTICATED") throw this.#trouble;
+    }
+    return this.#current;
+  }
+
+  /** The address that is so many steps after the current node's. */
+  addrAfter(steps: number): string {
+    return this.#addrs[(this.#visits + steps) % this.#addrs.length];
+  }
+
+  /** A connection that carries no appends, for one call of at most SPARE_LIFE. */
+  spare(addr: string): Connection {
+    const known = this.#spares.get(addr);
+    if (known) return known;
+    const spare = new Connection(addr, this.config);
+    this.#spares.set(addr, spare);
+    setTimeout(() => this.#spares.delete(addr), SPARE_LIFE).unref();
+    setTimeout(() => spare.close(), 2 * SPARE_LIFE).unref();
+    return spare;
+  }
+
+  /** Makes a call until it has a final answer, at whichever node the client is with. */
+  async call<M extends Method>(method: M, request: Request<M>, policy: Policy): Promise<Response<M>> {
+    const call = prepare(method, request);
+    return await this.#repeat(policy, (node, timeoutMs) => node.unary(call, timeoutMs, policy.signal));
+  }
+
+  /** Is `call` for a read whose answer comes in pages. They are all from one try. */
+  async gather<M extends Method>(method: M, request: Request<M>, policy: Policy): Promise<Response<M>[]> {
+    const call = prepare(method, request);
+    return await this.#repeat(policy, async (node, timeoutMs) => {
+      const pages: Response<M>[] = [];
+      for await (const page of node.stream(call, timeoutMs, policy.signal)) pages.push(page);
+      return pages;
+    });
+  }
+
+  async #repeat<Answer>(
+    policy: Policy,
+    attempt: (node: Connection, timeoutMs: number) => Promise<Answer>,
+  ): Promise<Answer> {
+    const { signal, inDoubt, deadline = this.deadline() } = policy;
+    let doubtful = false;
+    try {
+      for (;;) {
+        const connection = await this.current(deadline, signal);
+        try {
+          return await attempt(connection, deadline - now());
+        } catch (error) {
+          if (signal?.aborted || !isTransient(error)) throw error;
+          doubtful ||= inDoubt !== undefined && !hasCode(error, "ABORTED");
+          if (doubtful && inDoubt === "fail") throw error;
+          await pause(RETRY_PAUSE, signal, this.closed);
+          if (now() >= deadline) throw this.#timedOut(error as TidelineError);
+        }
+      }
+    } catch (error) {
+      signal?.throwIfAborted();
+      throw doubtful ? new UnknownOutcomeError(error as TidelineError) : error;
+    }
+  }
+}

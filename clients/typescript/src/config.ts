@@ -1,0 +1,67 @@
+import { readFileSync } from "node:fs";
+import { createSecureContext, type SecureContext } from "node:tls";
+
+import { RefusedError } from "./errors.js";
+
+export interface ClientOptions {
+  /**
+   * Several of the cluster's nodes, each as HOST:PORT. Without this, the variables `TIDELINE_ADDR`,
+   * `TIDELINE_CA` and `TIDELINE_TOKEN` give the defaults, as on the command line.
+   */
+  addrs?: string | readonly string[];
+  /** The certificates to trust, in PEM. The default is those that Node.js trusts. */
+  ca?: string | Buffer;
+  /** From `tideline token create`. It turns on TLS, and so do `ca` and an address with `https://`. */
+  token?: string;
+  /** How long a call may take, with all its tries. The default is 30,000, and the limit 60,000. */
+  timeoutMs?: number;
+  /** Appends are refused while those without an outcome have this many bytes. The default is 64 MiB. */
+  maxPendingBytes?: number;
+}
+
+export interface Config {
+  addrs: string[];
+  tls?: SecureContext;
+  token: string;
+  timeoutMs: number;
+  maxPendingBytes: number;
+}
+
+export function invalid(message: string): RefusedError {
+  return new RefusedError("INVALID_ARGUMENT", message);
+}
+
+function parseAddr(text: string): string {
+  const match = /^(?:(?:https?|grpc|tcp|tideline):\/\/)?((?:[\w.-]+|\[[\w:.%]+\]):(\d+))\/?$/i.exec(text);
+  if (!match || Number(match[2]) < 1 || Number(match[2]) > 65535) {
+    throw invalid(`address ${JSON.stringify(text)}: use HOST:PORT`);
+  }
+  return match[1];
+}
+
+export function configure(options: ClientOptions): Config {
+  const env: NodeJS.ProcessEnv = options.addrs === undefined ? process.env : {};
+  const list = options.addrs ?? (env.TIDELINE_ADDR?.trim() || "127.0.0.1:7400");
+  const given = [list].flat().flatMap((text) => text.match(/[^\s,]+/g) ?? []);
+  if (given.length === 0) throw invalid("there is no address: use HOST:PORT");
+
+  const caFile = env.TIDELINE_CA?.trim();
+  const ca = options.ca ?? (caFile ? readFileSync(caFile) : undefined);
+  if (ca?.includes("-----BEGIN CERTIFICATE-----") === false) {
+    throw invalid("the CA has no certificate: give the contents of a PEM file");
+  }
+  const token = (options.token ?? env.TIDELINE_TOKEN ?? "").trim();
+  if (/[^!-~]/.test(token)) throw invalid("the token has a space, or a character that is not ASCII");
+  const secure = ca !== undefined || token !== "" || given.some((addr) => /^https:/i.test(addr));
+
+  const { timeoutMs = 30_000, maxPendingBytes = 64 << 20 } = options;
+  // A call that was repeated for much longer could outlast its idempotency key, and take effect twice.
+  if (!(timeoutMs > 0 && timeoutMs <= 60_000)) throw invalid("timeoutMs must be above 0, and at most 60000");
+  return {
+    addrs: [...new Set(given.map(parseAddr))],
+    tls: secure ? createSecureContext({ ca }) : undefined,
+    token,
+    timeoutMs,
+    maxPendingBytes,
+  };
+}

@@ -1,0 +1,138 @@
+import { Client, type ClientDuplexStream, Metadata, type ServiceError } from "@grpc/grpc-js";
+
+import type { Config } from "./config.js";
+import { fromStatus, TidelineError } from "./errors.js";
+import { type DeepPartial, Outcomes, TidelineDefinition } from "./generated/tideline.js";
+import { Sockets } from "./sockets.js";
+import { onAbort } from "./waiting.js";
+
+type Methods = typeof TidelineDefinition.methods;
+export type Method = keyof Methods;
+export type Request<M extends Method> = DeepPartial<ReturnType<Methods[M]["requestType"]["decode"]>>;
+export type Response<M extends Method> = ReturnType<Methods[M]["responseType"]["decode"]>;
+
+/** A request that is ready to be sent, any number of times. */
+export interface Call<Answer> {
+  path: string;
+  body: Buffer;
+  decode: (bytes: Buffer) => Answer;
+}
+
+interface Encoder {
+  create(request: unknown): unknown;
+  encode(request: unknown): { finish(): Uint8Array };
+}
+
+function pathOf(method: Method): string {
+  return `/${TidelineDefinition.fullName}/${TidelineDefinition.methods[method].name}`;
+}
+
+/** Encodes a request now. Inside gRPC, a field of the wrong type would look like a broken connection. */
+export function prepare<M extends Method>(method: M, request: Request<M>): Call<Response<M>> {
+  const { requestType, responseType } = TidelineDefinition.methods[method];
+  const encoder = requestType as Encoder;
+  return {
+    path: pathOf(method),
+    body: Buffer.from(encoder.encode(encoder.create(request)).finish()),
+    decode: (bytes) => responseType.decode(bytes) as Response<M>,
+  };
+}
+
+const channelOptions = {
+  // A shared socket could be the very one that has gone silent.
+  "grpc.use_local_subchannel_pool": 1,
+  "grpc.enable_http_proxy": 0,
+  "grpc.enable_retries": 0,
+  "grpc.enable_channelz": 0,
+  "grpc.max_receive_message_length": -1,
+  "grpc.service_config_disable_resolution": 1,
+  // One name may stand for all the nodes.
+  "grpc.service_config": JSON.stringify({ loadBalancingConfig: [{ pick_first: { shuffleAddressList: true } }] }),
+};
+
+const asItIs = (body: Buffer) => body;
+
+/** One connection to one node. It repeats nothing. */
+export class Connection {
+  readonly #sockets: Sockets;
+  readonly #client: Client;
+  readonly #metadata = new Metadata();
+  readonly #calls = new Set<{ cancel(): void }>();
+  #closed?: TidelineError;
+
+  constructor(
+    readonly addr: string,
+    config: Config,
+  ) {
+    this.#sockets = new Sockets(addr.replace(/^\[|\]?:\d+$/g, ""), config.tls);
+    this.#client = new Client(`dns:${addr}`, this.#sockets, channelOptions);
+    if (config.token) this.#metadata.set("authorization", `Bearer ${config.token}`);
+  }
+
+  unary<Answer>({ path, body, decode }: Call<Answer>, timeoutMs: number, signal?: AbortSignal): Promise<Answer> {
+    return new Promise((resolve, reject) => {
+      if (this.#closed) throw this.#closed;
+      const options = { deadline: Date.now() + Math.ceil(timeoutMs) };
+      const call = this.#client.makeUnaryRequest(
+        path,
+        asItIs,
+        decode,
+        body,
+        this.#metadata,
+        options,
+        (error, answer) => {
+          unhook();
+          this.#calls.delete(call);
+          if (error) reject(this.#explain(error, signal));
+          else resolve(answer as Answer);
+        },
+      );
+      this.#calls.add(call);
+      const unhook = onAbort([signal], () => call.cancel());
+    });
+  }
+
+  /** Yields a call's answers. */
+  async *stream<Answer>(
+    { path, body, decode }: Call<Answer>,
+    timeoutMs: number,
+    signal?: AbortSignal,
+  ): AsyncGenerator<Answer, void> {
+    if (this.#closed) throw this.#closed;
+    const call = this.#client.makeServerStreamRequest(path, asItIs, decode, body, this.#metadata, {
+      deadline: Date.now() + Math.ceil(timeoutMs),
+    });
+    call.on("error", () => undefined); // Cancelling emits one when nobody is reading any more.
+    this.#calls.add(call);
+    const unhook = onAbort([signal], () => call.cancel());
+    try {
+      yield* call as AsyncIterable<Answer>;
+    } catch (error) {
+      throw this.#explain(error as ServiceError, signal);
+    } finally {
+      unhook();
+      this.#calls.delete(call);
+      call.cancel();
+    }
+  }
+
+  /** Opens an AppendPipeline, which takes encoded messages. */
+  pipeline(): ClientDuplexStream<Buffer, Outcomes> {
+    const decode = (bytes: Buffer) => Outcomes.decode(bytes);
+    const call = this.#client.makeBidiStreamRequest(pathOf("appendPipeline"), asItIs, decode, this.#metadata);
+    this.#calls.add(call);
+    return call;
+  }
+
+  #explain(error: ServiceError, signal?: AbortSignal): Error {
+    return signal?.aborted ? (signal.reason as Error) : (this.#closed ?? fromStatus(error));
+  }
+
+  /** Ends every call. Each fails as UNAVAILABLE, which leaves its outcome open. */
+  close(why = "the connection is closed"): void {
+    this.#closed ??= new TidelineError("UNAVAILABLE", why);
+    for (const call of this.#calls) call.cancel();
+    this.#client.close();
+    this.#sockets.destroy();
+  }
+}

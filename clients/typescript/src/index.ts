@@ -1,0 +1,28 @@
+export { Tideline } from "./client.js";
+export type {
+  AppendOptions,
+  DiscoverOptions,
+  LookUpOptions,
+  Payload,
+  ReadOptions,
+  WatchOptions,
+  WatchSource,
+} from "./client.js";
+export type { CallOptions } from "./cluster.js";
+export type { ClientOptions } from "./config.js";
+export {
+  type Code,
+  ConflictError,
+  GapError,
+  LeaseLostError,
+  RefusedError,
+  TidelineError,
+  UnknownOutcomeError,
+} from "./errors.js";
+export type * as api from "./generated/tideline.js";
+export type { Event, FencingToken, Registration, Value } from "./generated/tideline.js";
+export type { ConsumeOptions, Delivery, Handler } from "./group.js";
+export type { Description, Lease, RegisterOptions } from "./lease.js";
+export type { Lock, LockOptions } from "./lock.js";
+export type { PutOptions } from "./values.js";
+export { offered } from "./watch.js";

@@ -1,0 +1,60 @@
+import { isIP, type Socket } from "node:net";
+import { connect, type SecureContext } from "node:tls";
+
+import { CallCredentials, ChannelCredentials, type experimental } from "@grpc/grpc-js";
+
+/**
+ * Secures the sockets of one channel, and destroys them when the client leaves the node.
+ *
+ * gRPC itself forgets a socket whose channel closes during the handshake, and closes any other
+ * gracefully, which a silent node never lets finish. Each try at such a node would leak a descriptor.
+ */
+export class Sockets extends ChannelCredentials {
+  readonly #open = new Set<Socket>();
+  #destroyed = false;
+
+  constructor(
+    private readonly host: string,
+    private readonly tls?: SecureContext,
+  ) {
+    super();
+  }
+
+  destroy(): void {
+    this.#destroyed = true;
+    for (const socket of this.#open) socket.destroy();
+  }
+
+  _isSecure(): boolean {
+    return this.tls !== undefined;
+  }
+
+  _equals(other: ChannelCredentials): boolean {
+    return other === this;
+  }
+
+  _createSecureConnector(): experimental.SecureConnector {
+    return {
+      connect: async (tcp) => ({ socket: await this.#adopt(tcp), secure: this._isSecure() }),
+      waitForReady: () => Promise.resolve(),
+      getCallCredentials: () => CallCredentials.createEmpty(),
+      destroy: () => undefined,
+    };
+  }
+
+  #adopt(tcp: Socket): Promise<Socket> {
+    const { host, tls } = this;
+    const servername = isIP(host) ? undefined : host;
+    const socket = tls ? connect({ socket: tcp, secureContext: tls, host, servername, ALPNProtocols: ["h2"] }) : tcp;
+    this.#open.add(socket);
+    return new Promise((resolve, reject) => {
+      socket.on("secureConnect", () => resolve(socket)).on("error", reject);
+      socket.on("close", () => {
+        this.#open.delete(socket);
+        reject(new Error("the socket is closed"));
+      });
+      if (this.#destroyed) socket.destroy();
+      else if (!tls) resolve(socket);
+    });
+  }
+}

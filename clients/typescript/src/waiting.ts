@@ -1,0 +1,78 @@
+/** The pause between the tries of a request, in milliseconds. */
+export const RETRY_PAUSE = 50;
+
+/** Milliseconds on a monotonic clock. */
+export function now(): number {
+  return performance.now();
+}
+
+/** Calls `listener` when a signal aborts, or at once if one has. It returns a function that stops listening. */
+export function onAbort(signals: (AbortSignal | undefined)[], listener: (reason: Error) => void): () => void {
+  const check = () => {
+    const aborted = signals.find((signal) => signal?.aborted);
+    if (aborted) listener(aborted.reason as Error);
+  };
+  for (const signal of signals) signal?.addEventListener("abort", check);
+  check();
+  return () => {
+    for (const signal of signals) signal?.removeEventListener("abort", check);
+  };
+}
+
+/** A condition variable. */
+export class Condition {
+  readonly #waiters = new Set<() => void>();
+
+  notify(): void {
+    for (const wake of this.#waiters) wake();
+  }
+
+  /** Returns at the next `notify`, or after `ms`. It throws the reason of a signal that aborts. */
+  async wait(ms: number, ...signals: (AbortSignal | undefined)[]): Promise<void> {
+    let wake!: () => void;
+    const woken = new Promise<void>((resolve) => (wake = resolve));
+    const timer = ms < Infinity ? setTimeout(wake, Math.max(ms, 0)) : undefined;
+    const unhook = onAbort(signals, wake);
+    this.#waiters.add(wake);
+    await woken;
+    this.#waiters.delete(wake);
+    unhook();
+    clearTimeout(timer);
+    for (const signal of signals) signal?.throwIfAborted();
+  }
+}
+
+/** Waits for `ms`, give or take half, so that clients which failed together don't retry together. */
+export function pause(ms: number, ...signals: (AbortSignal | undefined)[]): Promise<void> {
+  return new Condition().wait(ms * (0.5 + Math.random()), ...signals);
+}
+
+/**
+ * Calls `silent` once `heard` has not been called for `limit` milliseconds.
+ *
+ * It counts ticks, not time. Otherwise a program that blocks its event loop would take
+ * that for the node's silence, though the messages are waiting in its socket.
+ */
+export class Watchdog {
+  #ticks = 0;
+  readonly #timer: NodeJS.Timeout;
+
+  constructor(limit: number, silent: () => void) {
+    this.#timer = setInterval(() => {
+      if (++this.#ticks > 4) silent();
+    }, limit / 4);
+  }
+
+  heard(): void {
+    this.#ticks = 0;
+  }
+
+  /** Stops counting until the next `heard`. */
+  suspend(): void {
+    this.#ticks = -Infinity;
+  }
+
+  stop(): void {
+    clearInterval(this.#timer);
+  }
+}

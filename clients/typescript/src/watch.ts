@@ -1,0 +1,93 @@
+import type { Cluster } from "./cluster.js";
+import { Connection, prepare, type Request } from "./connection.js";
+import { hasCode, isTransient, TidelineError } from "./errors.js";
+import type { Event, Registration } from "./generated/tideline.js";
+import { onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
+
+/** A watch hears something every 2 s. The limit doubles while no node does better, as behind a crowd of new watches. */
+const SHORTEST_SILENCE = 5000;
+const LONGEST_SILENCE = 40_000;
+
+/** Whether a stream that has failed should be opened again. A full node may end one that has begun. */
+export function mayResume(error: unknown, begun: boolean): boolean {
+  return isTransient(error) || (begun && hasCode(error, "RESOURCE_EXHAUSTED"));
+}
+
+/** Yields each event once and in order, through any number of calls. */
+export async function* watch(
+  cluster: Cluster,
+  request: Request<"watch">,
+  signal?: AbortSignal,
+): AsyncGenerator<Event, never> {
+  let after: string | undefined = request.after;
+  for (let begun = false, silences = 0; ; await pause(RETRY_PAUSE, signal, cluster.closed)) {
+    // A node that has a pulse may still be unable to hear the watched shards.
+    const detour = silences > 0 ? new Connection(cluster.addrAfter(silences), cluster.config) : undefined;
+    const connection: Connection = detour ?? (await cluster.current(begun ? Infinity : cluster.deadline(), signal));
+    const call = new AbortController();
+    const unhook = onAbort([signal, cluster.closed], (why) => call.abort(why));
+    const silent = new TidelineError("UNAVAILABLE", "the watch is silent");
+    const watchdog = new Watchdog(Math.min(SHORTEST_SILENCE * 2 ** silences, LONGEST_SILENCE), () =>
+      call.abort(silent),
+    );
+    call.signal.addEventListener("abort", () => watchdog.stop()); // The caller may never ask for another event.
+    try {
+      const pages: Event[] = [];
+      for await (const event of connection.stream(
+        prepare("watch", { ...request, after, pages: true }),
+        Infinity,
+        call.signal,
+      )) {
+        watchdog.heard();
+        if (event.type === "PAGE") {
+          pages.push(event);
+          continue;
+        }
+        if (event.type === "SNAPSHOT" || event.type === "RESYNC") {
+          const whole = [...pages.splice(0), event];
+          event.instances = whole.flatMap((page) => page.instances);
+          event.values = whole.flatMap((page) => page.values);
+        }
+        [after, begun, silences] = [event.cursor || after, true, 0];
+        watchdog.suspend();
+        yield event;
+        watchdog.heard();
+      }
+    } catch (error) {
+      if (!mayResume(error, begun)) throw error;
+      silences = error === silent ? silences + 1 : 0;
+    } finally {
+      watchdog.stop();
+      unhook();
+      detour?.close();
+    }
+  }
+}
+
+/** Yields all of a service's instances, the unheard included, now and after each change. */
+export async function* watchRegistrations(
+  cluster: Cluster,
+  service: string,
+  signal?: AbortSignal,
+): AsyncGenerator<Registration[], void> {
+  const instances = new Map<string, Registration>();
+  for await (const { type, registration, instances: listed } of watch(cluster, { service }, signal)) {
+    if (type === "SNAPSHOT" || type === "RESYNC") {
+      instances.clear();
+      for (const one of listed) instances.set(one.instance, one);
+    } else if (!registration) continue;
+    else if (type === "REGISTERED" || type === "UPDATED") instances.set(registration.instance, registration);
+    else instances.delete(registration.instance);
+    yield [...instances.values()];
+  }
+}
+
+/** Those of one service's instances that a look-up would list: the heard, and some unheard while they are over half. */
+export function offered(service: Registration[]): Registration[] {
+  const heard = service.filter((one) => !one.unheard);
+  const spares = service.filter((one) => one.unheard && !one.draining && !one.lock);
+  spares.sort((a, b) => Number(b.markedAt - a.markedAt));
+  const serving = heard.filter((one) => !one.draining).length;
+  const usualSize = spares.reduce((most, one) => Math.max(most, one.heardAmong), 1);
+  return heard.concat(spares.slice(0, Math.max(Math.min(usualSize, serving + spares.length) - 2 * serving, 0)));
+}

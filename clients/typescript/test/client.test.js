@@ -1,0 +1,187 @@
+// What the conformance suite doesn't cover. It needs an unused cluster without TLS at TIDELINE_ADDR.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:net";
+import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { ConflictError, offered, Tideline } from "@harborline/tideline";
+
+const client = new Tideline({ timeoutMs: 60_000 });
+after(() => client.close());
+
+const unique = () => `node/${crypto.randomUUID()}`;
+const texts = (page) => page.events.map((event) => event.data.toString());
+const refused = (code) => ({ name: "RefusedError", code });
+
+/** Creating a key is not repeated if its answer is lost, which on a slow machine can happen without any fault. */
+async function create(key, value) {
+  while (!(await client.get(key))) await client.put(key, value).catch((error) => assert.equal(error.code, "UNKNOWN"));
+}
+
+async function until(iterator, wanted) {
+  for (;;) {
+    const { value } = await iterator.next();
+    if (wanted(value)) return value;
+  }
+}
+
+test("an append keeps its bytes, headers and condition", async () => {
+  const [stream, buffer] = [unique(), Buffer.from("one")];
+  const appending = client.append(stream, [buffer, "två"], { headers: { type: "a" }, ifLast: "" });
+  buffer.fill(0);
+  const { cursor } = await appending;
+  await assert.rejects(client.append(stream, "rival", { ifLast: "" }), ConflictError);
+  await client.append(stream, "three", { ifLast: cursor });
+  const page = await client.readLast(stream, 5);
+  assert.deepEqual(texts(page), ["one", "två", "three"]);
+  assert.deepEqual(page.events[1].headers, { type: "a" });
+});
+
+test("a bad append fails alone", async () => {
+  const stream = unique();
+  await Promise.all([
+    client.append(stream, "before"),
+    assert.rejects(client.append("no spaces", "x"), refused("INVALID_ARGUMENT")),
+    assert.rejects(client.append(stream, []), refused("INVALID_ARGUMENT")),
+    assert.rejects(client.append(stream, Array(1 << 20).fill("")), refused("INVALID_ARGUMENT")),
+    assert.rejects(client.append(stream, Buffer.alloc(2 << 20)), refused("INVALID_ARGUMENT")),
+    assert.rejects(client.append(stream, Buffer.alloc(9 << 20)), refused("INVALID_ARGUMENT")),
+    assert.rejects(client.append(stream, { order: 17 }), TypeError),
+    client.append(stream, "after"),
+  ]);
+  assert.deepEqual(texts(await client.readLast(stream, 5)), ["before", "after"]);
+});
+
+test("many tiny events don't make a message that a node refuses", async () => {
+  const stream = unique();
+  await Promise.all(Array.from({ length: 40 }, (_, i) => client.append(stream, [...Array(999).fill(""), `${i}`])));
+  assert.deepEqual(texts(await client.readLast(stream)), ["39"]);
+});
+
+test("a full buffer refuses at once, and close waits for the rest", async () => {
+  const [small, stream] = [new Tideline({ maxPendingBytes: 1000 }), unique()];
+  const first = small.append(stream, Buffer.alloc(1000));
+  await assert.rejects(small.append(stream, "x"), refused("RESOURCE_EXHAUSTED"));
+  await Promise.all([small.close(), first]);
+  await assert.rejects(small.append(stream, "x"), refused("CANCELLED"));
+  await assert.rejects(small.get(stream), refused("CANCELLED"));
+});
+
+test("calls that reach no node are refused, and say why", async (t) => {
+  const silent = createServer((socket) => socket.unref().on("error", () => undefined)).listen(0, "127.0.0.1");
+  await once(silent, "listening");
+  const lost = new Tideline({ addrs: ` http://127.0.0.1:${silent.address().port}/,\n`, timeoutMs: 1000 });
+  t.after(() => lost.close().then(() => silent.close()));
+  const calls = [lost.append("s", "x"), lost.put("k", "x"), lost.watch({ stream: "s" }).next(), lost.lock("l")];
+  await Promise.all(calls.map((call) => assert.rejects(call, refused("DEADLINE_EXCEEDED"))));
+  assert.throws(() => new Tideline({ addrs: "localhost" }), /use HOST:PORT/);
+  assert.throws(() => new Tideline({ ca: "pki/ca.crt" }), /contents of a PEM file/);
+});
+
+test("leaving a node in the middle of a TLS handshake closes the socket", { timeout: 60_000 }, async (t) => {
+  const frozen = createServer().listen(0, "127.0.0.1");
+  await once(frozen, "listening");
+  const lost = new Tideline({ addrs: `https://127.0.0.1:${frozen.address().port}` });
+  t.after(() => lost.close().then(() => frozen.close()));
+  await new Promise((resolve) =>
+    frozen.on("connection", (socket) => socket.resume().on("error", resolve).on("close", resolve)),
+  );
+});
+
+test("a list of instances follows the registry, and a replaced lease ends", async () => {
+  const service = unique();
+  const lists = client.watchInstances(service);
+  assert.deepEqual((await lists.next()).value, []);
+  const old = await client.register(service, "a", { ttlMs: 1000, lingerMs: 600_000 });
+  const lease = await client.register(service, "a", { meta: { zone: "x" }, ttlMs: 600_000 });
+  if (!old.signal.aborted) await once(old.signal, "abort");
+  assert.equal(old.signal.reason.code, "ALREADY_EXISTS");
+  await assert.rejects(client.register(service, "a", { ifAbsent: true }), ConflictError);
+  await old.deregister();
+  await lease.update({ draining: true });
+  assert.deepEqual((await until(lists, (list) => list[0]?.draining))[0].meta, { zone: "x" });
+  await lease.deregister();
+  await until(lists, (list) => list.length === 0);
+  // The iterator is left open, which must not keep the process running once the client is closed.
+});
+
+test("the unheard are offered only beyond half of a service", () => {
+  const names = (unheard) => {
+    const service = [0n, 1n, 2n, 3n].map((i) => ({
+      instance: `${i}`,
+      unheard: i < unheard,
+      markedAt: i,
+      heardAmong: 4,
+    }));
+    return offered(service).map((one) => one.instance);
+  };
+  assert.deepEqual(names(2), ["2", "3"]);
+  assert.deepEqual(names(3), ["3", "2", "1"]);
+});
+
+test("large lists come whole, and a watch ends with its signal", async () => {
+  const [service, stop] = [unique(), new AbortController()];
+  const options = { meta: { padding: "x".repeat(60_000) }, ttlMs: 600_000 };
+  await Promise.all(Array.from({ length: 40 }, (_, i) => client.register(service, `${i}`, options)));
+  await client.register(service, "0", options); // Its conflict has a large trailer.
+  assert.equal((await client.discover(service)).instances.length, 40);
+  const events = client.watch({ service }, { signal: stop.signal });
+  assert.equal((await events.next()).value.instances.length, 40);
+  stop.abort();
+  await assert.rejects(
+    until(events, () => false),
+    { name: "AbortError" },
+  );
+});
+
+test("a value may be empty, and is fenced", async () => {
+  const key = unique();
+  await create(key, "");
+  assert.deepEqual((await client.values(key))[0].value, Buffer.alloc(0));
+  await client.put(key, "new", { fence: { lock: "l", token: 2n } });
+  await assert.rejects(client.put(key, "old", { fence: { lock: "l", token: 1n } }), ConflictError);
+});
+
+test("a contender that gives up leaves the queue", async () => {
+  const [name, stop] = [unique(), new AbortController()];
+  const lock = await client.lock(name, { value: "first", ttlMs: 600_000 });
+  const second = client.lock(name, { signal: stop.signal, ttlMs: 600_000 });
+  const queues = client.watchLock(name);
+  await until(queues, (queue) => queue.length === 2);
+  await queues.return();
+  stop.abort();
+  await assert.rejects(second, { name: "AbortError" });
+  assert.deepEqual(await client.lockQueue(name), [{ token: lock.fence.token, value: "first" }]);
+  await lock.unlock();
+  assert.ok(lock.signal.aborted);
+});
+
+test("a lock is not held after its process has been blocked for a TTL", async () => {
+  const lock = await client.lock(unique(), { ttlMs: 1000 });
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1100);
+  assert.equal(lock.held, false);
+  await setTimeout(100);
+  assert.equal(lock.signal.reason.name, "LeaseLostError");
+});
+
+test("a failing event is parked, and an interrupted one is not", async () => {
+  const [group, seen] = [unique(), new Set()];
+  await client.append(`${group}/s`, ["bad", "interrupted", "last"]);
+  for (const last of ["interrupted", "last"]) {
+    const stop = new AbortController();
+    const handle = ({ data }, { signal }) => {
+      if (data.toString() === "bad") throw new Error("no such customer");
+      if (data.toString() === last) stop.abort();
+      signal.throwIfAborted();
+      seen.add(data.toString());
+    };
+    await client.consume(group, `${group}/`, handle, { parkAfter: 1, signal: stop.signal });
+  }
+  assert.deepEqual([...seen], ["interrupted"]);
+  const { events } = await client.call("parked", { group });
+  assert.deepEqual(
+    events.map(({ error }) => error),
+    ["Error: no such customer"],
+  );
+});
