@@ -4,6 +4,8 @@ package frame
 type Splitter struct {
 	// partial is the start of a frame.
 	partial []byte
+	// KeepBytes is the largest buffer that is kept for the next frame that comes in pieces. With 0, none is.
+	KeepBytes int
 }
 
 // Partial returns how much of an unfinished frame is held.
@@ -25,7 +27,10 @@ func (s *Splitter) Feed(b []byte, limit int, take func(payload []byte, own bool)
 		if err != nil || payload == nil {
 			return err
 		}
-		if err := take(payload, own); err != nil {
+		if own && cap(s.partial) > s.KeepBytes {
+			s.partial = nil
+		}
+		if err := take(payload, own && s.partial == nil); err != nil {
 			return err
 		}
 		b = rest
@@ -45,7 +50,7 @@ func (s *Splitter) gather(b []byte, limit int) (payload, rest []byte, err error)
 	}
 	rest = s.fill(b, headerBytes+length)
 	if payload, _, err = Cut(s.partial, limit); payload != nil {
-		s.partial = nil
+		s.partial = s.partial[:0]
 	}
 	return payload, rest, err
 }

@@ -10,9 +10,6 @@ const SlabBytes = 16 << 10
 // the other pieces point to: whoever holds one for long must copy it. The zero Slab is ready.
 type Slab[T any] struct{ free []T }
 
-// SlabOf returns a slab whose first pieces are cut from memory, which must be zero.
-func SlabOf[T any](memory []T) Slab[T] { return Slab[T]{memory} }
-
 // Take returns n zero values, with no capacity beyond them. A nil Slab allocates them by themselves.
 func (s *Slab[T]) Take(n int) []T {
 	if s == nil {

@@ -10,9 +10,11 @@ const appendsPerPrefetch = 32
 // prefetchAppends prepares for the appends among the first few inputs.
 func prefetchAppends(q *prefetch.Queue, inputs []input) {
 	for i := range inputs[:min(len(inputs), appendsPerPrefetch)] {
-		if in := &inputs[i]; in.append.Encoded != nil {
+		in := &inputs[i]
+		in.append.Prefetch()
+		likeLast := i > 0 && in.session == inputs[i-1].session && in.append.Shard == inputs[i-1].append.Shard
+		if in.append.Encoded != nil && !likeLast {
 			prefetch.Value(in.session)
-			in.append.Prefetch()
 			prefetch.Later(q, in, (*input).prefetchSession, 0)
 		}
 	}

@@ -50,16 +50,14 @@ type decoded struct {
 // without a fence. Any other is for UnmarshalVT. The request points into encoded, and is good until the next
 // call. Only its stream's name may be kept.
 func (d *Decoder) Decode(encoded []byte) *api.Request {
-	if len(encoded) > maxAppendBytes || !hasWrite(encoded) {
+	if len(encoded) > maxAppendBytes {
 		return nil
 	}
 	if d.last == nil {
 		d.last = new(decoded)
 	}
-	*d.last = decoded{}
 	r, w := &d.last.request, &d.last.write
-	r.Write, w.Events = w, d.last.events[:0]
-	if r.UnmarshalVTUnsafe(encoded) != nil || !isPlainAppend(r) {
+	if !d.last.decode(encoded) || !isPlainAppend(r) {
 		return nil
 	}
 	if d.names.Cap()-d.names.Len() < len(w.Name) {
@@ -69,6 +67,18 @@ func (d *Decoder) Decode(encoded []byte) *api.Request {
 	d.names.WriteString(w.Name)
 	w.Name = d.names.String()[d.names.Len()-len(w.Name):]
 	return r
+}
+
+func (d *decoded) decode(encoded []byte) bool {
+	if *d = (decoded{}); d.decodeSimple(encoded) {
+		return true
+	}
+	if !hasWrite(encoded) {
+		return false
+	}
+	*d = decoded{}
+	d.request.Write, d.write.Events = &d.write, d.events[:0]
+	return d.request.UnmarshalVTUnsafe(encoded) == nil
 }
 
 // Copy returns a copy of the append that Decode has just taken. It shares its memory with those before and after it.

@@ -25,6 +25,17 @@ func (n *Node) hasFullDisk(id shardmap.NodeID) bool {
 	return m.Said.Full && m.Reachable
 }
 
+// anySaidFull spares nearly every write a look at its shard's replicas.
+func (n *Node) anySaidFull() bool {
+	members := n.detector.View().Members
+	for i := range members {
+		if members[i].Said.Full {
+			return true
+		}
+	}
+	return false
+}
+
 // awaitsRoomierReplicas reports whether a replica's disk is full, and an epoch without
 // it is on its way. Events then wait for that epoch, instead of being refused.
 func (s *shard) awaitsRoomierReplicas() bool {
@@ -41,6 +52,7 @@ func (s *shard) awaitsRoomierReplicas() bool {
 // checkDisks turns a write away while a disk of the shard is nearly full.
 func (s *shard) checkDisks(w *write) verdict {
 	switch {
+	case !s.node.anySaidFull():
 	case len(w.Events) > 0 && s.awaitsRoomierReplicas():
 		return s.pushBack(api.Code_RETRY, needsOtherReplicas)
 	case !s.takeDiskRoom(w):

@@ -16,6 +16,9 @@ func TestARecordIsEncodedOverItsBufferExactlyIfItFits(t *testing.T) {
 	} {
 		p.Data = data
 		want := p.Encode()
+		if len(want) != cap(want) {
+			t.Errorf("a record of %d bytes was given %d", len(want), cap(want))
+		}
 		for room := range len(want) {
 			original := append(bytes.Repeat([]byte{0xff}, room), data...)
 			buffer := bytes.Clone(original)

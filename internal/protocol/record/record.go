@@ -17,6 +17,7 @@ package record
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/reuse"
@@ -130,37 +131,60 @@ func (p Parts) Encode() Record { return p.EncodeIn(nil) }
 
 // EncodeIn returns the record, in memory from a slab.
 func (p *Parts) EncodeIn(slab *reuse.Slab[byte]) Record {
-	var forExtension [1 + binary.MaxVarintLen64]byte
-	head, extension := byte(p.Kind), forExtension[:0]
-	if len(p.Fields) > 0 || p.Kind >= extended {
-		head = byte(extended)
-		extension = binary.AppendUvarint(append(extension, byte(p.Kind)), uint64(len(p.Fields)))
+	return append(p.appendHead(slab.Take(p.headBytes() + len(p.Data))[:0]), p.Data...)
+}
+
+func (p *Parts) isExtended() bool { return len(p.Fields) > 0 || p.Kind >= extended }
+
+func uvarintBytes(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
+
+// headBytes returns how much appendHead appends.
+func (p *Parts) headBytes() int {
+	size := 2 + len(p.Name)
+	if p.isExtended() {
+		size += 1 + uvarintBytes(uint64(len(p.Fields))) + len(p.Fields)
+	}
+	if origin := &p.Origin; origin.Producer != 0 {
+		size += 8 + uvarintBytes(origin.Sequence) + uvarintBytes(origin.Sequence-origin.Floor)
+		if p.Key != nil {
+			size += KeyBytes
+		}
+		if origin.Tenant != access.NoTenant {
+			size += uvarintBytes(uint64(origin.Tenant))
+		}
+	}
+	return size
+}
+
+// appendHead appends all of the record but its data.
+func (p *Parts) appendHead(b []byte) []byte {
+	flags := byte(p.Kind)
+	if p.isExtended() {
+		flags = byte(extended)
 	}
 	if p.More {
-		head |= flagMore
+		flags |= flagMore
 	}
-	var forOrigin [KeyBytes + 8 + 3*binary.MaxVarintLen64]byte
-	from := forOrigin[:0]
-	if origin := p.Origin; origin.Producer != 0 {
-		head |= flagOrigin
+	first := len(b)
+	if b = append(append(b, 0, byte(len(p.Name))), p.Name...); p.isExtended() {
+		b = append(binary.AppendUvarint(append(b, byte(p.Kind)), uint64(len(p.Fields))), p.Fields...)
+	}
+	if origin := &p.Origin; origin.Producer != 0 {
+		flags |= flagOrigin
 		if p.Key != nil {
-			head |= flagKey
-			from = append(from, p.Key[:]...)
+			flags |= flagKey
+			b = append(b, p.Key[:]...)
 		}
-		from = binary.LittleEndian.AppendUint64(from, origin.Producer)
-		from = binary.AppendUvarint(from, origin.Sequence)
-		from = binary.AppendUvarint(from, origin.Sequence-origin.Floor)
+		b = binary.LittleEndian.AppendUint64(b, origin.Producer)
+		b = binary.AppendUvarint(b, origin.Sequence)
+		b = binary.AppendUvarint(b, origin.Sequence-origin.Floor)
 		if origin.Tenant != access.NoTenant {
-			head |= flagTenant
-			from = binary.AppendUvarint(from, uint64(origin.Tenant))
+			flags |= flagTenant
+			b = binary.AppendUvarint(b, uint64(origin.Tenant))
 		}
 	}
-	r := slab.Take(2 + len(p.Name) + len(extension) + len(p.Fields) + len(from) + len(p.Data))[:0]
-	r = append(append(r, head, byte(len(p.Name))), p.Name...)
-	if len(extension) > 0 {
-		r = append(append(r, extension...), p.Fields...)
-	}
-	return append(append(r, from...), p.Data...)
+	b[first] = flags
+	return b
 }
 
 var errMalformed = errors.New("malformed record")
@@ -194,8 +218,18 @@ func (r Record) Fields() Fields {
 	if !r.isExtended() {
 		return nil
 	}
-	fields, _, _ := r.extension()
-	return fields
+	from, to := r.fieldsAt()
+	return Fields(r[from:to:to])
+}
+
+// fieldsAt is extension for a record that has been checked. Applying a record calls it several times.
+func (r Record) fieldsAt() (from, to int) {
+	at := 3 + int(r[1])
+	if length := int(r[at]); length < 0x80 {
+		return at + 1, at + 1 + length
+	}
+	length, size := binary.Uvarint(r[at:])
+	return at + size, at + size + int(length)
 }
 
 func (r Record) isExtended() bool { return Kind(r[0]&kindMask) == extended }
@@ -213,8 +247,8 @@ func (r Record) body() []byte {
 	if !r.isExtended() {
 		return r.afterName()
 	}
-	_, rest, _ := r.extension()
-	return rest
+	_, end := r.fieldsAt()
+	return r[end:]
 }
 
 // More reports whether the next record belongs to the same write. Nothing that
@@ -232,6 +266,17 @@ func (r Record) Name() []byte { return r[2 : 2+int(r[1])] }
 func (r Record) Origin() Origin {
 	origin, _, _ := r.split()
 	return origin
+}
+
+// Producer is Origin().Producer, and quicker.
+func (r Record) Producer() uint64 {
+	if r[0]&flagOrigin == 0 {
+		return 0
+	}
+	if r.HasKey() {
+		return binary.LittleEndian.Uint64(r.body()[KeyBytes:])
+	}
+	return binary.LittleEndian.Uint64(r.body())
 }
 
 // HasKey reports whether the record has an idempotency key.

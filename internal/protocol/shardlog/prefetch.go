@@ -1,6 +1,8 @@
 package shardlog
 
 import (
+	"bytes"
+
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/history"
@@ -140,9 +142,17 @@ func (s *Shard) prefetchRecords(q *prefetch.Queue, records uint64) {
 }
 
 func (s *Shard) prefetchState(q *prefetch.Queue, records uint64) {
+	var producer uint64
+	var name []byte
 	for i := range record.Offset(records) {
 		r := s.window.slot(s.state.applied + i).record
-		s.dedup.PrefetchProducer(q, r.Origin().Producer)
-		s.app.PrefetchApply(q, r)
+		if next := r.Producer(); next != producer {
+			producer = next
+			s.dedup.PrefetchProducer(q, producer)
+		}
+		if !bytes.Equal(r.Name(), name) {
+			name = r.Name()
+			s.app.PrefetchApply(q, r)
+		}
 	}
 }

@@ -180,6 +180,9 @@ func (p *Poller) Adopt(conn net.Conn, o Options, handler func(*Conn) Handler) er
 		return err
 	}
 	c := &Conn{set: p.setFor(o.Class), options: o, layers: layersOf(conn), socket: socket, stream: conn, blocked: true}
+	if o.Class == Replication {
+		c.frames.KeepBytes = peerReadBytes // A busy writer's envelopes all come in pieces.
+	}
 	c.handler = handler(c)
 	if err := c.set.add(c); err != nil {
 		unix.Close(socket.fd)
