@@ -5471,8 +5471,10 @@ type Namespace struct {
 	AppendedBytes   uint64 `protobuf:"varint,10,opt,name=appended_bytes,json=appendedBytes,proto3" json:"appended_bytes,omitempty"`
 	RefusedForQuota uint64 `protobuf:"varint,11,opt,name=refused_for_quota,json=refusedForQuota,proto3" json:"refused_for_quota,omitempty"`
 	RefusedForRate  uint64 `protobuf:"varint,12,opt,name=refused_for_rate,json=refusedForRate,proto3" json:"refused_for_rate,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No namespace has ever been set, so this is the default as the cluster was founded.
+	AsFounded     bool `protobuf:"varint,13,opt,name=as_founded,json=asFounded,proto3" json:"as_founded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -5587,6 +5589,13 @@ func (x *Namespace) GetRefusedForRate() uint64 {
 		return x.RefusedForRate
 	}
 	return 0
+}
+
+func (x *Namespace) GetAsFounded() bool {
+	if x != nil {
+		return x.AsFounded
+	}
+	return false
 }
 
 // What is unset stays as it is. A new namespace begins with the retention that its streams had, and no limits.
@@ -5951,7 +5960,9 @@ type BackupPart_Header struct {
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Shards  uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	// When the backup began, by the clock of the node that made it.
-	UnixMs        int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Empty if none was ever set.
+	Namespaces    []*Namespace `protobuf:"bytes,4,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6005,6 +6016,13 @@ func (x *BackupPart_Header) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *BackupPart_Header) GetNamespaces() []*Namespace {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
 }
 
 type BackupPart_SavedCursor struct {
@@ -6248,7 +6266,9 @@ type BackupPart_Page struct {
 	// No operator has accepted that loss. The records may come back, and the backup is not complete.
 	LossUnaccepted bool `protobuf:"varint,5,opt,name=loss_unaccepted,json=lossUnaccepted,proto3" json:"loss_unaccepted,omitempty"`
 	// Where the shard's log ended when the page was read, or 0. Records that are not events count too.
-	End           uint64 `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
+	End uint64 `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
+	// Events that were gone before the backup got to them. The earlier ones of their streams are void.
+	Floors        []*BackupPart_Floor `protobuf:"bytes,7,rep,name=floors,proto3" json:"floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6325,6 +6345,74 @@ func (x *BackupPart_Page) GetEnd() uint64 {
 	return 0
 }
 
+func (x *BackupPart_Page) GetFloors() []*BackupPart_Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+// A Floor is where the events begin of one stream, or of those whose longest prefix among a page's floors is this.
+type BackupPart_Floor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IsPrefix      bool                   `protobuf:"varint,2,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPart_Floor) Reset() {
+	*x = BackupPart_Floor{}
+	mi := &file_api_tideline_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPart_Floor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPart_Floor) ProtoMessage() {}
+
+func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPart_Floor.ProtoReflect.Descriptor instead.
+func (*BackupPart_Floor) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{41, 5}
+}
+
+func (x *BackupPart_Floor) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BackupPart_Floor) GetIsPrefix() bool {
+	if x != nil {
+		return x.IsPrefix
+	}
+	return false
+}
+
+func (x *BackupPart_Floor) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type BackupPart_End struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many events the pages hold.
@@ -6335,7 +6423,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6347,7 +6435,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6360,7 +6448,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41, 6}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -6384,7 +6472,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6396,7 +6484,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6450,7 +6538,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6462,7 +6550,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6808,7 +6896,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +
-	"\rBackupRequest\"\xae\b\n" +
+	"\rBackupRequest\"\xf0\t\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -6816,11 +6904,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04page\x18\x03 \x01(\v2\x1c.tideline.v1.BackupPart.PageH\x00R\x04page\x12/\n" +
 	"\x03end\x18\x04 \x01(\v2\x1b.tideline.v1.BackupPart.EndH\x00R\x03end\x121\n" +
 	"\x05fence\x18\x14 \x01(\v2\x19.tideline.v1.FenceRequestH\x00R\x05fence\x125\n" +
-	"\x05state\x18\x05 \x01(\v2\x1d.tideline.v1.BackupPart.StateH\x00R\x05state\x1aS\n" +
+	"\x05state\x18\x05 \x01(\v2\x1d.tideline.v1.BackupPart.StateH\x00R\x05state\x1a\x8b\x01\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x1a\xb2\x01\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x126\n" +
+	"\n" +
+	"namespaces\x18\x04 \x03(\v2\x16.tideline.v1.NamespaceR\n" +
+	"namespaces\x1a\xb2\x01\n" +
 	"\vSavedCursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x17\n" +
@@ -6839,7 +6930,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1c\n" +
-	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x1a\xbc\x01\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x1a\xf3\x01\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x18\n" +
@@ -6847,7 +6938,12 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"lost_until\x18\x04 \x01(\x04R\tlostUntil\x12'\n" +
 	"\x0floss_unaccepted\x18\x05 \x01(\bR\x0elossUnaccepted\x12\x10\n" +
-	"\x03end\x18\x06 \x01(\x04R\x03end\x1a\x1d\n" +
+	"\x03end\x18\x06 \x01(\x04R\x03end\x125\n" +
+	"\x06floors\x18\a \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x06floors\x1aP\n" +
+	"\x05Floor\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tis_prefix\x18\x02 \x01(\bR\bisPrefix\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x1a\x1d\n" +
 	"\x03End\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\x04R\x06eventsB\x06\n" +
 	"\x04part\"{\n" +
@@ -6973,7 +7069,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\tH\x00R\x04text\x88\x01\x01B\a\n" +
 	"\x05_text\"4\n" +
 	"\x06Values\x12*\n" +
-	"\x06values\x18\x01 \x03(\v2\x12.tideline.v1.ValueR\x06values\"\xa8\x03\n" +
+	"\x06values\x18\x01 \x03(\v2\x12.tideline.v1.ValueR\x06values\"\xc7\x03\n" +
 	"\tNamespace\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x12\x18\n" +
@@ -6989,7 +7085,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0eappended_bytes\x18\n" +
 	" \x01(\x04R\rappendedBytes\x12*\n" +
 	"\x11refused_for_quota\x18\v \x01(\x04R\x0frefusedForQuota\x12(\n" +
-	"\x10refused_for_rate\x18\f \x01(\x04R\x0erefusedForRate\"\xb9\x02\n" +
+	"\x10refused_for_rate\x18\f \x01(\x04R\x0erefusedForRate\x12\x1d\n" +
+	"\n" +
+	"as_founded\x18\r \x01(\bR\tasFounded\"\xb9\x02\n" +
 	"\x13SetNamespaceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12#\n" +
 	"\fretention_ms\x18\x02 \x01(\x04H\x00R\vretentionMs\x12\x1a\n" +
@@ -7091,7 +7189,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                      // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                    // 1: tideline.v1.Event.Type
@@ -7176,9 +7274,10 @@ var file_api_tideline_proto_goTypes = []any{
 	(*BackupPart_State)(nil),           // 80: tideline.v1.BackupPart.State
 	(*BackupPart_Place)(nil),           // 81: tideline.v1.BackupPart.Place
 	(*BackupPart_Page)(nil),            // 82: tideline.v1.BackupPart.Page
-	(*BackupPart_End)(nil),             // 83: tideline.v1.BackupPart.End
-	(*AcknowledgeRequest_Failure)(nil), // 84: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),           // 85: tideline.v1.LockQueue.Holder
+	(*BackupPart_Floor)(nil),           // 83: tideline.v1.BackupPart.Floor
+	(*BackupPart_End)(nil),             // 84: tideline.v1.BackupPart.End
+	(*AcknowledgeRequest_Failure)(nil), // 85: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),           // 86: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
@@ -7218,114 +7317,116 @@ var file_api_tideline_proto_depIdxs = []int32{
 	78, // 34: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
 	79, // 35: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
 	82, // 36: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	83, // 37: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	84, // 37: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
 	5,  // 38: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
 	80, // 39: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
 	19, // 40: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	84, // 41: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	85, // 41: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
 	52, // 42: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
 	53, // 43: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
 	54, // 44: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	85, // 45: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	86, // 45: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
 	3,  // 46: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
 	3,  // 47: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
 	65, // 48: tideline.v1.Values.values:type_name -> tideline.v1.Value
 	0,  // 49: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
 	0,  // 50: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
 	67, // 51: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	81, // 52: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	19, // 53: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	2,  // 54: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11, // 55: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14, // 56: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15, // 57: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17, // 58: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	21, // 59: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	25, // 60: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	27, // 61: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	27, // 62: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	28, // 63: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	25, // 64: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	23, // 65: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	24, // 66: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	29, // 67: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	29, // 68: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	31, // 69: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	32, // 70: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,  // 71: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,  // 72: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,  // 73: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,  // 74: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	68, // 75: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	70, // 76: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	34, // 77: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	42, // 78: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	46, // 79: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	48, // 80: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	50, // 81: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	44, // 82: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	44, // 83: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	44, // 84: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	44, // 85: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	55, // 86: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	55, // 87: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	55, // 88: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	57, // 89: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	57, // 90: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	59, // 91: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	59, // 92: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	61, // 93: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	62, // 94: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	63, // 95: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	64, // 96: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10, // 97: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12, // 98: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16, // 99: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16, // 100: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	19, // 101: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	22, // 102: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	26, // 103: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12, // 104: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12, // 105: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10, // 106: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10, // 107: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10, // 108: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10, // 109: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	30, // 110: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	30, // 111: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10, // 112: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	33, // 113: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10, // 114: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10, // 115: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,  // 116: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,  // 117: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	69, // 118: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	71, // 119: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	35, // 120: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	43, // 121: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	47, // 122: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	49, // 123: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	51, // 124: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	45, // 125: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	45, // 126: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	45, // 127: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	45, // 128: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	56, // 129: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	56, // 130: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	56, // 131: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	58, // 132: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10, // 133: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	60, // 134: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	60, // 135: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10, // 136: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10, // 137: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	65, // 138: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	66, // 139: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	97, // [97:140] is the sub-list for method output_type
-	54, // [54:97] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	67, // 52: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
+	81, // 53: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	19, // 54: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	83, // 55: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
+	2,  // 56: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11, // 57: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14, // 58: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15, // 59: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17, // 60: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	21, // 61: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	25, // 62: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	27, // 63: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	27, // 64: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	28, // 65: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	25, // 66: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	23, // 67: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	24, // 68: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	29, // 69: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	29, // 70: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	31, // 71: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	32, // 72: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,  // 73: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,  // 74: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,  // 75: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,  // 76: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	68, // 77: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	70, // 78: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	34, // 79: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	42, // 80: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	46, // 81: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	48, // 82: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	50, // 83: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	44, // 84: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	44, // 85: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	44, // 86: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	44, // 87: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	55, // 88: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	55, // 89: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	55, // 90: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	57, // 91: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	57, // 92: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	59, // 93: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	59, // 94: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	61, // 95: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	62, // 96: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	63, // 97: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	64, // 98: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	10, // 99: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12, // 100: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16, // 101: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16, // 102: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	19, // 103: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	22, // 104: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	26, // 105: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12, // 106: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12, // 107: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10, // 108: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10, // 109: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10, // 110: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10, // 111: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	30, // 112: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	30, // 113: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10, // 114: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	33, // 115: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10, // 116: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10, // 117: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,  // 118: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,  // 119: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	69, // 120: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	71, // 121: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	35, // 122: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	43, // 123: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	47, // 124: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	49, // 125: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	51, // 126: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	45, // 127: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	45, // 128: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	45, // 129: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	45, // 130: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	56, // 131: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	56, // 132: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	56, // 133: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	58, // 134: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10, // 135: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	60, // 136: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	60, // 137: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10, // 138: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10, // 139: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	65, // 140: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	66, // 141: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	99, // [99:142] is the sub-list for method output_type
+	56, // [56:99] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -7391,7 +7492,7 @@ func file_api_tideline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   84,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

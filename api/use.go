@@ -63,6 +63,7 @@ func SumNamespaces(tables []*NamespaceTable) (sums []*Namespace, whole bool) {
 	for _, n := range newest.Namespaces {
 		byPrefix[n.Prefix] = &Namespace{
 			Prefix: n.Prefix, RetentionMs: n.RetentionMs, Forever: n.Forever, QuotaBytes: n.QuotaBytes, Rate: n.Rate, WhenFull: n.WhenFull, Partial: !whole,
+			AsFounded: newest.Revision == 0,
 		}
 		sums = append(sums, byPrefix[n.Prefix])
 	}

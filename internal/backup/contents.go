@@ -18,6 +18,7 @@ type Contents struct {
 	Events, Bytes uint64
 	Cursors       []*api.BackupPart_SavedCursor
 	Fences        []client.KeptFence
+	Namespaces    []*api.Namespace
 	// States has the entries of the other state machines.
 	States []*api.BackupPart_State
 	// Losses counts the stretches of which the cluster itself had no copy left,
@@ -53,7 +54,7 @@ func (c *Contents) add(part *api.BackupPart) error {
 		return fmt.Errorf("%w: it goes on after its end", ErrDamaged)
 	case header != nil && !begun && header.Shards <= api.MaxShards: // A damaged one must not take all memory.
 		c.Cluster, c.Shards, c.Began = header.Cluster, header.Shards, time.UnixMilli(header.UnixMs)
-		c.shards = make([]shardContents, header.Shards)
+		c.shards, c.Namespaces = make([]shardContents, header.Shards), header.Namespaces
 	case cursor != nil && cursor.Shard < c.Shards && (cursor.Nexts == nil || len(cursor.Nexts) == int(c.Shards)):
 		c.Cursors = append(c.Cursors, cursor)
 	case part.GetState() != nil && c.hasShardsOf(part.GetState()):

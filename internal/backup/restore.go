@@ -97,7 +97,11 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 	}
 	r.result = Restored{Cluster: cluster.ID, Floor: floor}
 	r.followPlaces(floor)
-	if err = r.appendEvents(ctx, file, progress); err == nil {
+	err = restoreRetentions(ctx, c, contents.Namespaces)
+	if err == nil {
+		err = r.appendEvents(ctx, file, progress)
+	}
+	if err == nil {
 		err = r.saveCursors(ctx)
 	}
 	if err == nil {
@@ -108,6 +112,9 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 	}
 	if err == nil {
 		err = r.checkKept(ctx)
+	}
+	if err == nil {
+		err = restoreLimits(ctx, c, contents.Namespaces)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w (if the link or the cluster is slow, raise --timeout)", err)

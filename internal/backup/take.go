@@ -44,6 +44,9 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	defer release()
 	t := taking{client: c, cluster: cluster, send: send}
 	header := &api.BackupPart_Header{Cluster: cluster.ID, Shards: uint32(cluster.Shards), UnixMs: time.Now().UnixMilli()}
+	if header.Namespaces, err = takeNamespaces(ctx, c); err != nil {
+		return fmt.Errorf("reading the namespaces: %w", err)
+	}
 	if err := send(&api.BackupPart{Part: &api.BackupPart_Header_{Header: header}}); err != nil {
 		return err
 	}

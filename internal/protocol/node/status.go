@@ -77,6 +77,9 @@ func (n *Node) Status() *api.NodeStatus {
 	if status.RefusingAtLimit = usage.NearLimit && !m.MayShorten(); status.RefusingAtLimit {
 		status.Report(api.ProblemAtMaxBytes.New(limitProblem))
 	}
+	if margin, ofLimit := n.ownMargin(usage); margin > 0 && !ofLimit && !usage.Full {
+		status.Report(api.ProblemDiskFull.New(lowDiskProblem))
+	}
 	if usage.Low && len(usage.SetAside) > 0 {
 		status.Report(api.ProblemDiskLow.New("the disk is short of room, and has data from before it lost its identity: move or delete " +
 			strings.Join(usage.SetAside, ", ") + " in its data directory, unless that may be a last copy"))
