@@ -3,6 +3,7 @@
 //
 //	lone        one append at a time on an idle cluster, against a bare sync
 //	callers     appends a second when each caller waits for its answer
+//	operations  each operation, small and large, by Go, gRPC, HTTP and the command line
 //	idle        what a node costs with no clients, at two sizes of cluster
 //	churn       a look-up, a new watch and a restart, before and after much churn
 //	history     a restart and reads of cold streams, with many gigabytes retained
@@ -42,7 +43,7 @@ var (
 const startTimeout = 2 * time.Minute
 
 var measurements = map[string]func(context.Context) error{
-	"lone": lone, "callers": callers, "idle": idle, "churn": churn, "history": history, "day": day, "epochs": epochs, "checkpoint": checkpoint, "groups": groups,
+	"lone": lone, "callers": callers, "operations": operations, "idle": idle, "churn": churn, "history": history, "day": day, "epochs": epochs, "checkpoint": checkpoint, "groups": groups,
 }
 
 func main() {
@@ -50,7 +51,7 @@ func main() {
 	log.SetFlags(log.Ltime)
 	measure := measurements[flag.Arg(0)]
 	if measure == nil {
-		log.Fatal("name one of: lone, callers, idle, churn, history, day, epochs, checkpoint, groups")
+		log.Fatal("name one of: lone, callers, operations, idle, churn, history, day, epochs, checkpoint, groups")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
