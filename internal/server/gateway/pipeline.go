@@ -57,6 +57,7 @@ var (
 func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error {
 	return g.servePipeline(stream.Context(), stream.Send, func(p *pipeline) error {
 		p.marking.Do(func() { go p.offerMarks() })
+		p.lateness.readyToRead(time.Now())
 		r, err := stream.Recv()
 		if err != nil {
 			return err
@@ -125,9 +126,9 @@ type pipeline struct {
 	client  *client.Client
 	budget  guard.InFlight
 	tenant  *tenant
-	began   time.Time
 	// appends is set by the first message of appends. Only the receiver uses it.
-	appends bool
+	appends  bool
+	lateness lateness
 	// cluster is set by connect.
 	cluster client.Cluster
 	// finished signals new results, and room that the window has shrunk.
@@ -168,7 +169,7 @@ type result struct {
 
 func newPipeline(ctx context.Context, g *Gateway, t *tenant) *pipeline {
 	return &pipeline{
-		ctx: ctx, gateway: g, client: t.client, tenant: t, budget: guard.NewInFlight(ctx), began: time.Now(), lastPulse: time.Now(),
+		ctx: ctx, gateway: g, client: t.client, tenant: t, budget: guard.NewInFlight(ctx), lastPulse: time.Now(),
 		finished: make(chan struct{}, 1), room: make(chan struct{}, 1), marks: make(chan []byte), needs: newNeeds(time.Now()),
 	}
 }
@@ -278,16 +279,6 @@ func timeoutOf(timeoutMs uint32) time.Duration {
 		return longestTimeout
 	}
 	return min(duration(timeoutMs), longestTimeout)
-}
-
-// timeLeft returns how long a message's appends may still take. Under overload a message can wait
-// unread for longer than its timeout, and its appends would be stored after their caller had given up.
-func (p *pipeline) timeLeft(r *api.AppendManyRequest) time.Duration {
-	left, age := timeoutOf(r.TimeoutMs), uint64(time.Since(p.began).Milliseconds())
-	if r.SentMs != nil && *r.SentMs < age {
-		left -= time.Duration(age-*r.SentMs) * time.Millisecond
-	}
-	return left
 }
 
 func appendSize(r *api.AppendRequest) int {

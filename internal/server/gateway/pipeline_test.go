@@ -289,31 +289,44 @@ func numberedAppends(producer string, after int) *api.AppendManyRequest {
 }
 
 func TestAnAppendThatIsReadAfterItsTimeIsNotStarted(t *testing.T) {
-	for _, c := range []struct {
+	const producer, zero = "a producer's long name", 1 << 40
+	for name, c := range map[string]struct {
+		// ahead is how many messages go first. Five fill the window, until their writer answers after two seconds.
+		ahead  int
+		pause  time.Duration
 		sentMs *uint64
 		resent bool
 		want   codes.Code
 	}{
-		{want: codes.OK},
-		{sentMs: new(uint64(1500)), want: codes.OK},
-		{sentMs: new(uint64(1 << 63)), want: codes.OK},
-		{sentMs: new(uint64(0)), want: codes.Aborted},
-		{sentMs: new(uint64(500)), resent: true, want: codes.Unknown},
+		"late":                          {ahead: 5, sentMs: new(uint64(zero)), want: codes.Aborted},
+		"late and resent":               {ahead: 5, sentMs: new(uint64(zero)), resent: true, want: codes.Unknown},
+		"late, with time left":          {ahead: 5, pause: 1500 * time.Millisecond, sentMs: new(uint64(zero + 1500))},
+		"undated":                       {ahead: 5},
+		"the clock stood still":         {ahead: 1, pause: 3 * time.Second, sentMs: new(uint64(zero))},
+		"it stood still in a hold, too": {ahead: 5, pause: 3*time.Second + heldBackMemory, sentMs: new(uint64(zero))},
+		"the clock went back":           {ahead: 5, sentMs: new(uint64(0))},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			call := openAppends(t, 0, node.Reach{})
-			time.Sleep(2 * time.Second)
-			m := numberedAppends("a producer's long name", 0)
-			m.Appends, m.TimeoutMs, m.SentMs, m.Resent = m.Appends[:1], 1000, c.sentMs, c.resent
-			check(t, call.Send(m))
-			var outcomes []*api.Outcome
-			for len(outcomes) == 0 {
+			call := openAppends(t, 2*time.Second, node.Reach{})
+			go func() {
+				for i := range c.ahead + 1 {
+					m := numberedAppends(producer, i*api.MaxManyRequests)
+					if m.SentMs = new(uint64(zero)); i == c.ahead {
+						time.Sleep(c.pause)
+						m.Appends, m.TimeoutMs, m.SentMs, m.Resent = m.Appends[:1], 1000, c.sentMs, c.resent
+					}
+					call.Send(m) // If it fails, Recv says why.
+				}
+			}()
+			for last := uint64(c.ahead * api.MaxManyRequests); ; {
 				answer, err := call.Recv()
 				check(t, err)
-				outcomes = answer.Outcomes
-			}
-			if got := codes.Code(outcomes[0].Code); got != c.want {
-				t.Errorf("a message sent at %d ms and read at 2,000 got %v, want %v", m.GetSentMs(), got, c.want)
+				if i := slices.IndexFunc(answer.Outcomes, func(o *api.Outcome) bool { return o.Index == last }); i >= 0 {
+					if got := codes.Code(answer.Outcomes[i].Code); got != c.want {
+						t.Errorf("%s: got %v, want %v", name, got, c.want)
+					}
+					return
+				}
 			}
 		})
 	}

@@ -35,6 +35,7 @@ func (p *pipeline) startAppends(r *api.AppendManyRequest) error {
 	if err := p.readNumbering(r); err != nil {
 		return toStatus(err)
 	}
+	timeout := timeoutOf(r.TimeoutMs) - p.lateness.of(r.SentMs, time.Now())
 	p.starting = r.Appends
 	defer func() { p.starting = nil }()
 	if p.producer == nil {
@@ -43,9 +44,9 @@ func (p *pipeline) startAppends(r *api.AppendManyRequest) error {
 				a.Mark = r.Mark
 			}
 		}
-		return startAll(p, r.Appends, p.timeLeft(r), p.startAppend)
+		return startAll(p, r.Appends, timeout, p.startAppend)
 	}
-	return startAll(p, r.Appends, p.timeLeft(r), func(ctx context.Context, a *api.AppendRequest) {
+	return startAll(p, r.Appends, timeout, func(ctx context.Context, a *api.AppendRequest) {
 		p.startNumbered(ctx, a, client.Numbering{Sequence: a.Sequence, Floor: r.Floor, Mark: p.producer.mark, Resent: r.Resent})
 	})
 }
