@@ -4,7 +4,6 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/operation"
-	"github.com/harborline/tideline/internal/reuse"
 )
 
 // An admissionCheck judges a write that is not a retry. It may charge the write to a budget,
@@ -56,8 +55,6 @@ const (
 
 var admitted verdict
 
-var writes reuse.Pool[write]
-
 func turnAway(code api.Code, message string) verdict { return verdict{code: code, message: message} }
 
 func refuse(code api.Code) verdict { return verdict{refusal: byte(code)} }
@@ -73,17 +70,13 @@ func (s *shard) firstVerdict(checks []admissionCheck, w *write) verdict {
 
 // admit returns the verdict on a new write. A refusal holds no events, so a repeat
 // gets its first answer even while events are pushed back, as on a full disk.
-func (s *shard) admit(given write) verdict {
-	w := writes.Get() // The checks are called through a table, so a local would be allocated.
-	*w = given
-	defer func() {
-		*w = write{}
-		writes.Put(w)
-	}()
+func (s *shard) admit(w *write) verdict {
 	v := s.firstVerdict(admission, w)
 	if v.refusal == 0 {
 		return v
 	}
+	given := *w
+	defer func() { *w = given }()
 	w.Write.Write, w.machine, w.priority = &api.Write{Name: w.Name}, nil, operation.Changes
 	if noRoom := s.firstVerdict(resources, w); noRoom != admitted {
 		return noRoom

@@ -8,13 +8,24 @@ import (
 
 // This file takes appends and answers them without allocating. See package flat.
 
-// appending is the state of HandleAppend.
+// appending is the memory that one write after another uses.
 type appending struct {
 	decoder flat.Decoder
 	// request is the one that is being handled, until its events are in the log, and encoded is what it points into.
 	request *api.Request
 	encoded []byte
+	// spare is a zero write, or nil. Admission calls its checks through a table, so a local one would be allocated.
+	spare *write
 }
+
+func (a *appending) newWrite() (w *write) {
+	if w, a.spare = a.spare, nil; w == nil {
+		w = new(write)
+	}
+	return w
+}
+
+func (a *appending) release(w *write) { *w, a.spare = write{}, w }
 
 // HandleAppend is Handle for an append that a flat.Decoder has copied. The node takes over its bytes.
 func (s *Session) HandleAppend(a flat.Append) {

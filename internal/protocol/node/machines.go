@@ -40,6 +40,9 @@ func (s *shard) startMachines() {
 
 // machine returns the shard's machine of a kind, or nil for nil.
 func (s *shard) machine(kind *machine.Definition) machine.Machine {
+	if kind == nil {
+		return nil
+	}
 	for _, m := range s.machines {
 		if m.kind == kind {
 			return m.Machine

@@ -51,7 +51,7 @@ func (c *timeOfDay) hear(from shardmap.NodeID, beat *peer.Heartbeat, now time.Du
 }
 
 // eventFields appends the fields that each of a write's events gets.
-func (s *shard) eventFields(fields record.Fields, w write) record.Fields {
+func (s *shard) eventFields(fields record.Fields, w *write) record.Fields {
 	if s.node.host.Map.ClusterVersion() < api.ClusterVersionHeaders {
 		return fields
 	}

@@ -27,7 +27,7 @@ type write struct {
 	key *record.Key
 }
 
-func (w write) attempt() dedup.Attempt {
+func (w *write) attempt() dedup.Attempt {
 	origin := record.Origin{Producer: w.Producer, Sequence: w.Sequence, Floor: w.Floor}
 	return dedup.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}
 }
@@ -38,6 +38,7 @@ func (w write) attempt() dedup.Attempt {
 // the client was told no.
 func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	w := s.newWrite(session, r, arrived)
+	defer s.node.appending.release(w)
 	answer := s.answerer(w)
 	if !s.Dedup().Admit(w.attempt(), answer) {
 		s.prefetchHead(session, r.Write)
@@ -65,9 +66,10 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	}
 }
 
-func (s *shard) newWrite(session *Session, r *api.Request, arrived time.Duration) write {
+func (s *shard) newWrite(session *Session, r *api.Request, arrived time.Duration) *write {
 	op := operation.Of(r)
-	w := write{session: session, request: r, op: op, priority: op.Priority, machine: s.machine(op.Machine)}
+	w := s.node.appending.newWrite()
+	w.session, w.request, w.op, w.priority, w.machine = session, r, op, op.Priority, s.machine(op.Machine)
 	w.Write = machine.Write{Write: r.Write, Producer: session.producer(r.Write.Producer), Tenant: session.tenant, Offset: s.Next(), Arrived: arrived}
 	if op.Restores && (w.Restoring || w.Command != nil) && session.runsCluster() {
 		w.Tenant = access.NoTenant
@@ -79,7 +81,7 @@ func (s *shard) newWrite(session *Session, r *api.Request, arrived time.Duration
 }
 
 // propose has a write's machine judge it.
-func (s *shard) propose(w write) (machine.Proposal, verdict) {
+func (s *shard) propose(w *write) (machine.Proposal, verdict) {
 	proposal := w.op.Propose(w.machine, w.Write)
 	if proposal.Refusal == api.Code_OK && proposal.Kind == record.Event {
 		panic(w.op.Name + " has proposed a record without a kind")
@@ -95,7 +97,7 @@ func (s *shard) propose(w write) (machine.Proposal, verdict) {
 }
 
 // number appends a write's events, its machine's record, or a refusal in their place.
-func (s *shard) number(w write, proposal machine.Proposal, refusal byte, answer dedup.Reply) {
+func (s *shard) number(w *write, proposal machine.Proposal, refusal byte, answer dedup.Reply) {
 	first := record.Parts{Kind: proposal.Kind, Name: w.Name, Origin: w.attempt().Origin, Data: proposal.Data}
 	if w.Fence != nil {
 		first.Fields, refusal = s.takeFence(w, refusal)
@@ -121,7 +123,7 @@ func (s *shard) number(w write, proposal machine.Proposal, refusal byte, answer 
 
 // takeFence moves the fence of a write that takes effect. So does a repeat with a later token: its
 // caller is told that the write is stored, and relies on earlier holders being shut out from then on.
-func (s *shard) takeFence(w write, refusal byte) (record.Fields, byte) {
+func (s *shard) takeFence(w *write, refusal byte) (record.Fields, byte) {
 	if refusal != 0 && refusal != dedup.Repeated {
 		return nil, refusal
 	}
@@ -135,7 +137,7 @@ func (s *shard) takeFence(w write, refusal byte) (record.Fields, byte) {
 }
 
 // appendEvents gives the first event all of next's parts, and the rest only its name. Each gets the time and the headers.
-func (s *shard) appendEvents(next record.Parts, w write, answer dedup.Reply) {
+func (s *shard) appendEvents(next record.Parts, w *write, answer dedup.Reply) {
 	var one [1]record.Record // Most writes have one event, which then needs no slice on the heap.
 	records := one[:0]
 	var room [16]byte // Nor do its fields, if they are only a time.
@@ -161,7 +163,7 @@ func (s *shard) appendEvents(next record.Parts, w write, answer dedup.Reply) {
 
 // answerer returns what answers a write once it has an outcome. That keeps
 // none of the write's contents: they may be refused, and then nobody is charged for them.
-func (s *shard) answerer(w write) dedup.Reply {
+func (s *shard) answerer(w *write) dedup.Reply {
 	session, id, events, explain := w.session, w.request.Id, len(w.Events), s.explainer(w)
 	if explain == nil && w.key == nil {
 		return dedup.Reply{To: plainWrites{session}, Request: id, Shard: s.ID, Events: uint32(events)}
@@ -180,7 +182,7 @@ func (s *shard) answerer(w write) dedup.Reply {
 }
 
 // explainer returns what adds the present value to a write's refusal, or nil.
-func (s *shard) explainer(w write) func(*api.Response) {
+func (s *shard) explainer(w *write) func(*api.Response) {
 	var explanations []machine.Explanation
 	if m, ok := w.machine.(machine.Explainer); ok && w.FenceChange == nil {
 		explanations = append(explanations, m.Explain(w.Write.Write))
