@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,17 +109,16 @@ func (c *Client) Namespaces(ctx context.Context, prefix string) ([]*api.Namespac
 				err = r.Err
 			}
 		}
-		if len(tables) == 0 {
-			return nil, fmt.Errorf("no node told its namespaces: %w", err)
-		}
 		namespaces, whole := api.SumNamespaces(tables)
-		if whole || c.now() >= patientUntil {
+		switch {
+		case len(tables) > 0 && (whole || c.now() >= patientUntil):
 			return namespaces, nil
+		case len(tables) == 0 && (ctx.Err() != nil || c.now()+adminInterval >= deadline || errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed) || errors.Is(err, ErrInvalid)):
+			return nil, fmt.Errorf("no node told its namespaces: %w", cmp.Or(err, context.DeadlineExceeded))
 		}
 		select {
 		case <-time.After(adminInterval):
 		case <-ctx.Done():
-			return namespaces, nil
 		}
 	}
 }

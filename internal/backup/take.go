@@ -43,15 +43,15 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	release := c.HoldRetention(ctx)
 	defer release()
 	t := taking{client: c, cluster: cluster, send: send}
+	firstPages, err := t.horizons(ctx)
+	if err != nil {
+		return err
+	}
 	header := &api.BackupPart_Header{Cluster: cluster.ID, Shards: uint32(cluster.Shards), UnixMs: time.Now().UnixMilli()}
 	if header.Namespaces, err = takeNamespaces(ctx, c); err != nil {
 		return fmt.Errorf("reading the namespaces: %w", err)
 	}
 	if err := send(&api.BackupPart{Part: &api.BackupPart_Header_{Header: header}}); err != nil {
-		return err
-	}
-	firstPages, err := t.horizons(ctx)
-	if err != nil {
 		return err
 	}
 	// Cursors and states go first, so that none points past the events that are read afterwards.
