@@ -119,6 +119,10 @@ func TestPackages(t *testing.T) {
 				run(t, "env", script(dirs[l.name], l.exec(l.tests), addrVariable(startCluster(t).Addrs()...))...)
 			})
 			t.Run(l.name+"/credentials", func(t *testing.T) { checkCredentials(t, l, dirs[l.name]) })
+			t.Run(l.name+"/detours", func(t *testing.T) {
+				t.Parallel()
+				checkDetours(t, l, dirs[l.name])
+			})
 		}
 		t.Run("workers from git", func(t *testing.T) {
 			checkWorkers(t, install(t, repo, func(l language) string { return l.fromGit }))

@@ -29,7 +29,7 @@ class Driver:
             reply = await getattr(self, command.pop("do"))(**command) or {}
         except TidelineError as error:
             reply = {"error": str(error), "refused": isinstance(error, RefusedError)}
-            reply["conflict"] = isinstance(error, ConflictError)
+            reply |= {"conflict": isinstance(error, ConflictError), "cursor": getattr(error, "resume", "")}
         print(json.dumps({**reply, "id": command["id"]}), flush=True)
 
     async def append(self, id, name, texts, of=None):

@@ -99,6 +99,10 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await asyncio.gather(*(self.client.register(self.name, str(i), meta=meta, ttl=600) for i in range(40)))
         await self.client.register(self.name, "0", ttl=600)  # Its conflict has a large trailer.
         self.assertEqual(len((await self.client.discover(self.name)).instances), 40)
+        subset = api.Subset(key="me", size=3)
+        listed = (await self.client.discover(self.name, subset=subset)).instances
+        self.assertEqual(len(listed), 3)
+        self.assertCountEqual(await anext(self.client.watch_instances(self.name, subset=subset)), listed)
         snapshot = await anext(self.client.watch(service=self.name))
         self.assertEqual((snapshot.type, len(snapshot.instances)), (Event.SNAPSHOT, 40))
 
@@ -106,8 +110,9 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await self.create(self.name, "")
         self.assertEqual([value.value for value in await self.client.values(self.name)], [b""])
         await self.client.put(self.name, "new", fence=api.FencingToken(lock="l", token=2))
-        late = self.client.put(self.name, "old", fence=api.FencingToken(lock="l", token=1))
-        await self.assert_refused("FAILED_PRECONDITION", late)
+        with self.assertRaises((ConflictError, UnknownOutcomeError)) as caught:
+            await self.client.put(self.name, "old", fence=api.FencingToken(lock="l", token=1))
+        self.assertIsInstance(caught.exception.__cause__ or caught.exception, ConflictError)
 
     async def test_a_contender_that_gives_up_leaves_the_queue(self):
         async with self.client.lock(self.name, value="first", ttl=600) as lock:

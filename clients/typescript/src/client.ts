@@ -121,8 +121,13 @@ export class Tideline implements AsyncDisposable {
   }
 
   /** Yields the list that `discover` would return, now and after each change. */
-  async *watchInstances(service: string, { signal }: CallOptions = {}): AsyncGenerator<api.Registration[], void> {
-    for await (const all of watchRegistrations(this.#cluster, service, signal)) yield offered(all);
+  async *watchInstances(
+    service: string,
+    { subset, signal }: Pick<DiscoverOptions, "subset" | "signal"> = {},
+  ): AsyncGenerator<api.Registration[], void> {
+    for await (const all of watchRegistrations(this.#cluster, { service, subset }, signal)) {
+      yield subset ? all : offered(all);
+    }
   }
 
   /** Waits for its turn at a lock, through any outage. To elect a leader, have every candidate call it. */

@@ -51,10 +51,10 @@ export async function register(
         sent,
       );
     } catch (error) {
-      const answer = lastAnswer(error); // These answers speak for every try with the key.
-      if (answer instanceof ConflictError && ifAbsent) throw answer;
-      else if (answer instanceof ConflictError) replaces = answer.found?.incarnation ?? 0n;
-      else if (!hasCode(answer, "NOT_FOUND")) throw error;
+      const answer = lastAnswer(error);
+      if (!(answer instanceof ConflictError)) throw error;
+      if (ifAbsent) throw answer; // A conflict speaks for every try with the key.
+      replaces = answer.found?.incarnation ?? 0n;
     }
   }
 }

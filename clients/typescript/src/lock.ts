@@ -53,7 +53,7 @@ async function awaitTurn(cluster: Cluster, name: string, lease: Lease, signal?: 
 
 /** This uses Watch rather than WatchLock, which can't tell a quiet lock from a node that has lost the lock's shard. */
 export async function* watchLock(cluster: Cluster, name: string, signal?: AbortSignal): AsyncGenerator<Holder[], void> {
-  for await (const contenders of watchRegistrations(cluster, `${name}#lock`, signal)) {
+  for await (const contenders of watchRegistrations(cluster, { service: `${name}#lock` }, signal)) {
     const queue = contenders.map(({ incarnation, meta }) => ({ token: incarnation, value: meta.value || "" }));
     yield queue.sort((a, b) => Number(a.token - b.token));
   }

@@ -67,11 +67,11 @@ export async function* watch(
 /** Yields all of a service's instances, the unheard included, now and after each change. */
 export async function* watchRegistrations(
   cluster: Cluster,
-  service: string,
+  request: Request<"watch">,
   signal?: AbortSignal,
 ): AsyncGenerator<Registration[], void> {
   const instances = new Map<string, Registration>();
-  for await (const { type, registration, instances: listed } of watch(cluster, { service }, signal)) {
+  for await (const { type, registration, instances: listed } of watch(cluster, request, signal)) {
     if (type === "SNAPSHOT" || type === "RESYNC") {
       instances.clear();
       for (const one of listed) instances.set(one.instance, one);

@@ -126,6 +126,10 @@ test("large lists come whole, and a watch ends with its signal", async () => {
   await Promise.all(Array.from({ length: 40 }, (_, i) => client.register(service, `${i}`, options)));
   await client.register(service, "0", options); // Its conflict has a large trailer.
   assert.equal((await client.discover(service)).instances.length, 40);
+  const subset = { key: "me", size: 3 };
+  const { instances } = await client.discover(service, { subset });
+  assert.equal(instances.length, 3);
+  assert.deepEqual(new Set((await client.watchInstances(service, { subset }).next()).value), new Set(instances));
   const events = client.watch({ service }, { signal: stop.signal });
   assert.equal((await events.next()).value.instances.length, 40);
   stop.abort();
@@ -140,7 +144,10 @@ test("a value may be empty, and is fenced", async () => {
   await create(key, "");
   assert.deepEqual((await client.values(key))[0].value, Buffer.alloc(0));
   await client.put(key, "new", { fence: { lock: "l", token: 2n } });
-  await assert.rejects(client.put(key, "old", { fence: { lock: "l", token: 1n } }), ConflictError);
+  await assert.rejects(
+    client.put(key, "old", { fence: { lock: "l", token: 1n } }),
+    (error) => (error.cause ?? error) instanceof ConflictError,
+  );
 });
 
 test("a contender that gives up leaves the queue", async () => {

@@ -81,7 +81,12 @@ async function serve(command) {
     reply = await commands[command.do](command);
   } catch (error) {
     if (!(error instanceof TidelineError)) throw error;
-    reply = { error: String(error), refused: error instanceof RefusedError, conflict: error instanceof ConflictError };
+    reply = {
+      error: String(error),
+      refused: error instanceof RefusedError,
+      conflict: error instanceof ConflictError,
+      cursor: error.resume,
+    };
   }
   console.log(
     JSON.stringify({ ...reply, id: command.id }, (_, value) => (typeof value === "bigint" ? Number(value) : value)),

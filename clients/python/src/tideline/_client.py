@@ -167,9 +167,12 @@ class Tideline:
             listing.MergeFrom(page)
         return listing
 
-    def watch_instances(self, service: str) -> AsyncGenerator[list[api.Registration]]:
+    def watch_instances(
+        self, service: str, *, subset: api.Subset | None = None
+    ) -> AsyncGenerator[list[api.Registration]]:
         """Yields the list that `discover` would return, now and after each change."""
-        return _watch.watch_registrations(self._cluster, service, _watch.offered)
+        request = api.WatchRequest(service=service, subset=subset)
+        return _watch.watch_registrations(self._cluster, request, list if subset else _watch.offered)
 
     def lock(self, name: str, *, ttl: float = 10, value: str = "") -> AbstractAsyncContextManager[_lock.Lock]:
         """Waits for its turn at a lock, through any outage, and holds it for the body of `async with`.

@@ -25,13 +25,12 @@ async def register(cluster: Cluster, registration: api.Registration, if_absent: 
         try:
             response = await cluster.call("Register", request, api.RegisterResponse, "repeat", deadline)
         except TidelineError as error:
-            answer = last_answer(error)  # These answers speak for every try with the key.
-            if isinstance(answer, ConflictError) and if_absent:
-                raise answer from None
-            if isinstance(answer, ConflictError):
-                request.replaces = answer.found.incarnation if answer.found else 0
-            elif answer.code != "NOT_FOUND":
+            answer = last_answer(error)
+            if not isinstance(answer, ConflictError):
                 raise
+            if if_absent:
+                raise answer from None  # A conflict speaks for every try with the key.
+            request.replaces = answer.found.incarnation if answer.found else 0
         else:
             registration.incarnation = registration.revision = response.incarnation
             return Lease(cluster, registration, response.write, sent)
@@ -86,7 +85,7 @@ class Lease:
         return self.error
 
     async def _keep(self) -> None:
-        while True:
+        while not self._cluster.closed:
             await asyncio.sleep(self._renewed + self._ttl / 3 - monotonic())
             for tries in itertools.count():
                 try:

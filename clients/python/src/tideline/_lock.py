@@ -105,7 +105,7 @@ async def _await_turn(cluster: Cluster, name: str, lease: Lease) -> None:
 
 def watch_lock(cluster: Cluster, name: str) -> AsyncGenerator[list[api.LockQueue.Holder]]:
     """Uses Watch rather than WatchLock, which can't tell a quiet lock from a node that has lost the lock's shard."""
-    return watch_registrations(cluster, f"{name}#lock", _queue_of)
+    return watch_registrations(cluster, api.WatchRequest(service=f"{name}#lock"), _queue_of)
 
 
 def _queue_of(contenders: Sequence[api.Registration]) -> list[api.LockQueue.Holder]:

@@ -52,11 +52,11 @@ async def _whole_events(node: Connection, request: api.WatchRequest, silence: fl
 
 
 async def watch_registrations(
-    cluster: Cluster, service: str, view: Callable[[Sequence[api.Registration]], T]
+    cluster: Cluster, request: api.WatchRequest, view: Callable[[Sequence[api.Registration]], T]
 ) -> AsyncGenerator[T]:
     """Yields a view of all of a service's instances, the unheard included, now and after each change."""
     instances: dict[str, api.Registration] = {}
-    async with contextlib.aclosing(watch(cluster, api.WatchRequest(service=service))) as events:
+    async with contextlib.aclosing(watch(cluster, request)) as events:
         async for event in events:
             match event.type:
                 case Event.SNAPSHOT | Event.RESYNC:

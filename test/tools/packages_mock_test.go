@@ -1,0 +1,85 @@
+//go:build tools
+
+package tools
+
+import (
+	"context"
+	"net"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+)
+
+// A uselessNode has a good pulse, but serves no renewal and no watch while a client is with it.
+// Real faults seldom do that, since the node then says cut_off.
+type uselessNode struct {
+	api.UnimplementedTidelineServer
+	visitors, refusals atomic.Int64
+	renewals           *atomic.Int64
+}
+
+func (n *uselessNode) AppendPipeline(call api.Tideline_AppendPipelineServer) error {
+	n.visitors.Add(1)
+	defer n.visitors.Add(-1)
+	for call.Send(new(api.Outcomes)) == nil {
+		time.Sleep(api.PulseInterval / 2)
+	}
+	return nil
+}
+
+func (n *uselessNode) Register(context.Context, *api.RegisterRequest) (*api.RegisterResponse, error) {
+	return &api.RegisterResponse{Incarnation: 1}, nil
+}
+
+func (n *uselessNode) Renew(context.Context, *api.LeaseRequest) (*api.RenewResponse, error) {
+	if n.visitors.Load() > 0 {
+		return nil, status.Error([]codes.Code{codes.ResourceExhausted, codes.Canceled}[n.refusals.Add(1)%2], "no room")
+	}
+	n.renewals.Add(1)
+	return new(api.RenewResponse), nil
+}
+
+func (n *uselessNode) Watch(r *api.WatchRequest, call api.Tideline_WatchServer) error {
+	if n.visitors.Load() == 0 {
+		return call.Send(&api.Event{Type: api.Event_APPENDED, Data: []byte("after " + r.After)})
+	}
+	<-call.Context().Done()
+	return nil
+}
+
+func (n *uselessNode) Read(ctx context.Context, _ *api.ReadRequest) (*api.ReadResponse, error) {
+	grpc.SetTrailer(ctx, metadata.Pairs(api.ResumeTrailer, "beyond the gap"))
+	return nil, status.Error(codes.DataLoss, "lost")
+}
+
+func checkDetours(t *testing.T, l language, dir string) {
+	var renewals atomic.Int64
+	var addrs []string
+	for range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		server := grpc.NewServer()
+		api.RegisterTidelineServer(server, &uselessNode{renewals: &renewals})
+		go server.Serve(listener)
+		t.Cleanup(server.Stop)
+		addrs = append(addrs, listener.Addr().String())
+	}
+	// The driver has both ends of the pipe, so its input never ends.
+	driver := start(t, "env", script(dir, `mkfifo commands; exec <>commands; cat >commands <<-END
+		{"id": 1, "do": "register", "name": "s", "instance": "i", "text": "e", "ttl": 3000}
+		{"id": 2, "do": "watch", "name": "s", "after": "the cursor"}
+		{"id": 3, "do": "next", "of": 2}
+		{"id": 4, "do": "read", "name": "s"}
+		END
+		`+l.exec("driver"), addrVariable(addrs...))...)
+	await(t, driver.output, "after the cursor", "beyond the gap")
+	await(t, func() string { return strconv.FormatBool(renewals.Load() > 2) }, "true")
+}
