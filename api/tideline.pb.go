@@ -4857,7 +4857,8 @@ type LockRequest struct {
 	TtlMs uint32 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Shown to those who ask who holds it. Only the first call's counts.
 	Value string `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	// From the first call's answer.
+	// From the first call's answer. To make that call safe to repeat for a minute, choose its
+	// ticket yourself: 16 to 255 random characters, such as a UUID, and new for each turn.
 	Ticket        string `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Token         uint64 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -149,7 +149,9 @@ func lockOverHTTP(t *testing.T, c cluster) {
 		return fmt.Sprintf(`{"lock": "leader", "ticket": %q, "token": "%d"}`, place.Ticket, place.Token)
 	}
 	var first, second api.LockResponse
-	a.call(&first, "lock", `{"lock": "leader", "value": "a"}`)
+	for _, node := range []webCaller{b, a} { // The first answer is lost.
+		node.call(&first, "lock", `{"lock": "leader", "value": "a", "ticket": "chosen-by-the-caller"}`)
+	}
 	a.call(&second, "lock", `{"lock": "leader", "value": "b"}`)
 	if b.call(&first, "lock", again(&first)); !first.Held || second.Held || second.Token <= first.Token {
 		t.Fatalf("the places are %v and %v", &first, &second)

@@ -14,6 +14,9 @@ import (
 // longestLockWait keeps a call of Lock within the timeouts of most callers and proxies.
 const longestLockWait = 3 * time.Second
 
+// minTicketBytes turns away tickets that two callers might both choose. They would share one place.
+const minTicketBytes = 16
+
 // Lock implements api.TidelineServer. The gateway keeps nothing between calls, so each may go to another node.
 func (g *Gateway) Lock(ctx context.Context, r *api.LockRequest) (*api.LockResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LockResponse, error) {
@@ -38,14 +41,22 @@ func (g *Gateway) Lock(ctx context.Context, r *api.LockRequest) (*api.LockRespon
 }
 
 func queueOrRenew(ctx context.Context, c *client.Client, r *api.LockRequest, ttl time.Duration) (*api.LockResponse, error) {
-	if r.Ticket != "" || r.Token != 0 {
+	if r.Token != 0 {
 		return &api.LockResponse{Ticket: r.Ticket, Token: r.Token}, c.Renew(ctx, api.QueueOf(r.Lock), r.Ticket, r.Token)
 	}
 	in, err := client.Contender(r.Lock, ttl, r.Value)
 	if err != nil {
 		return nil, err
 	}
-	ack, err := c.RegisterWith(ctx, in, client.RegisterOptions{Holder: in.Name})
+	options := client.RegisterOptions{Holder: in.Name}
+	if r.Ticket != "" {
+		if len(r.Ticket) < minTicketBytes {
+			return nil, badRequest("a ticket without a token begins a new turn, so it must have 16 or more random characters")
+		}
+		// A call that outlasts its key must not replace the place, or the next in line would hold the lock too.
+		in.Name, options = r.Ticket, client.RegisterOptions{Holder: r.Ticket, IdempotencyKey: r.Ticket, Replaces: new(uint64)}
+	}
+	ack, err := c.RegisterWith(ctx, in, options)
 	return &api.LockResponse{Ticket: in.Name, Token: ack.Incarnation()}, err
 }
 
