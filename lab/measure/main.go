@@ -11,6 +11,7 @@
 //	epochs      a planned restart under load, and memory, with and without many closed epochs
 //	checkpoint  how long nodes pause to save, restore and send the largest checkpoint
 //	groups      a consumer group's deliveries beside watchers', while members leave and die
+//	archive     what archiving costs, and cold reads and a refill once the disks have given the records up
 package main
 
 import (
@@ -43,7 +44,7 @@ var (
 const startTimeout = 2 * time.Minute
 
 var measurements = map[string]func(context.Context) error{
-	"lone": lone, "callers": callers, "operations": operations, "idle": idle, "churn": churn, "history": history, "day": day, "epochs": epochs, "checkpoint": checkpoint, "groups": groups,
+	"lone": lone, "callers": callers, "operations": operations, "idle": idle, "churn": churn, "history": history, "day": day, "epochs": epochs, "checkpoint": checkpoint, "groups": groups, "archive": archive,
 }
 
 func main() {
@@ -51,7 +52,7 @@ func main() {
 	log.SetFlags(log.Ltime)
 	measure := measurements[flag.Arg(0)]
 	if measure == nil {
-		log.Fatal("name one of: lone, callers, operations, idle, churn, history, day, epochs, checkpoint, groups")
+		log.Fatal("name one of: lone, callers, operations, idle, churn, history, day, epochs, checkpoint, groups, archive")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
