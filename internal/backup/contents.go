@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/protocol/operation"
 )
 
 // Contents sums up a backup, or as much of it as has been read.
@@ -19,7 +20,7 @@ type Contents struct {
 	Cursors       []*api.BackupPart_SavedCursor
 	Fences        []client.KeptFence
 	Namespaces    []*api.Namespace
-	// States has the entries of the other state machines.
+	// States has the entries of the other state machines, in the order in which those are restored.
 	States []*api.BackupPart_State
 	// Losses counts the stretches of which the cluster itself had no copy left,
 	// and Unaccepted those of them that no operator had given up.
@@ -65,6 +66,10 @@ func (c *Contents) add(part *api.BackupPart) error {
 		c.addPage(page)
 	case end != nil && begun && end.Events == c.Events:
 		c.ended = true
+		order := operation.BackedUp()
+		slices.SortStableFunc(c.States, func(a, b *api.BackupPart_State) int {
+			return slices.Index(order, a.Machine) - slices.Index(order, b.Machine)
+		})
 	default:
 		return fmt.Errorf("%w: its parts don't fit together", ErrDamaged)
 	}

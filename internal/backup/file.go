@@ -79,8 +79,16 @@ func isNewKind(c *api.BackupPart_SavedCursor) bool { return c.Nexts != nil || c.
 
 // Verify reads a whole file, and says what it holds. It calls progress after each part.
 func Verify(r io.Reader, progress func(*Contents)) (*Contents, error) {
+	return VerifyParts(parts(r), progress)
+}
+
+// Parts yields those of a backup, or ends with an error.
+type Parts = iter.Seq2[*api.BackupPart, error]
+
+// VerifyParts is Verify for a backup that is in no file.
+func VerifyParts(all Parts, progress func(*Contents)) (*Contents, error) {
 	contents := new(Contents)
-	for part, err := range parts(r) {
+	for part, err := range all {
 		if err != nil {
 			return nil, err
 		}
@@ -93,6 +101,19 @@ func Verify(r io.Reader, progress func(*Contents)) (*Contents, error) {
 		return nil, fmt.Errorf("%w: it has no end", ErrDamaged)
 	}
 	return contents, nil
+}
+
+// FileParts reads a file from its start at each iteration.
+func FileParts(f io.ReadSeeker) Parts {
+	first := true // A pipe can be read once.
+	return func(yield func(*api.BackupPart, error) bool) {
+		if _, err := f.Seek(0, io.SeekStart); err != nil && !first {
+			yield(nil, err)
+			return
+		}
+		first = false
+		parts(f)(yield)
+	}
 }
 
 // parts yields a file's parts. The checksum comes last, so none of them can be

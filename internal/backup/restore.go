@@ -71,6 +71,11 @@ const writtenSince = 1 << 36
 // contents must be what Verify returned for the same file. It calls progress with
 // the number of events sent so far.
 func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Contents, o Options, progress func(events uint64)) (Restored, error) {
+	return RestoreParts(ctx, c, parts(file), contents, o, progress)
+}
+
+// RestoreParts is Restore for what VerifyParts has read.
+func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *Contents, o Options, progress func(events uint64)) (Restored, error) {
 	if contents.Unsure > 0 && o.Unsure == "" {
 		return Restored{}, fmt.Errorf("%d events are unsure, and would become ordinary history: give --unsure keep or --unsure drop", contents.Unsure)
 	}
@@ -161,15 +166,20 @@ type restoring struct {
 	result      Restored
 }
 
+var errChanged = fmt.Errorf("%w: it has changed since it was verified", ErrDamaged)
+
 // appendEvents keeps as many appends in flight as there is room for. One client's
 // appends to a shard are stored in the order of the calls.
-func (r *restoring) appendEvents(ctx context.Context, file io.Reader, progress func(uint64)) error {
+func (r *restoring) appendEvents(ctx context.Context, file Parts, progress func(uint64)) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var inFlight sync.WaitGroup
 	var lastShard uint32
-	for part, err := range parts(file) {
-		if page := part.GetPage(); page != nil {
+	for part, err := range file {
+		if end := part.GetEnd(); end != nil && end.Events != r.contents.Events {
+			err = errChanged
+		}
+		if page := part.GetPage(); page != nil && err == nil {
 			if page.Shard < lastShard {
 				inFlight.Wait() // A new round begins, and no shard may run ahead of the others.
 			}
@@ -189,7 +199,7 @@ func (r *restoring) appendEvents(ctx context.Context, file io.Reader, progress f
 
 func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, inFlight *sync.WaitGroup, fail func(error)) error {
 	if page.Shard >= r.contents.Shards {
-		return fmt.Errorf("%w: it has changed since it was verified", ErrDamaged)
+		return errChanged
 	}
 	for _, e := range page.Events {
 		if e.Offset < r.contents.shards[page.Shard].horizon {

@@ -38,7 +38,7 @@ func (t *taking) state(ctx context.Context, machine string, shard uint32) error 
 	}
 }
 
-// importStates restores one machine after another, in the file's order, because an entry may refer to one
+// importStates restores one machine after another, because an entry may refer to one
 // of an earlier machine in another shard. A shard would drop the progress of a group that isn't defined yet.
 func (r *restoring) importStates(ctx context.Context) error {
 	for left := r.movedStates(); len(left) > 0; {

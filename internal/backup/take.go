@@ -31,8 +31,8 @@ import (
 	"github.com/harborline/tideline/internal/place"
 )
 
-// rounds is how many turns each shard has. The last holds every shard's newest records.
-const rounds = 32
+// Rounds is how many turns each shard has. The last holds every shard's newest records.
+const Rounds = 32
 
 // Take gives send the parts of a backup, in order.
 func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) error) error {
@@ -132,9 +132,11 @@ func (t *taking) cursors(ctx context.Context) error {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(cursors)) {
-		saved := &api.BackupPart_SavedCursor{Name: name, Overtaken: t.cluster.Overtaken(cursors[name])}
-		if err := t.locate(ctx, cursors[name], saved); err != nil {
-			return err
+		saved, p := LocateCursor(t.cluster, name, cursors[name])
+		for i := range p.Next {
+			if err := t.followFork(ctx, p, i, saved); err != nil {
+				return err
+			}
 		}
 		if err := t.send(&api.BackupPart{Part: &api.BackupPart_Cursor{Cursor: saved}}); err != nil {
 			return err
@@ -143,27 +145,24 @@ func (t *taking) cursors(ctx context.Context) error {
 	return nil
 }
 
-// locate fills in where a cursor goes on, if it is of one shard, or of the streams of all. Any other value is kept as it is.
-func (t *taking) locate(ctx context.Context, cursor client.Cursor, saved *api.BackupPart_SavedCursor) error {
+// LocateCursor says where a cursor goes on, if it is of one shard, or of the streams of all. Any other value is kept as it is.
+// The two results share their offsets.
+func LocateCursor(cluster client.Cluster, name string, cursor client.Cursor) (*api.BackupPart_SavedCursor, place.Place) {
+	saved := &api.BackupPart_SavedCursor{Name: name, Overtaken: cluster.Overtaken(cursor)}
 	p, err := place.Parse(string(cursor))
 	switch {
-	case err != nil || p.Cluster != t.cluster.ID:
+	case err != nil || p.Cluster != cluster.ID:
 		p.Next, saved.Value = nil, append([]byte{}, cursor...)
 	case slices.Contains(p.Next, place.NotBegun):
 		p.Next = nil
-	case len(p.Next) == 1 && p.First < uint32(t.cluster.Shards):
+	case len(p.Next) == 1 && p.First < uint32(cluster.Shards):
 		saved.Shard, saved.Next = p.First, &p.Next[0]
-	case len(p.Next) == t.cluster.Shards && p.First == 0 && p.Source <= place.LogSource:
+	case len(p.Next) == cluster.Shards && p.First == 0 && p.Source <= place.LogSource:
 		saved.Nexts = p.Next
 	default:
 		p.Next = nil
 	}
-	for i := range p.Next {
-		if err := t.followFork(ctx, p, i, saved); err != nil {
-			return err
-		}
-	}
-	return nil
+	return saved, p
 }
 
 // followFork moves p's i-th offset, if it is of another history, to where a watch would go on after its resync.
@@ -212,7 +211,7 @@ func (t *taking) shards(ctx context.Context) error {
 			return fmt.Errorf("reading shard %d: %w", id, err)
 		}
 	}
-	for left := uint64(rounds); left > 0; left-- {
+	for left := uint64(Rounds); left > 0; left-- {
 		for id := range shards {
 			if err := t.turn(ctx, &shards[id], left); err != nil {
 				return fmt.Errorf("reading shard %d: %w", id, err)

@@ -21,8 +21,12 @@ import (
 // incomplete ends the name of a backup that lacks events which were retained when it began.
 const incomplete = ".incomplete"
 
+const clusterHasLost = "the cluster can't read some records, and nobody has accepted that loss: see `tideline status`, and keep your earlier backups"
+
 func newBackupCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
+	var dirs []string
+	var source archiveSource
+	cmd := clientCommand(&cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy a running cluster's events and saved cursors to a file",
 		Long: `Copy the retained events, saved cursors and groups to a compressed, checksummed file,
@@ -33,11 +37,32 @@ nobody has accepted that, the command fails, and leaves the rest in FILE.incompl
 which can be restored too. It holds up retention while it runs, so that events
 don't age out meanwhile.
 
+With --data or --from-archive, it copies what is left of a cluster that no longer runs.
+One directory of a cluster of three has every shard, but may lack the last events. Those of
+its last half minute are marked unsure, since it can't tell whether they were committed.
+
 Registrations are not copied. See 'tideline restore --help' for what comes back.`,
 		Example: `  tideline backup monday.tlb
   tideline restore --check monday.tlb`,
 		Args: arguments(1, 1),
-	}, runBackup)
+	}, func(ctx context.Context, in invocation) error {
+		switch {
+		case len(dirs) > 0:
+			return backUpDirectories(ctx, in, dirs)
+		case source.url == "":
+			return runBackup(ctx, in)
+		}
+		parts, err := source.parts(ctx, 0)
+		if err != nil {
+			return err
+		}
+		return saveParts(in, parts)
+	})
+	cmd.Flags().StringArrayVar(&dirs, "data", nil, "read the data `DIR` of a stopped node, and ask no cluster; give it for each that is left")
+	withoutEnv(cmd, "data")
+	source.addFlags(cmd)
+	cmd.MarkFlagsMutuallyExclusive("data", "from-archive")
+	return cmd
 }
 
 func runBackup(ctx context.Context, in invocation) error {
@@ -57,12 +82,12 @@ func runBackup(ctx context.Context, in invocation) error {
 	}
 	next, stop := backupParts(ctx, in, cluster.ID, node)
 	defer stop()
-	return saveBackup(in.out, in.args[0], next)
+	return saveBackup(in.out, in.args[0], clusterHasLost, next)
 }
 
 // saveBackup keeps a backup that lacks events, since the next may lack them
 // too. But it must neither pass for a complete one nor replace one.
-func saveBackup(out *output, path string, next nextPart) error {
+func saveBackup(out *output, path, ifLost string, next nextPart) error {
 	var contents *backup.Contents
 	note := out.pacedNotes()
 	err := writeAtomically(path, func(f *os.File) (suffix string, err error) {
@@ -82,7 +107,7 @@ func saveBackup(out *output, path string, next nextPart) error {
 		return fmt.Errorf("no backup was made: %s", status.Convert(err).Message())
 	case contents.Unaccepted > 0:
 		return errors.Join(printContents(out, path+incomplete, contents),
-			fmt.Errorf("the cluster can't read some records, and nobody has accepted that loss: see `tideline status`, and keep your earlier backups. %s has the rest", path+incomplete))
+			fmt.Errorf("%s. %s has the rest", ifLost, path+incomplete))
 	case contents.Overtaken > 0:
 		return errors.Join(printContents(out, path+incomplete, contents),
 			fmt.Errorf("retention overtook the backup: try again, or use %s, which has the rest", path+incomplete))

@@ -22,7 +22,7 @@ func TestAnOvertakenBackupFailsAndReplacesNoCompleteOne(t *testing.T) {
 			{Part: &api.BackupPart_Page_{Page: &api.BackupPart_Page{Horizon: laterHorizon, Events: []*api.Event{{Stream: "s", Offset: 9}}}}},
 			{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: 1}}},
 		}
-		return saveBackup(&output{stdout: io.Discard, stderr: io.Discard}, path, func() (part *api.BackupPart, _ error) {
+		return saveBackup(&output{stdout: io.Discard, stderr: io.Discard}, path, "", func() (part *api.BackupPart, _ error) {
 			part, parts = parts[0], parts[1:]
 			return part, nil
 		})
@@ -57,7 +57,7 @@ func TestABackupThatMeetsALossFailsUntilThatIsAccepted(t *testing.T) {
 		next, stop := partsFromClient(t.Context(), invocation{client: c})
 		defer stop()
 		dir := t.TempDir()
-		err = saveBackup(&output{stdout: io.Discard, stderr: io.Discard}, filepath.Join(dir, "backup"), next)
+		err = saveBackup(&output{stdout: io.Discard, stderr: io.Discard}, filepath.Join(dir, "backup"), clusterHasLost, next)
 		if files, _ := os.ReadDir(dir); (err == nil) != accepted || len(files) != 1 || files[0].Name() != saved {
 			t.Errorf("with accepted %v, it left %v and gave %v", accepted, files, err)
 		}
@@ -110,7 +110,7 @@ func backupOf(e *api.Event) nextPart {
 func TestOnlyABackupWithUnsureEventsHasALaterVersion(t *testing.T) {
 	for unsure, line := range map[bool]string{false: "tideline backup 1\n", true: "tideline backup 2\n"} {
 		path := filepath.Join(t.TempDir(), "backup")
-		if err := saveBackup(&output{stdout: io.Discard, stderr: io.Discard}, path, backupOf(&api.Event{Stream: "s", Offset: 9, Unsure: unsure})); err != nil {
+		if err := saveBackup(&output{stdout: io.Discard, stderr: io.Discard}, path, "", backupOf(&api.Event{Stream: "s", Offset: 9, Unsure: unsure})); err != nil {
 			t.Fatal(err)
 		}
 		file, _ := os.ReadFile(path)

@@ -9,20 +9,22 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/backup"
 )
 
 type restoreCommand struct {
-	check  bool
-	unsure string
-	above  uint64
+	check   bool
+	unsure  string
+	above   uint64
+	archive archiveSource
 }
 
 func newRestoreCommand() *cobra.Command {
 	var r restoreCommand
 	cmd := clientCommand(&cobra.Command{
-		Use:   "restore FILE",
-		Short: "Fill a new cluster from a backup",
+		Use:   "restore [FILE]",
+		Short: "Fill a new cluster from a backup or an archive",
 		Long: `Verify a backup, and append it to a new cluster that has no events.
 Keep other clients away until it is done.
 
@@ -45,6 +47,10 @@ A backup from after 'tideline recover' may have unsure events, of which nobody
 knows whether they were acknowledged. Then you must give --unsure: keep makes them
 ordinary events, and drop leaves them out.
 
+With --from-archive in place of FILE, it restores what a lost cluster had archived. It only
+reads that, so the new cluster may have the same --archive. If objects are missing or
+damaged it refuses, and 'tideline backup --from-archive' saves the rest in a file.
+
 Registrations don't come back: their holders must register again. Offsets, and so
 fencing tokens, go on from this machine's time of day, and above every offset and fence
 in the backup. The command refuses if most nodes' clocks differ from its own. If the old
@@ -52,7 +58,7 @@ cluster was recovered or restored after the backup, with a wrong clock or with -
 give the highest token in use as --above. With tokens on, use an admin's over all names.`,
 		Example: `  tideline restore --check monday.tlb          # only verify the file
   tideline restore --addr new-1:7400 monday.tlb`,
-		Args: arguments(1, 1),
+		Args: arguments(0, 1),
 	}, r.run)
 	cmd.Flags().BoolVar(&r.check, "check", false, "verify the file and say what it holds; needs no cluster")
 	// Lets a backup with unsure events be restored. It has no default, since keep may pass off events
@@ -60,6 +66,7 @@ give the highest token in use as --above. With tokens on, use an admin's over al
 	// which harms less. Not measured (journal/bugs/unsure-records-read-as-history.md).
 	cmd.Flags().StringVar(&r.unsure, "unsure", "", "what to do with unsure events, if there are any: `keep|drop`")
 	addAboveFlag(cmd, &r.above)
+	r.archive.addFlags(cmd)
 	withoutEnv(cmd, "check", "unsure")
 	return cmd
 }
@@ -69,29 +76,55 @@ func (r *restoreCommand) run(ctx context.Context, in invocation) error {
 	if unsure != "" && unsure != backup.KeepUnsure && unsure != backup.DropUnsure {
 		return usagef("--unsure must be keep or drop")
 	}
+	if (len(in.args) == 0) == (r.archive.url == "") {
+		return usagef("give either a FILE or --from-archive")
+	}
+	if r.archive.url != "" {
+		return r.fromArchive(ctx, in)
+	}
 	f, err := os.Open(in.args[0])
 	if err != nil {
 		return err
 	}
 	defer f.Close()
 	defer context.AfterFunc(ctx, func() { f.Close() })()
+	if _, err := f.Seek(0, io.SeekStart); err != nil && !r.check {
+		return err // It would be read twice.
+	}
+	return r.restore(ctx, in, f.Name(), backup.FileParts(f))
+}
 
+func (r *restoreCommand) fromArchive(ctx context.Context, in invocation) (err error) {
+	var target client.Cluster
+	if !r.check {
+		if target, err = in.client.Cluster(ctx); err != nil {
+			return err
+		}
+	}
+	parts, err := r.archive.parts(ctx, target.ID)
+	if err != nil {
+		return err
+	}
+	return r.restore(ctx, in, r.archive.url, parts)
+}
+
+func (r *restoreCommand) restore(ctx context.Context, in invocation, name string, parts backup.Parts) error {
 	note := in.out.pacedNotes()
-	contents, err := backup.Verify(f, func(c *backup.Contents) { note("Verifying: %d events so far", c.Events) })
+	contents, err := backup.VerifyParts(parts, func(c *backup.Contents) { note("Verifying: %d events so far", c.Events) })
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", f.Name(), err)
+		return fmt.Errorf("%s: %w", name, err)
 	}
-	if err := printContents(in.out, f.Name(), contents); err != nil || r.check {
+	if r.archive.url != "" && contents.Unaccepted > 0 {
+		return fmt.Errorf("nothing was restored, since %d stretches of the archive are missing or damaged: to go on without them, restore the file that `tideline backup --from-archive` leaves", contents.Unaccepted)
+	}
+	if err := printContents(in.out, name, contents); err != nil || r.check {
 		return err
 	}
 
-	if _, err := f.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	done, err := backup.Restore(ctx, in.client, f, contents, backup.Options{Unsure: unsure, Above: r.above}, func(events uint64) {
+	done, err := backup.RestoreParts(ctx, in.client, parts, contents, backup.Options{Unsure: backup.Unsure(r.unsure), Above: r.above}, func(events uint64) {
 		note("Restoring: %d of %d events", events, contents.Events)
 	})
 	if err != nil {

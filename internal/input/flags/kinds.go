@@ -79,8 +79,8 @@ var byPlaceholder = table(map[string]kind{
 	"NODE,...":                             list,
 	"HOST[,ALIAS...]":                      one("aliases", input.Aliases),
 	"KEY=VALUE LOCK=TOKEN":                 pair.onlyOnce(),
-	"HOST:PORT TOKEN CURSOR MARK KEY DOMAIN TIME I/N URL": word,
-	"PAYLOAD VALUE FLAGS COMMAND":                         exact,
+	"HOST:PORT TOKEN CURSOR MARK KEY DOMAIN TIME I/N URL ID": word,
+	"PAYLOAD VALUE FLAGS COMMAND":                            exact,
 })
 
 // byListPlaceholder has the kinds of flags that may be repeated.

@@ -28,6 +28,8 @@ type Archive interface {
 	ReadBack(of ArchivedShard) error
 	// Collect deletes the objects that no volume will name again, and fails if the bucket lacks one that is named.
 	Collect(of ArchivedShard) error
+	// SaveSnapshot uploads one, with what a restore needs of the shard's checkpoint, which may be nil.
+	SaveSnapshot(of ArchivedShard, s Snapshot, checkpoint []byte) error
 	// Mirror keeps the volumes' indexes, and no others, on this node. It can then tell without the bucket that a stream is not in it.
 	Mirror(of ArchivedShard) error
 }

@@ -52,6 +52,9 @@ type shardArchiver struct {
 	damagedSince time.Duration
 	// uncollected is the failure of the last collection.
 	uncollected error
+	// This node last saved a snapshot at snapshotAt, on some basis.
+	snapshotAt time.Duration
+	basis      snapshotBasis
 }
 
 // SweepArchive starts the jobs that are due, and tells the map of those that are done.
@@ -122,7 +125,9 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 	case mayStage && a.damage != nil && !a.unmendable && s.hasTurn(now-a.damagedSince, 0):
 		s.mend()
 	case s.collectionIsDue(now):
-		s.collect()
+		s.afterSnapshot(s.collect)
+	case mayStage && s.uploadIsDue(now) && s.snapshotIsStale(now):
+		s.afterSnapshot(func() {})
 	case mayStage && s.uploadIsDue(now):
 		s.upload()
 	default:

@@ -1,10 +1,11 @@
 // Package archive keeps shards' committed records in a bucket. It implements history.Archive, and
 // decides nothing: the map says which objects count (shardmap/archive.go).
 //
-// A shard's objects are in the folder CLUSTER/SHARD/, and are of two kinds:
+// A shard's objects are in the folder CLUSTER/SHARD/, and are of three kinds:
 //
-//	FROM-TO-CHANGE-NODE-DIGEST-SIZE.pack    some megabytes of records, in the format of package pack
-//	FROM-TO-CHANGE-NODE-DIGEST-SIZE.index   a volume's list of packs, and its table of streams (index.go)
+//	FROM-TO-CHANGE-NODE-DIGEST-SIZE.pack      some megabytes of records, in the format of package pack
+//	FROM-TO-CHANGE-NODE-DIGEST-SIZE.index     a volume's list of packs, and its table of streams (index.go)
+//	FROM-TO-CHANGE-NODE-DIGEST-SIZE.snapshot  the rest of what a restore needs (snapshot.go)
 //
 // The map has each index's digest, and an index has each pack's. So an object that is damaged, or
 // has taken another's name, gives an error and never a wrong answer.
@@ -76,8 +77,9 @@ func (a *Archive) Cool() {
 type kind string
 
 const (
-	packKind  kind = ".pack"
-	indexKind kind = ".index"
+	packKind     kind = ".pack"
+	indexKind    kind = ".index"
+	snapshotKind kind = ".snapshot"
 )
 
 func folderOf(of history.ArchivedShard) string {
@@ -96,7 +98,7 @@ func parseName(base string) (o shardmap.Object, k kind, ok bool) {
 	numbers, suffix, _ := strings.Cut(base, ".")
 	_, err := fmt.Sscanf(numbers, "%d-%d-%d-%x-%x-%d", &o.Range.From, &o.Range.To, &o.Change, &o.By, &o.Digest, &o.Size)
 	k = kind("." + suffix)
-	return o, k, err == nil && (k == packKind || k == indexKind) && base == baseName(o, k)
+	return o, k, err == nil && (k == packKind || k == indexKind || k == snapshotKind) && base == baseName(o, k)
 }
 
 // An objectReader reads one object.

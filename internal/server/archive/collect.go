@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"io/fs"
 	"maps"
 	"slices"
@@ -50,11 +49,15 @@ func (a *Archive) Collect(of history.ArchivedShard) error {
 			return err
 		}
 	}
+	snapshots := newestFirst(sizes, snapshotKind)
 	for _, base := range slices.Sorted(maps.Keys(sizes)) {
-		o, _, ours := parseName(base)
+		o, k, ours := parseName(base)
 		// A foreign pack may be the last copy of records that the recovery gave up.
-		wanted := o.Range.To > of.Floor && (named[o] || unknown.Overlaps(o.Range) || isForeign(of, o))
-		if ours && o.Change < of.NextChange && !wanted {
+		wanted := o.Change >= of.NextChange || o.Range.To > of.Floor && (named[o] || unknown.Overlaps(o.Range) || isForeign(of, o))
+		if k == snapshotKind {
+			wanted = slices.Index(snapshots, o) < snapshotsKept
+		}
+		if ours && !wanted {
 			if err := a.bucket.Delete(folderOf(of) + base); err != nil {
 				return err
 			}
@@ -80,14 +83,11 @@ func (a *Archive) newSalvage(of history.ArchivedShard, v shardmap.Volume) (*salv
 		return nil, err
 	}
 	sizes, err := a.bucket.List(folderOf(of))
-	for _, base := range slices.Sorted(maps.Keys(sizes)) {
-		// Another history has the same records only in the volumes from before the two parted.
-		if o, k, ok := parseName(base); ok && k == packKind && (!isForeign(of, o) || o.Change > v.Index.Change) && o.Change < of.NextChange {
-			s.candidates = append(s.candidates, o)
-		}
+	// Another history has the same records only in the volumes from before the two parted.
+	differs := func(o shardmap.Object) bool {
+		return isForeign(of, o) && o.Change < v.Index.Change || o.Change >= of.NextChange
 	}
-	slices.SortStableFunc(s.candidates, func(a, b shardmap.Object) int { return cmp.Compare(b.Change, a.Change) })
-	s.candidates = slices.Concat(s.listed, s.candidates)
+	s.candidates = slices.Concat(s.listed, slices.DeleteFunc(newestFirst(sizes, packKind), differs))
 	return s, err
 }
 

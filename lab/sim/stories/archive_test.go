@@ -148,7 +148,7 @@ func TestNodesWithADirectoryEachEvictNothing(t *testing.T) {
 	s.Run(5 * time.Minute)
 	s.expect(s.archived() == 0 && s.evicted() == 0, "%d records count as archived, and %d are evicted", s.archived(), s.evicted())
 	for _, n := range s.Nodes {
-		s.expect(len(n.Bucket.Objects) <= 6, "%v has kept %d objects of rejected uploads", n, len(n.Bucket.Objects))
+		s.expect(len(n.Bucket.Names(".pack")) <= 3, "%v has kept %d objects of rejected uploads", n, len(n.Bucket.Objects))
 		n.ShareBucket()
 	}
 	s.untilEvicted()
@@ -219,5 +219,7 @@ func TestRetentionEmptiesTheBucket(t *testing.T) {
 	s := begin(t, config)
 	s.archiveMany(4)
 	s.Run(15 * time.Second)
-	s.until(func() bool { return len(s.Bucket.Objects) == 0 })
+	s.until(func() bool {
+		return len(s.Bucket.Names(".pack"))+len(s.Bucket.Names(".index")) == 0 && len(s.Bucket.Names(".snapshot")) <= 2
+	})
 }

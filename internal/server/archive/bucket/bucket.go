@@ -43,7 +43,15 @@ func Parse(text string, getenv func(string) string) (*Location, error) {
 // Requests fail once ctx has ended.
 func (l *Location) Open(ctx context.Context) (archive.Bucket, error) {
 	if l.s3 != nil {
-		return l.s3.open(ctx)
+		return l.OpenExisting(ctx)
 	}
 	return OpenDir(l.dir), nil
+}
+
+// OpenExisting is Open, but makes no directory.
+func (l *Location) OpenExisting(ctx context.Context) (archive.Bucket, error) {
+	if l.s3 != nil {
+		return l.s3.open(ctx)
+	}
+	return &Dir{path: l.dir}, nil
 }

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/salvage"
+	"github.com/harborline/tideline/internal/server/archive"
+)
+
+// archiveSource is the flags by which backup and restore read a lost cluster's archive.
+type archiveSource struct{ url, cluster string }
+
+func (s *archiveSource) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&s.url, "from-archive", "", "read the archive of a lost cluster, at the `URL` that was its --archive")
+	cmd.Flags().StringVar(&s.cluster, "cluster", "", "that cluster's `ID`, if the archive has several")
+	withoutEnv(cmd, "from-archive", "cluster")
+}
+
+// parts leaves out one cluster, since that which is being restored into may use the same archive.
+func (s *archiveSource) parts(ctx context.Context, except uint64) (backup.Parts, error) {
+	location, err := parseArchive("--from-archive", s.url)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := location.OpenExisting(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a := archive.New(objects, nil, nil)
+	clusters, err := a.Clusters()
+	if err != nil {
+		return nil, fmt.Errorf("reading the archive: %w", err)
+	}
+	delete(clusters, except)
+	var names []string
+	for _, id := range slices.Sorted(maps.Keys(clusters)) {
+		name := fmt.Sprintf("%016x", id)
+		if names = append(names, name); strings.EqualFold(name, s.cluster) || s.cluster == "" && len(clusters) == 1 {
+			remains, err := salvage.FromArchive(a, id, min(clusters[id], api.MaxShards))
+			return untilDone(ctx, remains), err
+		}
+	}
+	if len(names) == 0 {
+		return nil, errors.New("no other cluster has archived anything at that URL")
+	}
+	return nil, fmt.Errorf("the archive has the clusters %s: name one with --cluster", strings.Join(names, ", "))
+}
+
+func untilDone(ctx context.Context, remains *salvage.Remains) backup.Parts {
+	return func(yield func(*api.BackupPart, error) bool) {
+		for part, err := range remains.Parts() {
+			if !yield(part, errors.Join(err, ctx.Err())) {
+				return
+			}
+		}
+	}
+}
+
+func saveParts(in invocation, parts backup.Parts) error {
+	next, stop := iter.Pull2(parts)
+	defer stop()
+	return saveBackup(in.out, in.args[0], "some records are missing from what was given", func() (*api.BackupPart, error) {
+		part, err, _ := next()
+		return part, err
+	})
+}
+
+func backUpDirectories(ctx context.Context, in invocation, dirs []string) error {
+	disks, err := salvage.OpenDisks(dirs)
+	if err != nil {
+		return fmt.Errorf("no backup was made: %w", err)
+	}
+	return errors.Join(saveParts(in, untilDone(ctx, disks.Remains())), disks.Close())
+}

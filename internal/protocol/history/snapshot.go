@@ -1,0 +1,61 @@
+package history
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// A Snapshot has all that a restore from the archive needs of a shard, beside its packs. The cluster itself never reads one.
+// It may be older than the packs, since a restore replays those from its checkpoint on.
+type Snapshot struct {
+	MapVersion uint64               `cbor:"1,keyasint"`
+	Histories  []shardmap.History   `cbor:"2,keyasint,omitempty"`
+	Namespaces []shardmap.Namespace `cbor:"3,keyasint,omitempty"`
+	Shard      *shardmap.Shard      `cbor:"4,keyasint"`
+	Floors     record.Floors        `cbor:"5,keyasint"`
+	// Ends has where every shard's archived records end, or 0 if it has none. That tells an empty shard from one whose objects are gone.
+	Ends []record.Offset `cbor:"6,keyasint"`
+}
+
+// A snapshotBasis is what a restore can't work out from packs that are newer than its snapshot.
+type snapshotBasis struct {
+	history, namespaces uint64
+	lostEnd             record.Offset
+}
+
+func (s *Shard) snapshotBasis() snapshotBasis {
+	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.Info().Lost.End()}
+}
+
+func (s *Shard) snapshotIsStale(now time.Duration) bool {
+	a := &s.archiver
+	return a.snapshotAt == 0 || now-a.snapshotAt >= s.all.collectionPeriod() || a.basis != s.snapshotBasis()
+}
+
+// afterSnapshot saves one, and then starts a job.
+func (s *Shard) afterSnapshot(job func()) {
+	s.beginArchiveJob()
+	s.all.Disk.LoadCheckpoint(s.ID, func(checkpoint []byte) {
+		m, basis := s.all.Map, s.snapshotBasis()
+		snapshot := Snapshot{MapVersion: m.Version, Histories: m.Histories, Shard: s.Info(), Floors: s.Info().Floors()}
+		if m.TableRevision > 0 {
+			snapshot.Namespaces = m.Namespaces()
+		}
+		snapshot.Ends = make([]record.Offset, len(m.Shards))
+		for id, other := range m.Shards {
+			if end := other.Archived().To; end > other.Horizon {
+				snapshot.Ends[id] = end
+			}
+		}
+		archive, of := s.all.Archive, s.archived()
+		var err error
+		archive.Go(func() { err = archive.SaveSnapshot(of, snapshot, checkpoint) }, func() {
+			if s.endArchiveJob(err); err == nil {
+				s.archiver.snapshotAt, s.archiver.basis = s.all.Now(), basis
+				job()
+			}
+		})
+	})
+}

@@ -1,0 +1,82 @@
+package salvage
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/server/archive"
+)
+
+// FromArchive lists what an archive has of a cluster. Nothing here writes to the bucket.
+func FromArchive(a *archive.Archive, cluster uint64, shards int) (*Remains, error) {
+	r := &Remains{known: &shardmap.Map{Cluster: cluster, Shards: make([]*shardmap.Shard, shards)}, shards: make([]shardRemains, shards)}
+	snapshots := make([]*archive.Snapshot, shards)
+	const listingsAtOnce = 16
+	var listing errgroup.Group
+	listing.SetLimit(listingsAtOnce)
+	for id := range shards {
+		listing.Go(func() error {
+			of := history.ArchivedShard{Cluster: cluster, Shard: record.ShardID(id)}
+			s, packs, err := a.Remains(of)
+			if s == nil {
+				s = &archive.Snapshot{Snapshot: history.Snapshot{Shard: new(shardmap.Shard)}}
+			}
+			snapshots[id], r.known.Shards[id] = s, s.Shard
+			r.shards[id] = shardRemains{floors: s.Floors, saved: s.State, pieces: piecesOf(a, of, packs, s.Shard.Horizon), unsureFrom: shardmap.NoEnd}
+			return err
+		})
+	}
+	if err := listing.Wait(); err != nil {
+		return nil, err
+	}
+	newest := slices.MaxFunc(snapshots, func(a, b *archive.Snapshot) int { return cmp.Compare(a.MapVersion, b.MapVersion) })
+	if len(newest.Ends) != shards {
+		return nil, errors.New("the archive has no sound snapshot of that cluster")
+	}
+	r.known.Histories, r.namespaces = newest.Histories, newest.Namespaces
+	for id := range r.shards {
+		s := &r.shards[id]
+		if s.end = newest.Ends[id]; len(s.pieces) > 0 {
+			s.end = max(s.end, s.pieces[len(s.pieces)-1].To)
+			if snapshots[id].Ends == nil {
+				s.end++ // Without a snapshot, nothing says that the packs have all its state.
+			}
+		}
+	}
+	return r, nil
+}
+
+// piecesOf takes each offset from the newest pack that has it, since an older one may have events that were purged.
+func piecesOf(a *archive.Archive, of history.ArchivedShard, packs []shardmap.Object, next record.Offset) (pieces []piece) {
+	slices.SortStableFunc(packs, func(a, b shardmap.Object) int { return cmp.Compare(a.Range.From, b.Range.From) })
+	var open []shardmap.Object
+	for len(packs) > 0 || len(open) > 0 {
+		if len(open) == 0 {
+			next = max(next, packs[0].Range.From)
+		}
+		for ; len(packs) > 0 && packs[0].Range.From <= next; packs = packs[1:] {
+			open = append(open, packs[0])
+		}
+		if open = slices.DeleteFunc(open, func(o shardmap.Object) bool { return o.Range.To <= next }); len(open) == 0 {
+			continue
+		}
+		o := slices.MaxFunc(open, func(a, b shardmap.Object) int { return cmp.Compare(a.Change, b.Change) })
+		pieces = append(pieces, piece{record.Range{From: next, To: o.Range.To}, func(take func([]record.Entry) error) error {
+			entries, err := a.Entries(of, o)
+			if _, damaged := errors.AsType[*history.ArchiveDamage](err); damaged {
+				return errGone
+			} else if err != nil {
+				return err
+			}
+			return take(entries)
+		}})
+		next = o.Range.To
+	}
+	return pieces
+}

@@ -1,0 +1,160 @@
+package salvage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/protocol/epochstore"
+	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/server/storage"
+)
+
+// Disks is some open data directories of one cluster.
+type Disks struct {
+	stores []*storage.Store
+	newest *shardmap.Map
+}
+
+// OpenDisks opens data directories as a node would, so it fails for one that is in use.
+func OpenDisks(dirs []string) (*Disks, error) {
+	d := new(Disks)
+	for _, dir := range dirs {
+		if err := d.open(dir); err != nil {
+			return nil, errors.Join(err, d.Close())
+		}
+	}
+	return d, nil
+}
+
+func (d *Disks) open(dir string) error {
+	if names, err := os.ReadDir(dir); len(names) == 0 { // Opening it would make it a data directory.
+		return cmp.Or(err, fmt.Errorf("%s is empty", dir))
+	}
+	// Nothing here waits for a write, so one that fails costs the backup nothing.
+	store, err := storage.Open(storage.Options{Dir: dir, Post: func(done func()) { done() }, Fail: func(error) {}})
+	if err != nil {
+		return err
+	}
+	d.stores = append(d.stores, store)
+	switch m := epochstore.ReadMap(store); {
+	case m == nil:
+		return fmt.Errorf("%s has no map of a cluster, so nothing says which of its records count", dir)
+	case m.CheckVersion(api.NewestClusterVersion) != nil:
+		return m.CheckVersion(api.NewestClusterVersion)
+	case d.newest != nil && (m.Cluster != d.newest.Cluster || m.History() != d.newest.History()):
+		return fmt.Errorf("%s is of another cluster or history than the directories before it", dir)
+	case d.newest == nil || m.Version > d.newest.Version:
+		d.newest = m
+	}
+	return nil
+}
+
+// Close ends the use of the Remains too.
+func (d *Disks) Close() (err error) {
+	for _, store := range d.stores {
+		err = errors.Join(err, store.Close())
+	}
+	return err
+}
+
+func await[T any](start func(done func(T))) T {
+	result := make(chan T, 1)
+	start(func(value T) { result <- value })
+	return <-result
+}
+
+// Remains returns all that the disks have together.
+func (d *Disks) Remains() *Remains {
+	r := &Remains{known: d.newest}
+	if d.newest.TableRevision > 0 {
+		r.namespaces = d.newest.Namespaces()
+	}
+	for id := range d.newest.Shards {
+		r.shards = append(r.shards, d.shard(record.ShardID(id)))
+	}
+	return r
+}
+
+func (d *Disks) shard(id record.ShardID) shardRemains {
+	info := d.newest.Shards[id]
+	s, isReplica := shardRemains{floors: info.Floors()}, len(info.Open().Replicas) == 0
+	var held []record.Stretch
+	for _, store := range d.stores {
+		saved := shardlog.ReadCheckpoint(await(func(done func([]byte)) { store.LoadCheckpoint(id, done) }), info)
+		if saved.Next > s.saved.Next {
+			s.saved = saved
+		}
+		_, named := info.Open().On(shardmap.NodeID(store.Identity().Node))
+		held, isReplica = append(held, store.HeldFrom(id, 0)...), isReplica || named
+	}
+	slices.SortFunc(held, func(a, b record.Stretch) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Range.From, b.Range.From))
+	})
+	s.unsureFrom = max(info.Open().Start, info.Committed(), s.saved.Next)
+	next := info.Horizon
+	for i, stretch := range held {
+		counted := stretch.Range.Within(s.spanOf(info, stretch.Epoch, held[i:]))
+		for _, r := range info.Lost.Gaps(counted) {
+			for next = max(next, r.From); next < r.To; {
+				q := record.Query{Shard: id, Epoch: stretch.Epoch, Range: record.Range{From: next, To: min(next+1+(r.To-r.From)/backup.Rounds, r.To)}}
+				s.pieces, next = append(s.pieces, piece{q.Range, func(take func([]record.Entry) error) error { return d.read(q, take) }}), q.Range.To
+			}
+		}
+	}
+	if s.end = max(s.unsureFrom, next); !isReplica {
+		s.end++ // The open epoch may have any number of records, all of them elsewhere.
+	}
+	return s
+}
+
+// spanOf returns the offsets at which an epoch's records count. later has what the disks hold, from that epoch on.
+func (s *shardRemains) spanOf(info *shardmap.Shard, epoch record.Epoch, later []record.Stretch) record.Range {
+	open := info.Open()
+	if _, span, found := info.Segment(epoch); found && epoch < open.Epoch {
+		return span
+	}
+	_, span, indexed := s.saved.Index.Epochs.Segment(epoch)
+	switch {
+	case epoch < open.Epoch:
+		return span.Within(record.Range{To: min(s.saved.Next, info.Start())})
+	case !indexed:
+		span = record.Range{From: max(open.Start, s.saved.Next), To: shardmap.NoEnd}
+		if s.saved.Index.Epochs.StartAfter(epoch) < s.saved.Next {
+			return record.Range{} // The checkpoint has passed it by.
+		}
+	}
+	// The map may be stale. An epoch ends at the latest where a later one has records.
+	for _, other := range later {
+		if other.Epoch > epoch {
+			span.To = min(span.To, other.Range.From)
+		}
+	}
+	return span
+}
+
+// read goes from one disk to the next wherever one has damage.
+func (d *Disks) read(q record.Query, take func([]record.Entry) error) error {
+	q.MaxRecords, q.MaxBytes = math.MaxInt, history.PageBytes
+	for i := 0; q.Range.From < q.Range.To; {
+		if i == len(d.stores) {
+			return errGone
+		}
+		page := await(func(done func(record.Page)) { d.stores[i].Read(q, done) })
+		if i++; page.Next != q.Start() {
+			if err := take(page.Entries); err != nil {
+				return err
+			}
+			q, i = q.Rest(page.Next), 0
+		}
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package archive
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// A Snapshot is stored as CBOR. Its object's name has the map's version in place of a change, and the offsets that its state covers.
+type Snapshot struct {
+	history.Snapshot
+	State shardlog.SavedState `cbor:"20,keyasint"`
+}
+
+const (
+	// clustersFolder has an empty object for each node that has saved a snapshot, named CLUSTER-SHARDS-NODE.
+	clustersFolder = "clusters/"
+	// snapshotsKept leaves a shard one to spare, in case the newest is damaged.
+	snapshotsKept = 2
+)
+
+// SaveSnapshot implements history.Archive.
+func (a *Archive) SaveSnapshot(of history.ArchivedShard, s history.Snapshot, checkpoint []byte) error {
+	state := shardlog.ReadCheckpoint(checkpoint, s.Shard)
+	state.Sections = slices.DeleteFunc(state.Sections, func(s shardlog.Section) bool { return s.Name == registry.Definition.Name })
+	contents := codec.Append(nil, Snapshot{s, state})
+	o := shardmap.Object{Change: s.MapVersion, By: of.Node, Range: record.Range{To: state.Next}, Digest: xxhash.Sum64(contents), Size: int64(len(contents))}
+	if err := a.bucket.Put(nameOf(of, o, snapshotKind), contents); err != nil {
+		return err
+	}
+	if shards, err := a.Clusters(); err != nil || shards[of.Cluster] > 0 {
+		return err
+	}
+	return a.bucket.Put(fmt.Sprintf("%s%016x-%d-%x", clustersFolder, of.Cluster, len(s.Ends), of.Node), nil)
+}
+
+// Clusters returns the number of shards of each cluster in the bucket, by its id.
+func (a *Archive) Clusters() (map[uint64]int, error) {
+	names, err := a.bucket.List(clustersFolder)
+	clusters := map[uint64]int{}
+	for name := range names {
+		var id uint64
+		var shards int
+		if _, err := fmt.Sscanf(name, "%x-%d-", &id, &shards); err == nil {
+			clusters[id] = shards
+		}
+	}
+	return clusters, err
+}
+
+// newestFirst returns the objects of one kind in a listing.
+func newestFirst(sizes map[string]int64, want kind) (objects []shardmap.Object) {
+	for _, base := range slices.Sorted(maps.Keys(sizes)) {
+		if o, k, ok := parseName(base); ok && k == want {
+			objects = append(objects, o)
+		}
+	}
+	slices.SortStableFunc(objects, func(a, b shardmap.Object) int {
+		return cmp.Or(cmp.Compare(b.Change, a.Change), cmp.Compare(b.Range.To, a.Range.To))
+	})
+	return objects
+}
+
+// Remains returns what the bucket has of a shard whose map is lost: its newest sound
+// snapshot, or nil, and the packs of that history, the newest first. They may overlap.
+func (a *Archive) Remains(of history.ArchivedShard) (*Snapshot, []shardmap.Object, error) {
+	sizes, err := a.bucket.List(folderOf(of))
+	if err != nil {
+		return nil, nil, err
+	}
+	packs := newestFirst(sizes, packKind)
+	for _, o := range newestFirst(sizes, snapshotKind) {
+		s := new(Snapshot)
+		contents, err := download(a.bucket, nameOf(of, o, snapshotKind), o)
+		if err != nil && !isDamage(err) {
+			return nil, nil, err
+		}
+		if err == nil && xxhash.Sum64(contents) == o.Digest && codec.Decode(contents, s) == nil && s.Shard != nil {
+			of.Archive = s.Shard.Archive
+			return s, slices.DeleteFunc(packs, func(o shardmap.Object) bool { return isForeign(of, o) }), nil
+		}
+	}
+	return nil, packs, nil
+}
+
+// Entries returns all the records of one of those packs. It fails with a history.ArchiveDamage if it never can.
+func (a *Archive) Entries(of history.ArchivedShard, o shardmap.Object) ([]record.Entry, error) {
+	p, err := a.downloadPack(of, o)
+	if err != nil {
+		return nil, blame(err, of, shardmap.Volume{}, o, packKind)
+	}
+	return p.opened.Entries()
+}

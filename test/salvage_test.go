@@ -1,0 +1,120 @@
+package test
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// fillToSalvage gives a cluster some of all that a backup has, in two epochs, and returns the check of a restored one.
+func fillToSalvage(t *testing.T, c cluster) (expectRestored func(cluster)) {
+	consume := []string{"consume", "workers", "--streams", "orders/", "--", "cat"}
+	acks := c.start("append", "counted", "--header", "kind=number").feed(numbers(0, 100)).finish(0)
+	check(t, errOf(c.ownClient().SaveCursor(deadline(t), "reader", client.Cursor(acks[41].Cursor))))
+	appendToEachShard(t, c.ownClient(), "first")
+	member := c.start(consume...)
+	expectFromEachShard(t, member, "first")
+	member.signal(syscall.SIGTERM).finish(0)
+	c.Node(1).Kill()
+	check(t, c.Node(1).Start())
+	check(t, c.WaitRepaired(deadline(t)))
+	appendToEachShard(t, c.ownClient(), "second")
+	c.run("append", "fenced", "late", "--fence", "leader=7")
+	c.start("append", "counted").feed(numbers(100, 200)).finish(0)
+	original, err := c.ownClient().Read(deadline(t), "counted", client.ReadOptions{Limit: 1})
+	check(t, err)
+	events := c.read("counted")
+
+	return func(target cluster) {
+		if got := target.read("counted"); !slices.EqualFunc(got, events, func(a, b line) bool { return a.Data == b.Data }) {
+			t.Fatalf("%d events came back, of %d", len(got), len(events))
+		}
+		page, err := target.ownClient().Read(deadline(t), "counted", client.ReadOptions{Limit: 1})
+		if check(t, err); page.Events[0].UnixMs() != original.Events[0].UnixMs() || !maps.Equal(page.Events[0].Headers, original.Events[0].Headers) {
+			t.Errorf("%+v came back as %+v", original.Events[0], page.Events[0])
+		}
+		if l := target.start("watch", "--stream", "counted", "--name", "reader", "--", "cat").next("event"); l.Data != "42" {
+			t.Errorf("after the saved cursor comes %+v", l)
+		}
+		expectFromEachShard(t, target.start(consume...), "second")
+		target.start("append", "fenced", "stale", "--fence", "leader=6").fails("fence")
+	}
+}
+
+func TestALoneDirectoryIsBackedUp(t *testing.T) {
+	t.Parallel()
+	source, file := startCluster(t, localcluster.Config{}), filepath.Join(t.TempDir(), "backup")
+	expectRestored := fillToSalvage(t, source)
+	lone := source.Node(0)
+	source.start("backup", file, "--data", lone.Dir).fails("in use")
+	source.Node(2).Kill()
+	for shard := range shards { // These need the lone node's disk, which then has all before them too.
+		source.run("append", nameInShard("last/", uint32(shard)), "x")
+	}
+	eventually(t, "the lone node lacks nothing", func() bool {
+		status, err := lone.Status(deadline(t))
+		return err == nil && status.RepairShards == 0
+	})
+	localcluster.Kill(source.Nodes()...)
+
+	source.run("backup", file, "--data", lone.Dir)
+	target := startCluster(t, localcluster.Config{})
+	target.run("restore", file, "--unsure", "keep")
+	expectRestored(target)
+}
+
+func TestDirectoriesThatLackShardsGiveAnIncompleteBackup(t *testing.T) {
+	t.Parallel()
+	source, file := startCluster(t, localcluster.Config{Nodes: 5}), filepath.Join(t.TempDir(), "backup")
+	expectRestored := fillToSalvage(t, source)
+	replicas := source.Statuses(deadline(t))[0].Shards[0].Segments
+	localcluster.Kill(source.Nodes()...)
+	all := []string{"backup", file}
+	for _, n := range source.Nodes() {
+		all = append(all, "--data", n.Dir)
+		if !slices.ContainsFunc(replicas, func(s *api.SegmentStatus) bool { return slices.Contains(s.Replicas, n.Addr) }) {
+			source.start("backup", file, "--data", n.Dir).fails("backup.incomplete has the rest")
+		}
+	}
+	source.run(all...)
+	target := startCluster(t, localcluster.Config{})
+	target.run("restore", file, "--unsure", "keep")
+	expectRestored(target)
+}
+
+func TestALostClusterIsRestoredFromItsArchive(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	config := localcluster.Config{Args: []string{"--archive", "file://" + dir, "--pack-after", "200ms"}}
+	untilArchived := func(c cluster) {
+		eventually(t, "all is archived", func() bool {
+			statuses := c.Statuses(deadline(t))
+			return len(statuses) == len(c.Nodes()) && !slices.ContainsFunc(statuses, func(s *api.NodeStatus) bool { return s.GetArchive().GetUnarchivedRecords() > 0 })
+		})
+	}
+	source := startCluster(t, config)
+	expectRestored := fillToSalvage(t, source)
+	untilArchived(source)
+	localcluster.Kill(source.Nodes()...)
+	objects, _ := filepath.Glob(filepath.Join(dir, "*/*/*"))
+
+	target := startCluster(t, config)
+	target.run("restore", "--from-archive", "file://"+dir)
+	expectRestored(target)
+	untilArchived(target)
+	target.start("restore", "--check", "--from-archive", "file://"+dir).fails("name one with --cluster")
+	for _, object := range objects {
+		check(t, errOf(os.Stat(object)))
+		if filepath.Base(filepath.Dir(object)) == "2" && filepath.Ext(object) == ".pack" {
+			check(t, os.Truncate(object, 10))
+		}
+	}
+	target.start("restore", "--from-archive", "file://"+dir).fails("missing or damaged")
+}
