@@ -306,6 +306,9 @@ var All = append([]Mutant{
 	{"17d", "a forwarded linearizable read leaves out the time that it took", []Edit{
 		{"protocol/node/read.go", "switch outcome, lost := history.OutcomeOf", "if session.forwarded && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }; switch outcome, lost := history.OutcomeOf"},
 	}},
+	{"17h", "a paged list leaves out the time that its pages took", []Edit{
+		{"protocol/node/transfers.go", "host.Padded(s.node.host.Now()-t.taken)", "host.Padded(0)"},
+	}},
 	{"18a", "a watch skips trimmed records without a resync", []Edit{
 		{"protocol/watch/catchup.go", "s.resync(s.hub.log.Horizon())", "s.next = s.hub.log.Horizon()"},
 	}},
@@ -314,6 +317,18 @@ var All = append([]Mutant{
 	}},
 	{"18c", "a client that reconnects resumes from where it first began", []Edit{
 		{"clientcore/subscription.go", "subscribe.From, subscribe.History = u.from()", "subscribe.From = u.config.From"},
+	}},
+	{"18h", "a snapshot that is being sent in pages shows later changes", []Edit{
+		{"protocol/registry/service.go", "if c.shared {", "if false {"},
+	}},
+	{"18i", "a progress mark passes a snapshot that is still being sent", []Edit{
+		{"protocol/watch/subscription.go", "s.over() || s.transferring", "s.over()"},
+	}},
+	{"18j", "a look-up forgets the pages that came to its hedge", []Edit{
+		{"clientcore/hedge.go", "a.pages = hedge.pages", ""},
+	}},
+	{"18k", "a subset's watcher is not told when its last member leaves", []Edit{
+		{"protocol/registry/subset.go", "<= u.reach", "< u.reach"},
 	}},
 	{"18p", "a mark for many shards counts from the last mark, and not from the last answer", []Edit{
 		{"protocol/watch/bundle.go", "r.Part, p.told = p.number, r.Next", "r.Part = p.number"},
