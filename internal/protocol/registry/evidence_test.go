@@ -24,21 +24,21 @@ func weigh(crowds *silence.Crowds, written []*Leases, now time.Duration) {
 }
 
 // silentFleet returns leases of a client each, whose silences are spread evenly over a third of the TTL.
-func silentFleet(now time.Duration, n int, ttl, leastSilence time.Duration, change ...func(*lease)) (leases []lease) {
+func silentFleet(now time.Duration, n int, ttl, leastSilence time.Duration, change ...func(*lease)) (leases []*lease) {
 	for i := range n {
 		heard := now - leastSilence - ttl/3*time.Duration(i)/time.Duration(n)
 		l := newLease(&Registration{Holder: rand.Uint64()}, startTimer(ttl, 0, heard), silence.Renewed)
 		for _, f := range change {
 			f(&l)
 		}
-		leases = append(leases, l)
+		leases = append(leases, &l)
 	}
 	return leases
 }
 
 func TestWhichSilencesAreHeld(t *testing.T) {
 	const now = 10 * time.Hour
-	fleet := func(n int, ttl, leastSilence time.Duration, change ...func(*lease)) []lease {
+	fleet := func(n int, ttl, leastSilence time.Duration, change ...func(*lease)) []*lease {
 		return silentFleet(now, n, ttl, leastSilence, change...)
 	}
 	oneClient := func(l *lease) { l.silence.Client.ID = 1 }
@@ -55,43 +55,46 @@ func TestWhichSilencesAreHeld(t *testing.T) {
 	living := fleet(100, 10*sec, 0)
 
 	for name, c := range map[string]struct {
-		fleets [][]lease
+		fleets [][]*lease
 		want   int
 	}{
-		"all renew":                        {[][]lease{living}, 0},
-		"ten of many are silent":           {[][]lease{living, fleet(crowd, 10*sec, 6*sec)}, crowd},
-		"most are silent":                  {[][]lease{fleet(49, 10*sec, 0), fleet(51, 10*sec, 6*sec)}, 51},
-		"half are silent":                  {[][]lease{fleet(50, 10*sec, 0), fleet(50, 10*sec, 6*sec)}, 50},
-		"a third, and one with a 1 s TTL":  {[][]lease{fleet(1, sec, sec), fleet(100, 10*sec, 6*sec), fleet(200, 10*sec, 0)}, 101},
-		"too few clients":                  {[][]lease{fleet(crowd-1, 10*sec, 6*sec)}, 0},
-		"one client of many leases":        {[][]lease{fleet(100, 10*sec, 6*sec, oneClient)}, 0},
-		"clients that renew other leases":  {[][]lease{fleet(20, 10*sec, 0, twentyClients), fleet(100, 10*sec, 6*sec, twentyClients)}, 0},
-		"many holders behind a proxy":      {[][]lease{living, fleet(100, 10*sec, 6*sec, oneProxy)}, 100},
-		"they were never renewed":          {[][]lease{fleet(100, 10*sec, 6*sec, neverRenewed)}, 0},
-		"one of the crowd was not":         {[][]lease{living, fleet(20, 10*sec, 6*sec), fleet(1, 10*sec, 6*sec, neverRenewed)}, 21},
-		"another tenant's crowd":           {[][]lease{living, fleet(20, 10*sec, 6*sec, otherTenant), fleet(1, 10*sec, 6*sec)}, 20},
-		"long TTLs don't outvote":          {[][]lease{fleet(20, 3*sec, 2*sec), fleet(500, 60*sec, 0)}, 20},
-		"nor do a few that get by":         {[][]lease{fleet(90, 3*sec, 2*sec), fleet(10, 3*sec, 0), fleet(500, 60*sec, 2*sec)}, 90},
-		"nor does a new shard":             {[][]lease{fleet(20, 10*sec, 6*sec), fleet(100, 10*sec, 0, takenOver)}, 20},
-		"all behind a proxy":               {[][]lease{fleet(100, 10*sec, 6*sec, oneProxy)}, 100},
-		"all with a short TTL":             {[][]lease{fleet(20, 3*sec, 2*sec), fleet(500, 60*sec, 2*sec)}, 20},
-		"all for three TTLs":               {[][]lease{fleet(100, 10*sec, 30*sec)}, 100},
-		"all through an outage":            {[][]lease{fleet(100, 10*sec, 70*sec, cutOffAMinute)}, 100},
-		"all for three TTLs after it":      {[][]lease{fleet(100, 10*sec, 90*sec, cutOffAMinute)}, 100},
-		"nobody is heard":                  {[][]lease{fleet(1, 3*sec, 2*sec), fleet(500, 60*sec, 2*sec)}, 1},
-		"a new shard's are not heard":      {[][]lease{fleet(1, 10*sec, 6*sec), fleet(100, 10*sec, 0, takenOver)}, 1},
-		"held leases begin no hold":        {[][]lease{living, fleet(100, 10*sec, 11*sec)}, 0},
-		"nor does a crowd take in more":    {[][]lease{living, fleet(20, 10*sec, 20*sec, inCrowd), fleet(5, 10*sec, 6*sec)}, 20},
-		"a crowd is silent for three TTLs": {[][]lease{living, fleet(100, 10*sec, 30*sec, inCrowd)}, 0},
-		"silent through an outage":         {[][]lease{living, fleet(100, 10*sec, 60*sec, cutOffAMinute)}, 100},
-		"and for three TTLs more":          {[][]lease{living, fleet(100, 10*sec, 90*sec, cutOffAMinute, inCrowd)}, 0},
+		"all renew":                        {[][]*lease{living}, 0},
+		"ten of many are silent":           {[][]*lease{living, fleet(crowd, 10*sec, 6*sec)}, crowd},
+		"most are silent":                  {[][]*lease{fleet(49, 10*sec, 0), fleet(51, 10*sec, 6*sec)}, 51},
+		"half are silent":                  {[][]*lease{fleet(50, 10*sec, 0), fleet(50, 10*sec, 6*sec)}, 50},
+		"a third, and one with a 1 s TTL":  {[][]*lease{fleet(1, sec, sec), fleet(100, 10*sec, 6*sec), fleet(200, 10*sec, 0)}, 101},
+		"too few clients":                  {[][]*lease{fleet(crowd-1, 10*sec, 6*sec)}, 0},
+		"one client of many leases":        {[][]*lease{fleet(100, 10*sec, 6*sec, oneClient)}, 0},
+		"clients that renew other leases":  {[][]*lease{fleet(20, 10*sec, 0, twentyClients), fleet(100, 10*sec, 6*sec, twentyClients)}, 0},
+		"many holders behind a proxy":      {[][]*lease{living, fleet(100, 10*sec, 6*sec, oneProxy)}, 100},
+		"they were never renewed":          {[][]*lease{fleet(100, 10*sec, 6*sec, neverRenewed)}, 0},
+		"one of the crowd was not":         {[][]*lease{living, fleet(20, 10*sec, 6*sec), fleet(1, 10*sec, 6*sec, neverRenewed)}, 21},
+		"another tenant's crowd":           {[][]*lease{living, fleet(20, 10*sec, 6*sec, otherTenant), fleet(1, 10*sec, 6*sec)}, 20},
+		"long TTLs don't outvote":          {[][]*lease{fleet(20, 3*sec, 2*sec), fleet(500, 60*sec, 0)}, 20},
+		"nor do a few that get by":         {[][]*lease{fleet(90, 3*sec, 2*sec), fleet(10, 3*sec, 0), fleet(500, 60*sec, 2*sec)}, 90},
+		"nor does a new shard":             {[][]*lease{fleet(20, 10*sec, 6*sec), fleet(100, 10*sec, 0, takenOver)}, 20},
+		"all behind a proxy":               {[][]*lease{fleet(100, 10*sec, 6*sec, oneProxy)}, 100},
+		"all with a short TTL":             {[][]*lease{fleet(20, 3*sec, 2*sec), fleet(500, 60*sec, 2*sec)}, 20},
+		"all for three TTLs":               {[][]*lease{fleet(100, 10*sec, 30*sec)}, 100},
+		"all through an outage":            {[][]*lease{fleet(100, 10*sec, 70*sec, cutOffAMinute)}, 100},
+		"all for three TTLs after it":      {[][]*lease{fleet(100, 10*sec, 90*sec, cutOffAMinute)}, 100},
+		"nobody is heard":                  {[][]*lease{fleet(1, 3*sec, 2*sec), fleet(500, 60*sec, 2*sec)}, 1},
+		"a new shard's are not heard":      {[][]*lease{fleet(1, 10*sec, 6*sec), fleet(100, 10*sec, 0, takenOver)}, 1},
+		"held leases begin no hold":        {[][]*lease{living, fleet(100, 10*sec, 11*sec)}, 0},
+		"nor does a crowd take in more":    {[][]*lease{living, fleet(20, 10*sec, 20*sec, inCrowd), fleet(5, 10*sec, 6*sec)}, 20},
+		"a crowd is silent for three TTLs": {[][]*lease{living, fleet(100, 10*sec, 30*sec, inCrowd)}, 0},
+		"silent through an outage":         {[][]*lease{living, fleet(100, 10*sec, 60*sec, cutOffAMinute)}, 100},
+		"and for three TTLs more":          {[][]*lease{living, fleet(100, 10*sec, 90*sec, cutOffAMinute, inCrowd)}, 0},
 	} {
 		shard := &Leases{leases: slices.Concat(c.fleets...)}
+		for i, shared := range shard.leases {
+			shard.leases[i] = new(*shared)
+		}
 		// A shard that is down takes no renewals, which must make no difference.
 		down := &Leases{leases: fleet(1000, 10*sec, 6*sec), doubt: doubt{reason: api.HoldNoQuorum}}
 		var e Evidence
 		weigh(&e.Crowds, []*Leases{shard, down}, now)
-		held := slices.DeleteFunc(shard.leases, func(l lease) bool { return e.reasonToHold(&l, now) == "" })
+		held := slices.DeleteFunc(shard.leases, func(l *lease) bool { return e.reasonToHold(l, now) == "" })
 		if len(held) != c.want {
 			t.Errorf("%s: %d are held, want %d", name, len(held), c.want)
 		}
@@ -127,7 +130,7 @@ func TestOnlySilenceAboveTheUsualRateIsACrowd(t *testing.T) {
 	shard, random, now := new(Leases), rand.New(rand.NewPCG(1, 2)), start
 	run := func(length time.Duration) (sawCrowd bool) {
 		for end := now + length; now < end; now += sweep {
-			shard.leases = slices.DeleteFunc(shard.leases, func(l lease) bool { return l.expiry.deadline < now })
+			shard.leases = slices.DeleteFunc(shard.leases, func(l *lease) bool { return l.expiry.deadline < now })
 			for range 100 {
 				if random.IntN(50) == 0 {
 					shard.leases = append(shard.leases, silentFleet(now, 1, ttl, 0)...)
@@ -226,7 +229,7 @@ func TestACrowdAfterADoubtIsHeldThoughOneOfLongerLeasesCameBefore(t *testing.T) 
 	rack := &Leases{leases: silentFleet(now, 20, short, 6*sec)}
 	for end := now + short; now < end; now += sweep {
 		weigh(&e.Crowds, []*Leases{rack, {leases: silentFleet(now, 20, long, 0)}}, now)
-		if slices.ContainsFunc(rack.leases, func(l lease) bool { return e.reasonToHold(&l, now) == "" }) {
+		if slices.ContainsFunc(rack.leases, func(l *lease) bool { return e.reasonToHold(l, now) == "" }) {
 			t.Fatalf("the rack is not held, %v after the doubt", short-(end-now))
 		}
 	}
@@ -317,7 +320,7 @@ func TestARacksSecondOutageIsHeldThoughASurgeOfLongerLeasesCameBefore(t *testing
 	for outage := range 2 {
 		rack := &Leases{leases: silentFleet(now, 20, short, 6*sec)}
 		run(short, func() *Leases { return rack })
-		if slices.ContainsFunc(rack.leases, func(l lease) bool { return e.reasonToHold(&l, now) == "" }) {
+		if slices.ContainsFunc(rack.leases, func(l *lease) bool { return e.reasonToHold(l, now) == "" }) {
 			t.Fatalf("outage %d is not held", outage+1)
 		}
 		run(short, func() *Leases { return &Leases{leases: silentFleet(now, 20, short, 0)} })

@@ -25,7 +25,7 @@ func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers 
 	ending := l.judge(now, "")
 	timers := peer.Timers{DelayedBy: string(l.delayedBy), Leases: make([]peer.Timer, 0, len(l.leases))}
 	for i := range l.leases {
-		t := &l.leases[i]
+		t := l.leases[i]
 		t.advance(&untilNow, "")
 		t.advance(&ending, "")
 		timers.Leases = append(timers.Leases, peer.Timer{
@@ -57,7 +57,7 @@ func (l *Leases) Adopt(timers peer.Timers, now time.Duration, fresh bool) {
 	}
 	l.warning.lateAt, l.warning.promisedBy, l.warning.anyGuessed = never, never, false
 	for i := range l.leases {
-		l.warning.note(&l.leases[i])
+		l.warning.note(l.leases[i])
 	}
 }
 

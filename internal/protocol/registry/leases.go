@@ -28,9 +28,10 @@ type Leases struct {
 	room *machine.Room
 
 	// leases is in no particular order, and index finds an incarnation's place in it. Every sweep
-	// visits them all, so they lie side by side in memory.
-	leases []lease
-	index  map[uint64]int
+	// visits them all, so they lie side by side in memory. They lie in blocks, since copying them all
+	// into a larger array would make a turn long. spare has the unused places, the next one last.
+	leases, spare []*lease
+	index         map[uint64]int
 
 	doubt doubt
 	// delayedBy is the latest reason for doubt.
@@ -92,7 +93,7 @@ func (t *lease) advance(v *verdict, own api.HoldReason) (lapsing, expiring bool)
 func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 	l := &Leases{
 		table: table, proposed: map[Key]proposal{}, arrived: map[record.Offset]time.Duration{},
-		leases: make([]lease, 0, table.byAge.live), index: make(map[uint64]int, table.byAge.live),
+		leases: make([]*lease, 0, table.byAge.live), index: make(map[uint64]int, table.byAge.live),
 	}
 	l.room = machine.NewRoom(api.MinShardStateBytes)
 	l.room.Share(func() *fairshare.Account { return &table.used })
@@ -108,13 +109,13 @@ func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 // the grace, until Adopt knows better. doubtLimit is the limit of doubt.go.
 func (l *Leases) restart(now, doubtLimit time.Duration) {
 	*l = Leases{
-		table: l.table, proposed: l.proposed, arrived: l.arrived, room: l.room, leases: l.leases, index: l.index,
+		table: l.table, proposed: l.proposed, arrived: l.arrived, room: l.room, leases: l.leases, spare: l.spare, index: l.index,
 		doubt: doubt{limit: doubtLimit, judged: now}, warning: noWarning(),
 	}
 	clear(l.proposed)
 	clear(l.arrived)
 	for i := range l.leases {
-		t := &l.leases[i]
+		t := l.leases[i]
 		client := t.silence.Client
 		t.timer = startTimer(t.silence.TTL, t.linger, now)
 		t.lapse.deadline = max(t.lapse.deadline, now+timing.Grace)
@@ -140,7 +141,15 @@ func (l *Leases) add(t lease) {
 	t.service = l.table.services[t.Service]
 	t.among = t.serving()
 	l.index[t.Incarnation] = len(l.leases)
-	l.leases = append(l.leases, t)
+	if len(l.spare) == 0 {
+		const largestBlock = 1024
+		block := make([]lease, min(len(l.leases)/4+1, largestBlock))
+		for i := range slices.Backward(block) {
+			l.spare = append(l.spare, &block[i])
+		}
+	}
+	place := l.spare[len(l.spare)-1]
+	*place, l.spare, l.leases = t, l.spare[:len(l.spare)-1], append(l.leases, place)
 }
 
 func (l *Leases) remove(incarnation uint64) {
@@ -149,9 +158,10 @@ func (l *Leases) remove(incarnation uint64) {
 		return
 	}
 	last := len(l.leases) - 1
-	l.leases[i] = l.leases[last]
+	*l.leases[i] = *l.leases[last]
 	l.index[l.leases[i].Incarnation] = i
-	l.leases = slices.Delete(l.leases, last, last+1)
+	*l.leases[last] = lease{}
+	l.leases, l.spare = l.leases[:last], append(l.spare, l.leases[last])
 	delete(l.index, incarnation)
 }
 
@@ -163,7 +173,7 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 	if e.Record.Kind() == record.Updated {
 		if i, ok := l.index[reg.Incarnation]; ok {
 			l.leases[i].follow(reg)
-			l.warning.note(&l.leases[i]) // A revival that was slow to be committed may be late already.
+			l.warning.note(l.leases[i]) // A revival that was slow to be committed may be late already.
 		}
 		return
 	}
@@ -203,7 +213,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 	if code != api.Code_OK {
 		return code
 	}
-	t := &l.leases[l.index[incarnation]]
+	t := l.leases[l.index[incarnation]]
 	if t.silence.Basis != silence.Guessed {
 		arrived = max(arrived, t.silence.Heard)
 	}
@@ -218,7 +228,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 
 // RenewedBy notes the tenant of the token whose renewal Renew has just taken.
 func (l *Leases) RenewedBy(incarnation uint64, tenant access.Tenant) {
-	t := &l.leases[l.index[incarnation]]
+	t := l.leases[l.index[incarnation]]
 	t.renewer, t.renewedHere = tenant, true
 }
 
@@ -231,7 +241,7 @@ func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, of
 	v := l.judge(now, reason)
 	l.warning, l.due = noWarning(), dueFlips{}
 	for i := range l.leases {
-		t := &l.leases[i]
+		t := l.leases[i]
 		own := e.reasonToHold(t, now)
 		lapsing, expiring := t.advance(&v, own)
 		l.warning.note(t)

@@ -17,7 +17,7 @@ var Stories = map[string]Test{
 	"17h": story("TestAPagedSnapshotIsOneStateHoweverLongItTakes"),
 	"18h": story("TestAPagedSnapshotIsOneStateHoweverLongItTakes"),
 	"18i": story("TestAPagedSnapshotIsOneStateHoweverLongItTakes"),
-	"18j": story("TestLargeListsOutlastASilentWriter"),
+	"18j": story("TestALargeListMayComeToAHedge"),
 	"G2b": story("TestAStreamWaitsUntilItsEventsParkingIsCommitted"),
 	"G3b": story("TestANewcomerWaitsForWhatAnEarlierWriterGaveOut"),
 	"G3e": story("TestANewcomerWaitsForWhatAnEarlierWriterGaveOut"),

@@ -63,7 +63,7 @@ func TestATransferThatNobodyReadsIsGivenUp(t *testing.T) {
 	s.until(func() bool { return list.Answers[len(list.Answers)-1].Code == api.Code_BUSY })
 }
 
-// The writer falls silent before the first page, and then ever later. A hedge's pages may thus begin before it is adopted.
+// The writer falls silent before the first page, and then ever later.
 func TestLargeListsOutlastASilentWriter(t *testing.T) {
 	s := beginWithLargeService(t)
 	for _, delay := range []time.Duration{0, 3 * time.Millisecond, 10 * time.Millisecond} {
@@ -165,4 +165,25 @@ func TestTheTimersOfALargeShardAreHandedOverInPieces(t *testing.T) {
 	left := s.client.Discover(billing)
 	s.expect(len(left) == 0, "%v got a new term from the next writer", left)
 	s.expect(s.Reached[string(coverage.TimersAdopted)] == 4, "the timers came in %d pieces", s.Reached[string(coverage.TimersAdopted)])
+}
+
+// A client that has only the successor's pages to go by has yet to learn that this node is the writer.
+func TestALargeListMayComeToAHedge(t *testing.T) {
+	s := beginWithLargeService(t)
+	var clients []*sim.Client
+	for range 20 {
+		clients = append(clients, s.NewClient())
+		clients[len(clients)-1].Append(orders, s.client.Unique()).Must()
+	}
+	s.Run(5 * time.Second)
+	writer, successor := s.Writer(0), s.NodeOf(s.Map().Successor(0))
+	s.Unplug(writer)
+	var lists []*sim.Op
+	for _, client := range clients {
+		client.Cut(s.Others(writer, successor)...)
+		lists = append(lists, client.Lookup(0, sim.Service(billing), 0))
+	}
+	for _, list := range lists {
+		list.Must()
+	}
 }
