@@ -223,3 +223,28 @@ func TestRetentionEmptiesTheBucket(t *testing.T) {
 		return len(s.Bucket.Names(".pack"))+len(s.Bucket.Names(".index")) == 0 && len(s.Bucket.Names(".snapshot")) <= 2
 	})
 }
+
+// The lost nodes have merged and deleted the indexes that the survivor's map names.
+func TestARecoveryFromAStaleMapKeepsTheArchive(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	events := s.archiveMany(3)
+	s.untilEvicted()
+	_, _, survivor := s.cast()
+	s.Isolate(survivor)
+	shared := len(s.Bucket.Names(".pack"))
+	s.saveMany(40)
+	s.Run(10 * time.Second)
+	givenUp := s.Bucket.Names(".pack")[shared:]
+	survivor.Restart()
+	s.rebuildFrom(survivor)
+	s.save("after")
+	s.Run(time.Minute)
+
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), append(events, "after")...)
+	s.expect(uint64(s.archived()) > entries[len(events)].Offset, "the archive ends at %d", s.archived())
+	for _, name := range givenUp {
+		s.expect(s.Bucket.Objects[name] != nil, "%s has been deleted", name)
+	}
+	s.AwaitCleanStatus()
+}

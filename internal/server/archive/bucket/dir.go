@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 	"time"
 )
@@ -83,15 +84,13 @@ func (d *Dir) syncAndClose(f *os.File) error {
 
 // ReadAt implements archive.Bucket.
 func (d *Dir) ReadAt(name string, b []byte, at int64) error {
-	return d.within(func(root *os.Root) error {
-		f, err := root.Open(name)
-		if err != nil {
-			return err
-		}
-		defer f.Close()
-		_, err = f.ReadAt(b, at)
-		return err
-	})
+	f, err := os.Open(filepath.Join(d.path, name)) // Each new stream comes this way, and a Root takes four times the calls.
+	if err != nil {
+		return d.within(func(*os.Root) error { return err })
+	}
+	defer f.Close()
+	_, err = f.ReadAt(b, at)
+	return err
 }
 
 // List implements archive.Bucket. It also removes abandoned temporary files, which may hold records that have been deleted since.

@@ -1,0 +1,31 @@
+package mutants
+
+// ofArchive breaks the rules of the archive.
+var ofArchive = []Mutant{
+	{"A1a", "an upload is accepted without being read back", []Edit{
+		{"protocol/history/archiver.go", "shardmap.ArchiveStep{Reject: &staged}", "shardmap.ArchiveStep{Accept: &staged}"},
+	}},
+	{"A1b", "an object's name doesn't say who uploaded it", []Edit{
+		{"protocol/history/archive.go", "Node: s.all.ID(), ", ""},
+	}},
+	{"A1c", "one node's word is enough to cut the archive off", []Edit{
+		{"server/archive/upload.go", "if found {", "if found && false {"},
+	}},
+	{"A2a", "disks evict what is not archived", []Edit{
+		{"protocol/history/upload.go", "info.Archived().To, info.Saved)", "info.Saved)"},
+		{"protocol/shardmap/archive.go", "min(s.Archived().To, s.Saved)", "s.Saved"},
+	}},
+	{"A2b", "disks evict though a member has no --local", []Edit{
+		{"protocol/shardmap/archive.go", "n.Archive.Local == 0", "n.Archive.Local < 0"},
+	}},
+	{"A2c", "archived records are lost once no disk has them", []Edit{
+		{"protocol/history/fetch.go", "err != nil && s.fetchArchived(q, done)", "false"},
+		{"protocol/history/fetch.go", "c.held.Add(s.Info().Archived())", "c.held"},
+	}},
+	{"A3a", "an object of a change that is under way is deleted", []Edit{
+		{"server/archive/collect.go", "wanted := o.Change >= of.NextChange || ", "wanted := "},
+	}},
+	{"A3b", "a recovery deletes what the history that it gave up had archived", []Edit{
+		{"server/archive/collect.go", " || isForeign(of, o))", ")"},
+	}},
+}
