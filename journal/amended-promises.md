@@ -17,8 +17,8 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 ## 18: retention under a limit
 
 - **Old:** Events stay for the retention, or less only under `--max-bytes`, which deletes the oldest first and leaves three quarters of the limit. (G, Z)
-- **New:** Events stay for the retention, or less only under `--max-bytes` while one tenant alone has history. It then deletes the oldest first and leaves three quarters of the limit. No tenant's writes shorten another's history. (G, Z)
-- **Why:** stronger: see [the limit and tenants](limit-and-tenants.md).
+- **New:** Events stay for their namespace's retention, or less only if that namespace chose to trim at a quota, or under `--max-bytes` while it is the only namespace and, where there are tokens, has asked for that. The limit then deletes the oldest first and leaves three quarters of itself. No namespace's writes shorten another's history, and a change that drops events sooner needs confirming. (G, Z)
+- **Why:** stronger: see [namespaces](namespaces.md).
 
 ## 34: nothing early
 
@@ -121,6 +121,12 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** A named `tideline watch` resumes from its saved cursor with no gap; a flag that differs from the founding value is reported. (H, D) *Check:* kill and restart it; status.
 - **New:** A named `tideline watch` resumes from its saved cursor with no gap, and that cursor passes only events that COMMAND has acknowledged by exit status 0, or that are synced to its output file; with any other output it exits 2; a flag that differs from the founding value is reported. (H, D) *Check:* kill it or its COMMAND, and restart it; status.
 - **Why:** a pipe can't show what its reader has handled ([acknowledged batches](acknowledged-batches.md)).
+
+## 68: quotas
+
+- **Old:** Whatever a caller can make a node hold is charged to it and bounded as in L; one token can't take another's share of connections, memory, state, keys or queues; strangers can't exhaust a node. (L, S) *Check:* flood with one token, and watch the node's memory and a second token. *Exception* in S: no quota on rate or disk.
+- **New:** Whatever a caller can make a node hold is charged to it and bounded as in L; one token can't take another's share of connections, memory, state, keys or queues; strangers can't exhaust a node; a namespace's appends are refused only at its own quota or rate, and pass its quota by about a second's worth at most while the cluster is well. (L, S) *Check:* flood with one token, and watch the node's memory and a second token. *Exception* in S: no quota on reads, or on writes other than appends.
+- **Why:** stronger: see [namespaces](namespaces.md).
 
 ## 73: revocation
 

@@ -32,6 +32,8 @@ A namespace's streams are on every writer, and the protocol thread has no time t
 | Shares by how empty each writer's bucket is | By measured demand | A caller that retries in a loop has unbounded demand, and would take the whole rate from the namespace's quiet streams. |
 | Trimming by age across shards | The same fraction of each shard | That would cut the start off the newest stream while the oldest kept its end. |
 
+`BenchmarkTake` has what an append pays for all of this, hot streams included, on one core of a busy virtual machine: 9 ns with one namespace, 46 to 49 with ten, and 49 to 73 with 256. It allocates nothing.
+
 ## `--max-bytes`
 
 The list of authors is gone. The limit drops records only while the default namespace is alone, and a cluster with tokens must ask for that with `--when-full trim`. Our first test for "has tokens" was whether any serial had been issued. A recovery skips serials, so random seeds found clusters that refused events after one.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/tideline/internal/input/flags"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -47,7 +48,8 @@ Kill or freeze one of them to see a failover.`,
 	cmd.Flags().StringVar(&config.Dir, "data", "", "keep data and logs in `DIR` (default: a temporary one, removed at the end)")
 	cmd.Flags().IntVar(&config.Port, "port", 7400, "the first node's port; the others count up from it")
 	cmd.Flags().IntVar(&config.Shards, "shards", node.DefaultShards, "how many shards a new cluster has")
-	cmd.Flags().DurationVar(&config.Retention, "retention", timing.Retention, "how long a new cluster keeps events")
+	config.Retention = timing.Retention
+	cmd.Flags().Var((*flags.Retention)(&config.Retention), "retention", "how long a new cluster keeps events, like 7d, or forever")
 	return cmd
 }
 

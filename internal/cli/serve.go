@@ -50,7 +50,8 @@ start at a new address. If most do so at once, --join must list all the new addr
 Clients and other nodes both use the --listen port. On SIGTERM or Ctrl-C the node
 hands its shards over before it exits.
 
---shards, --retention and --max-event-bytes are fixed when the cluster is founded. A
+--retention is where the default namespace begins: tideline namespace set changes it.
+--shards and --max-event-bytes are fixed when the cluster is founded. A
 different value later has no effect, and the node's log and 'tideline status' say so.
 A member that is started with another --zone moves to it, and copies of shards follow.
 Without the flag it keeps the zone that it has.
@@ -121,12 +122,13 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	// nodes then do all the writing: set it if one zone is far (journal/homes-by-bytes.md).
 	f.StringSliceVar(&c.Node.Tuning.WriterZones, "writer-zones", nil, "write shards from the zones `NAME,...` while a node there can; give every node the same (default: any zone)")
 	f.IntVar(&c.Node.Shards, "shards", node.DefaultShards, "how many shards a new cluster has, for good")
-	f.DurationVar(&c.Node.Retention, "retention", timing.Retention, "how long a new cluster keeps events")
+	c.Node.Retention = timing.Retention
+	f.Var((*flags.Retention)(&c.Node.Retention), "retention", "how long a new cluster keeps events, like 7d, or forever")
 	f.Var(&s.maxEventBytes, "max-event-bytes", "the largest event that a new cluster takes")
 	// Keeps taking a lone tenant's events where a full disk would refuse them, by deleting the oldest
 	// early. Off, since history then falls short of the retention: set it if new events matter more
 	// than old ones. The gain wasn't measured (journal/limit-and-tenants.md).
-	f.Var(&s.maxBytes, "max-bytes", "keep this node's log under a size, like 500GiB: by shortening retention, or by refusing events if several tenants have history (default: no limit)")
+	f.Var(&s.maxBytes, "max-bytes", "keep this node's log under a size, like 500GiB: by shortening retention, or by refusing events where there are tokens or namespaces (default: no limit)")
 	f.DurationVar(&c.PackAfter, "pack-after", storage.DefaultPackAfter, "the longest that a record waits to be packed; a busy node packs sooner")
 	// Keeps a copy of all history outside the cluster. Off, since it needs a bucket: turn it on
 	// for a retention that is longer than the disks can hold (journal/archive.md).
@@ -197,8 +199,6 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 		return c, usagef("--max-shard-keys must be from %d to %d", api.MaxShardKeys, node.MostKeys)
 	case c.Node.Shards < 1 || c.Node.Shards > api.MaxShards:
 		return c, usagef("--shards must be from 1 to %d", api.MaxShards)
-	case c.Node.Retention <= 0:
-		return c, usagef("--retention must be positive, like 24h")
 	case s.maxEventBytes < 1 || s.maxEventBytes > api.MaxBatchBytes:
 		return c, usagef("--max-event-bytes must be from 1 to %s", humanize.IBytes(api.MaxBatchBytes))
 	case (c.DNS.Listen == "") != (len(c.DNS.Prefixes) == 0):
