@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -60,8 +61,19 @@ func (o *output) pacedNotes() func(format string, args ...any) {
 	}
 }
 
+// together gathers what emit prints, so that many results take few system calls.
+func (o *output) together(emit func(*output) error) error {
+	buffer := bufio.NewWriterSize(o.stdout, 64<<10)
+	err := emit(&output{json: o.json, stdout: buffer, stderr: o.stderr})
+	return cmp.Or(err, buffer.Flush())
+}
+
 // table prints rows in aligned columns. The first row is the heading.
 func (o *output) table(rows [][]any) error {
+	return o.together(func(o *output) error { return o.align(rows) })
+}
+
+func (o *output) align(rows [][]any) error {
 	w := tabwriter.NewWriter(o.stdout, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
 		cells := make([]string, len(row))

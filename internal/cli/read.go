@@ -122,10 +122,8 @@ func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (cli
 		}
 		first = cmp.Or(first, &page)
 
-		for _, e := range page.Events {
-			if err := out.record(e, e.Cursor(), r.verbose); err != nil {
-				return page, err
-			}
+		if err := out.together(func(out *output) error { return r.printEvents(out, page.Events) }); err != nil {
+			return page, err
 		}
 		if r.limit > 0 {
 			options.Limit -= len(page.Events)
@@ -141,4 +139,13 @@ func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (cli
 		}
 		options.After = page.Cursor()
 	}
+}
+
+func (r *readCommand) printEvents(out *output, events []client.Event) error {
+	for _, e := range events {
+		if err := out.record(e, e.Cursor(), r.verbose); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -41,6 +41,7 @@ func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint6
 		read()
 		return
 	}
+	s.HurryReadIndex()
 	s.confirm(session, r.SizeVT(), func(ok bool) {
 		if ok {
 			read()

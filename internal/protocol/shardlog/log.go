@@ -142,8 +142,9 @@ type Log struct {
 
 	checkpointSender checkpointSender
 
-	lastTick, lastSweep, lastProbe time.Duration
-	sweeps                         int
+	lastTick, lastSweep time.Duration
+	probes              probePace
+	sweeps              int
 }
 
 // New returns the log of a node that has a map. It makes an App for each shard.

@@ -32,6 +32,20 @@ type freshness struct {
 	waiters []waiter
 }
 
+// A probePace says when the node's next probes may go.
+type probePace struct {
+	lastAt time.Duration
+	// served is how many requests waited for the last, and waiting how many wait for the next.
+	served, waiting int
+	hurried         bool
+}
+
+// HurryReadIndex is for a read, whose caller is waiting. On a quiet node it would share its probe with nothing,
+// so it skips timing.ReadIndexGap, which would hold a caller who reads in a loop to 500 reads a second.
+func (s *Shard) HurryReadIndex() { s.log.probes.hurried = true }
+
+func (p *probePace) skipsGap() bool { return p.hurried && p.served <= 1 && p.waiting <= 1 }
+
 type claim struct {
 	at      time.Duration
 	applied record.Offset
@@ -65,6 +79,7 @@ func (s *Shard) SinceConfirmation() time.Duration {
 // calls done(false) if that takes too long or the epoch changes. The shard must be Ready.
 func (s *Shard) AwaitReadIndex(done func(ok bool)) {
 	s.freshness.waiters = append(s.freshness.waiters, waiter{s.log.Now(), done})
+	s.log.probes.waiting++
 	s.log.asking.add(s)
 }
 
@@ -77,10 +92,10 @@ func (l *Log) sendProbes() time.Duration {
 		return 0
 	}
 	now := l.Now()
-	if now < l.lastProbe+timing.ReadIndexGap {
-		return l.lastProbe + timing.ReadIndexGap
+	if due := l.probes.lastAt + timing.ReadIndexGap; now < due && !l.probes.skipsGap() {
+		return due
 	}
-	l.lastProbe = now
+	l.probes = probePace{lastAt: now, served: l.probes.waiting}
 	l.asking.drain(func(s *Shard) {
 		if !s.open() {
 			return

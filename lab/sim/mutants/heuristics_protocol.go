@@ -196,7 +196,11 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"probe-gap", "nearly every renewal costs a probe of its own",
 		story("TestRenewalsThatComeCloseTogetherShareProbes"), []Edit{
-			{"protocol/shardlog/readindex.go", "now < l.lastProbe+timing.ReadIndexGap", "false"},
+			{"protocol/shardlog/readindex.go", "now < due &&", "false &&"},
+		}},
+	{"lone-reads", "a caller who reads in a loop waits 2 ms for each read",
+		story("TestReadsInALoopWaitForNoOthers"), []Edit{
+			{"protocol/shardlog/readindex.go", "return p.hurried &&", "return false &&"},
 		}},
 	{"follower-probe-gap", "idle followers probe in every sweep",
 		story("TestAFollowerThatNobodyReadsFromSeldomProbes"), []Edit{

@@ -35,6 +35,17 @@ func TestRenewalsThatComeCloseTogetherShareProbes(t *testing.T) {
 	atMost(s, "probes", len(*sent), renewals/5)
 }
 
+func TestReadsInALoopWaitForNoOthers(t *testing.T) {
+	const reads = 100
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "a", time.Minute).Must()
+	began := s.Now()
+	for range reads {
+		s.client.LookupWith(0, &api.Lookup{Filter: sim.Service(billing)}).Must()
+	}
+	atMost(s, "the time of a read", (s.Now()-began)/reads, 1500*time.Microsecond) // Its four hops take about 1.1 ms.
+}
+
 func TestABusyWatchGetsItsEventsInBatches(t *testing.T) {
 	const events = 400
 	for name, c := range map[string]struct {
