@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -31,7 +32,7 @@ type interruptible struct {
 
 func (r interruptible) Read(p []byte) (int, error) {
 	n, err := r.input.Read(p)
-	if err != io.EOF {
+	if err != io.EOF || isRegularFile(r.input) {
 		return n, err
 	}
 	for range interruptPauses {
@@ -41,6 +42,16 @@ func (r interruptible) Read(p []byte) (int, error) {
 		}
 	}
 	return n, io.EOF
+}
+
+// isRegularFile reports whether r has no writer that an interrupt could end.
+func isRegularFile(r io.Reader) bool {
+	file, ok := r.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }
 
 // eachLine calls f with each line of r, which is valid only during the call. A last
