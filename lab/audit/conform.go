@@ -32,6 +32,7 @@ type suite struct {
 	*load
 	nodes   *injection.Injector
 	drivers []*driver
+	relay   relay
 	// appended has when each event was sent, by its ID.
 	appended sync.Map
 }
@@ -110,7 +111,14 @@ func runSuite(ctx context.Context, rec *recorder, binary, dir string, drivers ma
 		return err
 	}
 	s.finish(op{Kind: kindCluster, Retention: 24 * time.Hour, Start: rec.start}, nil)
-	env := []string{"TIDELINE_ADDR=" + strings.Join(local.Addrs(), ","), "TIDELINE_CA=" + local.CA(), "TIDELINE_TOKEN=" + token}
+	defer s.relay.close()
+	addrs := local.Addrs()
+	for i := range addrs {
+		if addrs[i], err = s.relay.listen(addrs[i]); err != nil {
+			return err
+		}
+	}
+	env := []string{"TIDELINE_ADDR=" + strings.Join(addrs, ","), "TIDELINE_CA=" + local.CA(), "TIDELINE_TOKEN=" + token}
 	for name, argv := range drivers {
 		d, startErr := startDriver(name, argv, env)
 		if startErr != nil {
@@ -140,6 +148,11 @@ func (s *suite) injectFaults(ctx context.Context) error {
 				return err
 			}
 		}
+	}
+	log.Printf("%6.1fs  lose answers", s.now().Seconds())
+	for range 12 {
+		s.relay.loseAnswers()
+		sleep(ctx, 300*time.Millisecond)
 	}
 	outlastLeases := func(ctx context.Context) error {
 		sleep(ctx, shortTTL*3/2)

@@ -54,6 +54,7 @@ export class Producer {
   readonly #sent = new Map<number, Append>();
   #nextIndex = 0;
   #send?: (message: Buffer) => void;
+  #callBegan = 0;
   #flushing = false;
   /** The bound on `#sent`, and what it was when the call began. */
   #window = SEQUENCE_WINDOW;
@@ -92,6 +93,7 @@ export class Producer {
   /** Begins to use a new call. */
   attach(send: (message: Buffer) => void): void {
     this.#send = send;
+    this.#callBegan = now();
     this.#flushSoon();
   }
 
@@ -199,6 +201,7 @@ export class Producer {
       mark: mark ?? newestMark,
       resent: mark !== undefined,
       floor: BigInt(oldest.sequence),
+      sentMs: BigInt(Math.floor(now() - this.#callBegan)),
       timeoutMs: Math.max(Math.floor(deadline - now()), 1),
     });
     return Buffer.from(AppendManyRequest.encode(rest, writer).finish());

@@ -123,9 +123,12 @@ class Cluster:
             self.producer.expire(math.inf, lambda: why)
 
     async def _send(self, call: Any) -> None:
+        began = monotonic()
         with contextlib.suppress(grpc.RpcError, grpc.aio.BaseError, asyncio.InvalidStateError):  # _receive learns why.
             while True:
-                await call.write(await self.producer.next_message())
+                message = await self.producer.next_message()
+                message.sent_ms = int((monotonic() - began) * 1000)
+                await call.write(message)
 
     async def _receive(self, node: Connection, call: Any, watchdog: Watchdog) -> None:
         settled = monotonic() + SETTLED_AFTER
