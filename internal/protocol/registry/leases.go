@@ -209,7 +209,8 @@ func (l *Leases) ForgetProposals() {
 // ends the lease is on its way, or it AwaitsRevival, the answer is RETRY. The timer is reset
 // even so: that record may be dropped, and the next writer should know that the holder lives.
 func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) api.Code {
-	code := Check(l.table.Get(key), incarnation)
+	live := l.committed(key, incarnation)
+	code := Check(live, incarnation)
 	if code != api.Code_OK {
 		return code
 	}
@@ -220,10 +221,26 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 	client := t.silence.Client
 	t.timer, t.returned, t.among = l.startTimerSince(t.Registration, arrived, now), true, t.serving()
 	t.silence.Basis, t.silence.Client = silence.Renewed, client
-	if reg := l.current(key); Check(reg, incarnation) != api.Code_OK || reg.Unheard || t.Unheard {
+	if reg := l.proposedOr(live); Check(reg, incarnation) != api.Code_OK || reg.Unheard || t.Unheard {
 		return api.Code_RETRY
 	}
 	return api.Code_OK
+}
+
+// committed is table.Get for a key that probably has this incarnation. The table's search would miss the cache a dozen times.
+func (l *Leases) committed(key Key, incarnation uint64) *Registration {
+	if i, ok := l.index[incarnation]; ok && l.leases[i].Key == key && !l.table.endedWithoutRecord {
+		return l.leases[i].Registration
+	}
+	return l.table.Get(key)
+}
+
+// proposedOr is current, for a key whose committed registration is at hand.
+func (l *Leases) proposedOr(committed *Registration) *Registration {
+	if p, ok := l.proposed[committed.Key]; ok {
+		return p.live
+	}
+	return committed
 }
 
 // RenewedBy notes the tenant of the token whose renewal Renew has just taken.
