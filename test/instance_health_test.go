@@ -71,15 +71,21 @@ func TestRegisterPassesOnSignalsAndDrainsBeforeItStopsItsCommand(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
 	const script = `say() { echo "{\"type\": \"$1\"}"; }; trap 'say reloaded' USR1; trap 'say stopping; exit 75' TERM; say started; while :; do sleep 0.05; done`
-	holder := c.start("register", "web", "1", "--endpoint", "a:1", "--ttl", "1h", "--drain-for", "100ms", "--", "sh", "-c", script)
-	holder.next("registered")
-	holder.next("started")
-	holder.signal(syscall.SIGUSR1).next("reloaded")
-	var steps []string
-	for _, l := range holder.signal(syscall.SIGTERM).finish(75) {
-		steps = append(steps, l.Type)
+	begin := func(service, drainFor string) *process {
+		holder := c.start("register", service, "1", "--endpoint", "a:1", "--ttl", "1h", "--drain-for", drainFor, "--", "sh", "-c", script)
+		holder.next("registered")
+		holder.next("started")
+		return holder
 	}
-	if got := strings.Join(steps, " "); got != "updated stopping deregistered" {
-		t.Errorf("the steps were %q", got)
-	}
+	hasty := begin("hasty", "0s").signal(syscall.SIGTERM)
+	hasty.next("stopping")
+	hasty.next("deregistered")
+	hasty.finish(75)
+
+	patient := begin("patient", "1h").signal(syscall.SIGTERM)
+	eventually(t, "the instance is draining", func() bool {
+		listing, err := c.ownClient().Discover(deadline(t), "patient", client.DiscoverOptions{})
+		return err == nil && len(listing.Instances) == 1 && listing.Instances[0].Draining
+	})
+	patient.signal(syscall.SIGUSR1).next("reloaded")
 }

@@ -73,7 +73,8 @@ func (r *registerCommand) followCheck(ctx context.Context, in invocation, lease 
 func (r *registerCommand) drain(running context.Context, in invocation, lease *client.Lease) {
 	limited, cancel := context.WithTimeout(running, longestDrainWrite)
 	defer cancel()
-	if r.setDraining(limited, in, lease, true) {
+	if _, err := lease.Update(limited, r.instance.Endpoint, r.instance.Meta, true); err == nil {
+		in.out.note("draining for %v", r.drainFor)
 		select {
 		case <-time.After(r.drainFor):
 		case <-running.Done():
