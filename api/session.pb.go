@@ -431,6 +431,8 @@ const (
 	// These are in its place for the machine "cursors", which has the values.
 	Entry_VALUE_PUT     Entry_Kind = 110
 	Entry_VALUE_DELETED Entry_Kind = 111
+	// A stream's deletion. Clients that don't know of headers get none.
+	Entry_DELETED Entry_Kind = 10
 )
 
 // Enum value maps for Entry_Kind.
@@ -444,6 +446,7 @@ var (
 		9:   "COMMAND",
 		110: "VALUE_PUT",
 		111: "VALUE_DELETED",
+		10:  "DELETED",
 	}
 	Entry_Kind_value = map[string]int32{
 		"EVENT":         0,
@@ -454,6 +457,7 @@ var (
 		"COMMAND":       9,
 		"VALUE_PUT":     110,
 		"VALUE_DELETED": 111,
+		"DELETED":       10,
 	}
 )
 
@@ -860,9 +864,8 @@ type Write struct {
 	Name string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
 	// Appends these events at consecutive offsets, all or none.
 	Events [][]byte `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
-	// With events: append only if the stream's last retained event is at offset
-	// if_next - 1, or, for 0, if it has none. Otherwise CONFLICT, or TRIMMED if
-	// that offset is below the horizon and the stream has no retained event.
+	// With events or a deletion: only if the stream's last event is at offset if_next - 1, or, for 0, if
+	// it is new or deleted. Otherwise CONFLICT, or TRIMMED if both that offset and the stream are forgotten.
 	IfNext *uint64 `protobuf:"varint,8,opt,name=if_next,json=ifNext,proto3,oneof" json:"if_next,omitempty"`
 	// Starts a new incarnation, numbered offset + 1, which replaces any other. Count its
 	// TTL from the first attempt with this producer and sequence.
@@ -1813,6 +1816,8 @@ type Scan struct {
 	// The client knows of entries' times and headers. Once events have those, any other is refused
 	// a whole shard with its unsure records, which is how a backup reads.
 	KnowsHeaders bool `protobuf:"varint,8,opt,name=knows_headers,json=knowsHeaders,proto3" json:"knows_headers,omitempty"`
+	// With SHARD: leave out the events that are trimmed or deleted, even if they have yet to be purged.
+	SkipTrimmed bool `protobuf:"varint,40,opt,name=skip_trimmed,json=skipTrimmed,proto3" json:"skip_trimmed,omitempty"`
 	// The history that from is an offset of. If this one has not gone the same way that far,
 	// the answer is LOST. Unset is this one.
 	History       *uint64 `protobuf:"fixed64,200,opt,name=history,proto3,oneof" json:"history,omitempty"`
@@ -1902,6 +1907,13 @@ func (x *Scan) GetIncludeUnsure() bool {
 func (x *Scan) GetKnowsHeaders() bool {
 	if x != nil {
 		return x.KnowsHeaders
+	}
+	return false
+}
+
+func (x *Scan) GetSkipTrimmed() bool {
+	if x != nil {
+		return x.SkipTrimmed
 	}
 	return false
 }
@@ -2772,12 +2784,14 @@ type Response struct {
 	Snapshot [][]byte `protobuf:"bytes,11,rep,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Restart  Restart  `protobuf:"varint,12,opt,name=restart,proto3,enum=tideline.v1.Restart" json:"restart,omitempty"`
 	End      uint64   `protobuf:"varint,13,opt,name=end,proto3" json:"end,omitempty"`
-	// Where the shard's retained log begins.
-	Horizon uint64            `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Cursor  []byte            `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Cursors map[string][]byte `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Fences  []*KeptFence      `protobuf:"bytes,23,rep,name=fences,proto3" json:"fences,omitempty"`
-	Result  []byte            `protobuf:"bytes,25,opt,name=result,proto3" json:"result,omitempty"`
+	// Where the retained log begins, of the shard or of the scan's streams.
+	Horizon uint64 `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// A scan of several streams may have passed records that were removed, all of them below this offset.
+	ThinnedBelow uint64            `protobuf:"varint,45,opt,name=thinned_below,json=thinnedBelow,proto3" json:"thinned_below,omitempty"`
+	Cursor       []byte            `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursors      map[string][]byte `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Fences       []*KeptFence      `protobuf:"bytes,23,rep,name=fences,proto3" json:"fences,omitempty"`
+	Result       []byte            `protobuf:"bytes,25,opt,name=result,proto3" json:"result,omitempty"`
 	// Which of a subscription's parts this answer is about, counted from 1.
 	Part uint32 `protobuf:"varint,110,opt,name=part,proto3" json:"part,omitempty"`
 	// That part has ended with this code. The others go on, so code is OK.
@@ -2950,6 +2964,13 @@ func (x *Response) GetEnd() uint64 {
 func (x *Response) GetHorizon() uint64 {
 	if x != nil {
 		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Response) GetThinnedBelow() uint64 {
+	if x != nil {
+		return x.ThinnedBelow
 	}
 	return 0
 }
@@ -4818,7 +4839,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06_since\"/\n" +
 	"\x03Arc\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\xc5\x02\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xe8\x02\n" +
 	"\x04Scan\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -4827,7 +4848,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12(\n" +
 	"\x10max_staleness_us\x18\x06 \x01(\x04R\x0emaxStalenessUs\x12%\n" +
 	"\x0einclude_unsure\x18\a \x01(\bR\rincludeUnsure\x12#\n" +
-	"\rknows_headers\x18\b \x01(\bR\fknowsHeaders\x12\x1e\n" +
+	"\rknows_headers\x18\b \x01(\bR\fknowsHeaders\x12!\n" +
+	"\fskip_trimmed\x18( \x01(\bR\vskipTrimmed\x12\x1e\n" +
 	"\ahistory\x18\xc8\x01 \x01(\x06H\x02R\ahistory\x88\x01\x01B\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +
@@ -4932,7 +4954,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xbb\v\n" +
+	"\x06_maker\"\xe0\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -4949,7 +4971,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\bsnapshot\x18\v \x03(\fR\bsnapshot\x12.\n" +
 	"\arestart\x18\f \x01(\x0e2\x14.tideline.v1.RestartR\arestart\x12\x10\n" +
 	"\x03end\x18\r \x01(\x04R\x03end\x12\x18\n" +
-	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12\x16\n" +
+	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12#\n" +
+	"\rthinned_below\x18- \x01(\x04R\fthinnedBelow\x12\x16\n" +
 	"\x06cursor\x18\x0f \x01(\fR\x06cursor\x12<\n" +
 	"\acursors\x18\x13 \x03(\v2\".tideline.v1.Response.CursorsEntryR\acursors\x12.\n" +
 	"\x06fences\x18\x17 \x03(\v2\x16.tideline.v1.KeptFenceR\x06fences\x12\x16\n" +
@@ -4987,7 +5010,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05QUOTA\x10\x01\x12\b\n" +
 	"\x04RATE\x10\x02B\n" +
 	"\n" +
-	"\b_grantedJ\x04\b\\\x10]\"\xd3\x02\n" +
+	"\b_grantedJ\x04\b\\\x10]\"\xe1\x02\n" +
 	"\x05Entry\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.tideline.v1.Entry.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -4996,7 +5019,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x16\n" +
 	"\x06unsure\x18\x06 \x01(\bR\x06unsure\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x18\n" +
-	"\aheaders\x18\b \x01(\fR\aheaders\"|\n" +
+	"\aheaders\x18\b \x01(\fR\aheaders\"\x89\x01\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EVENT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -5006,7 +5029,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\aEXPIRED\x10\x04\x12\v\n" +
 	"\aCOMMAND\x10\t\x12\r\n" +
 	"\tVALUE_PUT\x10n\x12\x11\n" +
-	"\rVALUE_DELETED\x10o\"\xc3\x04\n" +
+	"\rVALUE_DELETED\x10o\x12\v\n" +
+	"\aDELETED\x10\n" +
+	"\"\xc3\x04\n" +
 	"\bInstance\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +

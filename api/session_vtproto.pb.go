@@ -1247,6 +1247,18 @@ func (m *Scan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
+	if m.SkipTrimmed {
+		i--
+		if m.SkipTrimmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.KnowsHeaders {
 		i--
 		if m.KnowsHeaders {
@@ -2355,6 +2367,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xba
+	}
+	if m.ThinnedBelow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThinnedBelow))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Granted != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Granted))
@@ -4425,6 +4444,9 @@ func (m *Scan) SizeVT() (n int) {
 	if m.KnowsHeaders {
 		n += 2
 	}
+	if m.SkipTrimmed {
+		n += 3
+	}
 	if m.History != nil {
 		n += 10
 	}
@@ -4885,6 +4907,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.Granted != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Granted))
+	}
+	if m.ThinnedBelow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ThinnedBelow))
 	}
 	l = len(m.ExpiryHeldReason)
 	if l > 0 {
@@ -8697,6 +8722,26 @@ func (m *Scan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KnowsHeaders = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipTrimmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipTrimmed = bool(v != 0)
 		case 200:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
@@ -11668,6 +11713,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Granted = &v
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThinnedBelow", wireType)
+			}
+			m.ThinnedBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThinnedBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 55:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryHeldReason", wireType)
@@ -18853,6 +18917,26 @@ func (m *Scan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KnowsHeaders = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipTrimmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipTrimmed = bool(v != 0)
 		case 200:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
@@ -21862,6 +21946,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Granted = &v
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThinnedBelow", wireType)
+			}
+			m.ThinnedBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThinnedBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 55:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryHeldReason", wireType)

@@ -19,7 +19,7 @@
 //
 //   INVALID_ARGUMENT     a bad name, size, TTL or cursor
 //   FAILED_PRECONDITION  the write's condition, revision or fence does not hold
-//   OUT_OF_RANGE         retention has removed the event that if_last names
+//   OUT_OF_RANGE         the cluster has forgotten the event that if_last names
 //   NOT_FOUND            the registration has expired or was deregistered
 //   ALREADY_EXISTS       a newer registration holds the instance's name
 //   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller or a namespace is over a limit
@@ -214,6 +214,8 @@ const (
 	// Only with pages: instances or values of the SNAPSHOT or RESYNC that comes next. Keep them aside,
 	// and add them to its own. Drop them if the call ends first. It has no cursor.
 	Event_PAGE Event_Type = 14
+	// The stream was deleted, with all its earlier events. It has stream and time_ms.
+	Event_STREAM_DELETED Event_Type = 40
 )
 
 // Enum value maps for Event_Type.
@@ -231,6 +233,7 @@ var (
 		9:  "VALUE_PUT",
 		10: "VALUE_DELETED",
 		14: "PAGE",
+		40: "STREAM_DELETED",
 	}
 	Event_Type_value = map[string]int32{
 		"TYPE_UNSPECIFIED": 0,
@@ -245,6 +248,7 @@ var (
 		"VALUE_PUT":        9,
 		"VALUE_DELETED":    10,
 		"PAGE":             14,
+		"STREAM_DELETED":   40,
 	}
 )
 
@@ -272,7 +276,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type AppendRequest struct {
@@ -280,9 +284,9 @@ type AppendRequest struct {
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// 1 to 1000 payloads, of 4 MiB in all and, by default, 1 MiB each.
 	Events [][]byte `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
-	// Append only if this is the cursor of the stream's last retained event or,
-	// when set to "", if the stream has none. If retention has removed that event
-	// and the stream has no later one left, the code is OUT_OF_RANGE.
+	// Append only if this is the cursor of the stream's last event or, when set to "", if
+	// the stream is new or deleted. The cluster remembers that cursor for 30 days after the
+	// event's retention. Then the stream counts as new, and the cursor gets OUT_OF_RANGE.
 	IfLast *string `protobuf:"bytes,3,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
 	// Makes the call safe to repeat, on any node. See IDEMPOTENCY KEYS above.
 	IdempotencyKey string `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
@@ -1143,6 +1147,10 @@ type ReadRequest struct {
 	// Also return the records that are unsure: see Event. Without this, they count as
 	// part of the loss that follows them, and the read fails there with DATA_LOSS.
 	IncludeUnsure bool `protobuf:"varint,6,opt,name=include_unsure,json=includeUnsure,proto3" json:"include_unsure,omitempty"`
+	// Unless there is an after: start at the first event that is not before this time. It is in RFC 3339, or a duration ago, such as "2h".
+	Since string `protobuf:"bytes,40,opt,name=since,proto3" json:"since,omitempty"`
+	// End before the first event that is not before this time. Give it with every page.
+	Until         string `protobuf:"bytes,41,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,6 +1236,20 @@ func (x *ReadRequest) GetIncludeUnsure() bool {
 		return x.IncludeUnsure
 	}
 	return false
+}
+
+func (x *ReadRequest) GetSince() string {
+	if x != nil {
+		return x.Since
+	}
+	return ""
+}
+
+func (x *ReadRequest) GetUntil() string {
+	if x != nil {
+		return x.Until
+	}
+	return ""
 }
 
 type isReadRequest_Source interface {
@@ -1318,16 +1340,18 @@ type ReadResponse struct {
 	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// The answer reflects every write acknowledged this long before it was sent.
 	StalenessMs uint64 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
-	// The offset where the shard's retained history begins. Retention has removed
-	// every record below it, of whatever stream.
+	// The offset where the retained history of the stream or the shard begins.
 	Horizon uint64 `protobuf:"varint,50,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The read wanted records from below horizon, so a stream's first events may be
 	// missing. It is never set on a Read with a cursor, which fails instead, nor on
-	// a ReadLast that found all of count. The cluster keeps nothing of what it has
-	// removed, so this is also set for a stream that began after the horizon.
+	// a ReadLast that found all of count. It is also set for a stream that began after the horizon.
 	StartMayBeTrimmed bool `protobuf:"varint,51,opt,name=start_may_be_trimmed,json=startMayBeTrimmed,proto3" json:"start_may_be_trimmed,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With a shard: the page may lack records below this offset, which a trim or a namespace's shorter retention has removed.
+	ThinnedBelow uint64 `protobuf:"varint,40,opt,name=thinned_below,json=thinnedBelow,proto3" json:"thinned_below,omitempty"`
+	// From ReadLast: what if_last must be to append to the stream, even if its last event has been removed.
+	Last          string `protobuf:"bytes,41,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -1402,6 +1426,311 @@ func (x *ReadResponse) GetStartMayBeTrimmed() bool {
 	return false
 }
 
+func (x *ReadResponse) GetThinnedBelow() uint64 {
+	if x != nil {
+		return x.ThinnedBelow
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetLast() string {
+	if x != nil {
+		return x.Last
+	}
+	return ""
+}
+
+type ListStreamsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The next of the page before.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The most streams to return: 1,000 by default, and at most 10,000.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStreamsRequest) Reset() {
+	*x = ListStreamsRequest{}
+	mi := &file_api_tideline_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStreamsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStreamsRequest) ProtoMessage() {}
+
+func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStreamsRequest.ProtoReflect.Descriptor instead.
+func (*ListStreamsRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListStreamsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListStreamsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListStreamsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListStreamsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of name. There may be none, even if there is a next.
+	Streams []*StreamInfo `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	// Where to go on, or empty after the last page.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStreamsResponse) Reset() {
+	*x = ListStreamsResponse{}
+	mi := &file_api_tideline_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStreamsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStreamsResponse) ProtoMessage() {}
+
+func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStreamsResponse.ProtoReflect.Descriptor instead.
+func (*ListStreamsResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListStreamsResponse) GetStreams() []*StreamInfo {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *ListStreamsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+type StreamInfo struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The cursor, offset and time of its last event.
+	Last          string `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	TimeMs        int64  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamInfo) Reset() {
+	*x = StreamInfo{}
+	mi := &file_api_tideline_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamInfo) ProtoMessage() {}
+
+func (x *StreamInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
+func (*StreamInfo) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *StreamInfo) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *StreamInfo) GetLast() string {
+	if x != nil {
+		return x.Last
+	}
+	return ""
+}
+
+func (x *StreamInfo) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *StreamInfo) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+type TrimStreamRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// A cursor of the stream. It stands after an event, so that event is removed too.
+	Before        string `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrimStreamRequest) Reset() {
+	*x = TrimStreamRequest{}
+	mi := &file_api_tideline_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrimStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrimStreamRequest) ProtoMessage() {}
+
+func (x *TrimStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrimStreamRequest.ProtoReflect.Descriptor instead.
+func (*TrimStreamRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TrimStreamRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *TrimStreamRequest) GetBefore() string {
+	if x != nil {
+		return x.Before
+	}
+	return ""
+}
+
+type DeleteStreamRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// As in AppendRequest. With it, a call that is repeated or late can't delete newer events.
+	IfLast        *string `protobuf:"bytes,2,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteStreamRequest) Reset() {
+	*x = DeleteStreamRequest{}
+	mi := &file_api_tideline_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteStreamRequest) ProtoMessage() {}
+
+func (x *DeleteStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteStreamRequest.ProtoReflect.Descriptor instead.
+func (*DeleteStreamRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DeleteStreamRequest) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *DeleteStreamRequest) GetIfLast() string {
+	if x != nil && x.IfLast != nil {
+		return *x.IfLast
+	}
+	return ""
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Source:
@@ -1417,6 +1746,8 @@ type WatchRequest struct {
 	// shard, and the others with a PROGRESS. A service or a prefix takes only a
 	// cursor that came from the same service or prefix.
 	After string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	// For a stream, streams or a shard, unless there is an after: start at "oldest", or at a time as in ReadRequest.
+	Since string `protobuf:"bytes,40,opt,name=since,proto3" json:"since,omitempty"`
 	// For prefix and streams, whose cursors have an offset for every shard: most events then have a cursor of
 	// about ten bytes, which begins with a dot. Add such a one to the end of the cursor that you hold, and let
 	// any other replace it. It is off because it takes that rule. Set it for a busy watch (journal/prefix-subscriptions.md).
@@ -1433,7 +1764,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tideline_proto_msgTypes[15]
+	mi := &file_api_tideline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1776,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[15]
+	mi := &file_api_tideline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1789,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{15}
+	return file_api_tideline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRequest) GetSource() isWatchRequest_Source {
@@ -1525,6 +1856,13 @@ func (x *WatchRequest) GetValues() string {
 func (x *WatchRequest) GetAfter() string {
 	if x != nil {
 		return x.After
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetSince() string {
+	if x != nil {
+		return x.Since
 	}
 	return ""
 }
@@ -1607,7 +1945,7 @@ type Subset struct {
 
 func (x *Subset) Reset() {
 	*x = Subset{}
-	mi := &file_api_tideline_proto_msgTypes[16]
+	mi := &file_api_tideline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1957,7 @@ func (x *Subset) String() string {
 func (*Subset) ProtoMessage() {}
 
 func (x *Subset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[16]
+	mi := &file_api_tideline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1970,7 @@ func (x *Subset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subset.ProtoReflect.Descriptor instead.
 func (*Subset) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{16}
+	return file_api_tideline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Subset) GetKey() string {
@@ -1698,7 +2036,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tideline_proto_msgTypes[17]
+	mi := &file_api_tideline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +2048,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[17]
+	mi := &file_api_tideline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +2061,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{17}
+	return file_api_tideline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -1899,7 +2237,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_api_tideline_proto_msgTypes[18]
+	mi := &file_api_tideline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2249,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[18]
+	mi := &file_api_tideline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2262,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{18}
+	return file_api_tideline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Registration) GetService() string {
@@ -2044,7 +2382,7 @@ type RegisterRequest struct {
 
 func (x *RegisterRequest) Reset() {
 	*x = RegisterRequest{}
-	mi := &file_api_tideline_proto_msgTypes[19]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2394,7 @@ func (x *RegisterRequest) String() string {
 func (*RegisterRequest) ProtoMessage() {}
 
 func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[19]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2407,7 @@ func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterRequest.ProtoReflect.Descriptor instead.
 func (*RegisterRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{19}
+	return file_api_tideline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RegisterRequest) GetRegistration() *Registration {
@@ -2118,7 +2456,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2468,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2481,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{20}
+	return file_api_tideline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RegisterResponse) GetIncarnation() uint64 {
@@ -2172,7 +2510,7 @@ type DrainInstanceRequest struct {
 
 func (x *DrainInstanceRequest) Reset() {
 	*x = DrainInstanceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2522,7 @@ func (x *DrainInstanceRequest) String() string {
 func (*DrainInstanceRequest) ProtoMessage() {}
 
 func (x *DrainInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2535,7 @@ func (x *DrainInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainInstanceRequest.ProtoReflect.Descriptor instead.
 func (*DrainInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{21}
+	return file_api_tideline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DrainInstanceRequest) GetService() string {
@@ -2231,7 +2569,7 @@ type EvictInstanceRequest struct {
 
 func (x *EvictInstanceRequest) Reset() {
 	*x = EvictInstanceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2581,7 @@ func (x *EvictInstanceRequest) String() string {
 func (*EvictInstanceRequest) ProtoMessage() {}
 
 func (x *EvictInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2594,7 @@ func (x *EvictInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictInstanceRequest.ProtoReflect.Descriptor instead.
 func (*EvictInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{22}
+	return file_api_tideline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EvictInstanceRequest) GetService() string {
@@ -2284,7 +2622,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2634,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2647,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{23}
+	return file_api_tideline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaseRequest) GetService() string {
@@ -2341,7 +2679,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2691,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2704,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{24}
+	return file_api_tideline_proto_rawDescGZIP(), []int{29}
 }
 
 type RenewManyRequest struct {
@@ -2381,7 +2719,7 @@ type RenewManyRequest struct {
 
 func (x *RenewManyRequest) Reset() {
 	*x = RenewManyRequest{}
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2731,7 @@ func (x *RenewManyRequest) String() string {
 func (*RenewManyRequest) ProtoMessage() {}
 
 func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2744,7 @@ func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewManyRequest.ProtoReflect.Descriptor instead.
 func (*RenewManyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{25}
+	return file_api_tideline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RenewManyRequest) GetLeases() []*LeaseRequest {
@@ -2434,7 +2772,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2784,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2797,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{26}
+	return file_api_tideline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateRequest) GetRegistration() *Registration {
@@ -2496,7 +2834,7 @@ type DiscoverRequest struct {
 
 func (x *DiscoverRequest) Reset() {
 	*x = DiscoverRequest{}
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2846,7 @@ func (x *DiscoverRequest) String() string {
 func (*DiscoverRequest) ProtoMessage() {}
 
 func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2859,7 @@ func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverRequest.ProtoReflect.Descriptor instead.
 func (*DiscoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{27}
+	return file_api_tideline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DiscoverRequest) GetSource() isDiscoverRequest_Source {
@@ -2632,7 +2970,7 @@ type DiscoverResponse struct {
 
 func (x *DiscoverResponse) Reset() {
 	*x = DiscoverResponse{}
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2982,7 @@ func (x *DiscoverResponse) String() string {
 func (*DiscoverResponse) ProtoMessage() {}
 
 func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2995,7 @@ func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverResponse.ProtoReflect.Descriptor instead.
 func (*DiscoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28}
+	return file_api_tideline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DiscoverResponse) GetInstances() []*Registration {
@@ -2731,7 +3069,7 @@ type SaveCursorRequest struct {
 
 func (x *SaveCursorRequest) Reset() {
 	*x = SaveCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +3081,7 @@ func (x *SaveCursorRequest) String() string {
 func (*SaveCursorRequest) ProtoMessage() {}
 
 func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[29]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +3094,7 @@ func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveCursorRequest.ProtoReflect.Descriptor instead.
 func (*SaveCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{29}
+	return file_api_tideline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SaveCursorRequest) GetName() string {
@@ -2796,7 +3134,7 @@ type LoadCursorRequest struct {
 
 func (x *LoadCursorRequest) Reset() {
 	*x = LoadCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +3146,7 @@ func (x *LoadCursorRequest) String() string {
 func (*LoadCursorRequest) ProtoMessage() {}
 
 func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[30]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +3159,7 @@ func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorRequest.ProtoReflect.Descriptor instead.
 func (*LoadCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{30}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LoadCursorRequest) GetName() string {
@@ -2843,7 +3181,7 @@ type LoadCursorResponse struct {
 
 func (x *LoadCursorResponse) Reset() {
 	*x = LoadCursorResponse{}
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +3193,7 @@ func (x *LoadCursorResponse) String() string {
 func (*LoadCursorResponse) ProtoMessage() {}
 
 func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[31]
+	mi := &file_api_tideline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +3206,7 @@ func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorResponse.ProtoReflect.Descriptor instead.
 func (*LoadCursorResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{31}
+	return file_api_tideline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LoadCursorResponse) GetCursor() string {
@@ -2895,7 +3233,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3245,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3258,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{32}
+	return file_api_tideline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -2967,7 +3305,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3317,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3330,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{33}
+	return file_api_tideline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -3127,7 +3465,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3477,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3490,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{34}
+	return file_api_tideline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Problem) GetKind() string {
@@ -3188,7 +3526,7 @@ type HotStream struct {
 
 func (x *HotStream) Reset() {
 	*x = HotStream{}
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3538,7 @@ func (x *HotStream) String() string {
 func (*HotStream) ProtoMessage() {}
 
 func (x *HotStream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3551,7 @@ func (x *HotStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotStream.ProtoReflect.Descriptor instead.
 func (*HotStream) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{35}
+	return file_api_tideline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HotStream) GetStream() string {
@@ -3251,7 +3589,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3601,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[36]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3614,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{36}
+	return file_api_tideline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GroupSummary) GetGroup() string {
@@ -3336,7 +3674,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3686,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[37]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3699,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{37}
+	return file_api_tideline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -3435,7 +3773,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3785,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[38]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3798,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{38}
+	return file_api_tideline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -3548,7 +3886,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3898,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3911,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{39}
+	return file_api_tideline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -3766,7 +4104,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +4116,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +4129,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{40}
+	return file_api_tideline_proto_rawDescGZIP(), []int{45}
 }
 
 // A backup is a header, the saved cursors, each shard's pages in order, the fences, and an end.
@@ -3812,7 +4150,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +4162,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +4175,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -3957,7 +4295,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4307,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4320,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{42}
+	return file_api_tideline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Group) GetGroup() string {
@@ -4021,7 +4359,7 @@ type GroupChanged struct {
 
 func (x *GroupChanged) Reset() {
 	*x = GroupChanged{}
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4033,7 +4371,7 @@ func (x *GroupChanged) String() string {
 func (*GroupChanged) ProtoMessage() {}
 
 func (x *GroupChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[43]
+	mi := &file_api_tideline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4046,7 +4384,7 @@ func (x *GroupChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanged.ProtoReflect.Descriptor instead.
 func (*GroupChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{43}
+	return file_api_tideline_proto_rawDescGZIP(), []int{48}
 }
 
 type ConsumeRequest struct {
@@ -4067,7 +4405,7 @@ type ConsumeRequest struct {
 
 func (x *ConsumeRequest) Reset() {
 	*x = ConsumeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +4417,7 @@ func (x *ConsumeRequest) String() string {
 func (*ConsumeRequest) ProtoMessage() {}
 
 func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[44]
+	mi := &file_api_tideline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +4430,7 @@ func (x *ConsumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{44}
+	return file_api_tideline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ConsumeRequest) GetGroup() string {
@@ -4164,7 +4502,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4176,7 +4514,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[45]
+	mi := &file_api_tideline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4189,7 +4527,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{45}
+	return file_api_tideline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Batch) GetMember() string {
@@ -4249,7 +4587,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4599,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[46]
+	mi := &file_api_tideline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +4612,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AcknowledgeRequest) GetMember() string {
@@ -4315,7 +4653,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4327,7 +4665,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[47]
+	mi := &file_api_tideline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4340,7 +4678,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{47}
+	return file_api_tideline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AcknowledgeResponse) GetValidMs() uint32 {
@@ -4363,7 +4701,7 @@ type GroupsRequest struct {
 
 func (x *GroupsRequest) Reset() {
 	*x = GroupsRequest{}
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4375,7 +4713,7 @@ func (x *GroupsRequest) String() string {
 func (*GroupsRequest) ProtoMessage() {}
 
 func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[48]
+	mi := &file_api_tideline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4726,7 @@ func (x *GroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsRequest.ProtoReflect.Descriptor instead.
 func (*GroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{48}
+	return file_api_tideline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GroupsRequest) GetSource() isGroupsRequest_Source {
@@ -4441,7 +4779,7 @@ type GroupsResponse struct {
 
 func (x *GroupsResponse) Reset() {
 	*x = GroupsResponse{}
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4791,7 @@ func (x *GroupsResponse) String() string {
 func (*GroupsResponse) ProtoMessage() {}
 
 func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[49]
+	mi := &file_api_tideline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4466,7 +4804,7 @@ func (x *GroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupsResponse.ProtoReflect.Descriptor instead.
 func (*GroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{49}
+	return file_api_tideline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GroupsResponse) GetGroups() []*GroupStatus {
@@ -4489,7 +4827,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4839,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[50]
+	mi := &file_api_tideline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +4852,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{50}
+	return file_api_tideline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -4575,7 +4913,7 @@ type GroupLag struct {
 
 func (x *GroupLag) Reset() {
 	*x = GroupLag{}
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4587,7 +4925,7 @@ func (x *GroupLag) String() string {
 func (*GroupLag) ProtoMessage() {}
 
 func (x *GroupLag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[51]
+	mi := &file_api_tideline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4600,7 +4938,7 @@ func (x *GroupLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLag.ProtoReflect.Descriptor instead.
 func (*GroupLag) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{51}
+	return file_api_tideline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GroupLag) GetEvents() uint64 {
@@ -4681,7 +5019,7 @@ type ParkedEvent struct {
 
 func (x *ParkedEvent) Reset() {
 	*x = ParkedEvent{}
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +5031,7 @@ func (x *ParkedEvent) String() string {
 func (*ParkedEvent) ProtoMessage() {}
 
 func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[52]
+	mi := &file_api_tideline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +5044,7 @@ func (x *ParkedEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedEvent.ProtoReflect.Descriptor instead.
 func (*ParkedEvent) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{52}
+	return file_api_tideline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ParkedEvent) GetStream() string {
@@ -4756,7 +5094,7 @@ type ParkedRequest struct {
 
 func (x *ParkedRequest) Reset() {
 	*x = ParkedRequest{}
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +5106,7 @@ func (x *ParkedRequest) String() string {
 func (*ParkedRequest) ProtoMessage() {}
 
 func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[53]
+	mi := &file_api_tideline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +5119,7 @@ func (x *ParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedRequest.ProtoReflect.Descriptor instead.
 func (*ParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{53}
+	return file_api_tideline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ParkedRequest) GetGroup() string {
@@ -4814,7 +5152,7 @@ type ParkedResponse struct {
 
 func (x *ParkedResponse) Reset() {
 	*x = ParkedResponse{}
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4826,7 +5164,7 @@ func (x *ParkedResponse) String() string {
 func (*ParkedResponse) ProtoMessage() {}
 
 func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[54]
+	mi := &file_api_tideline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4839,7 +5177,7 @@ func (x *ParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedResponse.ProtoReflect.Descriptor instead.
 func (*ParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{54}
+	return file_api_tideline_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ParkedResponse) GetEvents() []*ParkedEvent {
@@ -4867,7 +5205,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +5217,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[55]
+	mi := &file_api_tideline_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +5230,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{55}
+	return file_api_tideline_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *LockRequest) GetLock() string {
@@ -4942,7 +5280,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5292,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[56]
+	mi := &file_api_tideline_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5305,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{56}
+	return file_api_tideline_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LockResponse) GetTicket() string {
@@ -5000,7 +5338,7 @@ type GetLockRequest struct {
 
 func (x *GetLockRequest) Reset() {
 	*x = GetLockRequest{}
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +5350,7 @@ func (x *GetLockRequest) String() string {
 func (*GetLockRequest) ProtoMessage() {}
 
 func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[57]
+	mi := &file_api_tideline_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +5363,7 @@ func (x *GetLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLockRequest.ProtoReflect.Descriptor instead.
 func (*GetLockRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{57}
+	return file_api_tideline_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetLockRequest) GetLock() string {
@@ -5045,7 +5383,7 @@ type LockQueue struct {
 
 func (x *LockQueue) Reset() {
 	*x = LockQueue{}
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5057,7 +5395,7 @@ func (x *LockQueue) String() string {
 func (*LockQueue) ProtoMessage() {}
 
 func (x *LockQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[58]
+	mi := &file_api_tideline_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5070,7 +5408,7 @@ func (x *LockQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue.ProtoReflect.Descriptor instead.
 func (*LockQueue) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58}
+	return file_api_tideline_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LockQueue) GetQueue() []*LockQueue_Holder {
@@ -5099,7 +5437,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5111,7 +5449,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[59]
+	mi := &file_api_tideline_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5124,7 +5462,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{59}
+	return file_api_tideline_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -5200,7 +5538,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5212,7 +5550,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[60]
+	mi := &file_api_tideline_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5225,7 +5563,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{60}
+	return file_api_tideline_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -5258,7 +5596,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5270,7 +5608,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[61]
+	mi := &file_api_tideline_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5283,7 +5621,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{61}
+	return file_api_tideline_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -5302,7 +5640,7 @@ type ListValuesRequest struct {
 
 func (x *ListValuesRequest) Reset() {
 	*x = ListValuesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5652,7 @@ func (x *ListValuesRequest) String() string {
 func (*ListValuesRequest) ProtoMessage() {}
 
 func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[62]
+	mi := &file_api_tideline_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5327,7 +5665,7 @@ func (x *ListValuesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValuesRequest.ProtoReflect.Descriptor instead.
 func (*ListValuesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{62}
+	return file_api_tideline_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListValuesRequest) GetPrefix() string {
@@ -5351,7 +5689,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5363,7 +5701,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[63]
+	mi := &file_api_tideline_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5376,7 +5714,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{63}
+	return file_api_tideline_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Value) GetKey() string {
@@ -5416,7 +5754,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5428,7 +5766,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[64]
+	mi := &file_api_tideline_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5441,7 +5779,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{64}
+	return file_api_tideline_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Values) GetValues() []*Value {
@@ -5480,7 +5818,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5492,7 +5830,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[65]
+	mi := &file_api_tideline_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5505,7 +5843,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{65}
+	return file_api_tideline_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Namespace) GetPrefix() string {
@@ -5621,7 +5959,7 @@ type SetNamespaceRequest struct {
 
 func (x *SetNamespaceRequest) Reset() {
 	*x = SetNamespaceRequest{}
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5633,7 +5971,7 @@ func (x *SetNamespaceRequest) String() string {
 func (*SetNamespaceRequest) ProtoMessage() {}
 
 func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[66]
+	mi := &file_api_tideline_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5646,7 +5984,7 @@ func (x *SetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*SetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{66}
+	return file_api_tideline_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *SetNamespaceRequest) GetPrefix() string {
@@ -5740,7 +6078,7 @@ type NamespaceChanged struct {
 
 func (x *NamespaceChanged) Reset() {
 	*x = NamespaceChanged{}
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5752,7 +6090,7 @@ func (x *NamespaceChanged) String() string {
 func (*NamespaceChanged) ProtoMessage() {}
 
 func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[67]
+	mi := &file_api_tideline_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5765,7 +6103,7 @@ func (x *NamespaceChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChanged.ProtoReflect.Descriptor instead.
 func (*NamespaceChanged) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{67}
+	return file_api_tideline_proto_rawDescGZIP(), []int{72}
 }
 
 type NamespacesRequest struct {
@@ -5778,7 +6116,7 @@ type NamespacesRequest struct {
 
 func (x *NamespacesRequest) Reset() {
 	*x = NamespacesRequest{}
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5790,7 +6128,7 @@ func (x *NamespacesRequest) String() string {
 func (*NamespacesRequest) ProtoMessage() {}
 
 func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[68]
+	mi := &file_api_tideline_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5803,7 +6141,7 @@ func (x *NamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesRequest.ProtoReflect.Descriptor instead.
 func (*NamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{68}
+	return file_api_tideline_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *NamespacesRequest) GetPrefix() string {
@@ -5823,7 +6161,7 @@ type NamespacesResponse struct {
 
 func (x *NamespacesResponse) Reset() {
 	*x = NamespacesResponse{}
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5835,7 +6173,7 @@ func (x *NamespacesResponse) String() string {
 func (*NamespacesResponse) ProtoMessage() {}
 
 func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[69]
+	mi := &file_api_tideline_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5848,7 +6186,7 @@ func (x *NamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespacesResponse.ProtoReflect.Descriptor instead.
 func (*NamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{69}
+	return file_api_tideline_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *NamespacesResponse) GetNamespaces() []*Namespace {
@@ -5879,7 +6217,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5891,7 +6229,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[70]
+	mi := &file_api_tideline_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5904,7 +6242,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{70}
+	return file_api_tideline_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ArchiveStatus) GetBytes() uint64 {
@@ -5970,7 +6308,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5982,7 +6320,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[76]
+	mi := &file_api_tideline_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5995,7 +6333,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -6044,7 +6382,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6056,7 +6394,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[77]
+	mi := &file_api_tideline_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6069,7 +6407,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -6129,7 +6467,7 @@ type BackupPart_State struct {
 
 func (x *BackupPart_State) Reset() {
 	*x = BackupPart_State{}
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6141,7 +6479,7 @@ func (x *BackupPart_State) String() string {
 func (*BackupPart_State) ProtoMessage() {}
 
 func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[78]
+	mi := &file_api_tideline_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6154,7 +6492,7 @@ func (x *BackupPart_State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_State.ProtoReflect.Descriptor instead.
 func (*BackupPart_State) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46, 2}
 }
 
 func (x *BackupPart_State) GetMachine() string {
@@ -6204,7 +6542,7 @@ type BackupPart_Place struct {
 
 func (x *BackupPart_Place) Reset() {
 	*x = BackupPart_Place{}
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6216,7 +6554,7 @@ func (x *BackupPart_Place) String() string {
 func (*BackupPart_Place) ProtoMessage() {}
 
 func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[79]
+	mi := &file_api_tideline_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6229,7 +6567,7 @@ func (x *BackupPart_Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Place.ProtoReflect.Descriptor instead.
 func (*BackupPart_Place) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46, 3}
 }
 
 func (x *BackupPart_Place) GetShard() uint32 {
@@ -6276,7 +6614,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6288,7 +6626,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[80]
+	mi := &file_api_tideline_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6301,7 +6639,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41, 4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46, 4}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -6365,7 +6703,7 @@ type BackupPart_Floor struct {
 
 func (x *BackupPart_Floor) Reset() {
 	*x = BackupPart_Floor{}
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6377,7 +6715,7 @@ func (x *BackupPart_Floor) String() string {
 func (*BackupPart_Floor) ProtoMessage() {}
 
 func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[81]
+	mi := &file_api_tideline_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6390,7 +6728,7 @@ func (x *BackupPart_Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Floor.ProtoReflect.Descriptor instead.
 func (*BackupPart_Floor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41, 5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46, 5}
 }
 
 func (x *BackupPart_Floor) GetName() string {
@@ -6424,7 +6762,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6436,7 +6774,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[82]
+	mi := &file_api_tideline_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6449,7 +6787,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{41, 6}
+	return file_api_tideline_proto_rawDescGZIP(), []int{46, 6}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -6473,7 +6811,7 @@ type AcknowledgeRequest_Failure struct {
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6485,7 +6823,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[83]
+	mi := &file_api_tideline_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6498,7 +6836,7 @@ func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest_Failure.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest_Failure) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{46, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{51, 0}
 }
 
 func (x *AcknowledgeRequest_Failure) GetId() uint64 {
@@ -6539,7 +6877,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6551,7 +6889,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[84]
+	mi := &file_api_tideline_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6564,7 +6902,7 @@ func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockQueue_Holder.ProtoReflect.Descriptor instead.
 func (*LockQueue_Holder) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{58, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{63, 0}
 }
 
 func (x *LockQueue_Holder) GetToken() uint64 {
@@ -6651,26 +6989,51 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
-	"\x05write\x18\x04 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\xc6\x01\n" +
+	"\x05write\x18\x04 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\xf2\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12(\n" +
 	"\x10max_staleness_ms\x18\x05 \x01(\rR\x0emaxStalenessMs\x12%\n" +
-	"\x0einclude_unsure\x18\x06 \x01(\bR\rincludeUnsureB\b\n" +
+	"\x0einclude_unsure\x18\x06 \x01(\bR\rincludeUnsure\x12\x14\n" +
+	"\x05since\x18( \x01(\tR\x05since\x12\x14\n" +
+	"\x05until\x18) \x01(\tR\x05untilB\b\n" +
 	"\x06source\"i\n" +
 	"\x0fReadLastRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12(\n" +
-	"\x10max_staleness_ms\x18\x03 \x01(\rR\x0emaxStalenessMs\"\xd4\x01\n" +
+	"\x10max_staleness_ms\x18\x03 \x01(\rR\x0emaxStalenessMs\"\x8d\x02\n" +
 	"\fReadResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12!\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04R\vstalenessMs\x12\x18\n" +
 	"\ahorizon\x182 \x01(\x04R\ahorizon\x12/\n" +
-	"\x14start_may_be_trimmed\x183 \x01(\bR\x11startMayBeTrimmed\"\xb6\x02\n" +
+	"\x14start_may_be_trimmed\x183 \x01(\bR\x11startMayBeTrimmed\x12#\n" +
+	"\rthinned_below\x18( \x01(\x04R\fthinnedBelow\x12\x12\n" +
+	"\x04last\x18) \x01(\tR\x04last\"X\n" +
+	"\x12ListStreamsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\\\n" +
+	"\x13ListStreamsResponse\x121\n" +
+	"\astreams\x18\x01 \x03(\v2\x17.tideline.v1.StreamInfoR\astreams\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"i\n" +
+	"\n" +
+	"StreamInfo\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"C\n" +
+	"\x11TrimStreamRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\tR\x06before\"W\n" +
+	"\x13DeleteStreamRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1c\n" +
+	"\aif_last\x18\x02 \x01(\tH\x00R\x06ifLast\x88\x01\x01B\n" +
+	"\n" +
+	"\b_if_last\"\xcc\x02\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
@@ -6678,14 +7041,15 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05shard\x18\x04 \x01(\rH\x00R\x05shard\x12\x1a\n" +
 	"\astreams\x18\x06 \x01(\tH\x00R\astreams\x12\x18\n" +
 	"\x06values\x18\b \x01(\tH\x00R\x06values\x12\x14\n" +
-	"\x05after\x18\x05 \x01(\tR\x05after\x12#\n" +
+	"\x05after\x18\x05 \x01(\tR\x05after\x12\x14\n" +
+	"\x05since\x18( \x01(\tR\x05since\x12#\n" +
 	"\rshort_cursors\x18\a \x01(\bR\fshortCursors\x12\x15\n" +
 	"\x05pages\x18\x8c\x01 \x01(\bR\x05pages\x12,\n" +
 	"\x06subset\x18\x8d\x01 \x01(\v2\x13.tideline.v1.SubsetR\x06subsetB\b\n" +
 	"\x06source\".\n" +
 	"\x06Subset\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\x87\a\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\x9b\a\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -6710,7 +7074,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06values\x18\x0f \x03(\v2\x12.tideline.v1.ValueR\x06values\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xba\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xce\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bAPPENDED\x10\x01\x12\x0e\n" +
@@ -6726,7 +7090,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\tVALUE_PUT\x10\t\x12\x11\n" +
 	"\rVALUE_DELETED\x10\n" +
 	"\x12\b\n" +
-	"\x04PAGE\x10\x0eB\a\n" +
+	"\x04PAGE\x10\x0e\x12\x12\n" +
+	"\x0eSTREAM_DELETED\x10(B\a\n" +
 	"\x05_text\"\xf9\x03\n" +
 	"\fRegistration\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
@@ -7123,12 +7488,16 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
 	"\n" +
 	"\x06REFUSE\x10\x01\x12\b\n" +
-	"\x04TRIM\x10\x022\x95\x17\n" +
+	"\x04TRIM\x10\x022\xff\x18\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
 	"\x04Read\x12\x18.tideline.v1.ReadRequest\x1a\x19.tideline.v1.ReadResponse\x12C\n" +
-	"\bReadLast\x12\x1c.tideline.v1.ReadLastRequest\x1a\x19.tideline.v1.ReadResponse\x128\n" +
+	"\bReadLast\x12\x1c.tideline.v1.ReadLastRequest\x1a\x19.tideline.v1.ReadResponse\x12P\n" +
+	"\vListStreams\x12\x1f.tideline.v1.ListStreamsRequest\x1a .tideline.v1.ListStreamsResponse\x12H\n" +
+	"\n" +
+	"TrimStream\x12\x1e.tideline.v1.TrimStreamRequest\x1a\x1a.tideline.v1.WriteResponse\x12L\n" +
+	"\fDeleteStream\x12 .tideline.v1.DeleteStreamRequest\x1a\x1a.tideline.v1.WriteResponse\x128\n" +
 	"\x05Watch\x12\x19.tideline.v1.WatchRequest\x1a\x12.tideline.v1.Event0\x01\x12G\n" +
 	"\bRegister\x12\x1c.tideline.v1.RegisterRequest\x1a\x1d.tideline.v1.RegisterResponse\x12>\n" +
 	"\x05Renew\x12\x19.tideline.v1.LeaseRequest\x1a\x1a.tideline.v1.RenewResponse\x12A\n" +
@@ -7190,7 +7559,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_api_tideline_proto_goTypes = []any{
 	(WhenFull)(0),                      // 0: tideline.v1.WhenFull
 	(Event_Type)(0),                    // 1: tideline.v1.Event.Type
@@ -7209,225 +7578,237 @@ var file_api_tideline_proto_goTypes = []any{
 	(*ReadRequest)(nil),                // 14: tideline.v1.ReadRequest
 	(*ReadLastRequest)(nil),            // 15: tideline.v1.ReadLastRequest
 	(*ReadResponse)(nil),               // 16: tideline.v1.ReadResponse
-	(*WatchRequest)(nil),               // 17: tideline.v1.WatchRequest
-	(*Subset)(nil),                     // 18: tideline.v1.Subset
-	(*Event)(nil),                      // 19: tideline.v1.Event
-	(*Registration)(nil),               // 20: tideline.v1.Registration
-	(*RegisterRequest)(nil),            // 21: tideline.v1.RegisterRequest
-	(*RegisterResponse)(nil),           // 22: tideline.v1.RegisterResponse
-	(*DrainInstanceRequest)(nil),       // 23: tideline.v1.DrainInstanceRequest
-	(*EvictInstanceRequest)(nil),       // 24: tideline.v1.EvictInstanceRequest
-	(*LeaseRequest)(nil),               // 25: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),              // 26: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),           // 27: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),              // 28: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),            // 29: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),           // 30: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),          // 31: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),          // 32: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),         // 33: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),              // 34: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),             // 35: tideline.v1.StatusResponse
-	(*Problem)(nil),                    // 36: tideline.v1.Problem
-	(*HotStream)(nil),                  // 37: tideline.v1.HotStream
-	(*GroupSummary)(nil),               // 38: tideline.v1.GroupSummary
-	(*ShardSummary)(nil),               // 39: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),               // 40: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                // 41: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),              // 42: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                 // 43: tideline.v1.BackupPart
-	(*Group)(nil),                      // 44: tideline.v1.Group
-	(*GroupChanged)(nil),               // 45: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),             // 46: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                      // 47: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),         // 48: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),        // 49: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),              // 50: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),             // 51: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                // 52: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                   // 53: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                // 54: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),              // 55: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),             // 56: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                // 57: tideline.v1.LockRequest
-	(*LockResponse)(nil),               // 58: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),             // 59: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                  // 60: tideline.v1.LockQueue
-	(*PutRequest)(nil),                 // 61: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),              // 62: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                 // 63: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),          // 64: tideline.v1.ListValuesRequest
-	(*Value)(nil),                      // 65: tideline.v1.Value
-	(*Values)(nil),                     // 66: tideline.v1.Values
-	(*Namespace)(nil),                  // 67: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),        // 68: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),           // 69: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),          // 70: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),         // 71: tideline.v1.NamespacesResponse
-	(*ArchiveStatus)(nil),              // 72: tideline.v1.ArchiveStatus
-	nil,                                // 73: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                // 74: tideline.v1.Event.HeadersEntry
-	nil,                                // 75: tideline.v1.Registration.MetaEntry
-	nil,                                // 76: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                // 77: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),          // 78: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),     // 79: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),           // 80: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),           // 81: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),            // 82: tideline.v1.BackupPart.Page
-	(*BackupPart_Floor)(nil),           // 83: tideline.v1.BackupPart.Floor
-	(*BackupPart_End)(nil),             // 84: tideline.v1.BackupPart.End
-	(*AcknowledgeRequest_Failure)(nil), // 85: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),           // 86: tideline.v1.LockQueue.Holder
+	(*ListStreamsRequest)(nil),         // 17: tideline.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),        // 18: tideline.v1.ListStreamsResponse
+	(*StreamInfo)(nil),                 // 19: tideline.v1.StreamInfo
+	(*TrimStreamRequest)(nil),          // 20: tideline.v1.TrimStreamRequest
+	(*DeleteStreamRequest)(nil),        // 21: tideline.v1.DeleteStreamRequest
+	(*WatchRequest)(nil),               // 22: tideline.v1.WatchRequest
+	(*Subset)(nil),                     // 23: tideline.v1.Subset
+	(*Event)(nil),                      // 24: tideline.v1.Event
+	(*Registration)(nil),               // 25: tideline.v1.Registration
+	(*RegisterRequest)(nil),            // 26: tideline.v1.RegisterRequest
+	(*RegisterResponse)(nil),           // 27: tideline.v1.RegisterResponse
+	(*DrainInstanceRequest)(nil),       // 28: tideline.v1.DrainInstanceRequest
+	(*EvictInstanceRequest)(nil),       // 29: tideline.v1.EvictInstanceRequest
+	(*LeaseRequest)(nil),               // 30: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),              // 31: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),           // 32: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),              // 33: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),            // 34: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),           // 35: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),          // 36: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),          // 37: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),         // 38: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),              // 39: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),             // 40: tideline.v1.StatusResponse
+	(*Problem)(nil),                    // 41: tideline.v1.Problem
+	(*HotStream)(nil),                  // 42: tideline.v1.HotStream
+	(*GroupSummary)(nil),               // 43: tideline.v1.GroupSummary
+	(*ShardSummary)(nil),               // 44: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),               // 45: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                // 46: tideline.v1.NodeSummary
+	(*BackupRequest)(nil),              // 47: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                 // 48: tideline.v1.BackupPart
+	(*Group)(nil),                      // 49: tideline.v1.Group
+	(*GroupChanged)(nil),               // 50: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),             // 51: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                      // 52: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),         // 53: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),        // 54: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),              // 55: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),             // 56: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                // 57: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                   // 58: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                // 59: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),              // 60: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),             // 61: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                // 62: tideline.v1.LockRequest
+	(*LockResponse)(nil),               // 63: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),             // 64: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                  // 65: tideline.v1.LockQueue
+	(*PutRequest)(nil),                 // 66: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),              // 67: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                 // 68: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),          // 69: tideline.v1.ListValuesRequest
+	(*Value)(nil),                      // 70: tideline.v1.Value
+	(*Values)(nil),                     // 71: tideline.v1.Values
+	(*Namespace)(nil),                  // 72: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),        // 73: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),           // 74: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),          // 75: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),         // 76: tideline.v1.NamespacesResponse
+	(*ArchiveStatus)(nil),              // 77: tideline.v1.ArchiveStatus
+	nil,                                // 78: tideline.v1.AppendRequest.HeadersEntry
+	nil,                                // 79: tideline.v1.Event.HeadersEntry
+	nil,                                // 80: tideline.v1.Registration.MetaEntry
+	nil,                                // 81: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                // 82: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),          // 83: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),     // 84: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),           // 85: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),           // 86: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),            // 87: tideline.v1.BackupPart.Page
+	(*BackupPart_Floor)(nil),           // 88: tideline.v1.BackupPart.Floor
+	(*BackupPart_End)(nil),             // 89: tideline.v1.BackupPart.End
+	(*AcknowledgeRequest_Failure)(nil), // 90: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),           // 91: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
-	3,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	73, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
-	20, // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
-	3,  // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
-	5,  // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
-	2,  // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
-	13, // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
-	10, // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
-	19, // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
-	18, // 9: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
-	1,  // 10: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
-	20, // 11: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
-	20, // 12: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	74, // 13: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
-	65, // 14: tideline.v1.Event.values:type_name -> tideline.v1.Value
-	75, // 15: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	20, // 16: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	10, // 17: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	25, // 18: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	20, // 19: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	76, // 20: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	18, // 21: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
-	20, // 22: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	3,  // 23: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	41, // 24: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	36, // 25: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
-	37, // 26: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
-	67, // 27: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
-	38, // 28: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
-	39, // 29: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	53, // 30: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
-	40, // 31: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	77, // 32: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	72, // 33: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
-	78, // 34: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	79, // 35: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	82, // 36: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	84, // 37: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	5,  // 38: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	80, // 39: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	19, // 40: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	85, // 41: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	52, // 42: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	53, // 43: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	54, // 44: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	86, // 45: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,  // 46: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,  // 47: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	65, // 48: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,  // 49: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,  // 50: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	67, // 51: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	67, // 52: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
-	81, // 53: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	19, // 54: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	83, // 55: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
-	2,  // 56: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11, // 57: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14, // 58: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15, // 59: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17, // 60: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	21, // 61: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	25, // 62: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	27, // 63: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	27, // 64: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	28, // 65: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	25, // 66: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	23, // 67: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	24, // 68: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	29, // 69: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	29, // 70: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	31, // 71: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	32, // 72: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,  // 73: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,  // 74: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,  // 75: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,  // 76: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	68, // 77: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	70, // 78: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	34, // 79: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	42, // 80: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	46, // 81: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	48, // 82: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	50, // 83: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	44, // 84: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	44, // 85: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	44, // 86: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	44, // 87: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	55, // 88: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	55, // 89: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	55, // 90: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	57, // 91: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	57, // 92: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	59, // 93: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	59, // 94: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	61, // 95: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	62, // 96: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	63, // 97: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	64, // 98: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10, // 99: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12, // 100: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16, // 101: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16, // 102: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	19, // 103: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	22, // 104: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	26, // 105: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12, // 106: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12, // 107: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10, // 108: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10, // 109: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10, // 110: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10, // 111: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	30, // 112: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	30, // 113: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10, // 114: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	33, // 115: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10, // 116: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10, // 117: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,  // 118: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,  // 119: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	69, // 120: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	71, // 121: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	35, // 122: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	43, // 123: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	47, // 124: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	49, // 125: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	51, // 126: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	45, // 127: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	45, // 128: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	45, // 129: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	45, // 130: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	56, // 131: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	56, // 132: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	56, // 133: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	58, // 134: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10, // 135: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	60, // 136: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	60, // 137: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10, // 138: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10, // 139: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	65, // 140: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	66, // 141: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	99, // [99:142] is the sub-list for method output_type
-	56, // [56:99] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	3,   // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
+	78,  // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	25,  // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
+	3,   // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
+	5,   // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
+	2,   // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
+	13,  // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
+	10,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
+	24,  // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
+	19,  // 9: tideline.v1.ListStreamsResponse.streams:type_name -> tideline.v1.StreamInfo
+	23,  // 10: tideline.v1.WatchRequest.subset:type_name -> tideline.v1.Subset
+	1,   // 11: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
+	25,  // 12: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
+	25,  // 13: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
+	79,  // 14: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	70,  // 15: tideline.v1.Event.values:type_name -> tideline.v1.Value
+	80,  // 16: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	25,  // 17: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	10,  // 18: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	30,  // 19: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	25,  // 20: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	81,  // 21: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	23,  // 22: tideline.v1.DiscoverRequest.subset:type_name -> tideline.v1.Subset
+	25,  // 23: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	3,   // 24: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	46,  // 25: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	41,  // 26: tideline.v1.StatusResponse.findings:type_name -> tideline.v1.Problem
+	42,  // 27: tideline.v1.StatusResponse.hot_streams:type_name -> tideline.v1.HotStream
+	72,  // 28: tideline.v1.StatusResponse.namespaces:type_name -> tideline.v1.Namespace
+	43,  // 29: tideline.v1.StatusResponse.groups:type_name -> tideline.v1.GroupSummary
+	44,  // 30: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	58,  // 31: tideline.v1.GroupSummary.lag:type_name -> tideline.v1.GroupLag
+	45,  // 32: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	82,  // 33: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	77,  // 34: tideline.v1.NodeSummary.archive:type_name -> tideline.v1.ArchiveStatus
+	83,  // 35: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	84,  // 36: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	87,  // 37: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	89,  // 38: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	5,   // 39: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	85,  // 40: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
+	24,  // 41: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	90,  // 42: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	57,  // 43: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	58,  // 44: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	59,  // 45: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	91,  // 46: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,   // 47: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 48: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	70,  // 49: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,   // 50: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,   // 51: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	72,  // 52: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	72,  // 53: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
+	86,  // 54: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	24,  // 55: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	88,  // 56: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
+	2,   // 57: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11,  // 58: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14,  // 59: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15,  // 60: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17,  // 61: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	20,  // 62: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	21,  // 63: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	22,  // 64: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	26,  // 65: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	30,  // 66: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	32,  // 67: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	32,  // 68: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	33,  // 69: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	30,  // 70: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	28,  // 71: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	29,  // 72: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	34,  // 73: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	34,  // 74: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	36,  // 75: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	37,  // 76: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,   // 77: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,   // 78: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,   // 79: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,   // 80: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	73,  // 81: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	75,  // 82: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	39,  // 83: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	47,  // 84: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	51,  // 85: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	53,  // 86: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	55,  // 87: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	49,  // 88: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	49,  // 89: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	49,  // 90: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	49,  // 91: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	60,  // 92: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	60,  // 93: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	60,  // 94: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	62,  // 95: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	62,  // 96: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	64,  // 97: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	64,  // 98: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	66,  // 99: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	67,  // 100: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	68,  // 101: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	69,  // 102: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	10,  // 103: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12,  // 104: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16,  // 105: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16,  // 106: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18,  // 107: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	10,  // 108: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	10,  // 109: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	24,  // 110: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	27,  // 111: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	31,  // 112: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12,  // 113: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12,  // 114: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10,  // 115: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10,  // 116: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10,  // 117: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10,  // 118: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	35,  // 119: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	35,  // 120: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10,  // 121: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	38,  // 122: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10,  // 123: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10,  // 124: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,   // 125: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,   // 126: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	74,  // 127: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	76,  // 128: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	40,  // 129: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	48,  // 130: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	52,  // 131: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	54,  // 132: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	56,  // 133: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	50,  // 134: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 135: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 136: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 137: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	61,  // 138: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	61,  // 139: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	61,  // 140: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	63,  // 141: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10,  // 142: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	65,  // 143: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	65,  // 144: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10,  // 145: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10,  // 146: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	70,  // 147: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	71,  // 148: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	103, // [103:149] is the sub-list for method output_type
+	57,  // [57:103] is the sub-list for method input_type
+	57,  // [57:57] is the sub-list for extension type_name
+	57,  // [57:57] is the sub-list for extension extendee
+	0,   // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -7445,7 +7826,8 @@ func file_api_tideline_proto_init() {
 		(*ReadRequest_Stream)(nil),
 		(*ReadRequest_Shard)(nil),
 	}
-	file_api_tideline_proto_msgTypes[15].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[20].OneofWrappers = []any{
 		(*WatchRequest_Stream)(nil),
 		(*WatchRequest_Service)(nil),
 		(*WatchRequest_Prefix)(nil),
@@ -7453,15 +7835,15 @@ func file_api_tideline_proto_init() {
 		(*WatchRequest_Streams)(nil),
 		(*WatchRequest_Values)(nil),
 	}
-	file_api_tideline_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[27].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[32].OneofWrappers = []any{
 		(*DiscoverRequest_Service)(nil),
 		(*DiscoverRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[41].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[46].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
@@ -7469,31 +7851,31 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_Fence)(nil),
 		(*BackupPart_State_)(nil),
 	}
-	file_api_tideline_proto_msgTypes[42].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[44].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[48].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[47].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[49].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{
 		(*GroupsRequest_Group)(nil),
 		(*GroupsRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[53].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[59].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[58].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[64].OneofWrappers = []any{
 		(*PutRequest_Value)(nil),
 		(*PutRequest_Text)(nil),
 	}
-	file_api_tideline_proto_msgTypes[60].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[63].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[66].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[65].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[68].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[71].OneofWrappers = []any{
 		(*SetNamespaceRequest_RetentionMs)(nil),
 		(*SetNamespaceRequest_Forever)(nil),
 	}
-	file_api_tideline_proto_msgTypes[77].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[82].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   85,
+			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,7 @@
 //
 //   INVALID_ARGUMENT     a bad name, size, TTL or cursor
 //   FAILED_PRECONDITION  the write's condition, revision or fence does not hold
-//   OUT_OF_RANGE         retention has removed the event that if_last names
+//   OUT_OF_RANGE         the cluster has forgotten the event that if_last names
 //   NOT_FOUND            the registration has expired or was deregistered
 //   ALREADY_EXISTS       a newer registration holds the instance's name
 //   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller or a namespace is over a limit
@@ -138,6 +138,9 @@ const (
 	Tideline_AppendPipeline_FullMethodName = "/tideline.v1.Tideline/AppendPipeline"
 	Tideline_Read_FullMethodName           = "/tideline.v1.Tideline/Read"
 	Tideline_ReadLast_FullMethodName       = "/tideline.v1.Tideline/ReadLast"
+	Tideline_ListStreams_FullMethodName    = "/tideline.v1.Tideline/ListStreams"
+	Tideline_TrimStream_FullMethodName     = "/tideline.v1.Tideline/TrimStream"
+	Tideline_DeleteStream_FullMethodName   = "/tideline.v1.Tideline/DeleteStream"
 	Tideline_Watch_FullMethodName          = "/tideline.v1.Tideline/Watch"
 	Tideline_Register_FullMethodName       = "/tideline.v1.Tideline/Register"
 	Tideline_Renew_FullMethodName          = "/tideline.v1.Tideline/Renew"
@@ -193,6 +196,12 @@ type TidelineClient interface {
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
 	// ReadLast returns a stream's newest events, oldest first.
 	ReadLast(ctx context.Context, in *ReadLastRequest, opts ...grpc.CallOption) (*ReadResponse, error)
+	// ListStreams returns a page of the streams under a prefix that have a retained event.
+	ListStreams(ctx context.Context, in *ListStreamsRequest, opts ...grpc.CallOption) (*ListStreamsResponse, error)
+	// TrimStream removes a stream's events up to a cursor, and DeleteStream all of them, after which its name is new again.
+	// Both take the admin right over the stream. Its readers obey at once, and the disks within two hours.
+	TrimStream(ctx context.Context, in *TrimStreamRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	DeleteStream(ctx context.Context, in *DeleteStreamRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Watch delivers what is committed after a cursor: in order within each shard,
 	// once each, and with no gap but after a RESYNC. It outlasts failovers. If the
 	// call itself breaks, call any node with the last cursor that you handled.
@@ -329,6 +338,36 @@ func (c *tidelineClient) ReadLast(ctx context.Context, in *ReadLastRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadResponse)
 	err := c.cc.Invoke(ctx, Tideline_ReadLast_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) ListStreams(ctx context.Context, in *ListStreamsRequest, opts ...grpc.CallOption) (*ListStreamsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListStreamsResponse)
+	err := c.cc.Invoke(ctx, Tideline_ListStreams_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) TrimStream(ctx context.Context, in *TrimStreamRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tideline_TrimStream_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) DeleteStream(ctx context.Context, in *DeleteStreamRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tideline_DeleteStream_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -787,6 +826,12 @@ type TidelineServer interface {
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
 	// ReadLast returns a stream's newest events, oldest first.
 	ReadLast(context.Context, *ReadLastRequest) (*ReadResponse, error)
+	// ListStreams returns a page of the streams under a prefix that have a retained event.
+	ListStreams(context.Context, *ListStreamsRequest) (*ListStreamsResponse, error)
+	// TrimStream removes a stream's events up to a cursor, and DeleteStream all of them, after which its name is new again.
+	// Both take the admin right over the stream. Its readers obey at once, and the disks within two hours.
+	TrimStream(context.Context, *TrimStreamRequest) (*WriteResponse, error)
+	DeleteStream(context.Context, *DeleteStreamRequest) (*WriteResponse, error)
 	// Watch delivers what is committed after a cursor: in order within each shard,
 	// once each, and with no gap but after a RESYNC. It outlasts failovers. If the
 	// call itself breaks, call any node with the last cursor that you handled.
@@ -897,6 +942,15 @@ func (UnimplementedTidelineServer) Read(context.Context, *ReadRequest) (*ReadRes
 }
 func (UnimplementedTidelineServer) ReadLast(context.Context, *ReadLastRequest) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadLast not implemented")
+}
+func (UnimplementedTidelineServer) ListStreams(context.Context, *ListStreamsRequest) (*ListStreamsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListStreams not implemented")
+}
+func (UnimplementedTidelineServer) TrimStream(context.Context, *TrimStreamRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrimStream not implemented")
+}
+func (UnimplementedTidelineServer) DeleteStream(context.Context, *DeleteStreamRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteStream not implemented")
 }
 func (UnimplementedTidelineServer) Watch(*WatchRequest, grpc.ServerStreamingServer[Event]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -1093,6 +1147,60 @@ func _Tideline_ReadLast_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TidelineServer).ReadLast(ctx, req.(*ReadLastRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_ListStreams_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListStreamsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).ListStreams(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_ListStreams_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).ListStreams(ctx, req.(*ListStreamsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_TrimStream_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrimStreamRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).TrimStream(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_TrimStream_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).TrimStream(ctx, req.(*TrimStreamRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_DeleteStream_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteStreamRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).DeleteStream(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_DeleteStream_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).DeleteStream(ctx, req.(*DeleteStreamRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1771,6 +1879,18 @@ var Tideline_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadLast",
 			Handler:    _Tideline_ReadLast_Handler,
+		},
+		{
+			MethodName: "ListStreams",
+			Handler:    _Tideline_ListStreams_Handler,
+		},
+		{
+			MethodName: "TrimStream",
+			Handler:    _Tideline_TrimStream_Handler,
+		},
+		{
+			MethodName: "DeleteStream",
+			Handler:    _Tideline_DeleteStream_Handler,
 		},
 		{
 			MethodName: "Register",

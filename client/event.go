@@ -34,9 +34,11 @@ const (
 	// ValuePut and ValueDeleted come from WatchValues. Each has one of Values.
 	ValuePut
 	ValueDeleted
+	// StreamDeleted is a record too. It says that the stream's earlier events have been deleted, and has Name and Time.
+	StreamDeleted
 )
 
-var eventTypeNames = [...]string{"event", "registered", "updated", "deregistered", "expired", "snapshot", "resync", "progress", "changed", "put", "deleted"}
+var eventTypeNames = [...]string{"event", "registered", "updated", "deregistered", "expired", "snapshot", "resync", "progress", "changed", "put", "deleted", "stream_deleted"}
 
 func (t EventType) String() string {
 	if int(t) >= len(eventTypeNames) {
@@ -121,6 +123,8 @@ func (c *Client) decodeEntry(shard uint32, history uint64, entry *api.Entry) (Ev
 		if e.Headers = api.DecodeHeaders(entry.Headers); entry.TimeMs != 0 {
 			e.Time = time.UnixMilli(entry.TimeMs)
 		}
+	case entry.Kind == api.Entry_DELETED:
+		e.Type, e.Time = StreamDeleted, time.UnixMilli(entry.TimeMs)
 	case entry.Kind == api.Entry_COMMAND:
 		e.Type, e.Data = Changed, slices.Clip(entry.Data)
 	case entry.Kind == api.Entry_VALUE_PUT || entry.Kind == api.Entry_VALUE_DELETED:

@@ -43,17 +43,11 @@ func (c *Client) offsetsOf(ctx context.Context, streams string, start Start) ([]
 		return nil, nil
 	}
 	return eachShard(ctx, c, func(ctx context.Context, shard uint32) (uint64, error) {
-		first := func(from, to uint64) clientcore.Result {
-			scan := &api.Scan{Filter: &api.Filter{Kind: api.Filter_STREAMS, Name: streams}, From: &from, To: &to, Limit: 1}
-			return c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
-				return c.session.Scan(shard, scan, deadline, done)
-			})
-		}
 		end, err := c.end(ctx, shard, streams)
 		if err != nil || start.now {
 			return end, err
 		}
-		return bisect(end, start.time.UnixMilli(), first)
+		return bisect(end, start.time.UnixMilli(), c.firstEvent(ctx, shard, &api.Filter{Kind: api.Filter_STREAMS, Name: streams}))
 	})
 }
 

@@ -16,6 +16,12 @@ import (
 type ReadOptions struct {
 	// After is where to go on. By default, the read starts at the oldest retained record.
 	After Cursor
+	// Since starts a read without After at the first event whose Time is not before it. Until ends
+	// the read before the first event whose Time is not before it, and must be given for every page.
+	Since, Until time.Time
+	// SkipTrimmed has ReadShard leave out the events of trimmed and deleted streams before they are purged. It is off so that
+	// a consumer that lags still gets them. Set it for a copy that will outlast the purge (journal/removing-records.md).
+	SkipTrimmed bool
 	// Limit is the most events in the page. By default the node decides.
 	Limit int
 	// MaxStaleness lets any replica answer that is at most this far behind. By
@@ -45,10 +51,14 @@ type Page struct {
 	Next, End, Horizon uint64
 	// StartMayBeTrimmed says that the read wanted records from below Horizon, so a
 	// stream's first events may be missing. It is never set on a read with a cursor,
-	// which fails instead, nor if ReadLast found all that it was asked for. The
-	// cluster keeps nothing of what it has removed, so this is also set for a stream
-	// that began after the horizon.
+	// which fails instead, nor if ReadLast found all that it was asked for.
+	// It is also set for a stream that began after the horizon.
 	StartMayBeTrimmed bool
+	// ThinnedBelow is set by ReadShard if the page may lack records below this offset, though they
+	// are above Horizon. A namespace with a shorter retention, or a trim, has removed them.
+	ThinnedBelow uint64
+	// Last is set by ReadLast to the condition for AppendIf, even if the stream's last event has been removed.
+	Last Cursor
 	// More says that the page stops short of End.
 	More bool
 	// Staleness bounds the age of End: it lies beyond every write that was
@@ -135,14 +145,26 @@ func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStalenes
 			slices.Reverse(last.Events)
 			last.Next = last.End
 			last.StartMayBeTrimmed = len(last.Events) < n && last.Horizon > 0
-			return last, nil
+			if n := len(last.Events) - 1; n >= 0 && last.Events[n].Type == Appended {
+				last.Last = last.Events[n].Cursor()
+			} else if n < 0 && last.Horizon > 0 {
+				last.Last, err = c.removedHead(ctx, stream, last, maxStaleness)
+			}
+			return last, err
 		}
 		to = &page.Next
 	}
 }
 
 func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32, filter *api.Filter, o ReadOptions) (Page, error) {
-	scan := &api.Scan{Filter: filter, Limit: limit(o.Limit), MaxStalenessUs: micros(o.MaxStaleness), IncludeUnsure: o.IncludeUnsure}
+	scan := &api.Scan{Filter: filter, Limit: limit(o.Limit), MaxStalenessUs: micros(o.MaxStaleness), IncludeUnsure: o.IncludeUnsure, SkipTrimmed: o.SkipTrimmed}
+	resumed := o.After != ""
+	if !resumed && o.Since.After(Oldest) {
+		var err error
+		if o.After, err = c.seek(ctx, filter, shard, 1, o.Since); err != nil {
+			return Page{}, err
+		}
+	}
 	if o.After != "" {
 		from, err := c.cluster.offset(o.After, shard)
 		if err != nil {
@@ -162,7 +184,10 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 	}
 	page.Next = max(page.Next, scan.GetFrom()) // A replica that is behind must not move the cursor back.
 	page.More = page.Next < page.End
-	page.StartMayBeTrimmed = o.After == "" && page.Horizon > 0
+	page.StartMayBeTrimmed = !resumed && page.Horizon > 0
+	if !o.Until.IsZero() {
+		page.endBefore(o.Until)
+	}
 	return page, nil
 }
 
@@ -182,7 +207,7 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 		return Page{}, result.Err
 	}
 	page := Page{
-		Events: make([]Event, len(r.Entries)), Shard: shard, Next: r.Next, End: r.End, Horizon: r.Horizon,
+		Events: make([]Event, len(r.Entries)), Shard: shard, Next: r.Next, End: r.End, Horizon: r.Horizon, ThinnedBelow: r.ThinnedBelow,
 		Staleness: stalenessOf(r, scan.MaxStalenessUs), cluster: c.cluster.ID, history: r.History,
 	}
 	page.AsOf = called.Add(-page.Staleness)

@@ -24,6 +24,8 @@ type WatchOptions struct {
 	// After is where to resume. By default the watch starts now, and for a service
 	// or a prefix it begins with a Snapshot of each shard.
 	After Cursor
+	// Since starts a watch of events that has no After at the first whose Time is not before it. See Oldest.
+	Since time.Time
 	// Follower watches a replica other than the writer, where one can be reached.
 	// That takes load off the writer, and delivers a little later.
 	//
@@ -155,6 +157,11 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 		count = c.cluster.Shards
 	default:
 		shard = c.cluster.ShardOf(filter.Name)
+	}
+	if o.After == "" && !o.Since.IsZero() {
+		if o.After, err = c.seek(ctx, filter, shard, count, o.Since); err != nil {
+			return nil, err
+		}
 	}
 	w := &Watcher{
 		client: c, room: access.RoomOf(ctx), registry: filter.HasState(), machine: filter.Machine,

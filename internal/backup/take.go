@@ -122,7 +122,7 @@ func (t *taking) read(ctx context.Context, shard uint32, options client.ReadOpti
 }
 
 func (t *taking) horizon(ctx context.Context, shard uint32) (uint64, error) {
-	page, err := t.read(ctx, shard, client.ReadOptions{Limit: 1, IncludeUnsure: true})
+	page, err := t.read(ctx, shard, client.ReadOptions{Limit: 1, IncludeUnsure: true, SkipTrimmed: true})
 	return page.Horizon, err
 }
 

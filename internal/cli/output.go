@@ -193,6 +193,12 @@ func (o *output) record(e client.Event, cursor client.Cursor, verbose bool) erro
 	if !e.Time.IsZero() {
 		line.Time = new(e.Time.UTC().Format(api.TimeLayout))
 	}
+	if e.Type == client.StreamDeleted && !o.json {
+		o.note("%s%s was deleted", where, printable(e.Name)) // A line of output would pass for an event.
+		return nil
+	} else if e.Type == client.StreamDeleted {
+		return o.object(line)
+	}
 	if utf8.Valid(e.Data) {
 		line.Text = new(string(e.Data))
 	} else {

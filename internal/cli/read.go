@@ -45,6 +45,7 @@ knows whether they were acknowledged. They count as gone, unless you give
 		Example: `  tideline read orders
   tideline read orders --last 10 --json
   tideline read orders --after "$cursor"
+  tideline read orders --since 2h --until 1h
   tideline read --shard 3             # every stream and service in one shard`,
 		Args: arguments(0, 1),
 	}, r.run)
@@ -52,15 +53,18 @@ knows whether they were acknowledged. They count as gone, unless you give
 	cmd.Flags().Uint32Var(&r.shard, "shard", 0, "read all of shard `N`, in place of a stream")
 	cmd.Flags().UintVar(&r.last, "last", 0, "print only the stream's newest `N` events")
 	cmd.Flags().UintVar(&r.limit, "limit", 0, "stop after `N` events")
+	cmd.Flags().String("since", "", "start at the first event from `TIME` on: RFC 3339, or a duration ago")
+	cmd.Flags().String("until", "", "stop before the first event from `TIME` on")
+	cmd.MarkFlagsMutuallyExclusive("since", "after")
 	// For what this gains and when to use it, see client.ReadOptions.MaxStaleness.
 	cmd.Flags().DurationVar(&r.maxStaleness, "max-staleness", 0, "let any replica answer that is at most this stale (default: linearizable)")
 	cmd.Flags().BoolVarP(&r.verbose, "verbose", "v", false, "print each event's shard/epoch/offset and stream")
 	// For what this gains and when to use it, see client.ReadOptions.IncludeUnsure.
 	cmd.Flags().BoolVar(&r.unsure, "include-unsure", false, "also print the events before a loss that may never have been acknowledged")
-	for _, other := range []string{"after", "shard", "limit", "include-unsure"} {
+	for _, other := range []string{"after", "shard", "limit", "include-unsure", "since", "until"} {
 		cmd.MarkFlagsMutuallyExclusive("last", other)
 	}
-	withoutEnv(cmd, "after", "shard", "last", "limit", "include-unsure")
+	withoutEnv(cmd, "after", "shard", "last", "limit", "include-unsure", "since", "until")
 	return cmd
 }
 
@@ -74,8 +78,13 @@ func (r *readCommand) run(ctx context.Context, in invocation) error {
 	if in.Flags().Changed("last") && r.last == 0 {
 		return usagef("--last must be at least 1")
 	}
+	since, badSince := givenTime(in.Command, "since")
+	until, badUntil := givenTime(in.Command, "until")
+	if err := cmp.Or(badSince, badUntil); err != nil {
+		return err
+	}
 	last, err := r.printPages(in.out, func(o client.ReadOptions) (client.Page, error) {
-		switch {
+		switch o.Since, o.Until = since, until; {
 		case wholeShard:
 			return in.client.ReadShard(ctx, r.shard, o)
 		case r.last > 0:
@@ -90,14 +99,35 @@ func (r *readCommand) run(ctx context.Context, in invocation) error {
 	return printReadEnd(in.out, last)
 }
 
+// givenTime returns the value of a flag such as --since, or the zero time without it.
+func givenTime(cmd *cobra.Command, name string) (time.Time, error) {
+	flag := cmd.Flags().Lookup(name)
+	at, err := client.ParseTime(flag.Value.String())
+	if err != nil {
+		return at, usagef("--%s: %w", name, err)
+	}
+	if flag.Changed && at.IsZero() {
+		return at, usagef("--%s is empty: give a time in RFC 3339, or a duration ago", name)
+	}
+	return at, nil
+}
+
 // printReadEnd says how complete and how fresh the read was, and where it goes on.
 func printReadEnd(out *output, last client.Page) error {
 	if out.json {
 		return out.object(struct {
 			progressJSON
-			Horizon           uint64 `json:"horizon"`
-			StartMayBeTrimmed bool   `json:"start_may_be_trimmed"`
-		}{toProgressJSON(last.Cursor(), last.AsOf, ""), last.Horizon, last.StartMayBeTrimmed})
+			Horizon           uint64        `json:"horizon"`
+			StartMayBeTrimmed bool          `json:"start_may_be_trimmed"`
+			ThinnedBelow      uint64        `json:"thinned_below,omitempty"`
+			Last              client.Cursor `json:"last,omitempty"`
+		}{toProgressJSON(last.Cursor(), last.AsOf, ""), last.Horizon, last.StartMayBeTrimmed, last.ThinnedBelow, last.Last})
+	}
+	if last.ThinnedBelow > 0 {
+		out.note("(some streams' events below offset %d have been removed)", last.ThinnedBelow)
+	}
+	if last.Last != "" && len(last.Events) == 0 {
+		out.note("(its last event has been removed; append after it with --if-last %s)", last.Last)
 	}
 	if last.StartMayBeTrimmed {
 		out.note("(earlier events may be missing: retained history begins at offset %d of shard %d)", last.Horizon, last.Shard)
@@ -121,6 +151,8 @@ func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (cli
 			return page, err
 		}
 		first = cmp.Or(first, &page)
+		page.ThinnedBelow = max(page.ThinnedBelow, first.ThinnedBelow)
+		first.ThinnedBelow = page.ThinnedBelow
 
 		if err := out.together(func(out *output) error { return r.printEvents(out, page.Events) }); err != nil {
 			return page, err

@@ -76,6 +76,8 @@ each save. A pipe or a terminal can't say what has been handled, so it is refuse
 	cmd.Flags().StringVar(&w.prefix, "prefix", "", "watch the instances of every service (not stream) whose name starts with `P`")
 	cmd.Flags().Uint32Var(&w.shard, "shard", 0, "watch everything in shard `N`")
 	cmd.Flags().StringVar(&w.after, "after", "", "start after `CURSOR`")
+	cmd.Flags().String("since", "", "start at the first event from `TIME` on: RFC 3339, a duration ago, or oldest; a saved cursor comes first")
+	cmd.MarkFlagsMutuallyExclusive("since", "after")
 	// Lets a consumer go on where it left off. Off, since it writes to the cluster after each batch, and
 	// needs a consumer that acknowledges. Use it when a restart must skip nothing (journal/acknowledged-batches.md).
 	cmd.Flags().StringVar(&w.name, "name", "", "resume from the cursor saved as `NAME`, and save it after each batch that is acknowledged")
@@ -85,7 +87,7 @@ each save. A pipe or a terminal can't say what has been handled, so it is refuse
 	w.subset.add(cmd)
 	cmd.MarkFlagsOneRequired("stream", "service", "prefix", "shard", "streams")
 	cmd.MarkFlagsMutuallyExclusive("stream", "streams", "service", "prefix", "shard")
-	withoutEnv(cmd, "stream", "streams", "service", "prefix", "shard", "after", "name")
+	withoutEnv(cmd, "stream", "streams", "service", "prefix", "shard", "after", "since", "name")
 	return cmd
 }
 
@@ -113,6 +115,10 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	if fenced && w.name == "" {
 		return usagef("--fence guards a saved cursor, so it needs --name")
 	}
+	since, err := givenTime(in.Command, "since")
+	if err != nil {
+		return err
+	}
 	consume, err := w.consumer(in)
 	if err != nil {
 		return err
@@ -135,7 +141,7 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	if err != nil {
 		return err
 	}
-	f, err := feed.Open(ctx, in.client, source, client.WatchOptions{After: after, Subset: subset})
+	f, err := feed.Open(ctx, in.client, source, client.WatchOptions{After: after, Since: since, Subset: subset})
 	if err != nil {
 		return err
 	}

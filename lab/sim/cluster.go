@@ -153,6 +153,7 @@ func New(t T, config Config) *Cluster {
 	}
 	c.checker = check.New(check.World{
 		Shards: config.Shards, Retention: config.Retention, MaxBytes: config.MaxBytes, Now: c.Now,
+		Remember:    cmp.Or(config.Tuning.Remember, api.HeadsKeptFor),
 		KeyLifetime: cmp.Or(config.Tuning.KeyLifetime, api.KeysKeptFor),
 		Fail:        func(v check.Violation) { c.Failf("%v", v) },
 	})
@@ -396,7 +397,7 @@ func (c *Cluster) noteSegments(m *shardmap.Map) {
 			all = append(all, segment)
 		}
 		slices.Reverse(all[forgotten:])
-		for len(all) > 1 && all[1].Start <= s.Horizon {
+		for len(all) > 1 && all[1].Start <= s.Base() {
 			all = all[1:]
 		}
 		c.segments[id] = all
@@ -426,7 +427,7 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 		return
 	}
 	c.checker.StorePublished(m.Version, m.Term)
-	if c.config.MaxBytes > 0 {
+	if c.config.MaxBytes > 0 || slices.ContainsFunc(m.Shards, func(s *shardmap.Shard) bool { return s.Purged > 0 }) {
 		kept := make([]bool, len(m.Shards))
 		for id, s := range m.Shards {
 			kept[id] = slices.Contains(s.Homes, n.ID()) || slices.Contains(s.Usual, n.ID())
@@ -447,7 +448,7 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 		for _, segment := range slices.Backward(segments) {
 			c.checker.Opened(record.ShardID(id), segment.Epoch, segment.Start)
 		}
-		c.checker.Trimmed(record.ShardID(id), s.Horizon)
+		c.checker.Removed(record.ShardID(id), m)
 		c.checker.Evicted(record.ShardID(id), s.Archive.Evicted)
 	}
 }

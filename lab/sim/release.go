@@ -47,7 +47,7 @@ func (p *process) noteAssurances(addr string, e *peer.Envelope) {
 // it. A home that has answered this node counts even if the map has moved on since, for as long as it has the records.
 func (p *process) heldAtHomes(run record.Run) (held []record.Ranges) {
 	c := p.cluster
-	if c.checker.Waived() || !p.disk.WasNearLimit() {
+	if c.checker.Waived() || !p.disk.WasNearLimit() && c.newest.Shards[run.Shard].Purged == 0 {
 		return nil
 	}
 	for _, n := range c.Others(p.machine) {

@@ -60,7 +60,7 @@ type StreamQuery struct {
 	Prefix, After string
 	Range         record.Range
 	Limit         int
-	Removal       *record.Removal `cbor:"-"`
+	Removal       *record.Removal
 }
 
 // Spread adds to sizes, which is an answer to Sizes, the part of a stream's events that counts. They have

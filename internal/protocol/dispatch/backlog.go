@@ -92,7 +92,7 @@ func (s *stream) trimCache() {
 	}
 	for s.copied = min(s.copied, len(s.cached)); s.copied < len(s.cached); s.copied++ {
 		e := s.cached[s.copied]
-		s.cached[s.copied] = &api.Entry{Name: s.Stream, Epoch: e.Epoch, Offset: e.Offset, TimeMs: e.TimeMs, Data: bytes.Clone(e.Data), Headers: bytes.Clone(e.Headers)}
+		s.cached[s.copied] = &api.Entry{Kind: e.Kind, Name: s.Stream, Epoch: e.Epoch, Offset: e.Offset, TimeMs: e.TimeMs, Data: bytes.Clone(e.Data), Headers: bytes.Clone(e.Headers)}
 	}
 	s.replay = nil
 }
@@ -119,7 +119,7 @@ func (s *stream) read() {
 	}
 	gs.Count(coverage.GroupReread)
 	gs.reads++
-	q := record.Query{Range: within, Filter: record.Filter{Class: record.Stream, Name: s.Stream}, OnlySure: true, MaxRecords: math.MaxInt, MaxBytes: pageBytes / 2}
+	q := record.Query{Range: within, Filter: record.Filter{Class: record.Stream, Name: s.Stream}, OnlySure: true, Unpurged: true, MaxRecords: math.MaxInt, MaxBytes: pageBytes / 2}
 	s.d.shard.log.ReadWhile(q, func() bool { return !s.gone() }, func(page record.Page, err error) {
 		gs.reads--
 		s.reading = false
@@ -145,7 +145,7 @@ func (s *stream) takePage(page record.Page, err error) {
 	case len(s.replays) > 0:
 		s.takeReplay(nil)
 	case outcome == history.Trimmed:
-		s.skipTo(s.d.shard.log.Horizon())
+		s.skipTo(max(s.d.shard.log.Horizon(), history.ResumeAt(err)))
 	default:
 		s.skipTo(lost.Range.To)
 	}

@@ -129,7 +129,7 @@ func (s *Shard) start(g *api.GroupDefinition) record.Offset {
 	if int(s.id) < len(g.Start) {
 		return min(record.Offset(g.Start[s.id]), s.log.Applied())
 	}
-	return min(s.log.Horizon(), s.log.Applied())
+	return min(s.log.Start(record.Filter{Class: record.Streams, Name: g.Streams}), s.log.Applied())
 }
 
 func (s *Shard) beginning(g *api.GroupDefinition) *groups.Change {

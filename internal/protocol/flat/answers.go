@@ -124,6 +124,9 @@ func Describe(out *api.Entry, e record.Entry, name string) *api.Entry {
 			out.Kind = api.Entry_VALUE_DELETED
 		}
 	}
+	if out.Kind == api.Entry_DELETED {
+		out.Data = nil
+	}
 	out.Epoch, out.Offset = uint64(e.Epoch), uint64(e.Offset)
 	return out
 }
@@ -131,6 +134,9 @@ func Describe(out *api.Entry, e record.Entry, name string) *api.Entry {
 // Cost returns the api.Entry's Cost, and how much of that is for its headers.
 func (e *Entry) Cost() (cost, headers int) {
 	described := api.Entry{Name: borrowString(e.Record.Name()), Data: e.Record.Data()}
+	if e.Record.Kind() == record.Deleted {
+		described.Data = nil
+	}
 	described.Headers, _ = e.Record.Fields().Get(record.TagHeaders)
 	return described.Cost(), len(described.Headers)
 }

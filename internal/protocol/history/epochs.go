@@ -24,7 +24,7 @@ func (s *Shard) Applied(segment shardmap.Segment, offset record.Offset) {
 	x := &s.index
 	if n := len(x.Epochs.Segments); n == 0 || x.Epochs.Segments[n-1].Epoch != segment.Epoch {
 		segment.Start = offset
-		x.Epochs.Add(segment, s.Horizon())
+		x.Epochs.Add(segment, s.Info().Base())
 	}
 	x.End = offset + 1
 }
@@ -54,13 +54,13 @@ func (s *Shard) Reindex(end record.Offset) {
 	}
 	s.index = EpochIndex{End: end}
 	for _, segment := range slices.Backward(newestFirst) {
-		s.index.Epochs.Add(segment, s.Horizon())
+		s.index.Epochs.Add(segment, s.Info().Base())
 	}
 }
 
 // KnowsEpochs reports whether this node can tell the epoch of every retained offset.
 func (s *Shard) KnowsEpochs() bool {
-	return s.Info().Start() <= max(s.Horizon(), s.index.End)
+	return s.Info().Start() <= max(s.Info().Base(), s.index.End)
 }
 
 // Backward visits the known segments that begin at or below an offset, with their offsets, the newest first.
@@ -79,7 +79,7 @@ func (s *Shard) backwardWith(index EpochIndex, from record.Offset) iter.Seq2[sha
 				return
 			}
 		}
-		if info.Start() <= info.Horizon {
+		if info.Start() <= info.Base() {
 			return
 		}
 		for segment, span := range index.Epochs.Backward(min(from, info.Start()-1)) {
@@ -114,11 +114,10 @@ func (s *Shard) Segment(epoch record.Epoch) shardmap.Segment {
 }
 
 // startAfter returns where the first segment after an epoch begins, if this node can tell.
-func (s *Shard) startAfter(epoch record.Epoch) (record.Offset, bool) {
-	info := s.Info()
+func startAfter(info *shardmap.Shard, index EpochIndex, epoch record.Epoch) (record.Offset, bool) {
 	start := info.StartAfter(epoch)
-	if start > info.Start() || start <= info.Horizon {
+	if start > info.Start() || start <= info.Base() {
 		return start, true
 	}
-	return min(start, s.index.Epochs.StartAfter(epoch)), s.KnowsEpochs()
+	return min(start, index.Epochs.StartAfter(epoch)), info.Start() <= index.End
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -37,19 +38,19 @@ type peerFetch struct {
 	done func(peer.Fetched, error)
 }
 
-// Fetch answers q from memory, the disk or a peer. Unless it fails, the page
-// covers at least one offset. done may be called before fetch returns.
-func (s *Shard) Fetch(q record.Query, done func(record.Page, error)) {
-	s.search(q, nil, done)
-}
-
-// FetchMissing is Fetch for records that this node is known to lack, so it asks only peers.
+// FetchMissing gets records that this node is known to lack from a peer. Unless it fails, the page covers at least one offset.
+// They may be applied, so it fails if any has been purged.
 func (s *Shard) FetchMissing(q record.Query, done func(record.Page, error)) {
-	s.fetchFromPeers(peer.Fetch{Query: q}, func(answer peer.Fetched, err error) { done(answer.Page, err) })
+	s.fetchFromPeers(peer.Fetch{Query: q}, func(answer peer.Fetched, err error) {
+		if slices.ContainsFunc(answer.Page.Entries, IsRemoved) {
+			err = ErrUnavailable
+		}
+		done(answer.Page, err)
+	})
 }
 
-// search is Fetch, but if nothing in q's range matches, the page may also cover some of the
-// stretches beyond it. They must follow on from that range, and from each other.
+// search answers q from memory, the disk or a peer. Unless it fails, the page covers at least one offset. If nothing in q's
+// range matches, it may also cover some of the stretches beyond it. They must follow on from that range, and from each other.
 func (s *Shard) search(q record.Query, beyond []record.Stretch, done func(record.Page, error)) {
 	if q.Epoch == anyEpoch {
 		s.readArchive(q, done)
@@ -209,6 +210,9 @@ func (c *peerFetch) canUse(m peer.Fetched) bool {
 	if c.request.Checkpoint {
 		return m.Checkpoint != nil && m.Query.Shard == c.request.Query.Shard
 	}
+	if c.request.Streams != nil {
+		return false // The query doesn't say which page of the listing it was.
+	}
 	return m.Query == c.request.Query && (m.Page.Next != m.Query.Start() || m.Offer != nil && c.request.Lacks != nil)
 }
 
@@ -222,6 +226,10 @@ func (h *History) noteAnswer(from shardmap.NodeID, askedAt time.Duration) {
 }
 
 func (h *History) onFetched(from peer.Sender, m peer.Fetched) {
+	if m.Thinned && m.MapVersion > h.Map.Version {
+		// It may lack events by floors that this node has yet to hear of, and readers would not be told.
+		m.Page, m.Offer, m.Passed = record.Page{Next: m.Query.Start()}, nil, 0
+	}
 	i := slices.IndexFunc(h.fetches, func(c *peerFetch) bool { return c.request.ID == m.ID && c.sources[0] == from.Node })
 	if i >= 0 {
 		h.noteAnswer(from.Node, h.fetches[i].askedAt)
@@ -235,7 +243,7 @@ func (h *History) onFetched(from peer.Sender, m peer.Fetched) {
 	}
 	c := h.fetches[i]
 	h.fetches = slices.Delete(h.fetches, i, i+1)
-	if m.Checkpoint != nil || m.Offer != nil || len(m.Piece) > 0 || !c.request.Checkpoint && m.Page.Next != c.request.Query.Start() {
+	if m.Checkpoint != nil || m.Streams != nil || m.Offer != nil || len(m.Piece) > 0 || !c.request.Checkpoint && m.Page.Next != c.request.Query.Start() {
 		h.Count(coverage.FetchedFromPeer)
 		c.done(m, nil)
 		return
@@ -250,6 +258,11 @@ func (h *History) onFetched(from peer.Sender, m peer.Fetched) {
 func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
 	if m.Checkpoint {
 		s.replica.SendCheckpoint(from, m)
+		return
+	}
+	if m.Streams != nil {
+		q := disk.StreamQuery{Prefix: m.Query.Filter.Name, After: *m.Streams, Range: m.Query.Range, Limit: m.Query.MaxRecords}
+		s.findStreamsHere(q, func(found *peer.StreamNames) { s.all.Answer(from.Addr, m, peer.Fetched{Streams: found}) })
 		return
 	}
 	if m.Piece != nil {
@@ -277,6 +290,8 @@ func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
 // Answer sends the answer to a peer's fetch.
 func (h *History) Answer(addr string, request peer.Fetch, answer peer.Fetched) {
 	answer.ID, answer.Query, answer.MapVersion = request.ID, request.Query, h.Map.Version
+	_, highest := h.Map.Floors(request.Query.Shard).Under("")
+	answer.Thinned = request.Query.Range.From < highest || answer.Offer != nil && answer.Offer.Stretches[0].Range.From < highest
 	e := h.To(addr, peer.Bulk)
 	e.Fetched = append(e.Fetched, answer)
 }

@@ -10,6 +10,9 @@
 //	complete.go   say whether this node has all that it should
 //	losses.go     remember what no member has
 //	retention.go  move the horizons, and let the disk drop what is below them
+//	removal.go    hide and purge what namespaces' floors and trims remove above them
+//	list.go       list the streams
+//	used.go       count each namespace's bytes
 //	release.go    give up copies that the homes have
 //	archive.go    read from the archive what the disks no longer have
 //	archiver.go   share the work on the archive among the homes
@@ -87,7 +90,11 @@ type History struct {
 
 // A Shard is the history of one shard.
 type Shard struct {
-	ID      record.ShardID
+	ID record.ShardID
+	// Trims and Remember are set by whoever has the shard's state. Remember is how long stubs are kept below the horizon.
+	Trims    Trims
+	Remember time.Duration
+
 	all     *History
 	replica Replica
 	// segment is the open one, as replication last entered it.
@@ -95,6 +102,10 @@ type Shard struct {
 	index     EpochIndex
 	inventory inventory
 	archiver  shardArchiver
+	purging   purging
+	tallies   tallies
+	// droppedStubs is set while the disk may give up all that is below the horizon.
+	droppedStubs bool
 	// released is where the records end that the disk may drop since the homes have them, and
 	// holders has those that have said so of the epochs before the open one. See release.go.
 	released record.Offset

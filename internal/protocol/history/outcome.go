@@ -13,7 +13,7 @@ type Outcome uint8
 const (
 	// Found means that the page has every matching record that it covers.
 	Found Outcome = iota
-	// Trimmed means that the read starts below the horizon.
+	// Trimmed means that the next records have been removed, or may have been.
 	Trimmed
 	// Lost means that every member has answered, and none holds the records, or that an operator has given them up.
 	Lost
@@ -35,7 +35,7 @@ func OutcomeOf(err error) (Outcome, *LostError) {
 	return Unavailable, nil
 }
 
-// ErrTrimmed means that a read starts below the horizon.
+// ErrTrimmed means that the next records have been removed, or may have been.
 var ErrTrimmed = errors.New("retention has removed the records")
 
 // ErrUnfinished means that a search was no longer wanted before it had an answer.

@@ -12,9 +12,11 @@ import (
 const Unbounded = record.Offset(math.MaxUint64)
 
 // Read gets a page of committed records, across epochs and from whichever
-// nodes hold them; q's Shard and Epoch are ignored. A backward read stops at
-// the horizon. It fails only if it gets nowhere, and OutcomeOf
-// then says why. done may be called before Read returns.
+// nodes hold them; q's Shard and Epoch are ignored. It fails only if it gets
+// nowhere, and OutcomeOf then says why. done may be called before Read returns.
+//
+// A read of one stream ends as Trimmed at an event that is gone. One of several streams has
+// at least one stub for each stream whose events it lacks, though perhaps only in a later page.
 func (s *Shard) Read(q record.Query, done func(record.Page, error)) {
 	s.ReadWhile(q, func() bool { return true }, done)
 }
@@ -22,7 +24,17 @@ func (s *Shard) Read(q record.Query, done func(record.Page, error)) {
 // ReadWhile is Read, but ends the page where it has got to once it is no longer wanted.
 // A search for a rare name can take many steps, each of which others must wait for.
 func (s *Shard) ReadWhile(q record.Query, wanted func() bool, done func(record.Page, error)) {
-	q.Shard = s.ID
+	s.readStubs(q, wanted, func(page record.Page, err error) {
+		if err == nil && q.Filter.Class == record.Stream {
+			page, err = s.endAtStub(q, page)
+		}
+		done(page, err)
+	})
+}
+
+// readStubs is ReadWhile, but gives stubs whatever the filter.
+func (s *Shard) readStubs(q record.Query, wanted func() bool, done func(record.Page, error)) {
+	q.Shard, q.NoHoles = s.ID, !q.Unpurged
 	q.MaxRecords, q.MaxBytes = min(q.MaxRecords, s.all.PageRecords), min(q.MaxBytes, PageBytes)
 	s.readOn(q, record.Page{Next: q.Start()}, false, wanted, done)
 }
@@ -56,7 +68,12 @@ func (s *Shard) readOn(q record.Query, page record.Page, barren bool, wanted fun
 				fail(s.explain(step, err))
 				return
 			}
+			if step.Range.From < s.reach(q) { // It may have been purged meanwhile, without a trace.
+				s.readOn(q, page, barren, wanted, done)
+				return
+			}
 			barren := len(got.Entries) == 0
+			got.Entries = s.hide(q, got.Entries)
 			if page.Entries != nil {
 				got.Entries = append(page.Entries, got.Entries...)
 			}
@@ -86,15 +103,15 @@ func (s *Shard) stretchesAfter(step, q record.Query) (stretches []record.Stretch
 func (s *Shard) nextStep(q record.Query, page record.Page) (record.Query, error) {
 	info, rest, first := s.Info(), q.Range, page.Next
 	if q.Backward {
-		rest.From, rest.To, first = max(rest.From, info.Horizon), page.Next, page.Next-1
+		rest.From, rest.To, first = max(rest.From, s.reach(q)), page.Next, page.Next-1
 	} else if rest.From = page.Next; rest.To == Unbounded {
 		rest.To = s.replica.Progress().Applied
 	}
 	if q.Range = rest; rest.From >= rest.To {
 		return q, nil
 	}
-	if first < info.Horizon {
-		return q, ErrTrimmed
+	if first < s.reach(q) {
+		return q, s.trimmed(q, 0)
 	}
 	losses := info.Lost
 	if q.OnlySure {
@@ -124,37 +141,39 @@ func (s *Shard) nextStep(q record.Query, page record.Page) (record.Query, error)
 // explain tells a real loss, which it notes, from a race with retention.
 func (s *Shard) explain(q record.Query, err error) error {
 	lost, ok := errors.AsType[*LostError](err)
-	switch horizon := s.Horizon(); {
+	switch base := s.Info().Base(); {
 	case !ok:
 		return err
-	case lost.Range.From < horizon && q.Backward:
+	case lost.Range.From < base && q.Backward:
 		return ErrUnavailable
-	case lost.Range.From < horizon:
-		return ErrTrimmed
+	case lost.Range.From < base:
+		return s.trimmed(q, 0)
 	}
-	s.all.NoteLoss(s.ID, q.Epoch, lost.Range)
+	if s.all.NoteLoss(s.ID, q.Epoch, lost.Range); lost.Range.From < s.Horizon() {
+		return ErrUnavailable // The base is about to pass that part: see lostStubs.
+	}
 	return err
 }
 
-// Newest finds the offset after the last retained record below to that matches,
-// or 0 if there is none. On the writer, to may include uncommitted records.
-// Once the answer is no longer wanted, it fails with ErrUnfinished, and next is how far it has got.
-func (s *Shard) Newest(filter record.Filter, to record.Offset, wanted func() bool, done func(next record.Offset, err error)) {
+// Last finds the last record below to that matches, which may be a stub. It gives an entry without a record if there is none.
+// On the writer, to may include uncommitted records. Once the answer is no longer wanted, it
+// fails with ErrUnfinished, and the entry's offset is how far it has got.
+func (s *Shard) Last(filter record.Filter, to record.Offset, wanted func() bool, done func(record.Entry, error)) {
 	q := record.Query{Range: record.Range{To: to}, Filter: filter, Backward: true, MaxRecords: 1, MaxBytes: 1}
-	s.ReadWhile(q, wanted, func(page record.Page, err error) {
+	s.readStubs(q, wanted, func(page record.Page, err error) {
 		switch lost, _ := errors.AsType[*LostError](err); {
 		case lost != nil && lost.Accepted:
-			s.Newest(filter, lost.Range.From, wanted, done)
+			s.Last(filter, lost.Range.From, wanted, done)
 		case err != nil:
-			done(0, err)
+			done(record.Entry{}, err)
 		case len(page.Entries) > 0:
-			done(page.Entries[0].Offset+1, nil)
-		case page.Next <= s.Horizon():
-			done(0, nil)
+			done(page.Entries[0], nil)
+		case page.Next <= s.reach(q):
+			done(record.Entry{}, nil)
 		case wanted():
-			s.Newest(filter, page.Next, wanted, done)
+			s.Last(filter, page.Next, wanted, done)
 		default:
-			done(page.Next, ErrUnfinished)
+			done(record.Entry{Offset: page.Next}, ErrUnfinished)
 		}
 	})
 }

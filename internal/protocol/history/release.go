@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -13,6 +14,7 @@ import (
 // home before a change. Those are nobody's history, so they must move no horizon. But they
 // share files with records that a limit on retained bytes has to free. So a node near
 // its limit releases its own copy of the closed epochs, once all three homes say that they have them.
+// So does one whose copy may have trimmed events.
 // The disk may get round to deleting them only much later. So the node goes on asking, and takes
 // the release back while the homes don't say so again.
 
@@ -53,7 +55,7 @@ func (s *Shard) reviewRelease(usage disk.Usage) {
 	switch {
 	case s.keeps() && s.released > 0:
 		s.released, s.inventory = 0, inventory{}
-	case !s.keeps() && usage.NearLimit && s.releaseIsDue():
+	case !s.keeps() && (usage.NearLimit || s.mayHoldTrimmed()) && s.releaseIsDue():
 		s.holders, s.askedAt = nil, s.all.Now()
 		for _, home := range s.Info().Homes {
 			e := s.all.ToNode(home, peer.Bulk)
@@ -62,8 +64,15 @@ func (s *Shard) reviewRelease(usage disk.Usage) {
 	}
 }
 
+// mayHoldTrimmed reports whether the disk has records that may be due for a purge which this node can't make, for want of the state.
+func (s *Shard) mayHoldTrimmed() bool {
+	purged := s.Info().Purged
+	return purged > 0 && !s.replica.Progress().IsReplica &&
+		slices.ContainsFunc(s.all.Disk.HeldFrom(s.ID, 0), func(held record.Stretch) bool { return held.Range.From < purged })
+}
+
 func (s *Shard) releaseIsDue() bool {
-	return s.released < s.segment.Start || s.released > s.Horizon() && s.all.Now()-s.releasedAt >= timing.ReleaseRenewal
+	return s.released < s.segment.Start || s.released > s.Info().Base() && s.all.Now()-s.releasedAt >= timing.ReleaseRenewal
 }
 
 // releaseHolds reports whether the disk may drop the released records now.

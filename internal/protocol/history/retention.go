@@ -29,8 +29,9 @@ func (h *History) MoveHorizons(now time.Duration) {
 	floors := make([]disk.Floor, len(h.shards))
 	var reports []shardmap.Progress
 	for _, s := range h.shards {
-		floors[s.ID] = s.floor()
+		floors[s.ID] = s.floor(usage)
 		report := s.replica.Report()
+		s.followRemovals(&report, usage, now)
 		if current {
 			report.Excess = s.committedBelow(h.excess(usage)[s.ID])
 			s.reviewRelease(usage)
@@ -73,7 +74,7 @@ func (s *Shard) committedBelow(floor disk.Floor) record.Offset {
 	if floor.Offset == 0 {
 		return 0
 	}
-	next, known := s.startAfter(floor.Epoch)
+	next, known := startAfter(s.Info(), s.index, floor.Epoch)
 	if !known {
 		return 0
 	}
@@ -99,8 +100,15 @@ func (h *History) logExcess(reports []shardmap.Progress, now time.Duration) {
 }
 
 // floor returns where the records begin that this node must keep.
-func (s *Shard) floor() disk.Floor {
+func (s *Shard) floor(usage disk.Usage) disk.Floor {
 	floor := disk.Floor{Offset: s.Info().OnDisksFrom()}
+	// A disk without any room can't write stubs, and could then free nothing. Repair fetches them later.
+	if usage.RanOut || s.droppedStubs {
+		s.inventory = inventory{}
+	}
+	if s.droppedStubs = usage.RanOut; usage.RanOut {
+		floor.Offset = max(floor.Offset, s.Horizon())
+	}
 	if s.releaseHolds() {
 		floor.Offset = max(floor.Offset, s.released)
 	}

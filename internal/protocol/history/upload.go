@@ -94,7 +94,7 @@ func (s *Shard) gather(u *upload) {
 		s.extend(u)
 		return
 	}
-	q := record.Query{Range: record.Range{From: next, To: u.end}, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}
+	q := record.Query{Range: record.Range{From: next, To: u.end}, Unpurged: true, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}
 	s.Read(q, func(page record.Page, err error) {
 		switch {
 		case errors.Is(err, ErrTrimmed):

@@ -71,6 +71,8 @@ type Tuning struct {
 	MaxStateBytes int
 	// WriterZones is a placement.WriterZones. That of the epoch store's leader counts.
 	WriterZones []string
+	// Remember is how long a stream's head is kept after retention has removed its event. Tests shorten it, or make it negative for none.
+	Remember time.Duration
 	// RaftEntries is how many entries the epoch store keeps behind its snapshot.
 	RaftEntries int
 	// NewestVersion is the newest cluster version that the node knows. Tests lower it to play an older release.
@@ -95,6 +97,7 @@ func (c Config) withDefaults() Config {
 	t.Suspicion = min(cmp.Or(t.Suspicion, timing.Suspicion), timing.Forever/1000)
 	t.AwayAfter = min(cmp.Or(t.AwayAfter, timing.AwayAfter), timing.Forever)
 	t.NewestVersion = cmp.Or(t.NewestVersion, api.NewestClusterVersion)
+	t.Remember = cmp.Or(t.Remember, api.HeadsKeptFor)
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
 	t.DedupEntries = cmp.Or(t.DedupEntries, defaultRememberedWrites)
 	t.MaxStateBytes = cmp.Or(t.MaxStateBytes, api.MaxShardStateBytes)

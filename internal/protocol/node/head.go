@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/streams"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -21,27 +22,35 @@ const (
 	headLookupOverhead = 64 << 10
 )
 
-// A head is the offset after a stream's last event. On the writer that event may not be committed. The writer
+// A head is the offset after a stream's last event or deletion. On the writer that event may not be committed. The writer
 // looks it up on the disk at the stream's first conditional append, so streams that have none cost no memory.
 // Followers learn it from that append's record, so a new writer has the heads of its active streams at once.
 type head struct {
-	next record.Offset
+	next    record.Offset
+	deleted bool
 	// Until it is known, the look-up is under way or paused, and has yet to search below unsearched.
 	known, paused bool
 	unsearched    record.Offset
 }
 
-func (h head) is(next, horizon record.Offset) bool {
-	if h.next <= horizon {
-		return next == 0 // The stream has no retained event.
+// advance takes an event or a deletion, unless the head is past it.
+func (h *head) advance(e record.Entry) {
+	if e.Record != nil && e.Offset >= h.next {
+		h.next, h.deleted = e.Offset+1, e.Record.EndsStream()
+	}
+}
+
+func (h head) is(next, base record.Offset) bool {
+	if h.deleted || h.next <= base {
+		return next == 0 // The stream counts as new.
 	}
 	return next == h.next
 }
 
-// refusal says why next is not the head. If retention has removed both the event
+// refusal says why next is not the head. If the shard has forgotten both the event
 // that the caller names and the stream's last, they may have been the same one.
-func (h head) refusal(next, horizon record.Offset) api.Code {
-	if h.next <= horizon && next <= horizon {
+func (h head) refusal(next, base record.Offset) api.Code {
+	if h.next <= base && next <= base {
 		return api.Code_TRIMMED
 	}
 	return api.Code_CONFLICT
@@ -49,18 +58,17 @@ func (h head) refusal(next, horizon record.Offset) api.Code {
 
 // headToName returns a known head as a condition must name it. One whose event is unsure is at the end of the loss
 // that follows, since a caller that names the event's offset may mean another, which a forgotten epoch acknowledged there.
-func (s *shard) headToName(stream string) head {
-	h := *s.heads[stream]
+func (s *shard) headToName(h head) head {
 	if info := s.Info(); h.next > 0 && info.Unsure.Has(h.next-1) {
-		h.next = info.LostOrUnsure().Reach(h.next - 1)
+		h.next, h.deleted = info.LostOrUnsure().Reach(h.next-1), false
 	}
 	return h
 }
 
-// followHead moves the head of an event's stream as the event is applied.
+// followHead moves the head of a stream as its event or deletion is applied.
 func (s *shard) followHead(e record.Entry) {
 	if h := s.heads[string(e.Record.Name())]; h != nil {
-		h.next = max(h.next, e.Offset+1)
+		h.advance(e)
 		return
 	}
 	if s.IsWriter() && e.Epoch == s.Epoch() {
@@ -97,7 +105,7 @@ func (s *shard) addHead(name string, added *head) {
 // checkHead refuses a conditional append unless it names its stream's head. If that is
 // not at hand, the request is handled again when it is.
 func (s *shard) checkHead(w *write) verdict {
-	if w.IfNext == nil || len(w.Events) == 0 {
+	if w.IfNext == nil || len(w.Events) == 0 && w.op.Machine != streams.Definition {
 		return admitted
 	}
 	if h := s.heads[w.Name]; h != nil && h.known && h.next > 0 && s.Info().Lost.Has(h.next-1) {
@@ -109,8 +117,8 @@ func (s *shard) checkHead(w *write) verdict {
 	case !h.known:
 		return turnAway(api.Code_RETRY, "")
 	}
-	if h, next := s.headToName(w.Name), record.Offset(*w.IfNext); !h.is(next, s.Horizon()) {
-		return refuse(h.refusal(next, s.Horizon()))
+	if h, next := s.headToName(*s.heads[w.Name]), record.Offset(*w.IfNext); !h.is(next, s.Info().Base()) {
+		return refuse(h.refusal(next, s.Info().Base()))
 	}
 	return admitted
 }
@@ -153,16 +161,17 @@ func (s *shard) lookUpHead(name string, session *Session, bytes int, done func(e
 	h, now := s.headToLookUp(name), s.node.host.Now
 	end := now() + timing.LongestScan
 	wanted := func() bool { return session.isOpen() && now() < end }
-	s.History.Newest(record.Filter{Class: record.Stream, Name: name}, h.unsearched, wanted, func(next record.Offset, err error) {
+	s.History.Last(record.Filter{Class: record.Stream, Name: name}, h.unsearched, wanted, func(last record.Entry, err error) {
 		lookups.Add(tenant, -bytes)
 		switch {
 		case s.heads[name] != h: // The epoch has ended.
 		case errors.Is(err, history.ErrUnfinished):
-			h.unsearched, h.paused = next, true
+			h.unsearched, h.paused = last.Offset, true
 		case err != nil:
 			delete(s.heads, name)
 		default:
-			h.next, h.known = max(h.next, next), true
+			h.advance(last)
+			h.known = true
 		}
 		done(err)
 	})

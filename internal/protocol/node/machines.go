@@ -35,6 +35,7 @@ func (s *shard) startMachines() {
 		s.machines = append(s.machines, runningMachine{m, kind, m.Capture()()})
 	}
 	s.registry, s.fences = s.machine(registry.Definition).(*registry.Machine), s.machine(fences.Definition).(*fences.Machine)
+	s.startStreams()
 	s.registry.OnChange = s.registryChanged
 }
 
@@ -54,9 +55,12 @@ func (s *shard) machine(kind *machine.Definition) machine.Machine {
 // Apply implements shardlog.App.
 func (s *shard) Apply(e record.Entry) {
 	s.fences.Apply(e) // A record of any kind may raise a fence.
-	if kind := e.Record.Kind(); kind == record.Event {
+	s.History.Count(e)
+	kind := e.Record.Kind()
+	if kind == record.Event || kind == record.Deleted {
 		s.followHead(e)
-	} else {
+	}
+	if kind != record.Event {
 		owner, _ := e.Record.Fields().Get(record.TagMachine)
 		for _, m := range s.machines {
 			if m.kind != fences.Definition && (kind != record.Command || m.kind.Name == string(owner)) {

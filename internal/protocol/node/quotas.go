@@ -20,12 +20,12 @@ type quotas struct {
 
 // UsedFrom implements quota.Shard.
 func (s *shard) UsedFrom(entry string, from record.Offset) (uint64, bool) {
-	return 0, false // The history does not count yet.
+	return s.History.UsedFrom(entry, from)
 }
 
 // FloorKeeping implements quota.Shard.
 func (s *shard) FloorKeeping(entry string, bytes uint64) record.Offset {
-	return 0
+	return s.History.FloorKeeping(entry, bytes)
 }
 
 func (n *Node) followNamespaces() {

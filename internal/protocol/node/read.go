@@ -98,7 +98,7 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		return
 	}
 	m, now := r.Scan, s.node.host.Now
-	began, staleness, horizon := now(), s.Staleness(), s.Horizon()
+	began, staleness, horizon := now(), s.Staleness(), s.History.Start(filterOf(m.Filter))
 	q := record.Query{
 		Range:  record.Range{From: min(horizon, s.Applied()), To: s.Applied()},
 		Filter: filterOf(m.Filter), Backward: m.Backward, OnlySure: !m.IncludeUnsure,
@@ -113,11 +113,12 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 	s.readToStart(session, q, func(page record.Page, start record.Offset, err error) {
 		session.giveScan()
 		if err != nil || m.Backward {
-			horizon = max(s.Horizon(), start) // Otherwise it must be the one that the page began at.
+			horizon = max(s.History.Start(q.Filter), start, history.ResumeAt(err)) // Otherwise it must be the one that the page began at.
 		}
+		thinned := s.leaveOutRemoved(m, q, &page)
 		answer := &api.Response{
 			Id: r.Id, Entries: s.markUnsure(watch.Entries(page)), Next: uint64(page.Next), End: uint64(q.Range.To),
-			Horizon: uint64(horizon), StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
+			Horizon: uint64(horizon), ThinnedBelow: uint64(thinned), StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
 		}
 		switch outcome, lost := history.OutcomeOf(err); {
 		case outcome == history.Lost && m.Backward:
@@ -148,7 +149,15 @@ func (s *shard) readToStart(session *Session, q record.Query, done func(page rec
 	now := s.node.host.Now
 	end := now() + timing.LongestScan
 	wanted := func() bool { return session.isOpen() && now() < end }
+	if q.Filter.Class == record.Streams && !q.Backward && q.Range.From < min(s.History.Start(q.Filter), q.Range.To) {
+		done(record.Page{Next: q.Start()}, 0, history.ErrTrimmed) // It could find nothing but stubs.
+		return
+	}
 	s.History.ReadWhile(q, wanted, func(page record.Page, err error) {
+		if start := history.ResumeAt(err); start > 0 && q.Backward {
+			done(record.Page{Next: min(start, q.Range.To)}, start, nil)
+			return
+		}
 		lost, _ := errors.AsType[*history.LostError](err)
 		if !q.Backward || lost == nil || !lost.Accepted {
 			done(page, 0, err)
@@ -175,7 +184,7 @@ type searchBeforeLoss struct {
 	filter record.Filter
 }
 
-// newestBefore is Newest for what lies before a loss. No page can say how far this search has got.
+// newestBefore finds the offset after the last retained record before a loss, or 0. No page can say how far this search has got.
 // So a long one pauses, its read is told to retry, and whoever next wants it goes on from there.
 func (s *shard) newestBefore(from record.Offset, filter record.Filter, wanted func() bool, done func(record.Offset, error)) {
 	search := searchBeforeLoss{s.Epoch(), from, filter}
@@ -183,7 +192,13 @@ func (s *shard) newestBefore(from record.Offset, filter record.Filter, wanted fu
 	if !paused {
 		to = from
 	}
-	s.History.Newest(filter, to, wanted, func(next record.Offset, err error) {
+	s.History.Last(filter, to, wanted, func(last record.Entry, err error) {
+		next := last.Offset
+		if last.Record != nil {
+			if next++; history.IsRemoved(last) {
+				next = 0
+			}
+		}
 		if errors.Is(err, history.ErrUnfinished) {
 			if s.unsearched == nil || len(s.unsearched) >= maxPausedSearches {
 				s.unsearched = map[searchBeforeLoss]record.Offset{}

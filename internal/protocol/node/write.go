@@ -105,6 +105,9 @@ func (s *shard) number(w *write, proposal machine.Proposal, refusal byte, answer
 	if refusal == 0 && first.Kind == record.Command {
 		first.Fields = first.Fields.With(record.TagMachine, []byte(w.op.Machine.Name))
 	}
+	if refusal == 0 && first.Kind == record.Deleted {
+		first.Fields = s.eventFields(first.Fields, w)
+	}
 	if decidesKey(refusal) {
 		first.Key = w.key
 	}
@@ -117,7 +120,11 @@ func (s *shard) number(w *write, proposal machine.Proposal, refusal byte, answer
 	if first.Kind == record.Event {
 		s.appendEvents(first, w, answer)
 	} else {
-		s.Append([]record.Record{first.Encode()}, &answer)
+		e := record.Entry{Offset: s.Next(), Record: first.Encode()}
+		s.Append([]record.Record{e.Record}, &answer)
+		if h := s.heads[w.Name]; h != nil && first.Kind == record.Deleted {
+			h.advance(e)
+		}
 	}
 }
 
@@ -157,7 +164,7 @@ func (s *shard) appendEvents(next record.Parts, w *write, answer dedup.Reply) {
 	s.Append(records, &answer)
 	s.node.served.events += uint64(len(records))
 	if h := s.heads[next.Name]; h != nil {
-		h.next = s.Next()
+		h.next, h.deleted = s.Next(), false
 	}
 }
 

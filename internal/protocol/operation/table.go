@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/cursors"
 	"github.com/harborline/tideline/internal/protocol/fences"
 	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/protocol/streams"
 )
 
 // table has every request that a shard serves. Of tries the rows in order, so the most frequent come first.
@@ -24,6 +25,13 @@ var table = append([]*Operation{
 	{Name: "watch a service", Is: watch(api.Filter_SERVICE), About: "service", Right: access.Read, Priority: Subscriptions},
 	{Name: "watch a prefix", Is: watch(api.Filter_PREFIX), About: Prefix, Right: access.Read, Priority: Subscriptions},
 	{Name: "watch a shard", Is: watch(api.Filter_SHARD), About: WholeShard, Right: access.Read, Priority: Subscriptions},
+
+	{Name: "list streams", Is: Query(api.OpListStreams), About: Prefix, Right: access.Read, Priority: Reads, Cost: Walk},
+	{Name: "find a stream's head", Is: Query(api.OpStreamHead), About: "stream", Right: access.Read, Priority: Reads},
+	{Name: "trim a stream", Is: Command(api.OpTrimStream), Machine: streams.Definition, Since: api.ClusterVersionHeaders,
+		About: "stream", Right: access.Admin, Priority: Changes, Check: streams.CheckTrim},
+	{Name: "delete a stream", Is: Command(api.OpDeleteStream), Machine: streams.Definition, Since: api.ClusterVersionHeaders,
+		About: "stream", Right: access.Admin, Priority: Changes},
 
 	{Name: "register", Is: write(func(w *api.Write) bool { return w.Register != nil }), Machine: registry.Definition,
 		About: "service", Right: access.Write, Priority: Changes, Takes: Key | Replaces, Check: registry.CheckChange},

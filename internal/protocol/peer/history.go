@@ -29,6 +29,14 @@ type Fetch struct {
 	Lacks []record.Stretch `cbor:"4,keyasint,omitempty"`
 	// Piece asks for part of a pack that was offered, and for no records.
 	Piece *PackPiece `cbor:"5,keyasint,omitempty"`
+	// Streams asks for the names of the streams that the query picks which come after this one, and for no records.
+	Streams *string `cbor:"40,keyasint,omitempty"`
+}
+
+// StreamNames is what disk.History's Streams gives.
+type StreamNames struct {
+	Names   []string
+	Through string
 }
 
 // A PackOffer describes a file that a node has, as disk.Pack does.
@@ -63,6 +71,10 @@ type Fetched struct {
 	// Offer stands in for the page, and Age is then the pack's. Piece answers a Fetch's Piece, and may be shorter.
 	Offer *PackOffer `cbor:"6,keyasint,omitempty"`
 	Piece codec.Blob `cbor:"7,keyasint,omitempty"`
+	// Streams answers a Fetch's Streams, if the node holds all of that range.
+	Streams *StreamNames `cbor:"40,keyasint,omitempty"`
+	// Thinned says that some of the records are below a namespace's floor, by the map of MapVersion.
+	Thinned bool `cbor:"41,keyasint,omitempty"`
 	// InPack tells repair that its next page is in the same pack, which the peer has just had to load whole.
 	InPack bool `cbor:"8,keyasint,omitempty"`
 }

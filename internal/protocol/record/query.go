@@ -78,6 +78,7 @@ type Query struct {
 	// NoHoles leaves out each Hole, where an unfiltered page would otherwise have a record for every offset.
 	NoHoles bool `cbor:",omitempty"`
 	// Unpurged has a read of one stream find its trimmed events for as long as they are on the disk, as other reads do.
+	// It has an unfiltered one give a record for every offset, also below the horizon.
 	Unpurged bool `cbor:",omitempty"`
 	// A page is full once it has MaxRecords or MaxBytes. Both are positive.
 	MaxRecords, MaxBytes int

@@ -150,10 +150,13 @@ func (s *Shard) replay() {
 			// A loss is skipped only just after every member has said that it has no state beyond it.
 			s.state.askedPeers, s.state.stalled = s.state.askedPeers && err == nil && !s.givenUp(page.Next), err
 			for _, e := range page.Entries {
-				if e.Offset == s.state.applied {
+				if e.Offset == s.state.applied && !history.IsRemoved(e) {
 					segment, _, _ := info.Segment(e.Epoch)
 					s.apply(e, segment)
 				}
+			}
+			if err == nil && s.state.applied == from && !s.givenUp(from) { // The next record has been removed, so only a checkpoint will do.
+				s.state.askedPeers, s.state.stalled = false, history.ErrTrimmed
 			}
 		})
 	})

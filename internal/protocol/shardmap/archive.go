@@ -82,7 +82,7 @@ type ArchiveStep struct {
 }
 
 // ArchiveFloor returns where the records begin that the archive keeps.
-func (s *Shard) ArchiveFloor() record.Offset { return s.Horizon }
+func (s *Shard) ArchiveFloor() record.Offset { return s.Base() }
 
 // Archived returns the offsets that are in the archive, and have been read back.
 func (s *Shard) Archived() record.Range {

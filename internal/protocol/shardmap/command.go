@@ -184,7 +184,7 @@ func (m *Map) close(c Close) {
 	c.Epoch, c.End = s.skip(c.Epoch, c.End)
 	s.Add(Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
-	}, s.Horizon)
+	}, s.Base())
 }
 
 func (m *Map) reorder(r Reorder) {

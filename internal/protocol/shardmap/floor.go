@@ -49,7 +49,7 @@ func (s *Shard) skip(epoch record.Epoch, end record.Offset) (record.Epoch, recor
 	if s.SkipTo = 0; void.From >= void.To {
 		return epoch, end
 	}
-	s.Add(Segment{Epoch: epoch + 1, Start: end, Reason: FloorRaised}, s.Horizon)
+	s.Add(Segment{Epoch: epoch + 1, Start: end, Reason: FloorRaised}, s.Base())
 	s.Lost, s.Skipped = slices.Clone(s.Lost).Add(void), slices.Clone(s.Skipped).Add(void)
 	return epoch + 1, void.To
 }

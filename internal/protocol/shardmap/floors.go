@@ -45,7 +45,7 @@ func (m *Map) setAged(s *Shard, aged []record.Offset) {
 func (m *Map) moveHorizon(s *Shard) {
 	s.Horizon = min(slices.Min(s.agedBy()), s.Saved)
 	s.floors = m.floorsOf(s)
-	s.prune(s.Horizon)
+	s.prune(s.Base())
 	s.dropExpiredVolumes()
 }
 

@@ -65,7 +65,7 @@ func (s *Shard) keepUnsure(c Close) (record.Epoch, record.Offset) {
 			continue
 		}
 		if f.Epoch > epoch {
-			s.Add(Segment{Epoch: f.Epoch, Start: kept.From}, s.Horizon)
+			s.Add(Segment{Epoch: f.Epoch, Start: kept.From}, s.Base())
 		}
 		s.Lost, s.Unsure = s.Lost.Add(record.Range{From: end, To: kept.From}), s.Unsure.Add(kept)
 		epoch, end = f.Epoch, kept.To

@@ -61,7 +61,7 @@ func (m *Map) openPlanned(h Handover) {
 	s := m.edit(h.Shard)
 	s.Planned = nil
 	m.noteBranch(s, record.Range{From: h.Next.Start, To: h.Next.Start})
-	s.Add(h.Next, s.Horizon)
+	s.Add(h.Next, s.Base())
 }
 
 // WithHandovers returns m with those of the handovers that end one of its open epochs, or m itself if none

@@ -34,6 +34,11 @@ type Progress struct {
 	// Indexed is an offset that the checkpoints of all replicas that are taking records have
 	// reached, and at most Saved. So any one of their disks can be read without the others.
 	Indexed record.Offset `cbor:"5,keyasint,omitempty"`
+	// Remember is how long stubs are to be kept, and Forget is where those end that no member has.
+	Remember time.Duration `cbor:"40,keyasint,omitempty"`
+	Forget   record.Offset `cbor:"41,keyasint,omitempty"`
+	// Purge is a new Shard.Purged.
+	Purge record.Offset `cbor:"42,keyasint,omitempty"`
 }
 
 // Advance adds an AgeStep to the map's age, if that is still From.
@@ -58,7 +63,7 @@ func (m *Map) Aging() bool {
 func (m *Map) Wants(p Progress) bool {
 	s := m.Shards[p.Shard]
 	canForget := len(s.Past) > 0 && s.Past[0].Range.To <= p.Indexed
-	return m.needsMark(s, p.Commit) || ((s.Saved < s.Aged || m.holdsUpEviction(s)) && p.Saved > s.Saved) || p.Excess > s.Aged || canForget
+	return m.needsMark(s, p.Commit) || ((s.Saved < s.Aged || m.holdsUpEviction(s)) && p.Saved > s.Saved) || p.Excess > s.Aged || canForget || m.wantsRemoval(s, p)
 }
 
 func (m *Map) needsMark(s *Shard, commit record.Offset) bool {
@@ -115,6 +120,7 @@ func (m *Map) progress(p Progress) {
 	}
 	s.Shortened, s.Saved = s.Shortened || p.Excess > s.Aged, max(s.Saved, p.Saved)
 	s.ForgetBelow(p.Indexed)
+	m.noteRemoval(s, p)
 	aged := slices.Clone(s.agedBy())
 	for i := range aged {
 		aged[i] = max(aged[i], p.Excess)

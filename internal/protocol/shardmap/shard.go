@@ -63,6 +63,10 @@ type Shard struct {
 	floors record.Floors
 	// Shortened is set while Aged is where a limit on retained bytes has put it, ahead of the retention.
 	Shortened bool `cbor:"130,keyasint,omitempty"`
+	// Remembered says where the stubs below the horizon begin. It is nil in the first cluster version. See heads.go.
+	Remembered *Remembered `cbor:"40,keyasint,omitempty"`
+	// Purged is the offset below which the records of trims and deletions take effect on the disks. It is at most Saved.
+	Purged record.Offset `cbor:"41,keyasint,omitempty"`
 	// Saved is an offset that the checkpoints of two replicas have reached.
 	Saved record.Offset `cbor:"5,keyasint,omitempty"`
 	Marks []Mark        `cbor:"6,keyasint,omitempty"`
@@ -96,7 +100,7 @@ func (s *Shard) Open() Segment { return s.Segments[len(s.Segments)-1] }
 
 // ReplayFrom returns the first offset that can be read with the map alone. A replica
 // whose state is below it needs a newer checkpoint.
-func (s *Shard) ReplayFrom() record.Offset { return max(s.Horizon, s.Start()) }
+func (s *Shard) ReplayFrom() record.Offset { return max(s.WholeFrom(), s.Start()) }
 
 // LostOrUnsure returns both kinds of offset as one set. A loss follows each range that is unsure.
 func (s *Shard) LostOrUnsure() record.Ranges {

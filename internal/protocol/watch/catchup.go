@@ -90,15 +90,15 @@ func (w *Watches) read(s *Subscription) {
 		w.pace.end(limit, got.Bytes)
 		s.credit.reading -= limit
 		if p.reading = false; err == nil {
-			p.To, p.entries = got.Next, entriesFor(s.filter, got)
+			p.To, p.entries, p.removed = got.Next, entriesFor(s.filter, got), s.hub.removedIn(q, got)
 		}
 		w.queue, p.waiting = slices.Insert(w.queue, 0, p.waiting...), nil
 		switch outcome, lost := history.OutcomeOf(err); {
 		case s.over():
 		case outcome == history.Found:
 			s.deliver(p)
-		case outcome == history.Trimmed && s.hub.log.Horizon() <= s.hub.log.Applied():
-			s.resync(s.hub.log.Horizon())
+		case outcome == history.Trimmed && max(s.hub.log.Horizon(), history.ResumeAt(err)) <= s.hub.log.Applied():
+			s.resync(max(s.hub.log.Horizon(), history.ResumeAt(err)))
 		case outcome == history.Lost && lost.Accepted && lost.Range.To <= s.hub.log.Applied():
 			s.resync(lost.Range.To)
 		case outcome == history.Lost && !lost.Accepted:
@@ -118,12 +118,18 @@ func (w *Watches) reschedule(s *Subscription) {
 }
 
 func (s *Subscription) deliver(p *page) {
+	missed, misses := s.firstMissed(p)
+	if misses {
+		p = p.before(missed)
+	}
 	entries, next, cost := p.from(s)
 	s.next, s.credit.left, s.lastPage = next, s.credit.left-cost, cost
 	if len(entries) > 0 {
 		s.conn.Send(&api.Response{Id: s.id, Entries: entries, Next: uint64(s.next)})
 	}
-	if s.credit.left > 0 && s.next == s.hub.log.Applied() {
+	if misses && s.next == missed {
+		s.resyncPast(missed)
+	} else if s.credit.left > 0 && s.next == s.hub.log.Applied() {
 		s.goLive()
 		s.Mark() // So that the subscriber knows it is current.
 	}
@@ -131,5 +137,6 @@ func (s *Subscription) deliver(p *page) {
 
 func (s *Subscription) resync(next record.Offset) {
 	s.hub.watches.tally(coverage.Resync)
+	s.excuseRemoved()
 	s.restart(api.Restart_RESTART_RESYNC, next)
 }

@@ -24,6 +24,8 @@ var event = record.New(record.Event, "orders", record.Origin{}, false, make([]by
 func (l *slowLog) Applied() record.Offset   { return l.length }
 func (l *slowLog) Staleness() time.Duration { return 0 }
 
+func (l *slowLog) Floors() record.Floors { return nil }
+
 func (l *slowLog) ExpiryHeld() api.HoldReason { return "" }
 
 func (l *slowLog) ReadWhile(q record.Query, _ func() bool, done func(record.Page, error)) {

@@ -29,6 +29,10 @@ type Log interface {
 	Staleness() time.Duration
 	ReadWhile(q record.Query, wanted func() bool, done func(record.Page, error))
 	Horizon() record.Offset
+	// Floors, Start and Hidden say what has been removed above that. See history.Shard.
+	Floors() record.Floors
+	Start(record.Filter) record.Offset
+	Hidden() *record.Removal
 	Diverged(cursor record.Offset) bool
 	// Snapshot returns the state that a filter picks, at Applied.
 	Snapshot(record.Filter) Snapshot
@@ -84,7 +88,7 @@ func (h *Hub) Publish(e record.Entry) {
 	switch kind := e.Record.Kind(); {
 	case x.size == 0:
 		return
-	case kind == record.Event:
+	case kind == record.Event || kind == record.Deleted:
 		byName, byPrefix = record.Stream, record.Streams
 	case kind.IsChange():
 		byName, byPrefix = record.Service, record.Prefix
@@ -135,7 +139,7 @@ func entriesFor(f record.Filter, page record.Page) []*api.Entry {
 			if name != string(e.Record.Name()) {
 				name = string(e.Record.Name())
 			}
-			if kind := e.Record.Kind(); kind == record.Event || kind.IsChange() || f.Machine != "" {
+			if kind := e.Record.Kind(); kind == record.Event || kind == record.Deleted || kind.IsChange() || f.Machine != "" {
 				entries = append(entries, flat.Describe(&out[i], e, name))
 			}
 		}

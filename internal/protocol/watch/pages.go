@@ -17,6 +17,8 @@ type page struct {
 	filter record.Filter
 	record.Range
 	entries []*api.Entry
+	// removed stands for the records that it lacks. See removed.go.
+	removed []record.Entry
 	// While it is being read its range is empty, and others may wait for it.
 	reading bool
 	waiting []*Subscription
@@ -31,7 +33,9 @@ func (p *page) has(s *Subscription) bool {
 // offset after them and their cost.
 func (p *page) from(s *Subscription) (entries []*api.Entry, next record.Offset, cost int) {
 	first, _ := slices.BinarySearchFunc(p.entries, uint64(s.next), func(e *api.Entry, at uint64) int { return cmp.Compare(e.Offset, at) })
-	entries = p.entries[first:]
+	if entries = p.entries[first:]; s.freeHeaders { // Such a client doesn't know of deletions either.
+		entries = slices.DeleteFunc(slices.Clone(entries), func(e *api.Entry) bool { return e.Kind == api.Entry_DELETED })
+	}
 	for i, e := range entries {
 		if cost >= s.credit.left {
 			return entries[:i], record.Offset(e.Offset), cost

@@ -51,6 +51,8 @@ type Subscription struct {
 	// audience is nil while the subscription is behind, and next is then its cursor.
 	audience *audience
 	next     record.Offset
+	// excused is what had been removed at its last resync, or nil.
+	excused *record.Removal
 	// generation is its hub's when it began.
 	generation int
 	// lastPage is the cost of the last page that it was sent, and passedOver how
@@ -178,6 +180,9 @@ func (s *Subscription) fallBehindAt(next record.Offset) {
 func (s *Subscription) offer(e published) {
 	if s.Subset != nil {
 		s.offerToSubset(e)
+		return
+	}
+	if s.freeHeaders && e.Record.Kind() == record.Deleted {
 		return
 	}
 	if s.credit.left <= 0 || !s.offered && s.suspender != nil && s.suspender.Suspended() || !s.payer.spend(s) {

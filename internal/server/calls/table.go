@@ -18,6 +18,9 @@ var All = []*Call{
 	pipeline("AppendPipeline", each((*api.AppendManyRequest).GetAppends, writes((*api.AppendRequest).GetStream))),
 	unary("Read", "GET /v1/read", service.Read, reads((*api.ReadRequest).GetStream)).large(),
 	unary("ReadLast", "GET /v1/read-last", service.ReadLast, reads((*api.ReadLastRequest).GetStream)).large(),
+	unary("ListStreams", "GET /v1/streams", service.ListStreams, reads((*api.ListStreamsRequest).GetPrefix)).large(),
+	unary("TrimStream", "POST /v1/trim-stream", service.TrimStream, needs(access.Admin, (*api.TrimStreamRequest).GetStream)),
+	unary("DeleteStream", "POST /v1/delete-stream", service.DeleteStream, needs(access.Admin, (*api.DeleteStreamRequest).GetStream)),
 	streaming("Watch", "GET /v1/watch", service.Watch, reads(func(r *api.WatchRequest) string {
 		return r.GetStream() + r.GetStreams() + r.GetService() + r.GetPrefix() + r.GetValues()
 	})),

@@ -12,16 +12,17 @@ import (
 // Functions named "to" make the client's types, and "from" the service's.
 
 var eventTypes = map[client.EventType]api.Event_Type{
-	client.Appended:     api.Event_APPENDED,
-	client.Registered:   api.Event_REGISTERED,
-	client.Updated:      api.Event_UPDATED,
-	client.Deregistered: api.Event_DEREGISTERED,
-	client.Expired:      api.Event_EXPIRED,
-	client.Snapshot:     api.Event_SNAPSHOT,
-	client.Resync:       api.Event_RESYNC,
-	client.ValuePut:     api.Event_VALUE_PUT,
-	client.ValueDeleted: api.Event_VALUE_DELETED,
-	client.Progress:     api.Event_PROGRESS,
+	client.Appended:      api.Event_APPENDED,
+	client.Registered:    api.Event_REGISTERED,
+	client.Updated:       api.Event_UPDATED,
+	client.Deregistered:  api.Event_DEREGISTERED,
+	client.Expired:       api.Event_EXPIRED,
+	client.Snapshot:      api.Event_SNAPSHOT,
+	client.Resync:        api.Event_RESYNC,
+	client.ValuePut:      api.Event_VALUE_PUT,
+	client.ValueDeleted:  api.Event_VALUE_DELETED,
+	client.StreamDeleted: api.Event_STREAM_DELETED,
+	client.Progress:      api.Event_PROGRESS,
 }
 
 func duration(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
@@ -103,7 +104,7 @@ func fromEvent(e client.Event, cursor client.Cursor) *api.Event {
 		Instances: fromInstances(e.Instances), Values: fromValues(e.Values...), StalenessMs: feed.Millis(e.Staleness),
 		ExpiryHeld: e.ExpiryHeld, ExpiryHeldReason: string(e.ExpiryHeldReason), Unsure: e.Unsure,
 	}
-	if e.Type == client.Appended {
+	if e.Type == client.Appended || e.Type == client.StreamDeleted {
 		event.Stream, event.Data, event.TimeMs, event.Headers = e.Name, e.Data, e.UnixMs(), e.Headers
 	}
 	if e.Instance != nil {
@@ -128,6 +129,7 @@ func fromPage(p client.Page, err error) (*api.ReadResponse, error) {
 	}
 	response := &api.ReadResponse{
 		Cursor: string(p.Cursor()), More: p.More, Horizon: p.Horizon, StartMayBeTrimmed: p.StartMayBeTrimmed,
+		ThinnedBelow: p.ThinnedBelow, Last: string(p.Last),
 	}
 	for _, e := range p.Events {
 		response.Events = append(response.Events, fromEvent(e, e.Cursor()))

@@ -65,6 +65,12 @@ func toMark(ctx context.Context, c *client.Client, encoded []byte) (*client.Mark
 func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
 	options := client.ReadOptions{After: client.Cursor(r.After), Limit: int(r.Limit), MaxStaleness: duration(r.MaxStalenessMs), IncludeUnsure: r.IncludeUnsure}
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ReadResponse, error) {
+		var badSince, badUntil error
+		options.Since, badSince = client.ParseTime(r.Since)
+		options.Until, badUntil = client.ParseTime(r.Until)
+		if err := cmp.Or(badSince, badUntil); err != nil {
+			return nil, err
+		}
 		switch source := r.Source.(type) {
 		case *api.ReadRequest_Stream:
 			return fromPage(c.Read(ctx, source.Stream, options))
@@ -101,7 +107,11 @@ func (g *Gateway) watch(ctx context.Context, t *tenant, r *api.WatchRequest, cal
 	if err != nil {
 		return err
 	}
-	f, err := feed.Open(ctx, t.client, toSource(r), client.WatchOptions{After: client.Cursor(r.After), BufferBytes: watchBufferBytes, Subset: toSubset(r.Subset)})
+	since, err := client.ParseTime(r.Since)
+	if err != nil {
+		return err
+	}
+	f, err := feed.Open(ctx, t.client, toSource(r), client.WatchOptions{After: client.Cursor(r.After), Since: since, BufferBytes: watchBufferBytes, Subset: toSubset(r.Subset)})
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@
 //	P2      store.go    all nodes apply the same Raft entries
 //	P3, L3  watches.go  a watch is exact or says resync, and only with cause
 //	L3      history.go  no record goes before the retention or a limit on bytes says so
+//	L3, P4  removed.go  nor before its namespace's does, and trims and listings are exact
 //	P4      reads.go    a read is right for its position, and no staler than it says
 //	P5      leases.go   no lease ends early
 //	L1, L2  expiry.go   silent leases end, and renewed ones don't
@@ -47,6 +48,8 @@ func (v Violation) Error() string { return v.Promise + ": " + v.Detail }
 type World struct {
 	Shards    int
 	Retention time.Duration
+	// Remember is how long a stream's head must outlast its event.
+	Remember time.Duration
 	// KeyLifetime is how long an idempotency key must be kept.
 	KeyLifetime time.Duration
 	// MaxBytes is each disk's limit on retained bytes, or 0.
@@ -121,11 +124,6 @@ func (c *Checker) Opened(shard record.ShardID, epoch record.Epoch, start record.
 
 // Applied notes that some node treats a shard's records below next as committed.
 func (c *Checker) Applied(shard record.ShardID, next record.Offset) { c.ledger.commit(shard, next) }
-
-// Trimmed notes that some node's map has this horizon.
-func (c *Checker) Trimmed(shard record.ShardID, horizon record.Offset) {
-	c.history.trimmed(shard, horizon)
-}
 
 // Log returns the records of a shard that are known to be committed, from offset 0
 // unless Forget has been called.

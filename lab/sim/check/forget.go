@@ -20,7 +20,7 @@ func (c *Checker) Forget(memory time.Duration) {
 	for i := range c.ledger.shards {
 		s := &c.ledger.shards[i]
 		count := 0
-		for count < int(s.horizon-s.base) && s.log[count].trimmed < cutoff {
+		for count < int(s.forgotten-s.base) && s.log[count].trimmed < cutoff {
 			c.saved.forgetRecord(s.log[count])
 			count++
 		}

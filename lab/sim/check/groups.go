@@ -99,7 +99,8 @@ func (c *consumption) begin(e *entry, g *generation, start record.Offset) {
 	if s.backlogs != nil {
 		c.failf("G1", "%v begins a generation for the second time", e)
 	}
-	if len(starts) > 0 && uint64(start) != starts[e.shard] || len(starts) == 0 && start > c.shards[e.shard].horizon {
+	oldest, _ := c.shards[e.shard].floors.Under(g.definition.Streams)
+	if len(starts) > 0 && uint64(start) != starts[e.shard] || len(starts) == 0 && start > oldest {
 		c.failf("G1", "%v begins at %d, and not where %v says", e, start, g.definition)
 	}
 	c.current[groupShard{g.definition.Name, e.shard}], s.scanned, s.backlogs = g, start, map[string]groups.Backlog{}
@@ -109,7 +110,7 @@ func (c *consumption) begin(e *entry, g *generation, start record.Offset) {
 func (c *consumption) scan(g *generation, shard record.ShardID) *consumedShard {
 	s := &g.shards[shard]
 	for _, e := range c.from(shard, s.scanned) {
-		if e.Record.Kind() == record.Event && strings.HasPrefix(string(e.Record.Name()), g.definition.Streams) {
+		if e.Record.IsOfStream() && strings.HasPrefix(string(e.Record.Name()), g.definition.Streams) {
 			s.open = append(s.open, e)
 		}
 	}
@@ -117,12 +118,12 @@ func (c *consumption) scan(g *generation, shard record.ShardID) *consumedShard {
 	return s
 }
 
-func (c *consumption) isGone(e *entry) bool { return e.Offset < c.shards[e.shard].horizon }
+func (c *consumption) isGone(e *entry) bool { return c.shards[e.shard].isPurgeable(e) }
 
 func (c *consumption) progressed(at *entry, g *generation, change *groups.Change) {
 	s := c.scan(g, at.shard)
 	if change.Marks.Gaps > s.gaps {
-		if s.gaps, s.told = change.Marks.Gaps, false; c.shards[at.shard].horizon == 0 {
+		if s.gaps, s.told = change.Marks.Gaps, false; !c.shards[at.shard].hasRemoved() {
 			c.failf("G1", "%v reports a gap, though nothing has been trimmed", at)
 		}
 	}

@@ -86,7 +86,7 @@ func (c *Checker) Evicted(shard record.ShardID, below record.Offset) {
 
 // Dropped checks a run that the disk with this serial number has deleted. atHomes has,
 // for each home on another machine, the offsets of the run's epoch that it holds now.
-// It is empty if the disk has not been near a limit on retained bytes.
+// It is empty if the disk has had no cause to release records.
 func (c *Checker) Dropped(serial uint64, run record.Run, atHomes []record.Ranges) {
 	h := c.history
 	if h.waived {
@@ -117,7 +117,7 @@ func (c *history) trimmed(shard record.ShardID, horizon record.Offset) {
 	var youngest *entry // Of those that are within the retention.
 	for _, e := range c.from(shard, s.horizon)[:horizon-s.horizon] {
 		e.trimmed = c.Now()
-		if c.Now()-e.safe < c.Retention {
+		if c.Now()-e.safe < c.retentionOf(e) {
 			youngest = e
 		}
 	}

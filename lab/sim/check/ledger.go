@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // The ledger is the truth that the checkers compare against. It takes the word
@@ -18,6 +19,8 @@ type ledger struct {
 	World
 	shards   []shardLedger
 	numbered map[position]*entry
+	// tables has each table of namespaces that a map has had, by revision.
+	tables   map[uint64]shardmap.Namespaces
 	onCommit func(*entry)
 	// waived is set once the faults have gone beyond what the promises cover.
 	waived bool
@@ -29,6 +32,7 @@ type shardLedger struct {
 	keyed   []*entry      // The part of log that changes keys.
 	epochs  []epochStart
 	horizon record.Offset
+	removals
 	// evicted is where the records end that only the archive need have.
 	evicted record.Offset
 }
@@ -58,6 +62,8 @@ type entry struct {
 	safe     time.Duration // When the second machine synced it.
 	known    time.Duration // When a node first treated it as committed.
 	trimmed  time.Duration // When a map's horizon first passed it.
+	// table is the revision of the newest table of namespaces when it was proposed.
+	table uint64
 	// repeated is when a repeat of this registration last reached a node before it was committed.
 	repeated time.Duration
 }
@@ -69,7 +75,7 @@ func (e *entry) String() string {
 func (e *entry) copies() int { return bits.OnesCount64(e.machines) }
 
 func newLedger(w World) *ledger {
-	return &ledger{World: w, shards: make([]shardLedger, w.Shards), numbered: map[position]*entry{}}
+	return &ledger{World: w, shards: make([]shardLedger, w.Shards), numbered: map[position]*entry{}, tables: map[uint64]shardmap.Namespaces{}}
 }
 
 func (l *ledger) synced(machine int, run record.Run) {
@@ -144,13 +150,13 @@ func (e *entry) matches(f *api.Filter) bool {
 	kind, name := e.Record.Kind(), e.Record.Name()
 	switch f.GetKind() {
 	case api.Filter_STREAM:
-		return kind == record.Event && string(name) == f.Name
+		return e.Record.IsOfStream() && string(name) == f.Name
 	case api.Filter_SERVICE:
 		return kind.IsChange() && string(name) == f.Name
 	case api.Filter_PREFIX:
 		return kind.IsChange() && len(name) >= len(f.Name) && string(name[:len(f.Name)]) == f.Name
 	case api.Filter_STREAMS:
-		return kind == record.Event && strings.HasPrefix(string(name), f.Name)
+		return e.Record.IsOfStream() && strings.HasPrefix(string(name), f.Name)
 	case api.Filter_STATE:
 		return e.Record.IsCommandOf(f.Machine) && string(name) == f.Name
 	case api.Filter_STATE_PREFIX:
@@ -158,6 +164,6 @@ func (e *entry) matches(f *api.Filter) bool {
 	case api.Filter_CURSOR:
 		return kind == record.CursorSaved && string(name) == f.Name
 	default:
-		return kind == record.Event || kind.IsChange()
+		return e.Record.IsOfStream() || kind.IsChange()
 	}
 }

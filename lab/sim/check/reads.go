@@ -39,6 +39,9 @@ func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asO
 	}
 	c.commit(shard, record.Offset(r.Next))
 	c.fresh(shard, r.Next, asOf)
+	if l.Command.GetOperation() == api.OpListStreams {
+		c.streams(shard, l, r)
+	}
 	if l.Filter.Kind == api.Filter_FENCES || l.Command != nil {
 		return // See fenced.go. A new machine needs a checker of its own.
 	}
@@ -70,7 +73,7 @@ func (c *Checker) Listed(shard record.ShardID, l *api.Lookup, r *api.Response) {
 
 func (c *reads) listing(shard record.ShardID, l *api.Lookup, r *api.Response) {
 	if r.OnlyChanges {
-		c.exact("P4", shard, l.Filter, *l.Since, r.Next, r.Entries)
+		c.exact("P4", shard, l.Filter, *l.Since, r.Next, 0, r.Entries)
 	} else {
 		c.snapshot("P4", shard, selection{l.Filter, l.IncludeUnheard, l.Subset}, r)
 	}
@@ -175,7 +178,7 @@ func offered(live map[instanceName]listed) map[instanceName]listed {
 }
 
 func (c *reads) scan(shard record.ShardID, s *api.Scan, r *api.Response, asOf time.Duration) {
-	horizon := uint64(c.shards[shard].horizon)
+	horizon, _ := c.shards[shard].start(s.Filter)
 	if r.Code == api.Code_TRIMMED && s.GetFrom() >= horizon || r.Horizon > horizon {
 		c.failf("P4", "a scan of shard %d from %d was answered %v with horizon %d, but the horizon is %d",
 			shard, s.GetFrom(), r.Code, r.Horizon, horizon)
@@ -195,11 +198,13 @@ func (c *reads) scan(shard record.ShardID, s *api.Scan, r *api.Response, asOf ti
 		from, to, entries = r.Next, r.End, slices.Clone(entries)
 		slices.Reverse(entries)
 	}
-	c.exact("P4", shard, s.Filter, from, to, entries)
+	c.hidesTrimmed(shard, s.Filter, r)
+	c.exact("P4", shard, s.Filter, from, to, r.ThinnedBelow, entries)
 }
 
-// exact checks that shown is all that matches in [from, to), and nothing else.
-func (c *reads) exact(promise string, shard record.ShardID, f *api.Filter, from, to uint64, shown []*api.Entry) {
+// exact checks that shown is all that matches in [from, to), and nothing else. The reader has been told
+// that removed records below excused may be missing.
+func (c *reads) exact(promise string, shard record.ShardID, f *api.Filter, from, to, excused uint64, shown []*api.Entry) {
 	for offset := from; offset < to; offset++ {
 		c.commit(shard, record.Offset(to))
 		e := c.at(shard, record.Offset(offset))
@@ -207,6 +212,9 @@ func (c *reads) exact(promise string, shard record.ShardID, f *api.Filter, from,
 			continue
 		}
 		if len(shown) == 0 || !e.same(shown[0]) {
+			if offset < excused && c.shards[shard].isPurgeable(e) {
+				continue
+			}
 			c.failf(promise, "an answer that covers %d to %d lacks %v, and goes on with %v", from, to, e, shown[:min(1, len(shown))])
 		}
 		shown = shown[1:]

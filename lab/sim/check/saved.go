@@ -55,7 +55,7 @@ type content struct {
 type line struct {
 	client int
 	stream string
-	// aside is set for a saved cursor or a change of a fence, which may pass appends that wait for room for their keys.
+	// aside is set for a saved cursor, a command or a change of a fence, which may pass appends that wait for room for their keys.
 	aside bool
 }
 
@@ -78,6 +78,8 @@ func contentsOf(w *api.Write) []content {
 		return []content{{record.Deregistered, w.Name, w.Deregister.Instance}}
 	case w.Cursor != nil:
 		return []content{{record.CursorSaved, w.Name, string(w.Cursor)}}
+	case w.GetCommand().GetOperation() == api.OpDeleteStream:
+		return []content{{record.Deleted, w.Name, ""}}
 	case w.Command != nil:
 		return []content{{record.Command, w.Name, ""}}
 	case w.FenceChange != nil:
@@ -97,7 +99,7 @@ func (e *entry) content() content {
 		c.data = e.instance.Instance + " " + e.instance.Endpoint
 	case record.Deregistered:
 		c.data = e.instance.Instance
-	case record.Command: // Only its machine knows how its data follows from the write.
+	case record.Command, record.Deleted: // Only its machine knows how its data follows from the write.
 	default:
 		c.data = string(e.Record.Data())
 	}
@@ -135,7 +137,10 @@ func (c *saved) committed(e *entry) {
 	kind := e.Record.Kind()
 	if kind == record.Event {
 		c.lastEvent[string(e.Record.Name())] = e.Offset
+	} else if kind == record.Deleted {
+		delete(c.lastEvent, string(e.Record.Name()))
 	}
+	c.noteTrim(e, last.write)
 	unasked := kind == record.Command && e.Record.Origin().Producer == 0 // Its machine's checker judges it.
 	if !unasked && kind != record.Expired && kind != record.Refused && kind != record.KeyTick && !e.isFlip() {
 		c.spend(e.content())
@@ -152,14 +157,14 @@ func (c *saved) spend(what content) {
 }
 
 // decided checks the outcome of a conditional append. The writer may or may not
-// have known that the stream's last event was trimmed.
+// have known that the stream's last event was forgotten.
 func (c *saved) decided(w *api.Write, e *entry) {
 	var next uint64
 	last, any := c.lastEvent[w.Name]
 	if any {
 		next = uint64(last) + 1
 	}
-	trimmed := any && last < c.shards[e.shard].horizon
+	trimmed := any && last < c.shards[e.shard].forgotten
 	holds := *w.IfNext == next
 	if trimmed && (holds || *w.IfNext == 0) {
 		return
@@ -228,7 +233,7 @@ func (c *Checker) Called(client int, w *api.Write) *Call {
 		s.allowed[what] = allowance{left: s.allowed[what].left + 1, lastCall: s.Now()}
 	}
 	s.calls++
-	return &Call{saved: s, write: w, line: line{client, w.Name, w.Cursor != nil || w.FenceChange != nil}, shard: shard, number: s.calls, began: s.Now(), floor: s.next(shard)}
+	return &Call{saved: s, write: w, line: line{client, w.Name, w.Cursor != nil || w.FenceChange != nil || w.Command != nil}, shard: shard, number: s.calls, began: s.Now(), floor: s.next(shard)}
 }
 
 // Acknowledged checks the answer with which the call succeeded.
@@ -275,7 +280,7 @@ func (call *Call) Refused(r *api.Response) {
 // same reports whether a client was shown exactly this entry.
 func (e *entry) same(shown *api.Entry) bool {
 	return shown.Offset == uint64(e.Offset) && shown.Epoch == uint64(e.Epoch) && shown.Name == string(e.Record.Name()) &&
-		shown.Kind == e.shownKind() && bytes.Equal(shown.Data, e.Record.Data())
+		shown.Kind == e.shownKind() && (shown.Kind == api.Entry_DELETED && shown.Data == nil || bytes.Equal(shown.Data, e.Record.Data()))
 }
 
 func (e *entry) shownKind() api.Entry_Kind {

@@ -27,9 +27,16 @@ func newSealed(l *ledger) *sealed { return &sealed{l, map[position]writer{}} }
 func (c *sealed) queued(run record.Run) {
 	for i, r := range run.Records {
 		at := position{run.Shard, run.Epoch, run.First + record.Offset(i)}
-		if e := c.numbered[at]; e == nil {
+		if e := c.numbered[at]; r.Kind() == record.Removed {
+			if e != nil && !c.shards[at.shard].isPurgeable(e) {
+				c.failf("L3", "%v was purged, though nothing has removed it", e)
+			}
+		} else if e == nil {
 			c.numbered[at] = &entry{
 				Entry: record.Entry{Epoch: at.epoch, Offset: at.offset, Record: r}, shard: at.shard, proposed: c.Now(),
+			}
+			for revision := range c.tables {
+				c.numbered[at].table = max(c.numbered[at].table, revision)
 			}
 		} else if !bytes.Equal(e.Record, r) {
 			c.failf("P2", "a second, different record was written in the place of %v", e)

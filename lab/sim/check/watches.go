@@ -22,6 +22,8 @@ type Watch struct {
 	filter  *api.Filter
 	started bool
 	cursor  uint64
+	// excused is how far the log had come at the last resync of a watch of several streams, which goes on without what was removed.
+	excused uint64
 	// Subset is set if the watcher follows only that. members is then its last snapshot.
 	Subset  *api.Arc
 	members [][]byte
@@ -57,25 +59,28 @@ func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 			w.members = r.Snapshot
 		}
 		w.reads.snapshot("P3", w.shard, selection{filter: w.filter, subset: w.Subset}, &api.Response{Next: r.Next, Snapshot: w.members})
-	case r.Restart == api.Restart_RESTART_RESYNC && w.cursor >= uint64(w.shards[w.shard].horizon):
+	case r.Restart == api.Restart_RESTART_RESYNC && !w.hasMissed():
 		w.failf("L3", "a watch of shard %d was told to resync at %d, which is retained", w.shard, w.cursor)
 	case r.Restart == api.Restart_RESTART_FIRST && w.started:
 		w.failf("P3", "a watch of shard %d at %d began again without a resync", w.shard, w.cursor)
 	case r.Restart == api.Restart_RESTART_NONE && !w.started && (registry || len(r.Entries) > 0):
 		w.failf("P3", "a watch of shard %d began without its snapshot or mark", w.shard)
 	case r.Restart == api.Restart_RESTART_NONE && w.started:
-		w.reads.exact("P3", w.shard, w.filter, w.cursor, r.Next, r.Entries)
+		w.reads.exact("P3", w.shard, w.filter, w.cursor, r.Next, w.excused, r.Entries)
 	case w.filter.Kind == api.Filter_STATE: // Only its machine knows what the snapshot means.
 	case w.filter.Kind == api.Filter_STATE_PREFIX:
 		w.reads.values("P3", w.shard, w.filter, r)
 	case registry:
 		w.reads.snapshot("P3", w.shard, selection{filter: w.filter, includeUnheard: true}, r)
-	case r.Restart == api.Restart_RESTART_RESYNC && r.Next > uint64(w.shards[w.shard].horizon):
+	case r.Restart == api.Restart_RESTART_RESYNC && w.skipsRetained(r.Next):
 		w.failf("P3", "a resync of shard %d skips to %d, past retained records", w.shard, r.Next)
 	}
 	// The resync of a stream says where history begins, not how it ends.
 	if len(r.Entries) == 0 && (registry || r.Restart == api.Restart_RESTART_NONE) {
 		w.reads.fresh(w.shard, r.Next, asOf)
+	}
+	if kind := w.filter.Kind; r.Restart == api.Restart_RESTART_RESYNC && (kind == api.Filter_SHARD || kind == api.Filter_STREAMS) {
+		w.excused = uint64(w.next(w.shard))
 	}
 	w.started, w.cursor = true, r.Next
 }

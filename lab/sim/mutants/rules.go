@@ -221,7 +221,7 @@ var All = append([]Mutant{
 		{"protocol/node/machines.go", "s.heads = nil", ""},
 	}},
 	{"3z", "a follower moves a head only for a conditional append", []Edit{
-		{"protocol/node/head.go", "h.next = max(h.next, e.Offset+1)", ""},
+		{"protocol/node/head.go", "h.advance(e)", ""},
 	}},
 	{"11j", "records that a disk holds, and can't read now, are taken for lost", []Edit{
 		{"protocol/history/fetch.go", "lossAtStart(q, c.held.Add(s.Info().Archived()))", "lossAtStart(q, nil)"},
@@ -310,7 +310,7 @@ var All = append([]Mutant{
 		{"protocol/node/transfers.go", "host.Padded(s.node.host.Now()-t.taken)", "host.Padded(0)"},
 	}},
 	{"18a", "a watch skips trimmed records without a resync", []Edit{
-		{"protocol/watch/catchup.go", "s.resync(s.hub.log.Horizon())", "s.next = s.hub.log.Horizon()"},
+		{"protocol/watch/catchup.go", "s.resync(max(s.hub.log.Horizon(), history.ResumeAt(err)))", "s.next = max(s.hub.log.Horizon(), history.ResumeAt(err))"},
 	}},
 	{"18b", "a watch skips the records that a checkpoint jumps over", []Edit{
 		{"protocol/node/machines.go", "}\n\t\ts.hub.Jumped()\n\t}, nil", "}\n\t}, nil"},

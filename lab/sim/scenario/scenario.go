@@ -96,6 +96,7 @@ func chooseConfig(random *rand.Rand) sim.Config {
 	// kept so much longer than promised that an early expiry could go unnoticed.
 	config.Tuning.KeyLifetime = pick(random, 0, 760*time.Millisecond, 3960*time.Millisecond)
 	config.Tuning.GroupWindow = pick(random, 0, 0, 6)
+	config.Tuning.Remember = pick(random, 0, time.Second, 3*time.Second)
 	config.PackRecords = pick(random, 0, 3, 8, 30)
 	if random.IntN(5) == 0 && config.MaxBytes == 0 {
 		config.ArchiveAfter, config.Local = pick(random, 50*time.Millisecond, 300*time.Millisecond), pick(random, 0, time.Millisecond, time.Millisecond, time.Second)

@@ -81,6 +81,8 @@ func (u *user) work() {
 		{3, u.writeWithKey},
 		{4, u.appendByPipeline},
 		{3, u.scan},
+		{1, u.removeEvents},
+		{1, u.listStreams},
 		{3, u.register},
 		{3, u.touchRegistration},
 		{1, u.abandon},

@@ -49,7 +49,7 @@ func Steady(t sim.T, config Config, limited bool) {
 	world := sim.Config{
 		Seed: config.Seed, Nodes: 5, Shards: 4, Drift: 400, Retention: 10 * time.Second,
 		// Bounded tables must reach their bounds early, or they would look like leaks.
-		Tuning: node.Tuning{AwayAfter: 10 * time.Second, RaftEntries: 16, DedupEntries: 16},
+		Tuning: node.Tuning{AwayAfter: 10 * time.Second, RaftEntries: 16, DedupEntries: 16, Remember: 5 * time.Second},
 	}
 	if limited {
 		world.Retention, world.MaxBytes = 30*time.Second, 50<<10

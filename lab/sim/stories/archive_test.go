@@ -215,7 +215,7 @@ func TestRecordsThatEveryDiskHasLostAreRepairedFromTheArchive(t *testing.T) {
 
 func TestRetentionEmptiesTheBucket(t *testing.T) {
 	config := archiving(0)
-	config.Retention = 20 * time.Second
+	config.Retention, config.Tuning = 20*time.Second, withoutHeads
 	s := begin(t, config)
 	s.archiveMany(4)
 	s.Run(15 * time.Second)

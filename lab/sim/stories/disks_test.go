@@ -273,7 +273,7 @@ func TestTheLimitOnRetainedBytesShortensRetention(t *testing.T) {
 }
 
 func TestRecordsPastAClosedEndGoThoughTheShardStaysIdle(t *testing.T) {
-	s := begin(t, sim.Config{Retention: 5 * time.Second})
+	s := begin(t, sim.Config{Retention: 5 * time.Second, Tuning: withoutHeads})
 	writer, epoch := s.Writer(0), s.Epoch(0)
 	s.save("committed")
 	s.strand("dropped")

@@ -123,7 +123,7 @@ func TestOfTwoRivalRecoveriesOnlyOneEndCounts(t *testing.T) {
 }
 
 func TestAnEpochThatWasTrimmedAwayStillEndsInItsPlace(t *testing.T) {
-	s := begin(t, sim.Config{Retention: time.Second})
+	s := begin(t, sim.Config{Retention: time.Second, Tuning: withoutHeads})
 	s.saveMany(5)
 	s.untilTrimmed()
 

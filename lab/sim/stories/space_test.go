@@ -180,7 +180,7 @@ func TestRecordsPastAClosedEndCostNoNewerHistory(t *testing.T) {
 
 // A home that is no replica copies each epoch that closes, but makes no checkpoints.
 func TestAHomeThatIsNoReplicaDropsWhatRetentionHasRemoved(t *testing.T) {
-	s := begin(t, sim.Config{Nodes: 4, Retention: 2 * time.Second})
+	s := begin(t, sim.Config{Nodes: 4, Retention: 2 * time.Second, Tuning: withoutHeads})
 	writer, home, _ := s.cast()
 	s.Cut(writer, home)
 	s.until(func() bool { return !slices.Contains(s.Replicas(0), home) })

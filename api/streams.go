@@ -1,0 +1,25 @@
+package api
+
+import "time"
+
+// StreamsMachine is the state machine that has the trims. The others are the operations on streams, for a Command.
+const (
+	StreamsMachine = "streams"
+	// OpTrimStream takes an offset, as a uvarint, and removes the stream's events below it.
+	OpTrimStream   = "streams.trim"
+	OpDeleteStream = "streams.delete"
+	// OpListStreams is a look-up by prefix. It takes a ListStreamsRequest's after and limit, and gives a ListStreamsResponse.
+	OpListStreams = "streams.list"
+	// OpStreamHead is a look-up that gives, as its revision, the if_next with which an append would now succeed.
+	OpStreamHead = "streams.head"
+)
+
+const (
+	// MaxShardTrimBytes bounds what a shard remembers of trimmed and deleted streams. Each takes TrimBytes more than its name.
+	MaxShardTrimBytes = 4 << 20
+	TrimBytes         = 64
+	// HeadsKeptFor is how long a conditional append stays exact after retention has removed the stream's last event.
+	HeadsKeptFor = 30 * 24 * time.Hour
+	// MaxListedStreams is the most streams in one page of a listing.
+	MaxListedStreams = 10_000
+)

@@ -1,0 +1,108 @@
+package history
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A disk that holds all of a shard's retained records says which streams may have events. It knows neither which
+// of its records were committed nor what has been trimmed lately, so the last record of each is then read.
+
+// maxListed bounds the streams in one shard's page, whose last records are read at the same time.
+const maxListed = 64
+
+// Streams finds the last event of each of the first streams with a prefix whose names come after one. It has left out
+// no stream with a retained event up to through, which is empty if there are no more. done may be called before it returns.
+func (s *Shard) Streams(prefix, after string, limit int, wanted func() bool, done func(last []record.Entry, through string, err error)) {
+	progress, filter := s.replica.Progress(), record.Filter{Class: record.Streams, Name: prefix}
+	onDisk := min(progress.Synced, progress.Applied)
+	unsynced := record.Query{Shard: s.ID, Epoch: s.segment.Epoch, Range: record.Range{From: onDisk, To: progress.Applied}, Filter: filter, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}
+	recent := s.replica.Recent(unsynced)
+	if recent.Next != unsynced.End() {
+		done(nil, "", ErrUnavailable)
+		return
+	}
+	q := disk.StreamQuery{Shard: s.ID, Prefix: prefix, After: after, Range: record.Range{From: min(s.Start(filter), onDisk), To: onDisk}, Limit: min(limit, maxListed)}
+	s.findStreams(q, func(found *peer.StreamNames) {
+		if found == nil {
+			done(nil, "", ErrUnavailable)
+			return
+		}
+		names, through := slices.Clone(found.Names), found.Through
+		for _, e := range recent.Entries {
+			if name := string(e.Record.Name()); name > after && (through == "" || name <= through) {
+				names = append(names, name)
+			}
+		}
+		if slices.Sort(names); len(slices.Compact(slices.Clone(names))) > q.Limit {
+			names = slices.Compact(names)[:q.Limit]
+			through = names[q.Limit-1]
+		}
+		s.lastEvents(slices.Compact(names), progress.Applied, wanted, func(last []record.Entry, err error) { done(last, through, err) })
+	})
+}
+
+// lastEvents reads the last record below an offset of each of some streams, and keeps those that are retained events.
+func (s *Shard) lastEvents(names []string, to record.Offset, wanted func() bool, done func([]record.Entry, error)) {
+	last, left := make([]record.Entry, len(names)), len(names)+1
+	var failure error
+	finish := func() {
+		if left--; left == 0 {
+			done(slices.DeleteFunc(last, func(e record.Entry) bool { return e.Record == nil || e.Record.Kind() != record.Event }), failure)
+		}
+	}
+	for i, name := range names {
+		s.Last(record.Filter{Class: record.Stream, Name: name}, to, wanted, func(e record.Entry, err error) {
+			last[i], failure = e, cmp.Or(failure, err)
+			finish()
+		})
+	}
+	finish()
+}
+
+// findStreams asks this node's disk, or else a peer's. It gives nil if none can answer.
+func (s *Shard) findStreams(q disk.StreamQuery, done func(*peer.StreamNames)) {
+	s.findStreamsHere(q, func(found *peer.StreamNames) {
+		if found != nil {
+			done(found)
+			return
+		}
+		s.all.askNext(&peerFetch{
+			request: peer.Fetch{Query: record.Query{Shard: s.ID, Range: q.Range, Filter: record.Filter{Class: record.Streams, Name: q.Prefix}, MaxRecords: q.Limit}, Streams: &q.After},
+			sources: s.sources(0, s.segment.Epoch),
+			done:    func(answer peer.Fetched, _ error) { done(answer.Streams) },
+		})
+	})
+}
+
+func (s *Shard) findStreamsHere(q disk.StreamQuery, done func(*peer.StreamNames)) {
+	if !s.holds(q.Range) {
+		done(nil)
+		return
+	}
+	q.Shard, q.Limit, q.Removal = s.ID, min(max(q.Limit, 1), maxListed), s.Hidden()
+	damage := s.all.Disk.Damage()
+	s.all.Disk.Streams(q, func(names []string, through string, ok bool) {
+		if ok && s.all.Disk.Damage() == damage && s.holds(q.Range) {
+			done(&peer.StreamNames{Names: names, Through: through})
+		} else {
+			done(nil)
+		}
+	})
+}
+
+// holds reports whether this node is a home whose disk has all committed records in a range, but for accepted losses.
+func (s *Shard) holds(r record.Range) bool {
+	known := s.Info().Open().Start
+	if p := s.replica.Progress(); p.IsReplica {
+		known = max(known, min(p.Synced, p.Commit))
+	}
+	gaps, more := s.gaps()
+	lacking := func(g gap) bool { return g.From < r.To && r.From < g.To }
+	return r.From >= r.To || s.IsHome() && !s.hasEvictedFrom(r.From) && r.To <= known && !more && !slices.ContainsFunc(gaps, lacking)
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/streams"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// startStreams joins the machine that has the trims to the shard's history, which obeys them.
+func (s *shard) startStreams() {
+	trims := s.machine(streams.Definition).(*streams.Machine)
+	trims.Retained = func() (record.Floors, record.Offset) { return s.Floors(), s.Info().Purged }
+	s.History.Trims, s.History.Remember = trims, s.node.config.Tuning.Remember
+}
+
+// Floors implements watch.Log.
+func (s *shard) Floors() record.Floors { return s.Info().Floors() }
+
+// Start implements watch.Log.
+func (s *shard) Start(f record.Filter) record.Offset { return s.History.Start(f) }
+
+// Hidden implements watch.Log.
+func (s *shard) Hidden() *record.Removal { return s.History.Hidden() }
+
+// lookUpStreams answers a look-up that only the history can: a page of streams, or a stream's head.
+func (s *shard) lookUpStreams(session *Session, r *api.Request, answer *api.Response) {
+	var list api.ListStreamsRequest
+	if err := list.UnmarshalVT(r.Lookup.Command.Args); err != nil {
+		session.fail(r, api.Code_INVALID, err.Error())
+		return
+	}
+	if !session.takeScan() {
+		session.fail(r, api.Code_BUSY, tooManyScans)
+		return
+	}
+	now, name := s.node.host.Now, r.Lookup.Filter.GetName()
+	began, staleness := now(), s.Staleness()
+	wanted := func() bool { return session.isOpen() && now()-began < timing.LongestScan }
+	finish := func(err error) {
+		session.giveScan()
+		if outcome, lost := history.OutcomeOf(err); outcome == history.Lost {
+			session.Send(&api.Response{Id: r.Id, Code: api.Code_LOST, Message: err.Error(), Next: uint64(lost.Range.To)})
+		} else if err != nil {
+			session.fail(r, api.Code_RETRY, err.Error())
+		} else {
+			answer.StalenessUs = api.Micros(staleness + host.Padded(now()-began))
+			session.Send(answer)
+		}
+	}
+	if r.Lookup.Command.Operation == api.OpStreamHead {
+		s.History.Last(record.Filter{Class: record.Stream, Name: name}, s.Applied(), wanted, func(last record.Entry, err error) {
+			var h head
+			h.advance(last)
+			if h = s.headToName(h); !h.is(0, s.Info().Base()) {
+				answer.Revision = uint64(h.next)
+			}
+			finish(err)
+		})
+		return
+	}
+	s.History.Streams(name, list.After, int(min(max(list.Limit, 1), api.MaxListedStreams)), wanted, func(last []record.Entry, through string, err error) {
+		page := &api.ListStreamsResponse{Next: through}
+		for _, e := range last {
+			page.Streams = append(page.Streams, &api.StreamInfo{Stream: string(e.Record.Name()), Offset: uint64(e.Offset), TimeMs: e.Record.Fields().Time()})
+		}
+		answer.Result, _ = page.MarshalVT() // It can't fail.
+		finish(err)
+	})
+}
+
+// leaveOutRemoved takes from a scan's page what its client is not to get. It returns an offset above every record
+// that the page lacks because it was removed, or 0 if there is none.
+func (s *shard) leaveOutRemoved(m *api.Scan, q record.Query, page *record.Page) (thinned record.Offset) {
+	if _, highest := s.Floors().Under(q.Filter.Name); q.Filter.Class != record.Stream && min(q.Start(), page.Next) < highest {
+		thinned = min(highest, max(q.Start(), page.Next))
+	}
+	page.Entries = slices.DeleteFunc(page.Entries, func(e record.Entry) bool {
+		kind := e.Record.Kind()
+		removed := kind == record.Removed || m.SkipTrimmed && kind == record.Event && e.Offset < s.History.Trims.Of(string(e.Record.Name())).Before
+		if removed {
+			thinned = max(thinned, e.Offset+1)
+		}
+		return removed || kind == record.Deleted && !m.KnowsHeaders
+	})
+	return thinned
+}

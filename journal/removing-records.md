@@ -1,0 +1,39 @@
+# Retention, trims and deletions all leave stubs in the packs
+
+**Problem.** A shard had one horizon, and nothing was known below it. So all streams had one retention, none could be trimmed or deleted, a finished execution could begin again once its events had aged out, and a quiet stream's watcher was told to resync though it had missed nothing.
+
+## The design
+
+One value, `record.Removal`, says which records must go: a floor for each namespace, from the map, and a start for each trimmed stream, from a state machine. Reads obey it at once. The disk writes a pack again without those records, and keeps their offsets, so `Held`, repair and completeness don't change.
+
+A removed event leaves at most a **stub**, which has only its stream's name. Below a namespace's floor each pack keeps one for each stream. Stubs stay for 30 to 60 days below the horizon, down to the shard's **base**. A head is found by the same backward read as before, and a reader that meets a stub has missed something.
+
+Nothing below was measured against an alternative. The options were weighed by reasoning, and the simulator checks the one that was built.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Where do heads outlive their events? | Stubs in packs. Repair, forks and the archive then handle them like any record. | *In the directory:* it is private to a disk, and has extents of events that were never committed. *In the checkpoint:* 100 million streams don't fit. *Appended again before they expire:* 30 days of heads would be 150,000 records a second. |
+| Where are namespaces' floors? | In the map, so a node without a state can purge. | *In a record:* a former home would never learn of them. |
+| Where are trims? | In the state, until the floor passes them. That limits a shard to about 50,000. | *Found by reading the stream:* no limit, but a second look-up for every read. |
+| How does a pack lose one namespace? | It is written again. | *A pack for each class of retention:* it saves that write, but an unfiltered read must merge them, and a change of retention needs the rewrite anyway. With k retentions in use, a record is now written up to k + 1 times. |
+| Does a deleted stream keep its version? | No: its name is new. | *Keeping it:* the name could never be used again without its last cursor. |
+| Who may trim? | The admin right over the stream. | *The right to write:* every existing producer's token could then erase history. |
+
+## Traps
+
+- **A stub must not stand for an earlier one unless its event was committed.** A disk has records from past an epoch's closed end. So a `Removal` says where each epoch ends, and a node that doesn't know keeps every stub.
+- **A node may not know why a record is gone.** A trimmed event above the floor therefore always leaves its own stub. And a node takes no thinned page from a peer whose map is newer.
+- **A state can't be rebuilt from stubs.** Purges stay below two checkpoints and the node's own, and `ReplayFrom` rises with them.
+- **A stream that is trimmed all the time** has a latest trim that is never old enough to purge. So the state keeps an earlier one too.
+- **Retention now needs a write to free room.** Packing may use the reserve when it frees some. A disk with no room at all drops all that is below the horizon, and fetches the stubs later.
+- **If every copy of some stubs is lost,** the base passes them, and those streams count as new. Otherwise every new stream would wait for an operator. An accepted loss and `--max-bytes` raise the base too.
+- **A caller that reads nothing can't name the head.** `ReadLast` therefore returns it.
+
+The simulator found two bugs in the first version. An append after a deletion left the writer's head marked as deleted, so a second "first" append succeeded. And a group's copy of a deletion lost its kind, and arrived as an empty event.
+
+## What stays weak
+
+- A watch of a shard, or of a prefix that spans namespaces with different floors, says resync as soon as a floor passes its cursor. Its stub may lie pages ahead, and the watcher must hear first.
+- A backup has neither stubs nor trims. After a restore, a stream without events counts as new.
+- A listing reads the names in the unpacked log, which is up to 2 GiB a node at full load, and keeps them for a few seconds.
+- A namespace's size is exact as it grows. After a restart, a trim or a move of its floor it is interpolated between extents.
