@@ -88,6 +88,7 @@ var byListPlaceholder = table(map[string]kind{
 	"PREFIX":            one("grant", input.Grant),
 	"PREFIX,...":        {name: "prefixes", read: input.Prefixes},
 	"KEY=VALUE K=V":     pair,
+	"DIR":               one("path", input.Path),
 	"NAME,... NODE,...": {name: "list", read: func(text string) ([]string, error) { return input.List(text), nil }},
 })
 
