@@ -52,6 +52,7 @@ func (w *Watches) catchUp(now time.Duration) (due time.Duration) {
 // serve sends a subscription its next page, or finds what it must wait for.
 func (w *Watches) serve(s *Subscription) {
 	w.served = true
+	doubted, namespace := s.firstDoubt()
 	switch p := w.recent.find(s); {
 	case s.over(), s.credit.spare() <= 0:
 		w.reschedule(s)
@@ -64,6 +65,8 @@ func (w *Watches) serve(s *Subscription) {
 	case s.Subset != nil:
 		w.pace.share(s.sendSubset(false))
 		w.reschedule(s)
+	case doubted <= s.next:
+		w.lookOut(s, namespace)
 	case p == nil:
 		w.read(s)
 	case p.reading:
@@ -90,7 +93,7 @@ func (w *Watches) read(s *Subscription) {
 		w.pace.end(limit, got.Bytes)
 		s.credit.reading -= limit
 		if p.reading = false; err == nil {
-			p.To, p.entries, p.removed = got.Next, entriesFor(s.filter, got), s.hub.removedIn(q, got)
+			p.To, p.entries, p.stubs = got.Next, entriesFor(s.filter, got), stubsIn(got)
 		}
 		w.queue, p.waiting = slices.Insert(w.queue, 0, p.waiting...), nil
 		switch outcome, lost := history.OutcomeOf(err); {
@@ -102,7 +105,7 @@ func (w *Watches) read(s *Subscription) {
 		case outcome == history.Lost && lost.Accepted && lost.Range.To <= s.hub.log.Applied():
 			s.resync(lost.Range.To)
 		case outcome == history.Lost && !lost.Accepted:
-			s.end(&api.Response{Code: api.Code_LOST, Message: lost.Error(), Next: uint64(lost.Range.To)})
+			s.endAtLoss(lost)
 		default:
 			w.stalled = append(w.stalled, s)
 			w.feed(s.credit)
@@ -112,23 +115,24 @@ func (w *Watches) read(s *Subscription) {
 	})
 }
 
+func (s *Subscription) endAtLoss(lost *history.LostError) {
+	s.end(&api.Response{Code: api.Code_LOST, Message: lost.Error(), Next: uint64(lost.Range.To)})
+}
+
 func (w *Watches) reschedule(s *Subscription) {
 	s.scheduled, s.passedOver = false, 0
 	w.schedule(s)
 }
 
 func (s *Subscription) deliver(p *page) {
-	missed, misses := s.firstMissed(p)
-	if misses {
-		p = p.before(missed)
-	}
+	p, missed := s.certainPart(p)
 	entries, next, cost := p.from(s)
 	s.next, s.credit.left, s.lastPage = next, s.credit.left-cost, cost
 	if len(entries) > 0 {
 		s.conn.Send(&api.Response{Id: s.id, Entries: entries, Next: uint64(s.next)})
 	}
-	if misses && s.next == missed {
-		s.resyncPast(missed)
+	if missed && s.next == p.To {
+		s.resyncPast(s.next)
 	} else if s.credit.left > 0 && s.next == s.hub.log.Applied() {
 		s.goLive()
 		s.Mark() // So that the subscriber knows it is current.

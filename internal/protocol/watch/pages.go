@@ -17,8 +17,8 @@ type page struct {
 	filter record.Filter
 	record.Range
 	entries []*api.Entry
-	// removed stands for the records that it lacks. See removed.go.
-	removed []record.Entry
+	// stubs stands for the events that it lacks. See removed.go.
+	stubs []record.Entry
 	// While it is being read its range is empty, and others may wait for it.
 	reading bool
 	waiting []*Subscription

@@ -1,62 +1,119 @@
 package watch
 
 import (
+	"math"
+	"slices"
 	"sort"
 	"strings"
 
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // A watch of several streams may fall behind one namespace's floor, or the purge of a trim, while other streams' events
-// are still there. It is told to resync at the first sign of a missing record, and goes on with those that survive.
+// are still there. If it has missed any, it is told to resync, and goes on with those that survive.
 // That one resync covers all that had been removed by then.
+//
+// A trimmed event leaves a stub in its own place. But below a floor, a stream's only stub may lie
+// many pages ahead, and the watcher must hear first. So that namespace is searched for stubs beforehand.
 
-// removedIn returns the stubs in a page. Other records leave none, so a hole stands for any that a shard's watcher may lack.
-func (h *Hub) removedIn(q record.Query, got record.Page) (removed []record.Entry) {
-	lowest, highest := h.log.Floors().Under(q.Filter.Name)
-	if from := q.Range.From; from < highest && (q.Filter.Class == record.All || q.Filter.Class == record.Streams && lowest < highest) {
-		// A stream's only stub may lie pages ahead, and the watcher must hear before it gets any later event.
-		removed = append(removed, record.Entry{Offset: from, Record: record.Hole})
+// A lookout is how far a namespace has been searched for events that a subscription has missed.
+type lookout struct {
+	// searched is where the search goes on, and it has missed none below clear.
+	searched, clear record.Offset
+}
+
+func (s *Subscription) spansStreams() bool {
+	return s.filter.Class == record.All || s.filter.Class == record.Streams
+}
+
+// hasMissed reports whether an entry is the stub of an event that the subscriber has neither had nor been told of.
+func (s *Subscription) hasMissed(e record.Entry) bool {
+	return e.Record.IsStub() && e.Offset >= s.next && (s.excused == nil || e.Offset >= s.excused.StartOf(e.Record.Name()))
+}
+
+// firstDoubt returns the first offset from which the subscription may have missed records without a stub
+// in their place, and in which namespace. It is history.Unbounded if there is none.
+func (s *Subscription) firstDoubt() (from record.Offset, namespace string) {
+	if from = history.Unbounded; !s.spansStreams() {
+		return from, ""
 	}
+	floors := s.hub.log.Floors()
+	own := floors.Index([]byte(s.filter.Name))
+	for i, f := range floors {
+		if f.Offset <= s.next || i != own && !strings.HasPrefix(f.Prefix, s.filter.Name) {
+			continue
+		}
+		sure := max(s.next, s.lookouts[f.Prefix].clear)
+		if s.excused != nil {
+			sure = max(sure, s.excused.Floors.Of([]byte(f.Prefix)))
+		}
+		if sure < min(f.Offset, from) {
+			from, namespace = sure, f.Prefix
+		}
+	}
+	return from, namespace
+}
+
+// lookOut takes the next step in the search of a namespace for stubs.
+func (w *Watches) lookOut(s *Subscription, namespace string) {
+	if s.filter.Class == record.All && namespace == "" { // The registry's changes leave no stubs.
+		s.resyncPast(s.next)
+		w.reschedule(s)
+		return
+	}
+	q := record.Query{
+		Range:  record.Range{From: max(s.next, s.lookouts[namespace].searched), To: history.Unbounded},
+		Filter: record.Filter{Class: record.Streams, Name: max(namespace, s.filter.Name)}, MaxRecords: math.MaxInt, MaxBytes: minPageBytes,
+	}
+	w.pace.begin(q.MaxBytes)
+	s.hub.log.ReadWhile(q, func() bool { return !s.over() }, func(got record.Page, err error) {
+		w.pace.end(q.MaxBytes, got.Bytes)
+		switch outcome, lost := history.OutcomeOf(err); {
+		case s.over():
+		case outcome == history.Trimmed || outcome == history.Lost && lost.Accepted || slices.ContainsFunc(got.Entries, s.hasMissed):
+			s.resyncPast(s.next)
+		case outcome == history.Lost:
+			s.endAtLoss(lost)
+		case err != nil || got.Next == q.Start():
+			w.stalled = append(w.stalled, s)
+			return
+		default:
+			s.noteSearched(namespace, got.Next)
+		}
+		w.reschedule(s)
+	})
+}
+
+func (s *Subscription) noteSearched(namespace string, next record.Offset) {
+	l := s.lookouts[namespace]
+	if l.searched = next; next >= s.hub.log.Floors().Of([]byte(namespace)) {
+		l.clear = next
+	}
+	if s.lookouts == nil {
+		s.lookouts = map[string]lookout{}
+	}
+	s.lookouts[namespace] = l
+}
+
+// certainPart returns as much of a page as the subscriber may get now, and whether it has missed the record after that.
+func (s *Subscription) certainPart(p *page) (part *page, missed bool) {
+	end, _ := s.firstDoubt()
+	end = min(end, p.To)
+	if i := slices.IndexFunc(p.stubs, s.hasMissed); i >= 0 && p.stubs[i].Offset < end {
+		end, missed = p.stubs[i].Offset, true
+	}
+	entries := sort.Search(len(p.entries), func(i int) bool { return record.Offset(p.entries[i].Offset) >= end })
+	return &page{Range: record.Range{From: p.From, To: end}, entries: p.entries[:entries]}, missed
+}
+
+func stubsIn(got record.Page) (stubs []record.Entry) {
 	for _, e := range got.Entries {
 		if e.Record.IsStub() {
-			removed = append(removed, e)
+			stubs = append(stubs, e)
 		}
 	}
-	return removed
-}
-
-// firstMissed returns where a page first lacks a record that the subscriber has not been told of.
-func (s *Subscription) firstMissed(p *page) (offset record.Offset, ok bool) {
-	for _, e := range p.removed {
-		switch {
-		case !e.Record.IsStub():
-			if s.isBehindANewFloor() {
-				return s.next, true
-			}
-		case e.Offset >= s.next && (s.excused == nil || e.Offset >= s.excused.StartOf(e.Record.Name())):
-			return e.Offset, true
-		}
-	}
-	return 0, false
-}
-
-// isBehindANewFloor reports whether the floor of any of its streams has passed its cursor, and risen since its last resync.
-func (s *Subscription) isBehindANewFloor() bool {
-	floors := s.hub.log.Floors()
-	for i, f := range floors {
-		watched := strings.HasPrefix(f.Prefix, s.filter.Name) || i == floors.Index([]byte(s.filter.Name))
-		if watched && f.Offset > s.next && (s.excused == nil || f.Offset > s.excused.Floors.Of([]byte(f.Prefix))) {
-			return true
-		}
-	}
-	return false
-}
-
-// before returns the part of a page below an offset.
-func (p *page) before(offset record.Offset) *page {
-	end := sort.Search(len(p.entries), func(i int) bool { return record.Offset(p.entries[i].Offset) >= offset })
-	return &page{Range: record.Range{From: p.From, To: offset}, entries: p.entries[:end]}
+	return stubs
 }
 
 // resyncPast says that records from an offset on are missing. The watch goes on there, unless none of its streams has anything left so early.
@@ -65,7 +122,7 @@ func (s *Subscription) resyncPast(missed record.Offset) {
 }
 
 func (s *Subscription) excuseRemoved() {
-	if s.filter.Class == record.All || s.filter.Class == record.Streams {
+	if s.spansStreams() {
 		s.excused = s.hub.log.Hidden()
 	}
 }

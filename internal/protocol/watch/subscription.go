@@ -53,6 +53,8 @@ type Subscription struct {
 	next     record.Offset
 	// excused is what had been removed at its last resync, or nil.
 	excused *record.Removal
+	// lookouts is by namespace. See removed.go.
+	lookouts map[string]lookout
 	// generation is its hub's when it began.
 	generation int
 	// lastPage is the cost of the last page that it was sent, and passedOver how
@@ -134,6 +136,7 @@ func (s *Subscription) ofEvents() bool {
 
 // goLive is for a subscription whose cursor is where the shard is applied to.
 func (s *Subscription) goLive() {
+	s.excused, s.lookouts = nil, nil
 	s.audience, s.hub.live.next = s.hub.live.audienceOf(s), s.next
 	s.audience.add(s, &s.inAudience)
 }

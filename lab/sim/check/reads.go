@@ -178,7 +178,7 @@ func offered(live map[instanceName]listed) map[instanceName]listed {
 }
 
 func (c *reads) scan(shard record.ShardID, s *api.Scan, r *api.Response, asOf time.Duration) {
-	horizon, _ := c.shards[shard].start(s.Filter)
+	horizon := c.shards[shard].start(s.Filter)
 	if r.Code == api.Code_TRIMMED && s.GetFrom() >= horizon || r.Horizon > horizon {
 		c.failf("P4", "a scan of shard %d from %d was answered %v with horizon %d, but the horizon is %d",
 			shard, s.GetFrom(), r.Code, r.Horizon, horizon)

@@ -48,17 +48,13 @@ func (r *removals) mayLack(f *api.Filter, e *entry) bool {
 	return r.isPurgeable(e) || f.GetKind() == api.Filter_STREAM && e.Offset < r.trimmedBy(f.Name, shardmap.NoEnd)
 }
 
-// start returns the lowest and the highest offset at which the history of anything that a filter picks may begin.
-func (r *removals) start(f *api.Filter) (lowest, highest uint64) {
-	low, high := r.floors.Of(nil), r.floors.Of(nil)
-	switch f.GetKind() {
-	case api.Filter_STREAM:
-		low = max(r.floors.Of([]byte(f.Name)), r.trimmedBy(f.Name, shardmap.NoEnd))
-		high = low
-	case api.Filter_STREAMS, api.Filter_SHARD:
-		low, high = r.floors.Under(f.GetName())
+// start returns the highest offset at which the history of a filter may be said to begin.
+func (r *removals) start(f *api.Filter) uint64 {
+	if f.GetKind() == api.Filter_STREAM {
+		return uint64(max(r.floors.Of([]byte(f.Name)), r.trimmedBy(f.Name, shardmap.NoEnd)))
 	}
-	return uint64(low), uint64(high)
+	lowest, _ := r.floors.Under(f.GetName())
+	return uint64(lowest)
 }
 
 // noteTrim takes the write that made a committed record, if that is a trim or a deletion.
@@ -138,14 +134,13 @@ func (c *history) forgot(shard record.ShardID, base record.Offset) {
 	}
 }
 
-// hasMissed reports whether a watcher has cause for a resync. One of events must have missed a record,
-// unless its streams have different floors, or its cursor is from before all that the shard remembers.
+// hasMissed reports whether a watcher has cause for a resync. It must have missed a record, unless its
+// cursor is from before all that the shard remembers. Of the registry's changes it remembers only those that it retains.
 func (w *Watch) hasMissed() bool {
 	s := &w.shards[w.shard]
-	lowest, highest := s.start(w.filter)
 	kind, cursor := w.filter.Kind, record.Offset(w.cursor)
-	exact := kind == api.Filter_STREAM || kind == api.Filter_STREAMS && len(w.tables) == 0 && lowest == highest
-	if cursor < s.forgotten || !exact && w.cursor < highest {
+	exact := kind == api.Filter_STREAM || kind == api.Filter_STREAMS
+	if cursor < s.forgotten || !exact && cursor < s.floors.Of(nil) {
 		return true
 	}
 	return slices.ContainsFunc(w.from(w.shard, cursor), func(e *entry) bool { return e.matches(w.filter) && s.mayLack(w.filter, e) })

@@ -312,6 +312,24 @@ var All = append([]Mutant{
 	{"18a", "a watch skips trimmed records without a resync", []Edit{
 		{"protocol/watch/catchup.go", "s.resync(max(s.hub.log.Horizon(), history.ResumeAt(err)))", "s.next = max(s.hub.log.Horizon(), history.ResumeAt(err))"},
 	}},
+	{"18r", "a watch of several streams finds a missed event only at its stub", []Edit{
+		{"protocol/watch/removed.go", "if sure < min(f.Offset, from) {", "if sure < min(f.Offset, from) && i == 0 {"},
+	}},
+	{"18s", "a watch of several streams passes a purged event in silence", []Edit{
+		{"protocol/watch/removed.go", "i >= 0 && p.stubs[i].Offset < end {", "i < -1 {"},
+	}},
+	{"11r", "a purge leaves no stub", []Edit{
+		{"protocol/record/removal.go", "t.Left = append(t.Left, *e)", "_ = e"},
+	}},
+	{"11s", "a read of a stream shows its trimmed events until they are purged", []Edit{
+		{"protocol/history/removal.go", "trimmed = s.Trims.Of(q.Filter.Name).Before", "trimmed = 0"},
+	}},
+	{"11t", "a purge goes by the highest floor, whatever the namespace", []Edit{
+		{"protocol/record/removal.go", "return max(m.Floors.Of(stream), m", "_, highest := m.Floors.Under(\"\"); return max(highest, m"},
+	}},
+	{"11u", "repair copies no stubs", []Edit{
+		{"protocol/history/repair.go", "closedGaps(record.Range{From: s.Info().OnDisksFrom(),", "closedGaps(record.Range{From: max(s.Horizon(), s.Info().OnDisksFrom()),"},
+	}},
 	{"18b", "a watch skips the records that a checkpoint jumps over", []Edit{
 		{"protocol/node/machines.go", "}\n\t\ts.hub.Jumped()\n\t}, nil", "}\n\t}, nil"},
 	}},

@@ -11,6 +11,9 @@ import (
 // change of the protocol's timing plays every seed differently, and might lose the few
 // that reach such a rule. A story goes there on purpose.
 var Stories = map[string]Test{
+	"18r": story("TestAnotherNamespacesRetentionCausesNoResyncUnlessItTookAnEvent"),
+	"11t": story("TestEachNamespaceIsKeptForItsOwnRetention"),
+	"11u": story("TestAConditionalAppendIsExactAfterItsStreamHasAgedOut"),
 	"3m":  story("TestAKeyedAttemptThatIsHeldUpForLongerThanItsKeyIsNoSecondCopy"),
 	"3p":  story("TestAWriteThatOnlyItsHedgeCarriesIsNotCalledRefused"),
 	"3q":  story("TestAHedgeDoesNotPassAnEarlierWriteWhoseHedgeWasRefused"),

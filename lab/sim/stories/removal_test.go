@@ -2,6 +2,7 @@ package stories
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,4 +147,51 @@ func TestAListingLeavesOutAStreamWhoseOnlyEventWasDropped(t *testing.T) {
 	s.client.Append("e", "in its place").Must()
 	s.until(func() bool { return s.Writer(0) == writer })
 	s.expectList(s.client.Streams(0, ""), "a", "b", "c", "d", "e")
+}
+
+func TestAnotherNamespacesRetentionCausesNoResyncUnlessItTookAnEvent(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{PageRecords: 2}})
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "brief/", Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 1000}, Confirm: true})
+	s.client.Append("brief/a", "its stub will be that of the next").Must()
+	s.saveMany(9)
+	s.client.Append("brief/a", "the next").Must()
+	s.saveMany(9)
+	s.until(func() bool { return s.Map().Floors(0).Of([]byte("brief/a")) >= 20 })
+	s.untilPurged("brief/a", 20)
+
+	for _, cursor := range []uint64{0, 11} {
+		call := s.Dial(s.Writer(0)).Send(subscribe(&api.Filter{Kind: api.Filter_SHARD}, cursor, 1<<20))
+		s.Run(time.Second)
+		resynced := slices.ContainsFunc(call.Answers, func(r *api.Response) bool { return r.Restart == api.Restart_RESTART_RESYNC })
+		s.expect(resynced == (cursor == 0) && call.Answers[len(call.Answers)-1].Next >= 20, "a watch from %d got %v", cursor, call.Answers)
+	}
+}
+
+func TestANamespacesBytesAreCountedThroughRestartsAndTrims(t *testing.T) {
+	s := begin(t, sim.Config{})
+	const size = 1000
+	for range 10 {
+		s.client.Append("mine/a", strings.Repeat("x", size)).Must()
+		s.client.Append("yours", strings.Repeat("y", size)).Must()
+	}
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "mine/"})
+	untilUsed := func(events uint64) {
+		t.Helper()
+		for range 50 {
+			table := s.client.Admin(s.Writer(0), &api.Admin{ListNamespaces: new("mine/")}).Must().Response.Status.Namespaces
+			if n := table.Namespaces[0]; !n.Partial && n.UsedBytes/size == events {
+				return
+			}
+			s.Run(100 * time.Millisecond)
+		}
+		s.Failf("the namespace never had the bytes of %d events", events)
+	}
+	untilUsed(10)
+	for _, n := range s.Nodes {
+		n.Restart()
+	}
+	s.client.Append("mine/b", strings.Repeat("z", size)).Must()
+	untilUsed(11)
+	s.client.Trim("mine/a", 8).Must()
+	untilUsed(7)
 }
