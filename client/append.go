@@ -44,11 +44,11 @@ func (c *Client) Append(ctx context.Context, stream string, events ...[]byte) (A
 }
 
 // AppendIf is Append, provided that last is the cursor of the stream's last event,
-// or is empty and the stream has no retained event. Otherwise it is refused with
+// or is empty and the stream is new or deleted. Otherwise it is refused with
 // ErrConflict. The cursor must be an Event's or an Ack's, not a Page's.
 //
-// If retention has removed that event, and the stream has no later one left, the
-// cluster can't tell whether it was the last. The refusal is then ErrTrimmed.
+// The cluster remembers that cursor for api.HeadsKeptFor after retention has removed the event, and
+// ReadLast gives it. After that the stream counts as new, and the cursor is refused with ErrTrimmed.
 // If a rebuild has left the last event unsure, last must be the Resume of the GapError after it.
 func (c *Client) AppendIf(ctx context.Context, stream string, last Cursor, events ...[]byte) (Ack, error) {
 	return c.AppendWith(ctx, stream, AppendOptions{IfLast: &last}, events...)
@@ -230,13 +230,8 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 	}
 	if last := o.IfLast; last != nil {
 		a.write.IfNext = new(uint64)
-		if *last != "" {
-			if *a.write.IfNext, err = c.cluster.offset(*last, c.cluster.ShardOf(stream)); err != nil {
-				return nil, err
-			}
-			if !c.descends(historyOf(*last)) {
-				return nil, &clientcore.Error{Cause: ErrConflict, Detail: "the cursor is from a history that a recovery has given up"}
-			}
+		if *a.write.IfNext, err = c.offsetIn(stream, *last); err != nil {
+			return nil, err
 		}
 	}
 	if !c.pending.TryAcquire(a.weight) {

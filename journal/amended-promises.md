@@ -145,3 +145,21 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** A DNS answer has every endpoint of one service that DNS can carry, or is SERVFAIL. It is never another service's, nor empty for a service with such instances, even under a name that only looks like that service's. It is at most 1 s stale, and only for the published prefixes. The resolver leaves an instance that ends or drains, and keeps its last list in an outage. (A, C) *Check:* compare with the record.
 - **New:** A DNS answer has every endpoint of one service that DNS can carry, or as many as fit in it, or is SERVFAIL. It is never another service's, nor empty for a service with such instances, even under a name that only looks like that service's. It is at most 1 s stale, and only for the published prefixes. The resolver leaves an instance that ends or drains, and keeps its last list in an outage. (A, C) *Check:* compare with the record.
 - **Why:** weaker: all or nothing gave HAProxy nothing from 29 instances on ([large services](large-services.md)).
+
+## 16: conditions after retention
+
+- **Old:** A conditional append and a register-if-absent are linearizable; a trimmed condition is refused as trimmed, not as a conflict. (G, P) *Check:* D-cond, D-lock.
+- **New:** A conditional append and a register-if-absent are linearizable; a stream's head outlasts its events by 30 days, but for `--max-bytes`, a loss or a restore, and a forgotten condition is refused as trimmed, not as a conflict. (G, P) *Check:* D-cond, D-lock.
+- **Why:** stronger: a finished stream could begin again ([removing records](removing-records.md)).
+
+## 27: reads of what was removed
+
+- **Old:** A read from a cursor that retention has overtaken fails, and names where to go on; one from the start says where history begins and whether the start may be trimmed. (G, A, P) *Check:* P4c, D-trim.
+- **New:** A read of a stream that would skip a removed event fails, and names where to go on, as does one of a shard from below its horizon; above that it says that it is thinned; a trim or a deletion hides events from their stream's readers at once, and takes them off the running replicas' disks within two hours; one from the start says where history begins and whether the start may be trimmed. (G, A, P) *Check:* P4c, D-trim.
+- **Why:** a quiet stream's read no longer fails, and one namespace's events can go before another's ([removing records](removing-records.md)).
+
+## 29: resync
+
+- **Old:** If compaction has passed the cursor, the watch gives an explicit resync before anything later, and a registry watch then an exact snapshot. (B, G) *Check:* P3a, P3d with a short retention.
+- **New:** If a record after the cursor that it would have delivered is gone, the watch gives an explicit resync before anything later, and a registry watch then an exact snapshot. (B, G) *Check:* P3a, P3d with a short retention.
+- **Why:** a watcher of events that has missed nothing needs no resync ([removing records](removing-records.md)).

@@ -1,6 +1,6 @@
 # Long history goes into packs, below `disk.History`
 
-Packs, the directory and repair by whole files are built. Namespaces, exact heads, listing and the archive are only planned, so let tests overrule those parts.
+[Removing records](removing-records.md) and [the pace of packing](steady-packing.md) have entries of their own, which overrule the plans at the end of this one.
 
 ## The problem
 

@@ -27,13 +27,14 @@ Nothing below was measured against an alternative. The options were weighed by r
 - **A stream that is trimmed all the time** has a latest trim that is never old enough to purge. So the state keeps an earlier one too.
 - **Retention now needs a write to free room.** Packing may use the reserve when it frees some. A disk with no room at all drops all that is below the horizon, and fetches the stubs later.
 - **If every copy of some stubs is lost,** the base passes them, and those streams count as new. Otherwise every new stream would wait for an operator. An accepted loss and `--max-bytes` raise the base too.
+- **A stream's only stub may lie pages ahead of a watcher,** which must hear before it gets any later event. The first version said resync whenever a floor passed the cursor, even for an empty namespace. Now the watch searches that namespace for stubs first.
 - **A caller that reads nothing can't name the head.** `ReadLast` therefore returns it.
 
 The simulator found two bugs in the first version. An append after a deletion left the writer's head marked as deleted, so a second "first" append succeeded. And a group's copy of a deletion lost its kind, and arrived as an empty event.
 
 ## What stays weak
 
-- A watch of a shard, or of a prefix that spans namespaces with different floors, says resync as soon as a floor passes its cursor. Its stub may lie pages ahead, and the watcher must hear first.
+- A shard's watcher is told to resync once the default namespace's floor passes its cursor, since the registry's changes leave no stubs.
 - A backup has neither stubs nor trims. After a restore, a stream without events counts as new.
 - A listing reads the names in the unpacked log, which is up to 2 GiB a node at full load, and keeps them for a few seconds.
 - A namespace's size is exact as it grows. After a restart, a trim or a move of its floor it is interpolated between extents.

@@ -16,3 +16,15 @@ A pass began at 1 GiB of backlog, on all nodes within a few seconds of each othe
 - *A lower priority for the packer's thread.* Go's collector must stop every thread, so one that the kernel keeps waiting would stall the node.
 - *Cheaper gathering.* `BenchmarkPacking` gives 0.33 core a node, of which a third is one `pread` for each record. Reading each file in order, once for every eighth of the shards, was estimated to save a fifth of the total, for 128 MB of memory.
 - *Staggering the nodes.* Once a pass fills the time until the next, there is nothing to stagger.
+
+**Measured.** `workloads/silent.json` with 34 s of warm-up, 12 s of load and the fault at 9 s, at 96717ba, on one 32-thread virtual machine. Packing was put off with a `packAtBytes` of 2^50. The builds ran in turn, three times each.
+
+| | without packing | with |
+| --- | --- | --- |
+| CPU that the host withheld, s | 1,853, 1,552, 94 | 1,162, 319, 67 |
+| calm p50, ms | 37,093, 22,938, 9.9 | 16,769, 16.7, 11.2 |
+| calm p99, ms | failed, failed, 27 | 22,954, 75, 46 |
+| the silent node's longest wait, ms | failed, failed, 164 | 24,713, 221, 138 |
+| cores of five nodes | 4.9, 4.6, 9.8 | 5.4, 11.3, 10.9 |
+
+The host starved the first four runs, so only the last pair says anything. There packing took 0.23 core a node, and the failover was no longer. **The calm p99 was 1.7 times, so the aim of 1.15 is not shown.** The changes were not measured apart. The first run without packing also reported 8 violations, whose details the command did not print.

@@ -55,7 +55,7 @@ comes after --.`,
 	cmd.Flags().BoolVar(&a.raw, "raw", false, "append all of standard input as one event, byte for byte")
 	// For what this and the next four gain and when to use them, see client.AppendOptions.
 	cmd.Flags().StringVar(&a.ifLast, "if-last", "", "append only if `CURSOR` is that of the stream's last event (implies --batch)")
-	cmd.Flags().BoolVar(&a.ifEmpty, "if-empty", false, "append only if the stream has no retained event (implies --batch)")
+	cmd.Flags().BoolVar(&a.ifEmpty, "if-empty", false, "append only if the stream is new or deleted (implies --batch)")
 	cmd.Flags().StringVar(&a.key, "idempotency-key", "",
 		fmt.Sprintf("append once, however often this is run with the same `KEY` within %v (implies --batch)", api.KeyLifetime))
 	cmd.Flags().StringVar(&a.mark, "mark", "", "with a key, a `MARK` from before its first run, which \"tideline mark\" prints")
