@@ -40,12 +40,12 @@ func TestAStreamThatLostItsStartSaysSo(t *testing.T) {
 	}
 	opened := c.run("append", "account", "opened")[0]
 	eventually(t, "the event is trimmed", func() bool { return len(c.read("account")) == 0 })
-	c.start("append", "account", "deposit", "--if-last", opened.Cursor).fails("refused: retention has removed")
+	c.start("append", "account", "deposit", "--if-empty").fails("the condition does not hold")
 	gateway := api.NewTidelineClient(dialGRPC(t, c.Node(0)))
-	_, err := gateway.Append(deadline(t), &api.AppendRequest{Stream: "account", Events: payloads("deposit"), IfLast: &opened.Cursor})
-	expectCode(t, err, codes.OutOfRange)
+	_, err := gateway.Append(deadline(t), &api.AppendRequest{Stream: "account", Events: payloads("deposit"), IfLast: new("")})
+	expectCode(t, err, codes.FailedPrecondition)
 
-	deposit := c.run("append", "account", "deposit")[0]
+	deposit := c.run("append", "account", "deposit", "--if-last", opened.Cursor)[0]
 	c.start("append", "account", "withdraw", "--if-last", opened.Cursor).fails("the condition does not hold")
 	for args, want := range map[string]bool{"": true, "--last 2": true, "--last 1": false, "--after " + deposit.Cursor: false} {
 		if got := summary(strings.Fields(args)...); got.StartMayBeTrimmed != want || got.Horizon <= opened.Offset {

@@ -141,7 +141,7 @@ func (d *dispatcher) digest() {
 			d.feed.Credit(e.Cost())
 		}
 		if d.scanned = record.Offset(r.Next); r.Restart == api.Restart_RESTART_RESYNC {
-			d.noteGap(d.scanned)
+			d.noteGap(max(d.scanned, d.feed.ThinnedBelow()))
 		}
 		shift(&d.inbox)
 	}

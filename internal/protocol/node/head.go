@@ -75,7 +75,7 @@ func (s *shard) followHead(e record.Entry) {
 		return // It may have numbered later events of the stream already.
 	}
 	if _, conditional := e.Record.Fields().Get(record.TagConditional); conditional {
-		s.addHead(string(e.Record.Name()), &head{next: e.Offset + 1, known: true})
+		s.addHead(string(e.Record.Name()), &head{next: e.Offset + 1, deleted: e.Record.EndsStream(), known: true})
 	}
 }
 

@@ -118,6 +118,8 @@ func stubsIn(got record.Page) (stubs []record.Entry) {
 
 // resyncPast says that records from an offset on are missing. The watch goes on there, unless none of its streams has anything left so early.
 func (s *Subscription) resyncPast(missed record.Offset) {
+	_, highest := s.hub.log.Floors().Under(s.filter.Name)
+	s.thinnedBelow = max(highest, missed+1)
 	s.resync(max(missed, min(s.hub.log.Start(s.filter), s.hub.log.Applied())))
 }
 
@@ -126,3 +128,6 @@ func (s *Subscription) excuseRemoved() {
 		s.excused = s.hub.log.Hidden()
 	}
 }
+
+// ThinnedBelow returns an offset above a record whose lack the last resync told of, if the watch went on before it. Otherwise it may be 0.
+func (s *Subscription) ThinnedBelow() record.Offset { return s.thinnedBelow }

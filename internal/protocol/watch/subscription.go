@@ -52,7 +52,8 @@ type Subscription struct {
 	audience *audience
 	next     record.Offset
 	// excused is what had been removed at its last resync, or nil.
-	excused *record.Removal
+	excused      *record.Removal
+	thinnedBelow record.Offset
 	// lookouts is by namespace. See removed.go.
 	lookouts map[string]lookout
 	// generation is its hub's when it began.

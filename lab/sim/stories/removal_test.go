@@ -195,3 +195,11 @@ func TestANamespacesBytesAreCountedThroughRestartsAndTrims(t *testing.T) {
 	s.client.Trim("mine/a", 8).Must()
 	untilUsed(7)
 }
+
+func TestAStreamThatWasDeletedOnAConditionIsNewToTheNextWriter(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("old")
+	s.client.Delete(orders, new(uint64(1))).Must()
+	s.Writer(0).Crash()
+	s.client.AppendIf(orders, 0, "new").Must()
+}
