@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
 )
@@ -70,6 +72,11 @@ func (c *Client) ChangeNamespace(ctx context.Context, r *api.SetNamespaceRequest
 		nodes := c.nodes()
 		result := c.askOne(ctx, deadline, nodes[try%len(nodes)], &api.Admin{SetNamespace: change})
 		switch err, answer := result.Err, result.Response; {
+		case errors.Is(err, ErrConflict) && !change.Request.Confirm && c.isUnused(ctx, r.Prefix):
+			// The revision keeps this consent from covering a namespace that somebody has set meanwhile.
+			change = proto.CloneOf(change)
+			change.Request.Confirm = true
+			continue
 		case err == nil, errors.Is(err, ErrClosed), errors.Is(err, ErrDenied), errors.Is(err, ErrInvalid), errors.Is(err, ErrConflict):
 			return err
 		case answer.GetCode() == api.Code_OVERTAKEN && (change.Revision == nil || answer.Revision > *change.Revision):
@@ -88,6 +95,16 @@ func (c *Client) ChangeNamespace(ctx context.Context, r *api.SetNamespaceRequest
 		return &clientcore.Error{Outcome: ErrRefused, Cause: ctx.Err(), Detail: why}
 	}
 	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: why}
+}
+
+// isUnused reports whether a prefix has neither a namespace nor a stream, so that no change there can drop events.
+func (c *Client) isUnused(ctx context.Context, prefix string) bool {
+	page, err := c.ListStreams(ctx, prefix, "", 1)
+	if err != nil || len(page.Streams) > 0 || page.Next != "" {
+		return false
+	}
+	namespaces, err := c.Namespaces(ctx, prefix)
+	return err == nil && (len(namespaces) == 0 || namespaces[0].Prefix != prefix)
 }
 
 // countPatience is how long Namespaces asks again while a use is partial.

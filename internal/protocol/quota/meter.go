@@ -15,6 +15,7 @@ package quota
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -28,6 +29,7 @@ const eventOverhead = 30
 // A Meter is one writer's view of every namespace.
 type Meter struct {
 	revision uint64
+	followed shardmap.Namespaces
 	// table has the namespaces that are not removed, and accounts one for each. limited has those with a quota or a rate.
 	table    shardmap.Namespaces
 	accounts []*Account
@@ -68,11 +70,13 @@ type Account struct {
 
 // Follow takes up the namespaces of a map.
 func (m *Meter) Follow(sm *shardmap.Map, now time.Duration) {
-	if m.table != nil && m.revision == sm.TableRevision {
+	// A removed namespace leaves the table without a new revision.
+	if m.table != nil && m.revision == sm.TableRevision && slices.Equal(m.followed, sm.Table) {
 		return
 	}
 	all, old, oldAccounts := sm.Namespaces(), m.table, m.accounts
 	m.revision, m.table, m.accounts, m.limited, m.reportedAt = sm.TableRevision, nil, nil, nil, 0
+	m.followed = sm.Table
 	for _, n := range all {
 		if n.Removed {
 			continue

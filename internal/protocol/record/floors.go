@@ -14,10 +14,29 @@ type Floors []Floor
 
 // Index returns the place of a stream's namespace, which is the one with the longest prefix of its name.
 func (f Floors) Index(stream []byte) int {
-	for i := len(f) - 1; i > 0; i-- {
-		if prefix := f[i].Prefix; len(stream) >= len(prefix) && string(stream[:len(prefix)]) == prefix {
-			return i
+	return LongestPrefix(stream, len(f), func(i int) string { return f[i].Prefix })
+}
+
+// LongestPrefix returns the place of the longest of count prefixes that a name starts with. They are in order, and the first is empty.
+func LongestPrefix[Name string | []byte](name Name, count int, prefix func(int) string) int {
+	for count > 1 {
+		// Any prefix of the name is also one of the last entry that sorts no later than it.
+		low, high := 1, count
+		for low < high {
+			if middle := (low + high) / 2; prefix(middle) <= string(name) {
+				low = middle + 1
+			} else {
+				high = middle
+			}
 		}
+		last, shared := prefix(low-1), 0
+		for shared < len(last) && last[shared] == name[shared] {
+			shared++
+		}
+		if shared == len(last) {
+			return low - 1
+		}
+		count, name = low-1, name[:shared]
 	}
 	return 0
 }

@@ -45,26 +45,7 @@ func (t Namespaces) Of(name string) int {
 
 // entryOf is Of, but may return an entry that is Removed.
 func (t Namespaces) entryOf(name string) int {
-	for {
-		// Any prefix of the name is also one of the last entry that sorts no later than it.
-		low, high := 1, len(t)
-		for low < high {
-			if middle := (low + high) / 2; t[middle].Prefix <= name {
-				low = middle + 1
-			} else {
-				high = middle
-			}
-		}
-		prefix := t[low-1].Prefix
-		if strings.HasPrefix(name, prefix) {
-			return low - 1
-		}
-		shared := 0
-		for prefix[shared] == name[shared] {
-			shared++
-		}
-		t, name = t[:low-1], name[:shared]
-	}
+	return record.LongestPrefix(name, len(t), func(i int) string { return t[i].Prefix })
 }
 
 // parent returns the entry that encloses one other than the default.

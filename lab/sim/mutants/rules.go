@@ -1,5 +1,7 @@
 package mutants
 
+import "slices"
+
 // All breaks the rules of ARCHITECTURE.md, in their order. Rules 10 and 16
 // are about files and policy, and have tests of their own.
 var All = append([]Mutant{
@@ -472,7 +474,7 @@ var All = append([]Mutant{
 	{"24c", "a member's address changes while its old one is heard", []Edit{
 		{"protocol/epochstore/move.go", "!s.isHeard(member.ID) && s.view().Member(member.ID).Silence > timing.RaftStatusMemory", "timing.RaftStatusMemory > 0"},
 	}},
-}, append(ofGroups, ofArchive...)...)
+}, slices.Concat(ofGroups, ofNamespaces, ofArchive)...)
 
 var memberUnderAnyBoot = Edit{
 	"protocol/shardlog/shard.go", "slices.Contains(next.Replicas, s.log.Self())",

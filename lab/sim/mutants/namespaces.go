@@ -1,0 +1,23 @@
+package mutants
+
+// ofNamespaces breaks the rules of namespaces.
+var ofNamespaces = []Mutant{
+	{"N1a", "every namespace's events age out with the shortest retention", []Edit{
+		{"protocol/shardmap/retention.go", "table[table.Of(n.Prefix)].Retention", "min(n.Retention, m.ShortestRetention())"},
+	}},
+	{"N1b", "a quota's trim raises the floor of the default namespace", []Edit{
+		{"protocol/shardmap/floors.go", "aged[at] = max(aged[at], t.Below)", "aged[at], aged[0] = max(aged[at], t.Below), max(aged[0], t.Below)"},
+	}},
+	{"N1c", "a removed namespace leaves the table before the floors have met", []Edit{
+		{"protocol/shardmap/namespaces.go", "s.AgedBy[i] != s.AgedBy[parent]", "parent < 0"},
+	}},
+	{"N1d", "a shorter retention needs no confirming", []Edit{
+		{"protocol/node/namespaces.go", `danger != "" && `, "false && "},
+	}},
+	{"N2a", "the shards that a failover hides count as room", []Edit{
+		{"protocol/quota/report.go", "now-a.wholeAt >= timing.PartialUsePatience", "true"},
+	}},
+	{"N2b", "every writer has the whole rate", []Edit{
+		{"protocol/quota/meter.go", "rate*a.share*", "rate*"},
+	}},
+}
