@@ -2787,11 +2787,13 @@ type Response struct {
 	// Where the retained log begins, of the shard or of the scan's streams.
 	Horizon uint64 `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// A scan of several streams may have passed records that were removed, all of them below this offset.
-	ThinnedBelow uint64            `protobuf:"varint,45,opt,name=thinned_below,json=thinnedBelow,proto3" json:"thinned_below,omitempty"`
-	Cursor       []byte            `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Cursors      map[string][]byte `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Fences       []*KeptFence      `protobuf:"bytes,23,rep,name=fences,proto3" json:"fences,omitempty"`
-	Result       []byte            `protobuf:"bytes,25,opt,name=result,proto3" json:"result,omitempty"`
+	ThinnedBelow uint64 `protobuf:"varint,45,opt,name=thinned_below,json=thinnedBelow,proto3" json:"thinned_below,omitempty"`
+	// With skip_trimmed: each namespace's floor, in order, and then one above the events that the page has left out of each stream.
+	Floors  []*BackupPart_Floor `protobuf:"bytes,131,rep,name=floors,proto3" json:"floors,omitempty"`
+	Cursor  []byte              `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursors map[string][]byte   `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Fences  []*KeptFence        `protobuf:"bytes,23,rep,name=fences,proto3" json:"fences,omitempty"`
+	Result  []byte              `protobuf:"bytes,25,opt,name=result,proto3" json:"result,omitempty"`
 	// Which of a subscription's parts this answer is about, counted from 1.
 	Part uint32 `protobuf:"varint,110,opt,name=part,proto3" json:"part,omitempty"`
 	// That part has ended with this code. The others go on, so code is OK.
@@ -2973,6 +2975,13 @@ func (x *Response) GetThinnedBelow() uint64 {
 		return x.ThinnedBelow
 	}
 	return 0
+}
+
+func (x *Response) GetFloors() []*BackupPart_Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
 }
 
 func (x *Response) GetCursor() []byte {
@@ -4954,7 +4963,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xe0\v\n" +
+	"\x06_maker\"\x98\f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -4972,7 +4981,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\arestart\x18\f \x01(\x0e2\x14.tideline.v1.RestartR\arestart\x12\x10\n" +
 	"\x03end\x18\r \x01(\x04R\x03end\x12\x18\n" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12#\n" +
-	"\rthinned_below\x18- \x01(\x04R\fthinnedBelow\x12\x16\n" +
+	"\rthinned_below\x18- \x01(\x04R\fthinnedBelow\x126\n" +
+	"\x06floors\x18\x83\x01 \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x06floors\x12\x16\n" +
 	"\x06cursor\x18\x0f \x01(\fR\x06cursor\x12<\n" +
 	"\acursors\x18\x13 \x03(\v2\".tideline.v1.Response.CursorsEntryR\acursors\x12.\n" +
 	"\x06fences\x18\x17 \x03(\v2\x16.tideline.v1.KeptFenceR\x06fences\x12\x16\n" +
@@ -5280,11 +5290,12 @@ var file_api_session_proto_goTypes = []any{
 	(*GroupRef)(nil),            // 47: tideline.v1.GroupRef
 	(*SetNamespaceRequest)(nil), // 48: tideline.v1.SetNamespaceRequest
 	(*Namespace)(nil),           // 49: tideline.v1.Namespace
-	(*Run)(nil),                 // 50: tideline.v1.Run
-	(*ArchiveStatus)(nil),       // 51: tideline.v1.ArchiveStatus
-	(*HotStream)(nil),           // 52: tideline.v1.HotStream
-	(*GroupSummary)(nil),        // 53: tideline.v1.GroupSummary
-	(*Problem)(nil),             // 54: tideline.v1.Problem
+	(*BackupPart_Floor)(nil),    // 50: tideline.v1.BackupPart.Floor
+	(*Run)(nil),                 // 51: tideline.v1.Run
+	(*ArchiveStatus)(nil),       // 52: tideline.v1.ArchiveStatus
+	(*HotStream)(nil),           // 53: tideline.v1.HotStream
+	(*GroupSummary)(nil),        // 54: tideline.v1.GroupSummary
+	(*Problem)(nil),             // 55: tideline.v1.Problem
 }
 var file_api_session_proto_depIdxs = []int32{
 	8,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
@@ -5329,34 +5340,35 @@ var file_api_session_proto_depIdxs = []int32{
 	0,  // 39: tideline.v1.Response.code:type_name -> tideline.v1.Code
 	30, // 40: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
 	1,  // 41: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	43, // 42: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	13, // 43: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	0,  // 44: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	50, // 45: tideline.v1.Response.run:type_name -> tideline.v1.Run
-	33, // 46: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	36, // 47: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	27, // 48: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 49: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
-	5,  // 50: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	44, // 51: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	31, // 52: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	35, // 53: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	34, // 54: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	37, // 55: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	38, // 56: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	40, // 57: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	45, // 58: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	51, // 59: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
-	24, // 60: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	52, // 61: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
-	53, // 62: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
-	54, // 63: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
-	39, // 64: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	50, // 42: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
+	43, // 43: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	13, // 44: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	0,  // 45: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
+	51, // 46: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	33, // 47: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	36, // 48: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	27, // 49: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 50: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
+	5,  // 51: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	44, // 52: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	31, // 53: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	35, // 54: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	34, // 55: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	37, // 56: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	38, // 57: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	40, // 58: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	45, // 59: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	52, // 60: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	24, // 61: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	53, // 62: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	54, // 63: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	55, // 64: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	39, // 65: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }

@@ -6606,8 +6606,12 @@ type BackupPart_Page struct {
 	LossUnaccepted bool `protobuf:"varint,5,opt,name=loss_unaccepted,json=lossUnaccepted,proto3" json:"loss_unaccepted,omitempty"`
 	// Where the shard's log ended when the page was read, or 0. Records that are not events count too.
 	End uint64 `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
-	// Events that were gone before the backup got to them. The earlier ones of their streams are void.
-	Floors        []*BackupPart_Floor `protobuf:"bytes,7,rep,name=floors,proto3" json:"floors,omitempty"`
+	// Streams that lost events before the backup got to them. Their earlier events are void, since a gap would follow.
+	Floors []*BackupPart_Floor `protobuf:"bytes,7,rep,name=floors,proto3" json:"floors,omitempty"`
+	// Some namespace's retention has removed events here that were retained when the backup began.
+	Overtaken bool `protobuf:"varint,8,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	// Events may be missing below this offset, though they are above the horizon.
+	ThinnedBelow  uint64 `protobuf:"varint,9,opt,name=thinned_below,json=thinnedBelow,proto3" json:"thinned_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6691,7 +6695,21 @@ func (x *BackupPart_Page) GetFloors() []*BackupPart_Floor {
 	return nil
 }
 
-// A Floor is where the events begin of one stream, or of those whose longest prefix among a page's floors is this.
+func (x *BackupPart_Page) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
+func (x *BackupPart_Page) GetThinnedBelow() uint64 {
+	if x != nil {
+		return x.ThinnedBelow
+	}
+	return 0
+}
+
+// A Floor is where the events of a stream begin, or with is_prefix those of a namespace.
 type BackupPart_Floor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -7262,7 +7280,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +
-	"\rBackupRequest\"\xf0\t\n" +
+	"\rBackupRequest\"\xb3\n" +
+	"\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -7296,7 +7315,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1c\n" +
-	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x1a\xf3\x01\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x1a\xb6\x02\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x18\n" +
@@ -7305,7 +7324,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"lost_until\x18\x04 \x01(\x04R\tlostUntil\x12'\n" +
 	"\x0floss_unaccepted\x18\x05 \x01(\bR\x0elossUnaccepted\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\x04R\x03end\x125\n" +
-	"\x06floors\x18\a \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x06floors\x1aP\n" +
+	"\x06floors\x18\a \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x06floors\x12\x1c\n" +
+	"\tovertaken\x18\b \x01(\bR\tovertaken\x12#\n" +
+	"\rthinned_below\x18\t \x01(\x04R\fthinnedBelow\x1aP\n" +
 	"\x05Floor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_prefix\x18\x02 \x01(\bR\bisPrefix\x12\x16\n" +

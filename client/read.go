@@ -57,6 +57,8 @@ type Page struct {
 	// ThinnedBelow is set by ReadShard if the page may lack records below this offset, though they
 	// are above Horizon. A namespace with a shorter retention, or a trim, has removed them.
 	ThinnedBelow uint64
+	// Floors is for a backup, and is set with SkipTrimmed. It has each namespace's, and then one above each event that was left out.
+	Floors []*api.BackupPart_Floor
 	// Last is set by ReadLast to the condition for AppendIf, even if the stream's last event has been removed.
 	Last Cursor
 	// More says that the page stops short of End.
@@ -207,7 +209,7 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 		return Page{}, result.Err
 	}
 	page := Page{
-		Events: make([]Event, len(r.Entries)), Shard: shard, Next: r.Next, End: r.End, Horizon: r.Horizon, ThinnedBelow: r.ThinnedBelow,
+		Events: make([]Event, len(r.Entries)), Shard: shard, Next: r.Next, End: r.End, Horizon: r.Horizon, ThinnedBelow: r.ThinnedBelow, Floors: r.Floors,
 		Staleness: stalenessOf(r, scan.MaxStalenessUs), cluster: c.cluster.ID, history: r.History,
 	}
 	page.AsOf = called.Add(-page.Staleness)

@@ -35,7 +35,9 @@ type Contents struct {
 	largestEvent int
 	hasHeaders   bool
 	shards       []shardContents
-	ended        bool
+	// floors has where the events to restore begin, for the streams that were trimmed while they were copied.
+	floors map[string]uint64
+	ended  bool
 }
 
 type shardContents struct {
@@ -56,6 +58,7 @@ func (c *Contents) add(part *api.BackupPart) error {
 	case header != nil && !begun && header.Shards <= api.MaxShards: // A damaged one must not take all memory.
 		c.Cluster, c.Shards, c.Began = header.Cluster, header.Shards, time.UnixMilli(header.UnixMs)
 		c.shards, c.Namespaces = make([]shardContents, header.Shards), header.Namespaces
+		c.floors = map[string]uint64{}
 	case cursor != nil && cursor.Shard < c.Shards && (cursor.Nexts == nil || len(cursor.Nexts) == int(c.Shards)):
 		c.Cursors = append(c.Cursors, cursor)
 	case part.GetState() != nil && c.hasShardsOf(part.GetState()):
@@ -82,12 +85,15 @@ func (c *Contents) hasShardsOf(s *api.BackupPart_State) bool {
 
 func (c *Contents) addPage(page *api.BackupPart_Page) {
 	shard := &c.shards[page.Shard]
-	if shard.begun && !shard.overtaken && page.Horizon > shard.horizon {
+	if shard.begun && !shard.overtaken && (page.Horizon > shard.horizon || page.Overtaken) {
 		shard.overtaken = true
 		c.Overtaken++
 	}
 	shard.horizon, shard.begun = page.Horizon, shard.begun || page.LostUntil == 0
-	shard.wholeFrom = max(shard.wholeFrom, page.Horizon, page.LostUntil)
+	shard.wholeFrom = max(shard.wholeFrom, page.Horizon, page.LostUntil, page.ThinnedBelow)
+	for _, f := range page.Floors {
+		c.floors[f.Name] = max(c.floors[f.Name], f.Offset)
+	}
 	c.lastOffset = max(c.lastOffset, shard.wholeFrom, page.End)
 	if page.LostUntil != 0 {
 		c.Losses++

@@ -202,8 +202,8 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 		return errChanged
 	}
 	for _, e := range page.Events {
-		if e.Offset < r.contents.shards[page.Shard].horizon {
-			continue // Retention overtook the backup here, and these would stand before a gap.
+		if e.Offset < max(r.contents.shards[page.Shard].horizon, r.contents.floors[e.Stream]) {
+			continue // Retention or a trim overtook the backup here, and these would stand before a gap.
 		}
 		if e.Unsure && r.unsure == DropUnsure {
 			continue

@@ -29,6 +29,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // Rounds is how many turns each shard has. The last holds every shard's newest records.
@@ -42,7 +43,7 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	}
 	release := c.HoldRetention(ctx)
 	defer release()
-	t := taking{client: c, cluster: cluster, send: send}
+	t := taking{client: c, cluster: cluster, send: send, copied: new(nameFilter), firstFloors: make([]record.Floors, cluster.Shards)}
 	firstPages, err := t.horizons(ctx)
 	if err != nil {
 		return err
@@ -51,6 +52,7 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if header.Namespaces, err = takeNamespaces(ctx, c); err != nil {
 		return fmt.Errorf("reading the namespaces: %w", err)
 	}
+	t.namespaces = header.Namespaces
 	if err := send(&api.BackupPart{Part: &api.BackupPart_Header_{Header: header}}); err != nil {
 		return err
 	}
@@ -81,6 +83,10 @@ type taking struct {
 	cluster client.Cluster
 	send    func(*api.BackupPart) error
 	events  uint64
+	// copied has the streams with events so far, and firstFloors each shard's floors at the start. See floors.go.
+	copied      *nameFilter
+	firstFloors []record.Floors
+	namespaces  []*api.Namespace
 }
 
 // horizons notes where each shard begins, so that whatever retention removes from then on shows.
@@ -123,6 +129,7 @@ func (t *taking) read(ctx context.Context, shard uint32, options client.ReadOpti
 
 func (t *taking) horizon(ctx context.Context, shard uint32) (uint64, error) {
 	page, err := t.read(ctx, shard, client.ReadOptions{Limit: 1, IncludeUnsure: true, SkipTrimmed: true})
+	t.firstFloors[shard], _ = splitFloors(page)
 	return page.Horizon, err
 }
 
@@ -263,7 +270,7 @@ func (t *taking) turn(ctx context.Context, s *takingShard, turnsLeft uint64) err
 
 // page sends at most limit records, or a gap. The first that succeeds only finds the log's two ends.
 func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
-	options := client.ReadOptions{Limit: limit, IncludeUnsure: true}
+	options := client.ReadOptions{Limit: limit, IncludeUnsure: true, SkipTrimmed: true}
 	if s.next > 0 || s.end != unknownEnd {
 		options.After = t.cluster.CursorAt(s.id, s.next)
 	}
@@ -284,6 +291,7 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 		s.next, s.end, s.horizon = max(s.next, page.Horizon), page.End, page.Horizon
 	default:
 		s.next, part.Events = page.Next, eventsBelow(page, s.end)
+		t.noteRemoved(part, page, s.end)
 	}
 	part.Horizon = s.horizon
 	t.events += uint64(len(part.Events))

@@ -115,10 +115,11 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		if err != nil || m.Backward {
 			horizon = max(s.History.Start(q.Filter), start, history.ResumeAt(err)) // Otherwise it must be the one that the page began at.
 		}
+		floors := s.floorsForCopy(m, page)
 		thinned := s.leaveOutRemoved(m, q, &page)
 		answer := &api.Response{
 			Id: r.Id, Entries: s.markUnsure(watch.Entries(page)), Next: uint64(page.Next), End: uint64(q.Range.To),
-			Horizon: uint64(horizon), ThinnedBelow: uint64(thinned), StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
+			Horizon: uint64(horizon), ThinnedBelow: uint64(thinned), Floors: floors, StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
 		}
 		switch outcome, lost := history.OutcomeOf(err); {
 		case outcome == history.Lost && m.Backward:

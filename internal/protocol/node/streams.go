@@ -81,11 +81,31 @@ func (s *shard) leaveOutRemoved(m *api.Scan, q record.Query, page *record.Page) 
 	}
 	page.Entries = slices.DeleteFunc(page.Entries, func(e record.Entry) bool {
 		kind := e.Record.Kind()
-		removed := kind == record.Removed || m.SkipTrimmed && kind == record.Event && e.Offset < s.History.Trims.Of(string(e.Record.Name())).Before
+		removed := kind == record.Removed || m.SkipTrimmed && s.isTrimmed(e)
 		if removed {
 			thinned = max(thinned, e.Offset+1)
 		}
 		return removed || kind == record.Deleted && !m.KnowsHeaders
 	})
 	return thinned
+}
+
+func (s *shard) isTrimmed(e record.Entry) bool {
+	return e.Record.Kind() == record.Event && e.Offset < s.History.Trims.Of(string(e.Record.Name())).Before
+}
+
+// floorsForCopy returns api.Response.Floors. Without them, a stream that is trimmed while it is being copied would get a gap.
+func (s *shard) floorsForCopy(m *api.Scan, page record.Page) (floors []*api.BackupPart_Floor) {
+	if !m.SkipTrimmed || m.Filter.GetKind() != api.Filter_SHARD {
+		return nil
+	}
+	for _, f := range s.Floors() {
+		floors = append(floors, &api.BackupPart_Floor{Name: f.Prefix, IsPrefix: true, Offset: uint64(f.Offset)})
+	}
+	for _, e := range page.Entries {
+		if history.IsRemoved(e) || s.isTrimmed(e) || e.Record.Kind() == record.Deleted {
+			floors = append(floors, &api.BackupPart_Floor{Name: string(e.Record.Name()), Offset: uint64(e.Offset) + 1})
+		}
+	}
+	return floors
 }

@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
+)
+
+func TestWhatIsTrimmedDuringABackupLeavesNoGapAndWhatWasDeletedStaysSo(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), clustertest.Start(t, localcluster.Config{Shards: 1})
+	c, err := client.New(client.Config{Addrs: cluster.Addrs(), Timeout: time.Minute})
+	check(t, err)
+	defer c.Close()
+	const events, trimmed = 64, 40
+	var trimAt client.Cursor
+	for i := range events {
+		for _, stream := range []string{"deleted", "ring", "whole", "trimmed"} {
+			ack, err := c.Append(ctx, stream, fmt.Append(nil, i))
+			if check(t, err); i == trimmed {
+				trimAt = ack.Cursor()
+			}
+		}
+	}
+	check(t, c.SetNamespace(ctx, "ring", client.NamespaceOptions{Quota: new(uint64(1 << 20)), WhenFull: client.TrimWhenFull, Confirm: true}))
+	_, err = c.DeleteStream(ctx, "deleted", nil)
+	check(t, err)
+	eventsOf := func(c *client.Client, stream string) (all []client.Event) {
+		for after, more := client.Cursor(""), true; more; {
+			page, err := c.Read(ctx, stream, client.ReadOptions{After: after})
+			check(t, err)
+			all, after, more = append(all, page.Events...), page.Cursor(), page.More
+		}
+		return all
+	}
+
+	var parts []*api.BackupPart
+	check(t, Take(ctx, c, func(part *api.BackupPart) error {
+		if parts = append(parts, part); len(part.GetPage().GetEvents()) == 0 || trimAt == "" {
+			return nil
+		}
+		_, err := c.TrimStream(ctx, "trimmed", trimAt)
+		check(t, c.SetNamespace(ctx, "ring", client.NamespaceOptions{Quota: new(uint64(1000)), Confirm: true}))
+		for end := time.Now().Add(time.Minute); len(eventsOf(c, "ring")) > events/2 && time.Now().Before(end); {
+			time.Sleep(50 * time.Millisecond)
+		}
+		trimAt = ""
+		return err
+	}))
+
+	restored, contents, _ := restore(t, fileOf(t, parts))
+	if contents.Overtaken > 0 {
+		t.Error("the trims have failed the backup")
+	}
+	for stream, want := range map[string][2]int{"deleted": {0, 0}, "ring": {1, events / 2}, "whole": {events, events}, "trimmed": {events - trimmed - 1, events - trimmed}} {
+		got := eventsOf(restored, stream)
+		if len(got) < want[0] || len(got) > want[1] {
+			t.Errorf("%s has %d events, want %d to %d", stream, len(got), want[0], want[1])
+		}
+		for i, e := range got {
+			if want := fmt.Sprint(events - len(got) + i); string(e.Data) != want {
+				t.Fatalf("%s has %s in place of %s", stream, e.Data, want)
+			}
+		}
+	}
+}
