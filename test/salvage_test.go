@@ -27,6 +27,9 @@ func fillToSalvage(t *testing.T, c cluster) (expectRestored func(cluster)) {
 	check(t, c.WaitRepaired(deadline(t)))
 	appendToEachShard(t, c.ownClient(), "second")
 	c.run("append", "fenced", "late", "--fence", "leader=7")
+	c.run("append", "deleted", "secret")
+	c.run("delete", "deleted", "--yes")
+	c.run("trim", "counted", "--before", acks[9].Cursor)
 	c.start("append", "counted").feed(numbers(100, 200)).finish(0)
 	original, err := c.ownClient().Read(deadline(t), "counted", client.ReadOptions{Limit: 1})
 	check(t, err)
@@ -44,8 +47,19 @@ func fillToSalvage(t *testing.T, c cluster) (expectRestored func(cluster)) {
 			t.Errorf("after the saved cursor comes %+v", l)
 		}
 		expectFromEachShard(t, target.start(consume...), "second")
+		if got := target.read("deleted"); len(got) > 0 {
+			t.Errorf("a deleted stream is back: %+v", got)
+		}
 		target.start("append", "fenced", "stale", "--fence", "leader=6").fails("fence")
 	}
+}
+
+func TestARunningClustersBackupHasWhatASalvagedOneDoes(t *testing.T) {
+	t.Parallel()
+	source, target := startCluster(t, localcluster.Config{}), startCluster(t, localcluster.Config{})
+	expectRestored := fillToSalvage(t, source)
+	target.run("restore", source.backUp())
+	expectRestored(target)
 }
 
 func TestALoneDirectoryIsBackedUp(t *testing.T) {

@@ -99,7 +99,7 @@ func (c *copying) sendPage(id record.ShardID, page *api.BackupPart_Page) error {
 	return c.send(&api.BackupPart{Part: &api.BackupPart_Page_{Page: page}})
 }
 
-// begin loads a shard's checkpoint, and sends its horizon and its losses.
+// begin works out a shard's last state, which says what is trimmed, and sends its horizon and its losses.
 func (c *copying) begin(id record.ShardID) error {
 	s, info := &c.shards[id], c.known.Shards[id]
 	st, err := newState(id, s.saved)
@@ -113,9 +113,13 @@ func (c *copying) begin(id record.ShardID) error {
 		}
 	}
 	// Below the default namespace's floor, the records that would bring the checkpoint up to date may be gone.
-	missing := accounted.Gaps(record.Range{From: st.next, To: s.floors.Of(nil)})
+	missing := accounted.Gaps(record.Range{From: s.saved.Next, To: s.floors.Of(nil)})
 	for _, p := range s.pieces {
-		accounted = accounted.Add(p.Range)
+		if accounted = accounted.Add(p.Range); p.To > st.next {
+			if err := st.replay(p); err != nil && !errors.Is(err, errGone) {
+				return err
+			}
+		}
 	}
 	for _, gap := range append(missing, accounted.Gaps(record.Range{From: info.Horizon, To: s.end})...) {
 		pages = append(pages, &api.BackupPart_Page{LostUntil: uint64(gap.To), LossUnaccepted: true})
@@ -146,12 +150,12 @@ func (c *copying) turn(id record.ShardID, round int) error {
 func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []record.Entry) error {
 	const pageBytes = 1 << 20
 	s, page, size := &c.shards[id], new(api.BackupPart_Page), 0
+	removal := record.Removal{Floors: s.floors, Trims: c.states[id].trims(), Purged: shardmap.NoEnd}
 	for _, e := range entries {
 		if e.Offset < within.From || e.Offset >= within.To {
 			continue
 		}
-		c.states[id].apply(e)
-		if e.Record.Kind() != record.Event || e.Offset < s.floors.Of(e.Record.Name()) {
+		if e.Record.Kind() != record.Event || removal.Removes(e) {
 			continue
 		}
 		fields := e.Record.Fields()

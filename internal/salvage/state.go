@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/streams"
 )
 
 // A state is a shard's machines by name, but for the registry, which no backup has.
@@ -45,10 +46,22 @@ func newState(id record.ShardID, saved shardlog.SavedState) (*state, error) {
 	return st, nil
 }
 
+func (st *state) trims() map[string]record.Trim {
+	return st.machines[streams.Definition.Name].(*streams.Machine).All()
+}
+
+func (st *state) replay(p piece) error {
+	return p.read(func(entries []record.Entry) error {
+		for _, e := range entries {
+			if e.Offset >= max(st.next, p.From) && e.Offset < p.To {
+				st.apply(e)
+			}
+		}
+		return nil
+	})
+}
+
 func (st *state) apply(e record.Entry) {
-	if e.Offset < st.next {
-		return
-	}
 	st.next = e.Offset + 1
 	for name, m := range st.machines {
 		// A record of any kind may raise a fence.

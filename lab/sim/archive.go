@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/history"
@@ -25,11 +26,14 @@ type Bucket struct {
 	Objects map[string][]byte
 	BucketFaults
 	cluster *Cluster
+	asked   atomic.Bool
 }
 
 // BucketFaults leave the objects as they are.
 type BucketFaults struct {
 	Down bool
+	// Hung keeps a job that asks the bucket anything from ending, for as long as it is set. That job then fails.
+	Hung bool
 	// Delay is the longest that a job waits to run, and then again to be finished.
 	Delay time.Duration
 	// Flaky is the chance that a put or a delete fails. Half of those take effect all the same, up to seconds later.
@@ -48,11 +52,16 @@ func (b *Bucket) Names(suffix string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.Objects)), func(name string) bool { return !strings.HasSuffix(name, suffix) })
 }
 
+func (b *Bucket) isDown() bool {
+	b.asked.Store(true)
+	return b.Down || b.Hung
+}
+
 func strikes(fault, name string) bool { return fault != "" && strings.Contains(name, fault) }
 
 func (b *Bucket) change(apply func()) error {
 	c := b.cluster
-	if b.Down {
+	if b.isDown() {
 		return errBucketDown
 	}
 	if !c.Chance(b.Flaky) {
@@ -82,7 +91,7 @@ func (b *Bucket) Delete(name string) error {
 func (b *Bucket) ReadAt(name string, p []byte, at int64) error {
 	contents, found := b.Objects[name]
 	switch {
-	case b.Down:
+	case b.isDown():
 		return errBucketDown
 	case !found || strikes(b.Hidden, name):
 		return fs.ErrNotExist
@@ -97,7 +106,7 @@ func (b *Bucket) ReadAt(name string, p []byte, at int64) error {
 
 // List implements archive.Bucket.
 func (b *Bucket) List(folder string) (map[string]int64, error) {
-	if b.Down {
+	if b.isDown() {
 		return nil, errBucketDown
 	}
 	sizes := map[string]int64{}
@@ -117,8 +126,18 @@ func (p *process) openArchive() history.Archive {
 	later := func(f func()) { c.After(c.Between(0, time.Millisecond+bucket.Delay), f) }
 	return archive.New(bucket, c.NewBucket(), func(work, done func()) {
 		later(func() {
+			bucket.asked.Store(false)
 			work()
-			later(func() { p.input(done) })
+			var finish func()
+			asked := bucket.asked.Load()
+			finish = func() {
+				if asked && bucket.Hung {
+					c.After(100*time.Millisecond, finish)
+				} else {
+					p.input(done)
+				}
+			}
+			later(finish)
 		})
 	})
 }

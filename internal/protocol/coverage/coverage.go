@@ -56,6 +56,7 @@ var (
 	Uploaded        = branch("archive_uploaded")
 	UploadRejected  = branch("archive_upload_rejected")
 	ArchiveMended   = branch("archive_mended")
+	ArchivePurged   = branch("archive_purged")
 	ReadFromArchive = branch("archive_read")
 )
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -20,6 +21,13 @@ type Archive interface {
 	Go(work, done func())
 	// Read answers a query whose range is archived, whatever its epochs. Unless it fails, the page covers at least one offset.
 	Read(of ArchivedShard, q record.Query) (record.Page, error)
+	// RulesOut reports whether this node's copies of the indexes show that nothing matches such a query. It never waits for the bucket.
+	RulesOut(of ArchivedShard, q record.Query) bool
+	// Streams and Sizes are those of disk.History, for a range that is archived. Streams gives a page for each volume.
+	Streams(of ArchivedShard, q disk.StreamQuery) ([]*peer.StreamNames, error)
+	Sizes(of ArchivedShard, q disk.StreamQuery) ([]uint64, error)
+	// Purge makes a volume again without some of the records that are removed. It returns nil if none has any.
+	Purge(of ArchivedShard, removal *record.Removal) (*shardmap.Volume, error)
 	// Extend uploads all the records of a range that follows the archived ones.
 	Extend(of ArchivedShard, span record.Range, pages [][]record.Entry) (shardmap.Volume, error)
 	// Mend makes a volume again from the sound packs in the bucket, as far as those go without a gap.
@@ -69,23 +77,39 @@ type ArchiveConfig struct {
 	PackAfter time.Duration
 }
 
-// maxArchiveReads bounds the goroutines and the memory that a bucket can tie up by not answering.
+// maxArchiveReads bounds the goroutines and the memory that a bucket can tie up by not answering. Other reads wait their turn.
 const maxArchiveReads = 256
 
 var (
 	errNoArchive   = errors.New("this node was started without --archive")
-	errArchiveBusy = errors.New("too many reads are waiting for it")
 	errArchiveSlow = fmt.Errorf("it has not answered in %v", timing.ArchiveReadTimeout)
 )
 
-// An archiveRead is under way. done is nil once it has been given up.
+// An archiveRead is under way, or waits to start. done is nil once it has been given up.
 type archiveRead struct {
 	began time.Duration
+	work  func() error
 	done  func(error)
 }
 
 func (s *Shard) archived() ArchivedShard {
 	return ArchivedShard{Archive: s.Info().Archive, Cluster: s.all.Map.Cluster, Shard: s.ID, Node: s.all.ID(), Floor: s.Info().ArchiveFloor()}
+}
+
+// readEvicted is readArchive, but a stream that has no evicted records doesn't wait behind the reads of a bucket that hangs.
+func (s *Shard) readEvicted(q record.Query, done func(record.Page, error)) {
+	archive, of, absent := s.all.Archive, s.archived(), false
+	if archive == nil || q.Filter.Class == record.All {
+		s.readArchive(q, done)
+		return
+	}
+	archive.Go(func() { absent = archive.RulesOut(of, q) }, func() {
+		if absent {
+			done(record.Page{Next: q.End()}, nil)
+		} else {
+			s.readArchive(q, done)
+		}
+	})
 }
 
 // readArchive answers q from the archive. A failure always counts as Unavailable: an object
@@ -116,17 +140,23 @@ func (s *Shard) askArchive(work func(Archive, ArchivedShard) error, done func(er
 		}
 		done(err)
 	}}
-	switch {
-	case h.Archive == nil:
+	if h.Archive == nil {
 		read.done(errNoArchive)
-	case len(h.archiver.reads) >= maxArchiveReads:
-		read.done(errArchiveBusy)
-	default:
-		h.archiver.reads = append(h.archiver.reads, read)
+		return
+	}
+	read.work = func() error { return work(h.Archive, of) }
+	h.archiver.waitingReads = append(h.archiver.waitingReads, read)
+	h.startArchiveReads()
+}
+
+func (h *History) startArchiveReads() {
+	for a := &h.archiver; len(a.waitingReads) > 0 && len(a.reads) < maxArchiveReads; {
+		read := a.waitingReads[0]
+		a.waitingReads, a.reads = a.waitingReads[1:], append(a.reads, read)
 		var err error
-		h.Archive.Go(func() { err = work(h.Archive, of) }, func() {
-			h.archiver.reads = slices.DeleteFunc(h.archiver.reads, func(other *archiveRead) bool { return other == read })
-			if read.done != nil {
+		h.Archive.Go(func() { err = read.work() }, func() {
+			a.reads = slices.DeleteFunc(a.reads, func(other *archiveRead) bool { return other == read })
+			if h.startArchiveReads(); read.done != nil {
 				read.done(err)
 			}
 		})
@@ -134,8 +164,12 @@ func (s *Shard) askArchive(work func(Archive, ArchivedShard) error, done func(er
 }
 
 func (h *History) expireArchiveReads(now time.Duration) {
-	for _, read := range h.archiver.reads {
-		if done := read.done; done != nil && now-read.began > timing.ArchiveReadTimeout {
+	a := &h.archiver
+	isLate := func(read *archiveRead) bool { return now-read.began > timing.ArchiveReadTimeout }
+	all := slices.Concat(a.reads, a.waitingReads)
+	a.waitingReads = slices.DeleteFunc(a.waitingReads, isLate)
+	for _, read := range all {
+		if done := read.done; done != nil && isLate(read) {
 			read.done = nil
 			done(errArchiveSlow)
 		}

@@ -1,12 +1,14 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -23,7 +25,7 @@ type archiver struct {
 	// proposeAt is when the steps that the map has yet to take are proposed next.
 	proposeAt time.Duration
 
-	reads                   []*archiveRead
+	reads, waitingReads     []*archiveRead
 	failedReads, failedJobs uint64
 	readFailure             error
 	readFailedAt            time.Duration
@@ -52,6 +54,9 @@ type shardArchiver struct {
 	damagedSince time.Duration
 	// uncollected is the failure of the last collection.
 	uncollected error
+	// purging is what is being removed from the archive, if anything. hasPurged is set once that has left garbage.
+	purging   *record.Removal
+	hasPurged bool
 	// This node last saved a snapshot at snapshotAt, on some basis.
 	snapshotAt time.Duration
 	basis      snapshotBasis
@@ -110,6 +115,9 @@ func (s *Shard) followArchive(now time.Duration) {
 	if _, stands := s.damagedVolume(); !stands {
 		a.damage = nil
 	}
+	if a.purging != nil && !s.hasTurn(0, 0) {
+		a.purging = nil
+	}
 	a.seen = is
 }
 
@@ -125,11 +133,17 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 	case mayStage && a.damage != nil && !a.unmendable && s.hasTurn(now-a.damagedSince, 0):
 		s.mend()
 	case s.collectionIsDue(now):
-		s.afterSnapshot(s.collect)
+		removal := s.Removal() // A restore must know of it before the packs lack those records.
+		s.afterSnapshot(func() {
+			a.purging = cmp.Or(a.purging, removal)
+			s.collect()
+		})
 	case mayStage && s.uploadIsDue(now) && s.snapshotIsStale(now):
 		s.afterSnapshot(func() {})
 	case mayStage && s.uploadIsDue(now):
 		s.upload()
+	case mayStage && a.purging != nil:
+		s.purge()
 	default:
 		a.failure = nil // Another node has done the job.
 	}
@@ -238,6 +252,30 @@ func (s *Shard) collect() {
 		}
 		if s.archiver.uncollected = s.noteDamage(err); s.archiver.uncollected != nil {
 			s.archiver.collectAt = min(s.archiver.collectAt, s.all.Now()+timing.LongestArchiveRetry)
+		}
+		return nil
+	})
+}
+
+// purge is done again and again, until nothing is left to remove. The old packs are then collected at once.
+func (s *Shard) purge() {
+	a, removal := &s.archiver, s.archiver.purging
+	var purged *shardmap.Volume
+	collects := a.hasPurged
+	s.runArchiveJob(s.archived(), func(archive Archive, of ArchivedShard) (err error) {
+		if purged, err = archive.Purge(of, removal); purged == nil && collects {
+			_ = archive.Collect(of) // The next collection reports any failure.
+		}
+		return err
+	}, func(err error) error {
+		if err = s.noteDamage(err); err != nil {
+			return err
+		}
+		if a.hasPurged = purged != nil; a.hasPurged {
+			s.all.Count(coverage.ArchivePurged)
+			s.takeStep(shardmap.ArchiveStep{Stage: purged})
+		} else {
+			a.purging = nil
 		}
 		return nil
 	})

@@ -53,7 +53,7 @@ func (s *Shard) FetchMissing(q record.Query, done func(record.Page, error)) {
 // range matches, it may also cover some of the stretches beyond it. They must follow on from that range, and from each other.
 func (s *Shard) search(q record.Query, beyond []record.Stretch, done func(record.Page, error)) {
 	if q.Epoch == anyEpoch {
-		s.readArchive(q, done)
+		s.readEvicted(q, done)
 		return
 	}
 	finish := func(page record.Page, passed int, err error) {

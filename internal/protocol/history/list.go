@@ -28,9 +28,9 @@ func (s *Shard) Streams(prefix, after string, limit int, wanted func() bool, don
 		return
 	}
 	q := disk.StreamQuery{Shard: s.ID, Prefix: prefix, After: after, Range: record.Range{From: min(s.Start(filter), onDisk), To: onDisk}, Limit: min(limit, maxListed)}
-	s.findStreams(q, func(found *peer.StreamNames) {
-		if found == nil {
-			done(nil, "", ErrUnavailable)
+	s.findAllStreams(q, func(found *peer.StreamNames, err error) {
+		if err != nil {
+			done(nil, "", err)
 			return
 		}
 		names, through := slices.Clone(found.Names), found.Through

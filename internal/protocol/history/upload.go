@@ -2,9 +2,7 @@ package history
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
@@ -94,15 +92,22 @@ func (s *Shard) gather(u *upload) {
 		s.extend(u)
 		return
 	}
-	q := record.Query{Range: record.Range{From: next, To: u.end}, Unpurged: true, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}
-	s.Read(q, func(page record.Page, err error) {
+	// Unlike a reader, this needs the holes and the stubs below the horizon too.
+	epoch, span, known := s.locate(next)
+	if !known {
+		s.endArchiveJob(fmt.Errorf("reading the records to upload: %w", ErrUnavailable))
+		return
+	}
+	rest := s.Info().Lost.Gaps(record.Range{From: next, To: min(u.end, span.To)})[0]
+	s.search(record.Query{Shard: s.ID, Epoch: epoch, Range: rest, MaxRecords: s.all.PageRecords, MaxBytes: PageBytes}, nil, func(page record.Page, err error) {
+		const entryBytes = 40
 		switch {
-		case errors.Is(err, ErrTrimmed):
+		case err != nil && next < s.Info().ArchiveFloor():
 			s.endArchiveJob(nil)
 		case err != nil:
 			s.endArchiveJob(fmt.Errorf("reading the records to upload: %w", err))
 		default:
-			u.span.To, u.pages, u.bytes = page.Next, append(u.pages, page.Entries), u.bytes+page.Bytes
+			u.span.To, u.pages, u.bytes = page.Next, append(u.pages, page.Entries), u.bytes+page.Bytes+entryBytes*len(page.Entries)
 			s.gather(u)
 		}
 	})
@@ -140,6 +145,14 @@ func (s *Shard) evict(now time.Duration) bool {
 		s.takeStep(shardmap.ArchiveStep{Evict: end})
 	}
 	return a.step != nil
+}
+
+// EvictionDue returns how far the replica's checkpoint should have come, if the usual ones would hold up eviction.
+func (s *Shard) EvictionDue() record.Offset {
+	if s.all.Local == 0 || s.all.Local >= timing.CheckpointAfter {
+		return 0
+	}
+	return s.Info().Archived().To
 }
 
 // hasEvictedFrom reports whether the disks may have given up any record from an offset on that is still wanted.

@@ -178,20 +178,19 @@ func (s *Shard) measure(t *tally, floor record.Offset) {
 	q := disk.StreamQuery{Shard: s.ID, Prefix: t.prefix, Range: record.Range{From: min(floor, next), To: next}, Limit: 2 * samplesPerTally, Removal: s.Hidden()}
 	t.measuring, t.stale = true, false
 	s.all.Sync(func() {
-		t.stale = t.stale || !s.holds(q.Range)
-		s.all.Disk.Sizes(q, func(sizes []uint64) {
+		_, local := s.splitAtEviction(q)
+		t.stale = t.stale || !s.holds(local.Range)
+		s.sizes(q, func(parts []sizedPart, ok bool) {
 			now := s.all.Now()
 			t.measuring, t.measureAt = false, now+max(measureRest*(now-began), timing.LongestMarkGap)
-			if sizes == nil {
+			if !ok {
 				t.stale = true
 				return
 			}
 			measured := []sample{{next, total}}
-			for i, bytes := range slices.Backward(sizes) {
-				if at := q.Range.From + record.Offset(i)*q.Width(); at < next {
-					total -= int64(bytes)
-					measured = append(measured, sample{at, total})
-				}
+			for _, part := range slices.Backward(parts) {
+				total -= int64(part.bytes)
+				measured = append(measured, sample{part.from, total})
 			}
 			slices.Reverse(measured)
 			t.samples, t.trims = append(measured, t.samples[t.after(next):]...), trims

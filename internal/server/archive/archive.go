@@ -12,6 +12,8 @@
 //
 //	upload.go   adds packs, and reads back what another node has added
 //	read.go     answers queries, through a cache (cache.go)
+//	streams.go  lists and measures streams, from the indexes alone
+//	purge.go    writes packs again without the records that are removed
 //	collect.go  deletes garbage, and mends volumes
 //
 // Package bucket has the two kinds of Bucket.

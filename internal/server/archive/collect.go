@@ -38,7 +38,7 @@ func (a *Archive) Collect(of history.ArchivedShard) error {
 		err := a.useIndex(of, v, func(x *index) error {
 			for _, o := range x.packs {
 				if o.Range.To > of.Floor {
-					expect(o, packKind)
+					expect(o.Object, packKind)
 				}
 			}
 			return nil
@@ -78,7 +78,9 @@ type salvage struct {
 func (a *Archive) newSalvage(of history.ArchivedShard, v shardmap.Volume) (*salvage, error) {
 	s := &salvage{Archive: a, of: of}
 	if x, err := a.loadIndex(of, v); err == nil {
-		s.listed = x.packs
+		for _, p := range x.packs {
+			s.listed = append(s.listed, p.Object)
+		}
 	} else if !isDamage(err) {
 		return nil, err
 	}
@@ -108,7 +110,7 @@ func (a *Archive) Mend(of history.ArchivedShard, damaged shardmap.Volume) (shard
 	if err != nil {
 		return shardmap.Volume{}, err
 	}
-	var packs []shardmap.Object
+	var packs []listedPack
 	var tables pack.Directory
 	whole := damaged.Index.Range
 	span := record.Range{From: whole.From, To: max(whole.From, of.Floor)}
@@ -124,7 +126,7 @@ func (a *Archive) Mend(of history.ArchivedShard, damaged shardmap.Volume) (shard
 		} else if !found {
 			break
 		}
-		packs, tables, span.To = append(packs, p.Object), append(tables, p.table), min(p.Range.To, whole.To)
+		packs, tables, span.To = append(packs, listedPack{Object: p.Object}), append(tables, p.table), min(p.Range.To, whole.To)
 	}
 	if len(packs) == 0 {
 		return shardmap.Volume{Index: shardmap.Object{Change: of.NextChange, By: of.Node, Range: span}}, nil

@@ -28,15 +28,20 @@ import (
 type index struct {
 	table *pack.Table
 	// packs is in order, and leaves no gap. A pack may overlap the one before.
-	packs []shardmap.Object
+	packs []listedPack
 	// inMemory is the size of the object, unless the table is read from the mirror.
 	inMemory int
+}
+
+type listedPack struct {
+	shardmap.Object `cbor:"1,keyasint"`
+	Thinned         thinning `cbor:"2,keyasint,omitzero"`
 }
 
 const listSizeBytes = 4
 
 func (x *index) Footprint() int {
-	const openTableBytes, objectBytes = 16 << 10, 40
+	const openTableBytes, objectBytes = 16 << 10, 64
 	return openTableBytes + len(x.packs)*objectBytes + x.inMemory
 }
 
@@ -46,11 +51,11 @@ func (x *index) packWith(offset record.Offset) (shardmap.Object, bool) {
 	if i == len(x.packs) || x.packs[i].Range.From > offset {
 		return shardmap.Object{}, false
 	}
-	return x.packs[i], true
+	return x.packs[i].Object, true
 }
 
 // putIndex uploads the index of a volume with some packs, whose streams are in the tables.
-func (a *Archive) putIndex(of history.ArchivedShard, span record.Range, packs []shardmap.Object, tables pack.Directory) (shardmap.Volume, error) {
+func (a *Archive) putIndex(of history.ArchivedShard, span record.Range, packs []listedPack, tables pack.Directory) (shardmap.Volume, error) {
 	var table bytes.Buffer
 	a.computing.Lock()
 	err := tables.Merge(&table, of.Shard, of.Floor)

@@ -3,7 +3,6 @@ package archive
 import (
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"sync"
 
@@ -54,29 +53,50 @@ func (a *Archive) Read(of history.ArchivedShard, q record.Query) (record.Page, e
 	}
 }
 
-// plan asks the index of the volume in which q starts. If the bucket went down before that was
-// mirrored, an index that it replaced does as well: the same offsets always have the same records.
+// RulesOut implements history.Archive.
+func (a *Archive) RulesOut(of history.ArchivedShard, q record.Query) bool {
+	for q.MaxRecords = 1; q.Range.From < q.Range.To; {
+		p, ok := a.planByMirror(of, q)
+		if !ok || len(p.parts) > 0 {
+			return false
+		}
+		q = q.Rest(p.end)
+	}
+	return true
+}
+
+// plan asks the index of the volume in which q starts.
 func (a *Archive) plan(of history.ArchivedShard, q record.Query) (p plan, err error) {
 	v, found := volumeWith(of, q.First())
 	if !found {
 		return p, fmt.Errorf("no volume has offset %d of shard %d", q.First(), of.Shard)
 	}
-	within := func(span record.Range) func(*index) error {
-		return func(x *index) (err error) {
-			p, err = x.plan(q.In(record.Stretch{Range: q.Range.Within(span)}))
-			return err
-		}
-	}
-	if err = a.useIndex(of, v, within(v.Index.Range)); err == nil {
-		return p, nil
-	}
-	mirrored, _ := a.mirror.List(folderOf(of)) // The first error says more.
-	for _, base := range slices.Sorted(maps.Keys(mirrored)) {
-		if o, _, ok := parseName(base); ok && !isForeign(of, o) && has(o.Range, q.First()) && a.useMirrored(of, o, within(o.Range)) == nil {
-			return p, nil
-		}
-	}
+	err = a.useIndex(of, v, p.maker(q, v.Index))
 	return p, err
+}
+
+// planByMirror makes do with an index that has been replaced, if the bucket went down before the
+// new one was mirrored. That may name packs which are gone, but lacks no stream.
+func (a *Archive) planByMirror(of history.ArchivedShard, q record.Query) (p plan, ok bool) {
+	if v, found := volumeWith(of, q.First()); found && a.useMirrored(of, v.Index, p.maker(q, v.Index)) == nil {
+		return p, true
+	}
+	mirrored, _ := a.mirror.List(folderOf(of)) // If this fails, the bucket is asked.
+	for _, o := range newestFirst(mirrored, indexKind) {
+		if o.Change < of.NextChange && !isForeign(of, o) && has(o.Range, q.First()) && a.useMirrored(of, o, p.maker(q, o)) == nil {
+			return p, true
+		}
+	}
+	return p, false
+}
+
+// maker returns a function that sets p to the plan for the part of q that an index covers.
+func (p *plan) maker(q record.Query, o shardmap.Object) func(*index) error {
+	q.Range = q.Range.Within(o.Range)
+	return func(x *index) (err error) {
+		*p, err = x.plan(q)
+		return err
+	}
 }
 
 func (x *index) plan(q record.Query) (p plan, err error) {

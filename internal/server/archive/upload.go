@@ -26,11 +26,12 @@ func (a *Archive) Extend(of history.ArchivedShard, span record.Range, pages [][]
 	for _, e := range entries {
 		stretches = record.AppendStretch(stretches, record.Stretch{Epoch: e.Epoch, Range: record.Range{From: e.Offset, To: e.Offset + 1}})
 	}
+	entries = slices.DeleteFunc(entries, func(e record.Entry) bool { return bytes.Equal(e.Record, record.Hole) })
 	added, err := a.putPack(of, span, stretches, entries)
 	if err != nil {
 		return shardmap.Volume{}, err
 	}
-	packs, tables, size := []shardmap.Object{added.Object}, pack.Directory{added.table}, added.tableBytes
+	packs, tables, size := []listedPack{{Object: added.Object}}, pack.Directory{added.table}, added.tableBytes
 	for _, v := range slices.Backward(of.Volumes) {
 		if size += v.Index.Size; v.Packs >= volumeRatio*len(packs) || v.Packs+len(packs) > maxVolumePacks || size > maxIndexBytes {
 			break
@@ -43,7 +44,7 @@ func (a *Archive) Extend(of history.ArchivedShard, span record.Range, pages [][]
 		}
 		packs, tables, span.From = slices.Concat(x.packs, packs), append(tables, x.table), v.Index.Range.From
 	}
-	packs = slices.DeleteFunc(packs, func(p shardmap.Object) bool { return p.Range.To <= of.Floor })
+	packs = slices.DeleteFunc(packs, func(p listedPack) bool { return p.Range.To <= of.Floor })
 	return a.putIndex(of, span, packs, tables)
 }
 
@@ -121,8 +122,8 @@ func (a *Archive) ReadBack(of history.ArchivedShard) error {
 	}
 	for _, o := range x.packs {
 		if o.Change == v.Index.Change {
-			if _, err := a.downloadPack(of, o); err != nil {
-				return blame(err, of, v, o, packKind)
+			if _, err := a.downloadPack(of, o.Object); err != nil {
+				return blame(err, of, v, o.Object, packKind)
 			}
 		}
 	}

@@ -13,7 +13,7 @@ func (s *story) troubleBucket() {
 	some := pick(s.Rand, ".", ".index", ".pack", "0.", "1.", "a", "b")
 	s.Bucket.BucketFaults = pick(s.Rand,
 		sim.BucketFaults{}, sim.BucketFaults{}, sim.BucketFaults{}, sim.BucketFaults{},
-		sim.BucketFaults{Down: true}, sim.BucketFaults{Flaky: 0.3}, sim.BucketFaults{Hidden: some}, sim.BucketFaults{Garbled: some},
+		sim.BucketFaults{Down: true}, sim.BucketFaults{Hung: true}, sim.BucketFaults{Flaky: 0.3}, sim.BucketFaults{Hidden: some}, sim.BucketFaults{Garbled: some},
 		sim.BucketFaults{Delay: s.spread(10*time.Millisecond, 3*time.Second)},
 	)
 	s.Tracef("the bucket has the faults %+v", s.Bucket.BucketFaults)

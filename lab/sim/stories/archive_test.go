@@ -98,7 +98,7 @@ func TestNothingIsEvictedUnlessEveryNodeIsToldTo(t *testing.T) {
 
 func TestAFaultOfTheBucketFailsOldReadsAndNothingElse(t *testing.T) {
 	for name, fault := range map[string]sim.BucketFaults{
-		"down": {Down: true}, "hung": {Delay: 24 * time.Hour}, "missing": {Hidden: ".pack"}, "garbled": {Garbled: ".pack"},
+		"down": {Down: true}, "hung": {Hung: true}, "missing": {Hidden: ".pack"}, "garbled": {Garbled: ".pack"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, archiving(time.Millisecond))
@@ -108,17 +108,18 @@ func TestAFaultOfTheBucketFailsOldReadsAndNothingElse(t *testing.T) {
 			s.Bucket.BucketFaults = fault
 			s.expectArchiveError()
 			events = append(events, s.saveMany(20)...)
-			if fault.Delay == 0 { // The simulator delays a whole job, also one that needs only the mirror.
-				s.client.AppendIf("new", 0, "first").Must()
-				s.expectList(s.client.Read("new"), "first")
+			for i := 0; fault.Hung && i < 300; i++ { // These take every place for a read.
+				s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders)})
+				s.Run(100 * time.Millisecond)
 			}
+			s.Run(15 * time.Second)
+			s.client.AppendIf("new", 0, "first").Must()
+			s.expectList(s.client.Read("new"), "first")
 			s.Run(time.Minute)
 			s.untilSaid("archive")
 			s.expect(s.evicted() <= archived && len(s.Losses()) == 0, "%d records are evicted, of %d, with the losses %v", s.evicted(), archived, s.Losses())
 
-			if s.Bucket.BucketFaults = (sim.BucketFaults{}); fault.Delay > 0 {
-				s.restartEach() // This stands for the requests' timeouts.
-			}
+			s.Bucket.BucketFaults = sim.BucketFaults{}
 			s.until(func() bool { return int(s.archived()) >= len(s.Log(0)) })
 			s.expectList(s.client.Read(orders), events...)
 			s.until(func() bool {

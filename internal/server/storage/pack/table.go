@@ -88,6 +88,8 @@ type Span struct {
 type Table struct {
 	Span
 	file *file
+	// hidden has the offsets whose extents are left out.
+	hidden record.Ranges
 }
 
 // OpenTable reads the end of a table. The source must stay readable while the Table is in use.
@@ -100,6 +102,16 @@ func OpenTable(source io.ReaderAt, size int64) (t *Table, err error) {
 		return nil, damaged("it covers nothing")
 	}
 	return t, nil
+}
+
+// Without returns the same table, but for the extents that lie wholly in some ranges.
+func (t *Table) Without(ranges record.Ranges) *Table { return &Table{t.Span, t.file, ranges} }
+
+// ExtentsOf yields those of a stream that overlap a range, in order, or ends with an error.
+func (t *Table) ExtentsOf(stream string, within record.Range) iter.Seq2[Extent, error] {
+	return func(yield func(Extent, error) bool) {
+		t.extents(append([]byte{classEvents}, stream...), within, false, yield)
+	}
 }
 
 // Check reads all of the table's blocks from the source. With OpenTable, that covers every byte.
@@ -126,7 +138,7 @@ func (t *Table) rows(s scan) iter.Seq2[row, error] {
 			if err == nil {
 				r, err = t.decode(e)
 			}
-			if !yield(r, err) || err != nil {
+			if (err != nil || t.hidden.Reach(r.From) < r.To) && (!yield(r, err) || err != nil) {
 				return
 			}
 		}
