@@ -62,8 +62,11 @@ type Detector struct {
 	streamUntil, steadyAt time.Duration
 	// stallsUntil is how long the last stall of any node makes more of them likely.
 	stallsUntil time.Duration
-	load        health.Load
-	queueing    Queueing
+	// delay is the length of this node's last late tick, until that is known to have been a stall. It began
+	// at delayedAt, and accusedAt is when a heartbeat last listed this node as unheard. Both are on the host's clock.
+	delay, delayedAt, accusedAt time.Duration
+	load                        health.Load
+	queueing                    Queueing
 	// queuedAtBeat is set if the last heartbeat may have told of a queue, so that the next must soon say how it has fared.
 	queuedAtBeat bool
 	// inTurns is what InTurns returned at the last tick.
@@ -145,9 +148,8 @@ func (d *Detector) Tick() {
 			d.state(member.ID).work.forgetPings(now)
 		}
 	}
-	// Its own stalls count like those that it sees. Before its first tick it only waited to become a member.
-	if d.clock > 0 {
-		d.noteSilence(d.state(d.host.ID()), elapsed)
+	if d.clock > 0 { // Before its first tick it only waited to become a member.
+		d.noteOwnDelay(now, elapsed)
 	}
 	step := min(elapsed, timing.LongestTick)
 	d.clock, d.lastTick = d.clock+step, now
@@ -233,6 +235,19 @@ func (d *Detector) testDisk(now time.Duration) {
 func (d *Detector) noteSilence(s *state, silence time.Duration) {
 	if s.patience.Learn(silence, d.Suspicion) {
 		d.stallsUntil = d.clock + timing.SharedStallMemory
+	}
+}
+
+// noteOwnDelay takes the time since the last tick. This node's own stalls count like those that it sees. But while it
+// streams, keepalives cover a turn that is only long, so a delay was a stall only if another node missed this one.
+func (d *Detector) noteOwnDelay(now, elapsed time.Duration) {
+	if elapsed > d.Suspicion {
+		d.delay, d.delayedAt = elapsed, now-elapsed
+	}
+	missed := d.accusedAt >= d.delayedAt && d.accusedAt < d.delayedAt+d.delay+d.timeout
+	if d.delay != 0 && (missed || d.clock >= d.streamUntil) {
+		d.noteSilence(d.state(d.host.ID()), d.delay)
+		d.delay = 0
 	}
 }
 

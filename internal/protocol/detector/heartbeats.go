@@ -144,6 +144,9 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 	if !slices.Equal(beat.Unheard, s.beat.Unheard) {
 		s.noteSuspects(beat.Unheard, d.clock)
 	}
+	if slices.Contains(beat.Unheard, d.host.ID()) {
+		d.accusedAt = d.host.Now()
+	}
 	s.beat, s.beatAt, s.heardAt, s.suspected = beat, d.clock, d.host.Now(), false
 	s.stopped = beat.Health.Leaving
 	for _, id := range beat.Stopped {

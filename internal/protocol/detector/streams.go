@@ -1,9 +1,11 @@
 package detector
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -11,6 +13,9 @@ import (
 // them would make an idle cluster expensive. But a node that takes appends sends its partners records
 // all the time. Such a node says in its heartbeats that it is streaming, and fills the gaps with keepalives
 // (peer/keepalive.go). Its partners suspect it as soon as a gap is clearly longer than those that they have seen.
+//
+// Keepalives are sent outside the turns, so neither a long turn nor a full CPU makes a gap. Load therefore
+// never turns this timing off, which is as well, since a failure matters most at peak.
 
 // stream is what has lately arrived from one node, on any lane.
 type stream struct {
@@ -49,27 +54,49 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 				d.gaps.Note(s.stream.gap)
 			}
 			// The rush after a failover makes long turns. An alarm then would only add to them.
-			s.stream = stream{timed: s.beat.Streaming && d.beatsFast(s) && !s.beat.Health.Busy && d.clock >= d.steadyAt}
+			s.stream = stream{timed: s.beat.Streaming && d.beatsFast(s) && d.clock >= d.steadyAt}
 		}
 		shortest = min(shortest, s.stream.gap)
 	}
 
-	timeout, known := d.gaps.Timeout()
-	if !known || !d.Streams || d.cautious || health.MostAreLate(d.Suspicion, d.timeout) {
-		return 0
-	}
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)
-		if !s.stream.timed || s.suspected || s.patience.WithRoom() > d.Suspicion {
+		if !s.stream.timed || s.suspected {
 			continue
 		}
+		timeout := health.LeastGapTimeout
+		if s.stream.gap >= timeout { // Most turns are spared the rest.
+			timeout = d.gapTimeout(member.ID)
+		}
 		if left := timeout - s.stream.gap; left > 0 {
-			if next == 0 || now+left < next {
-				next = now + left
-			}
+			next = min(cmp.Or(next, now+left), now+left)
 		} else if s.stream.gap-shortest >= timeout/2 { // If nobody is heard, this node's own reading may have stalled.
 			d.suspect(member, "its stream has stopped", timeout)
 		}
 	}
 	return next
+}
+
+// gapTimeout returns the gap in a node's stream after which it is suspected.
+func (d *Detector) gapTimeout(id shardmap.NodeID) time.Duration {
+	learnt, known := d.gaps.Timeout()
+	switch {
+	case !known || !d.Streams || d.cautious || d.linksAreLate() || d.state(id).patience.WithRoom() > d.Suspicion:
+		return timing.Forever
+	case d.accusers(id) > 0:
+		// The accuser has seen the same stream, so any longer gaps that this node has learnt were its own lateness.
+		return health.LeastGapTimeout
+	}
+	return learnt
+}
+
+// linksAreLate reports whether most partners' heartbeats have lately been held up on their way, as when packets are
+// lost. A gap then says little about its sender. The lateness that either node's long turns explain doesn't count.
+func (d *Detector) linksAreLate() bool {
+	own := d.state(d.host.ID()).jitter
+	isPartner := func(m *health.Member) bool { return m.Partner && m.Reachable && m.ID != d.host.ID() }
+	return d.View().Majority(isPartner, func(m *health.Member) bool {
+		s := d.state(m.ID)
+		return time.Duration(s.jitter-own)-s.beat.Paused > d.Suspicion/2
+	})
 }

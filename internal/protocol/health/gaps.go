@@ -25,9 +25,10 @@ func (g *Gaps) Note(gap time.Duration) {
 // Fade lets time pass.
 func (g *Gaps) Fade(step time.Duration) { g.longest = follow(g.longest, 0, step, timing.GapMemory) }
 
-// Timeout returns the gap after which a node is suspected. There is none until enough has been
-// seen, nor where gaps are so long that the heartbeats' timeout does as well.
+// LeastGapTimeout is the timeout while no gap has been longer than keepalives leave.
+const LeastGapTimeout = timing.KeepaliveGap + timing.GapMargin
+
+// Timeout returns the gap after which a node is suspected. There is none until enough has been seen.
 func (g *Gaps) Timeout() (timeout time.Duration, ok bool) {
-	timeout = max(g.longest, timing.KeepaliveGap) + timing.GapMargin
-	return timeout, g.watched == timing.LearnGaps && timeout < timing.Suspicion
+	return max(g.longest+timing.GapMargin, LeastGapTimeout), g.watched == timing.LearnGaps
 }

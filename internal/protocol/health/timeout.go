@@ -45,9 +45,6 @@ func Timeout(least time.Duration, jitters []Jitter) time.Duration {
 	return max(least, min(ofWorstJitter*worst, someLate*least), min(ofMedianJitter*median, allLate*least))
 }
 
-// MostAreLate reports whether a Timeout has grown by more than one late node can explain.
-func MostAreLate(least, timeout time.Duration) bool { return timeout > someLate*least }
-
 // longestStall is the longest silence, in multiples of the least timeout, that counts as
 // a stall. Any longer one is an outage, which no timeout should wait for.
 const longestStall = 6

@@ -178,6 +178,14 @@ func (v *View) Busy() bool {
 
 func (m *Member) isBusy() bool { return m.Said.Busy || m.Said.Congested || m.Said.Rationing }
 
+// Saturated is Busy without the nodes that are only late. On a shared machine work often waits for a turn though turns leave half of the time free.
+func (v *View) Saturated() bool {
+	saturated := func(m *Member) bool {
+		return m.Use > fullUse || m.Said.Overloaded || m.Said.Congested || m.Said.Rationing
+	}
+	return saturated(v.Member(v.Self)) || v.Majority(worksWell, saturated)
+}
+
 // Overloaded reports whether most of the members that work well are well behind with their work.
 func (v *View) Overloaded() bool {
 	return v.Majority(worksWell, func(m *Member) bool { return m.Said.Overloaded || m.Said.Rationing })

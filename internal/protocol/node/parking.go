@@ -69,9 +69,9 @@ func (n *Node) hasRoomForHedge(r *api.Request) bool {
 
 // isTooBusyForHedges reports whether clients should stop hedging. A cluster that is short of
 // CPU or bandwidth answers late, which they would take for silence, and add to its load.
-func (n *Node) isTooBusyForHedges() bool { return n.log != nil && n.detector.View().Busy() }
+func (n *Node) isTooBusyForHedges() bool { return n.log != nil && n.detector.View().Saturated() }
 
-// refuseNeedlessHedges turns away the hedges whose writer has been heard since they came.
+// refuseNeedlessHedges turns away the hedges whose writer has been heard well after they came.
 // A client can't call a write refused while its hedge is parked, so they don't wait to expire.
 func (n *Node) refuseNeedlessHedges() {
 	n.hedged = slices.DeleteFunc(n.hedged, func(s *shard) bool {
@@ -82,7 +82,7 @@ func (n *Node) refuseNeedlessHedges() {
 		}
 		s.hasHedges = false
 		s.parked = slices.DeleteFunc(s.parked, func(p parkedRequest) bool {
-			needless := p.request.Hedge && !s.IsWriter() && !writer.Relieved && writer.HeardAt > p.arrived
+			needless := p.request.Hedge && !s.IsWriter() && !writer.Relieved && writer.HeardAt > p.arrived+timing.HedgeStay
 			if needless {
 				n.parkedBytes -= p.bytes
 				n.host.Count(coverage.HedgeNeedless)

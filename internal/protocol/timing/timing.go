@@ -52,8 +52,6 @@ const (
 	// KeepaliveGap is the longest gap that it leaves in the stream. Keepalives go on for KeepaliveFor after its last heartbeat.
 	KeepaliveGap = 8 * time.Millisecond
 	KeepaliveFor = 300 * time.Millisecond
-	// BusyKeepaliveGap is for a node with no CPU to spare, whose gaps are not timed.
-	BusyKeepaliveGap = Suspicion / 2
 	// GapMargin is how much longer than any recent gap one must be to raise an alarm.
 	GapMargin = 12 * time.Millisecond
 	// LearnGaps is how much of such streams a node must have watched before it judges by their gaps.
@@ -144,6 +142,9 @@ const (
 	RoutePushStep = time.Millisecond
 	// OthersPushAfter is how long a client's second informant waits before it pushes the same routes.
 	OthersPushAfter = 100 * time.Millisecond
+	// HedgeStay is how long a hedge is kept though its writer is heard. A client hedges a write only once, so one that
+	// was merely late when the writer failed would otherwise have to wait for the new route.
+	HedgeStay = 30 * time.Millisecond
 	// LongestParking is how long a request waits for its shard's new epoch before the client is told to retry.
 	LongestParking = 500 * time.Millisecond
 )

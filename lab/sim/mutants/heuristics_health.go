@@ -10,7 +10,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"gaps-are-learnt", "machines that often pause for a moment keep deposing writers",
 		story("TestLongerGapsLengthenTheTimeout"), []Edit{
-			{"protocol/health/gaps.go", "max(g.longest, timing.KeepaliveGap)", "timing.KeepaliveGap"},
+			{"protocol/health/gaps.go", "g.longest+timing.GapMargin", "0"},
 		}},
 	{"keepalives-outlast-turns", "one long turn deposes a writer",
 		story("TestALongTurnIsNoFailureUnlessItNeverEnds"), []Edit{
