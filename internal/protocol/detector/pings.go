@@ -144,7 +144,7 @@ func (d *Detector) latePartners() (late []peer.Lateness) {
 // and then, a few of one node's will do so together by chance. So it is excused as much as the
 // timeout has grown for that reason, but not for the pauses that it reports itself.
 func (d *Detector) margin(s *state, delay time.Duration) time.Duration {
-	general := d.timeout - health.OneLate*d.Suspicion
+	general := health.SharedLateness(d.Suspicion, d.timeout)
 	inNetwork := delay - 2*s.beat.Paused
 	return d.Suspicion/marginsPerSuspicion + max(min(general, inNetwork), 0)
 }

@@ -80,10 +80,14 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 // gapTimeout returns the gap in a node's stream after which it is suspected.
 func (d *Detector) gapTimeout(id shardmap.NodeID) time.Duration {
 	learnt, known := d.gaps.Timeout()
-	switch {
-	case !known || !d.Streams || d.cautious || d.linksAreLate() || d.state(id).patience.WithRoom() > d.Suspicion:
+	switch accusers := d.accusers(id); {
+	case !d.Streams:
 		return timing.Forever
-	case d.accusers(id) > 0:
+	case accusers >= 2: // Those two are taking over already.
+		return health.LeastGapTimeout
+	case !known || d.cautious || d.linksAreLate() || d.state(id).patience.WithRoom() > d.Suspicion:
+		return timing.Forever
+	case accusers == 1:
 		// The accuser has seen the same stream, so any longer gaps that this node has learnt were its own lateness.
 		return health.LeastGapTimeout
 	}

@@ -45,6 +45,9 @@ func Timeout(least time.Duration, jitters []Jitter) time.Duration {
 	return max(least, min(ofWorstJitter*worst, someLate*least), min(ofMedianJitter*median, allLate*least))
 }
 
+// SharedLateness returns how much more a Timeout has grown than one late node can explain.
+func SharedLateness(least, timeout time.Duration) time.Duration { return timeout - someLate*least }
+
 // longestStall is the longest silence, in multiples of the least timeout, that counts as
 // a stall. Any longer one is an outage, which no timeout should wait for.
 const longestStall = 6

@@ -76,13 +76,13 @@ func (n *Node) isTooBusyForHedges() bool { return n.log != nil && n.detector.Vie
 func (n *Node) refuseNeedlessHedges() {
 	n.hedged = slices.DeleteFunc(n.hedged, func(s *shard) bool {
 		writer := n.detector.View().Member(s.Info().Open().Writer().Node)
-		code := api.Code_RETRY
+		code, stay := api.Code_RETRY, timing.HedgeStay
 		if n.isTooBusyForHedges() {
-			code = api.Code_BUSY
+			code, stay = api.Code_BUSY, 0
 		}
 		s.hasHedges = false
 		s.parked = slices.DeleteFunc(s.parked, func(p parkedRequest) bool {
-			needless := p.request.Hedge && !s.IsWriter() && !writer.Relieved && writer.HeardAt > p.arrived+timing.HedgeStay
+			needless := p.request.Hedge && !s.IsWriter() && !writer.Relieved && writer.HeardAt > p.arrived+stay
 			if needless {
 				n.parkedBytes -= p.bytes
 				n.host.Count(coverage.HedgeNeedless)

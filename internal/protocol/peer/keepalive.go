@@ -45,7 +45,7 @@ func (k *Keepalives) Send(now time.Duration, send func(addr string, e *Envelope)
 	k.promises = slices.DeleteFunc(k.promises, func(p promise) bool { return now > p.until })
 	for i := range k.promises {
 		p := &k.promises[i]
-		if now-p.sentAt > timing.KeepaliveGap/2 { // Those that are nearly due share the wake-up.
+		if now-p.sentAt > timing.KeepaliveGap*3/4 { // Those that are nearly due share the wake-up.
 			p.sentAt = now
 			send(p.addr, p.empty)
 		}

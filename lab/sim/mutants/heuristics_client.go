@@ -46,7 +46,7 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"needless-hedges", "a write that was hedged in vain can't be called refused for half a second",
 		story("TestAHedgeIsSoonRefusedWhileTheWriterIsAlive"), []Edit{
-			{"protocol/node/parking.go", "writer.HeardAt > p.arrived+timing.HedgeStay", "false"},
+			{"protocol/node/parking.go", "writer.HeardAt > p.arrived+stay", "stay < 0"},
 		}},
 	{"routes-after-hedges", "a client whose hedge was served goes on sending to the old writer",
 		story("TestRoutesFollowTheAnswerToAHedge"), []Edit{
