@@ -221,7 +221,9 @@ func (d *Detector) testDisk(now time.Duration) {
 	if d.testingDisk || now-d.syncedAt < timing.Sweep {
 		return
 	}
-	if !d.View().Any(func(m *health.Member) bool { return m.Fault == health.SlowDisk || m.Fault == health.Stuck }) {
+	// Verdicts are sticky, so another node may find this disk stuck though this one finds no fault anywhere.
+	maySeemStuck := d.load.Syncing() > timing.UselessSync/2
+	if !maySeemStuck && !d.View().Any(func(m *health.Member) bool { return m.Fault == health.SlowDisk || m.Fault == health.Stuck }) {
 		return
 	}
 	d.testingDisk = true
