@@ -129,6 +129,11 @@ func (e *Envelope) Weight() (size int) {
 			size += b.Messages[i].Weight()
 		}
 	}
+	for _, run := range e.Tails {
+		for _, r := range run.Records {
+			size += len(r)
+		}
+	}
 	for _, m := range e.Raft {
 		size += len(m)
 	}
@@ -147,6 +152,11 @@ func Decode(b []byte) (*Envelope, error) {
 	}
 	if e.From.Node == 0 || e.From.Boot == 0 {
 		return nil, errors.New("decode envelope: no sender")
+	}
+	for _, run := range e.Tails {
+		if slices.ContainsFunc(run.Records, func(r record.Record) bool { return r.Check() != nil }) {
+			return nil, errors.New("decode envelope: malformed record in a tail")
+		}
 	}
 	for _, f := range e.Fetched {
 		if slices.ContainsFunc(f.Page.Entries, func(e record.Entry) bool { return e.Record.Check() != nil }) {

@@ -22,6 +22,8 @@ type ShardMessages struct {
 	Copies    []Copy              `cbor:"4,keyasint,omitempty"`
 	Copied    []Copy              `cbor:"5,keyasint,omitempty"`
 	Handovers []shardmap.Handover `cbor:"10,keyasint,omitempty"`
+	// Tails are a follower's uncommitted records, which go with its seals and its answers to them.
+	Tails []record.Run `cbor:"11,keyasint,omitempty"`
 }
 
 // At names an epoch of a shard.

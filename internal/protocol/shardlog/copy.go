@@ -61,6 +61,10 @@ func (s *Shard) copy(from peer.Sender, c peer.Copy) {
 		e.Copied = append(e.Copied, c)
 		return
 	}
+	if s.storeSharedTail(c.At, gaps[0]) {
+		s.log.sync(func() { s.copy(from, c) })
+		return
+	}
 	s.bring(c.At.Epoch, gaps[0], func(_ record.Page, err error) {
 		if s.copying = err == nil; s.copying {
 			s.log.sync(func() { s.copy(from, c) })

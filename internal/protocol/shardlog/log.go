@@ -200,6 +200,9 @@ func (l *Log) Receive(e *peer.Envelope) {
 		l.with(m.Shard, func(s *Shard) { s.onDeposed(m) })
 	}
 	l.onHandovers(e.Handovers)
+	for _, run := range e.Tails {
+		l.with(run.Shard, func(s *Shard) { s.onTail(e.From, run) })
+	}
 	for _, m := range e.Seals {
 		l.with(m.Shard, func(s *Shard) { s.onSeal(e.From, m) })
 	}

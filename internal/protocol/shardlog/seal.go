@@ -24,6 +24,7 @@ func (s *Shard) sendSeals() {
 		if s.log.detector.View().Reachable(replica.Node) {
 			e := s.log.ToNode(replica.Node, lane)
 			e.Seals = append(e.Seals, s.at())
+			s.shareTail(e, replica.Node)
 		}
 	}
 }
@@ -62,6 +63,9 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 		}
 		e := s.log.To(from.Addr, peer.Control)
 		e.Sealed = append(e.Sealed, sealed)
+		if at == s.at() {
+			s.shareTail(e, from.Node)
+		}
 	}
 	if current && s.synced == s.tail {
 		answer()

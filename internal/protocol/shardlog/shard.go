@@ -49,6 +49,8 @@ type Shard struct {
 
 	recovery *recovery
 	handover handover
+	// sharedTailOf is the last epoch whose tail this node has sent to the other follower.
+	sharedTailOf record.Epoch
 	// enteredAt is when this node took up the open epoch.
 	enteredAt time.Duration
 	backoff   placement.Backoff

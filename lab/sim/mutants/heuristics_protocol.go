@@ -50,6 +50,10 @@ var protocolHeuristics = []Heuristic{
 		story("TestEachNodeProposesItsClosesTogether"), []Edit{
 			{"protocol/shardlog/close.go", "now-l.closesSince >= timing.GatherCloses", "true"},
 		}},
+	{"tails-with-seals", "a follower that lacks the last records fetches them, in four more hops",
+		story("TestATailGoesWithTheSealOrItsAnswer"), []Edit{
+			{"protocol/shardlog/sharetail.go", "bytes < room", "bytes < 0"},
+		}},
 	{"takeover-copies-at-once", "a copy of the tail first waits for the sync of other shards' records",
 		story("TestATakeoverCostsAFewSyncs"), []Edit{
 			{"protocol/shardlog/copy.go", "s.isReplica && c.At == s.at() && s.synced == s.tail", "false"},

@@ -136,6 +136,7 @@ func TestEachNodeProposesItsClosesTogether(t *testing.T) {
 	orphans := s.writtenBy(dead)
 
 	// Every other shard gets a record that one follower lacks, so its recovery takes longer.
+	s.loseSharedTails()
 	s.Drop(all(to(dead), acks))
 	s.Drop(all(from(dead), func(m sim.Message) bool {
 		m.Replicates = slices.DeleteFunc(m.Replicates, func(r peer.Replicate) bool { return m.To == s.Replicas(r.Run.Shard)[2] })

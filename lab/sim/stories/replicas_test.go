@@ -116,6 +116,7 @@ func TestAWriterThatIsRemovedWhileCutOffAddsNothing(t *testing.T) {
 func TestOldMessagesChangeNothing(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 4})
 	writer, a, _ := s.cast()
+	s.loseSharedTails()
 	past := s.overhear(anything)
 	_, held := s.strand("copied")
 	s.deliver(held.Caught, to(a))

@@ -68,6 +68,7 @@ func TestASealWaitsForTheWritesQueuedBeforeIt(t *testing.T) {
 	s := beginApart(t, sim.Config{})
 	writer, a, _ := s.cast()
 	epoch := s.Epoch(0)
+	s.loseSharedTails()
 	call, held := s.strand("queued")
 	a.StallDisk()
 	s.deliver(held.Caught, to(a))
@@ -330,4 +331,31 @@ func TestACopyThatWasCutShortIsNotTakenForDamage(t *testing.T) {
 	s.untilClosed(epoch)
 	s.Settle()
 	s.expectList(s.client.Read(orders), "first", "second")
+}
+
+// loseSharedTails makes a recovery fetch what a follower lacks, as it must when a tail is too large to go with a seal.
+func (s *story) loseSharedTails() {
+	s.Drop(func(m sim.Message) bool {
+		m.Tails = nil
+		return false
+	})
+}
+
+func TestATailGoesWithTheSealOrItsAnswer(t *testing.T) {
+	for name, follower := range map[string]int{"the first follower is ahead": 1, "the second follower is ahead": 2} {
+		t.Run(name, func(t *testing.T) {
+			s := beginApart(t, sim.Config{})
+			replicas, epoch := s.Replicas(0), s.Epoch(0)
+			_, held := s.strand("shared")
+			s.deliver(held.Caught, to(replicas[follower]))
+			held.Discard()
+			s.Run(5 * time.Millisecond)
+			noFetches := s.Drop(fetched)
+			replicas[0].Crash()
+			s.untilClosed(epoch)
+			s.expect(s.tail(replicas[1], epoch) == s.tail(replicas[2], epoch), "the tail is on only one disk")
+			noFetches.Discard()
+			s.end("shared")
+		})
+	}
 }

@@ -1,0 +1,54 @@
+package shardlog
+
+import (
+	"math"
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// When a busy writer falls silent, one follower usually has a few records more than the other. Each therefore
+// sends its uncommitted records with its seal or its answer. The other then need not be told to fetch them,
+// which takes up to four more hops, two of them on the bulk lane. If they are lost, copy.go does that.
+
+// sharedTailBytes bounds an envelope with such records, since heartbeats share its lane.
+const sharedTailBytes = 256 << 10
+
+// shareTail adds a follower's uncommitted records to an envelope for the other follower, once in each epoch.
+func (s *Shard) shareTail(e *peer.Envelope, to shardmap.NodeID) {
+	_, isReplica := s.segment.On(to)
+	isFellow := isReplica && to != s.log.ID() && to != s.segment.Writer().Node
+	if !s.isReplica || s.writer != nil || !isFellow || s.sharedTailOf == s.segment.Epoch || s.commit >= s.tail || !s.window.has(s.commit) {
+		return
+	}
+	s.sharedTailOf = s.segment.Epoch
+	room := max(sharedTailBytes-e.Weight(), 0)
+	if records, bytes := s.window.appendRecords(nil, s.commit, s.tail, room); bytes < room {
+		e.Tails = append(e.Tails, record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: s.commit, Records: records})
+	}
+}
+
+// onTail takes the other follower's records into the window. An unsealed replica stores them as if the writer
+// had sent them. A sealed one only keeps them at hand, for the copy that a recovery may ask for.
+func (s *Shard) onTail(from peer.Sender, run record.Run) {
+	end, fromFellow := s.window.end(), slices.Contains(s.segment.Replicas, from.Replica())
+	if !s.isReplica || s.writer != nil || !fromFellow || run.Epoch != s.segment.Epoch || end < run.First || end >= run.End() {
+		return
+	}
+	s.window.add(run.Epoch, run.Records[end-run.First:])
+	if s.open() {
+		s.log.dirty.add(s)
+	}
+}
+
+// storeSharedTail gives the disk a range that the other follower has shared, and reports whether it could.
+func (s *Shard) storeSharedTail(at peer.At, r record.Range) bool {
+	if !s.isReplica || s.writer != nil || at != s.at() || r.From < s.tail || !s.window.has(r.From) || s.window.end() < r.To {
+		return false
+	}
+	records, _ := s.window.appendRecords(nil, r.From, r.To, math.MaxInt)
+	s.log.Disk.Append(record.Run{Shard: s.ID, Epoch: at.Epoch, First: r.From, Records: records})
+	return true
+}
