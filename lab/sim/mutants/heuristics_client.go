@@ -48,6 +48,10 @@ var clientHeuristics = []Heuristic{
 		story("TestAHedgeIsSoonRefusedWhileTheWriterIsAlive"), []Edit{
 			{"protocol/node/parking.go", "writer.HeardAt > p.arrived+stay", "stay < 0"},
 		}},
+	{"hedges-stay", "a write that was already late when its writer failed waits for the new route",
+		story("TestAHedgeThatCameJustBeforeTheWriterFailedIsServed"), []Edit{
+			{"protocol/node/parking.go", "api.Code_RETRY, timing.HedgeStay", "api.Code_RETRY, 0*timing.HedgeStay"},
+		}},
 	{"routes-after-hedges", "a client whose hedge was served goes on sending to the old writer",
 		story("TestRoutesFollowTheAnswerToAHedge"), []Edit{
 			{"protocol/node/parking.go", "session.hedgeServed = true", ""},

@@ -12,6 +12,18 @@ var healthHeuristics = []Heuristic{
 		story("TestLongerGapsLengthenTheTimeout"), []Edit{
 			{"protocol/health/gaps.go", "g.longest+timing.GapMargin", "0"},
 		}},
+	{"long-turns-are-no-stalls", "one long turn slows a busy cluster's failovers",
+		story("TestBusyNodesWithLongTurnsStillTimeTheirStreams"), []Edit{
+			{"protocol/detector/detector.go", "(missed || d.clock >= d.streamUntil)", "(missed || true)"},
+		}},
+	{"concurring", "a failover waits for the follower that has learnt the longest gap",
+		story("TestAFollowerThatWasOnceLateToReadDoesNotSlowAFailover"), []Edit{
+			{"protocol/detector/streams.go", "accusers := d.accusers(id)", "accusers := 0"},
+		}},
+	{"stuck-disks-are-measured", "nodes disagree for ever on an idle disk that was stuck, and trade its shards",
+		story("TestIdleDisksThatWereStuckTogetherAreMeasuredAgain"), []Edit{
+			{"protocol/detector/detector.go", "d.load.Syncing() > timing.UselessSync/2", "false"},
+		}},
 	{"keepalives-outlast-turns", "one long turn deposes a writer",
 		story("TestALongTurnIsNoFailureUnlessItNeverEnds"), []Edit{
 			{"protocol/peer/keepalive.go", "now+timing.KeepaliveFor", "now+timing.Suspicion"},

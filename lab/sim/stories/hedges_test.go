@@ -148,3 +148,12 @@ func TestAFailoversWatchersAreSoonCurrent(t *testing.T) {
 	s.until(func() bool { return len(watch.Events()) == 2 })
 	atMost(s, "the delivery's further wait", s.Now()-saved, 15*time.Millisecond)
 }
+
+func TestAHedgeThatCameJustBeforeTheWriterFailedIsServed(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	call := s.Dial(s.successor()).Send(hedge(write(1, "early")))
+	s.Run(25 * time.Millisecond)
+	s.Writer(0).Pause()
+	s.expectCode(call, api.Code_OK)
+	s.end("early")
+}

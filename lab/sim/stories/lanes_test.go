@@ -57,6 +57,7 @@ func TestNothingIsFetchedTwiceOverASlowLink(t *testing.T) {
 	for range 2 * len(orphans) { // Without recent traffic, the follower's window would hold only three such records.
 		s.client.Append(s.NameIn(orphans[0]), s.client.Unique()+strings.Repeat("x", eventBytes)).Must()
 	}
+	s.loseSharedTails()
 	s.Drop(all(records, from(dead), to(behind)))
 	s.Drop(all(acks, to(dead)))
 	for i, shard := range orphans {

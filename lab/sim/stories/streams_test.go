@@ -89,3 +89,31 @@ func TestAFormerStandInDoesNotMissTheStream(t *testing.T) {
 	s.Run(time.Second)
 	atMost(s, "heartbeats with a suspicion", len(*suspicions), 0)
 }
+
+// Turns take so much of every node's time that it says that it is busy, and each has had a long one.
+func TestBusyNodesWithLongTurnsStillTimeTheirStreams(t *testing.T) {
+	s := beginApart(t, sim.Config{FiniteCPU: true, Shards: 12})
+	for _, n := range s.Nodes {
+		s.Every(time.Millisecond, func() {
+			if !n.Paused() {
+				n.Occupy(820 * time.Microsecond)
+			}
+		})
+	}
+	s.stream().trickle()
+	for _, n := range s.Nodes {
+		s.Run(time.Second)
+		n.Occupy(100 * time.Millisecond)
+	}
+	s.Run(3 * time.Second)
+	atMost(s, "failover", s.deposedWithin(), 45*time.Millisecond)
+}
+
+func TestAFollowerThatWasOnceLateToReadDoesNotSlowAFailover(t *testing.T) {
+	s := beginApart(t, sim.Config{}).stream()
+	unread := s.Hold(to(s.Replicas(0)[1]))
+	s.Run(45 * time.Millisecond)
+	unread.Release()
+	s.Run(2 * time.Second)
+	atMost(s, "failover", s.deposedWithin(), 35*time.Millisecond)
+}

@@ -139,3 +139,17 @@ func TestAnOverloadedClusterIsNotBalanced(t *testing.T) {
 	}
 	s.expect(s.epochsIn(20*time.Second) > 0, "writers did not move once there was room")
 }
+
+// A node that has found a disk stuck keeps that verdict until the disk's mean has fallen well below the limit.
+func TestIdleDisksThatWereStuckTogetherAreMeasuredAgain(t *testing.T) {
+	s := begin(t, sim.Config{})
+	for _, n := range s.Nodes {
+		n.StallDisk()
+		s.After(4*time.Second, n.ResumeDisk)
+	}
+	s.save("late")
+	s.Run(5 * time.Second)
+	suspicious := s.overhear(func(m sim.Message) bool { return m.Heartbeat != nil && m.Heartbeat.Syncing > timing.UselessSync/2 })
+	s.Run(time.Second)
+	atMost(s, "heartbeats that tell of very slow syncs", len(*suspicious), 0)
+}
