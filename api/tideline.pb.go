@@ -6607,6 +6607,7 @@ type BackupPart_Page struct {
 	// Where the shard's log ended when the page was read, or 0. Records that are not events count too.
 	End uint64 `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
 	// Streams that lost events before the backup got to them. Their earlier events are void, since a gap would follow.
+	// A prefix is that of a group, and says only how far events under it are missing.
 	Floors []*BackupPart_Floor `protobuf:"bytes,7,rep,name=floors,proto3" json:"floors,omitempty"`
 	// Some namespace's retention has removed events here that were retained when the backup began.
 	Overtaken bool `protobuf:"varint,8,opt,name=overtaken,proto3" json:"overtaken,omitempty"`

@@ -18,6 +18,7 @@ func fillToSalvage(t *testing.T, c cluster) (expectRestored func(cluster)) {
 	consume := []string{"consume", "workers", "--streams", "orders/", "--", "cat"}
 	acks := c.start("append", "counted", "--header", "kind=number").feed(numbers(0, 100)).finish(0)
 	check(t, errOf(c.ownClient().SaveCursor(deadline(t), "reader", client.Cursor(acks[41].Cursor))))
+	check(t, errOf(c.ownClient().SaveCursor(deadline(t), "overtaken", client.Cursor(acks[3].Cursor))))
 	appendToEachShard(t, c.ownClient(), "first")
 	member := c.start(consume...)
 	expectFromEachShard(t, member, "first")
@@ -27,6 +28,7 @@ func fillToSalvage(t *testing.T, c cluster) (expectRestored func(cluster)) {
 	check(t, c.WaitRepaired(deadline(t)))
 	appendToEachShard(t, c.ownClient(), "second")
 	c.run("append", "fenced", "late", "--fence", "leader=7")
+	c.run("group", "create", "auditors", "--streams", "del")
 	c.run("append", "deleted", "secret")
 	c.run("delete", "deleted", "--yes")
 	c.run("trim", "counted", "--before", acks[9].Cursor)
@@ -46,6 +48,8 @@ func fillToSalvage(t *testing.T, c cluster) (expectRestored func(cluster)) {
 		if l := target.start("watch", "--stream", "counted", "--name", "reader", "--", "cat").next("event"); l.Data != "42" {
 			t.Errorf("after the saved cursor comes %+v", l)
 		}
+		target.start("watch", "--stream", "counted", "--name", "overtaken", "--", "cat").next("resync")
+		target.start("consume", "auditors", "--streams", "del", "--", "cat").next("resync")
 		expectFromEachShard(t, target.start(consume...), "second")
 		if got := target.read("deleted"); len(got) > 0 {
 			t.Errorf("a deleted stream is back: %+v", got)

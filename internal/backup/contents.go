@@ -37,14 +37,17 @@ type Contents struct {
 	shards       []shardContents
 	// floors has where the events to restore begin, for the streams that were trimmed while they were copied.
 	floors map[string]uint64
-	ended  bool
+	// prefixes has each group's, and thinnedUnder where the removed events under those end.
+	prefixes     map[string]string
+	thinnedUnder map[prefixInShard]uint64
+	ended        bool
 }
 
 type shardContents struct {
 	// horizon is where the events to restore begin.
 	horizon uint64
-	// wholeFrom is the offset from which no record is missing.
-	wholeFrom uint64
+	// From keptFrom on no record is lost, and from thinnedBelow on none is removed.
+	keptFrom, thinnedBelow uint64
 	// begun is set once a page has given the horizon, and overtaken if that has risen since.
 	begun, overtaken bool
 }
@@ -58,11 +61,14 @@ func (c *Contents) add(part *api.BackupPart) error {
 	case header != nil && !begun && header.Shards <= api.MaxShards: // A damaged one must not take all memory.
 		c.Cluster, c.Shards, c.Began = header.Cluster, header.Shards, time.UnixMilli(header.UnixMs)
 		c.shards, c.Namespaces = make([]shardContents, header.Shards), header.Namespaces
-		c.floors = map[string]uint64{}
+		c.floors, c.prefixes, c.thinnedUnder = map[string]uint64{}, map[string]string{}, map[prefixInShard]uint64{}
 	case cursor != nil && cursor.Shard < c.Shards && (cursor.Nexts == nil || len(cursor.Nexts) == int(c.Shards)):
 		c.Cursors = append(c.Cursors, cursor)
 	case part.GetState() != nil && c.hasShardsOf(part.GetState()):
 		c.States = append(c.States, part.GetState())
+		if prefix, ok := prefixOf(part.GetState()); ok {
+			c.prefixes[part.GetState().Name] = prefix
+		}
 	case part.GetFence() != nil && begun:
 		c.Fences = append(c.Fences, client.KeptFenceOf(part.GetFence()))
 	case page != nil && page.Shard < c.Shards:
@@ -90,11 +96,15 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 		c.Overtaken++
 	}
 	shard.horizon, shard.begun = page.Horizon, shard.begun || page.LostUntil == 0
-	shard.wholeFrom = max(shard.wholeFrom, page.Horizon, page.LostUntil, page.ThinnedBelow)
+	shard.keptFrom, shard.thinnedBelow = max(shard.keptFrom, page.Horizon, page.LostUntil), max(shard.thinnedBelow, page.ThinnedBelow)
 	for _, f := range page.Floors {
-		c.floors[f.Name] = max(c.floors[f.Name], f.Offset)
+		if under := (prefixInShard{f.Name, page.Shard}); f.IsPrefix {
+			c.thinnedUnder[under] = max(c.thinnedUnder[under], f.Offset)
+		} else {
+			c.floors[f.Name] = max(c.floors[f.Name], f.Offset)
+		}
 	}
-	c.lastOffset = max(c.lastOffset, shard.wholeFrom, page.End)
+	c.lastOffset = max(c.lastOffset, shard.keptFrom, page.End)
 	if page.LostUntil != 0 {
 		c.Losses++
 	}

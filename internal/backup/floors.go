@@ -52,6 +52,7 @@ func (t *taking) noteRemoved(part *api.BackupPart_Page, page client.Page, end ui
 	namespaces, removed := splitFloors(page)
 	noted := map[string]bool{}
 	for _, f := range slices.Backward(removed) {
+		t.groups.NoteRemoved(part, f.Name, f.Offset)
 		name, offset := []byte(f.Name), record.Offset(f.Offset-1)
 		if f.Offset > end || offset < t.firstFloors[part.Shard].Of(name) {
 			continue

@@ -95,10 +95,10 @@ func (r *restoring) sending(old uint32, e *api.Event) (next *uint64) {
 
 // gapsAt returns where an old place is now, and whether the backup may lack an event after it.
 // All events must have been acknowledged.
-func (r *restoring) gapsAt(p *api.BackupPart_Place) (gaps []*gap, overtaken bool) {
+func (r *restoring) gapsAt(p *api.BackupPart_Place, group string) (gaps []*gap, overtaken bool) {
 	s := &r.shards[p.Shard]
 	s.reach(math.MaxUint64)
-	return s.moved[p.Next], p.Next < r.contents.shards[p.Shard].wholeFrom
+	return s.moved[p.Next], p.Next < r.contents.wholeFrom(p.Shard, group)
 }
 
 // A movedCursor has an offset for each shard from first on.
@@ -115,7 +115,7 @@ func (r *restoring) moveCursor(old *api.BackupPart_SavedCursor) movedCursor {
 	moved := movedCursor{first: old.Shard, overtaken: old.Overtaken}
 	passed, unpassed := make([]uint64, len(r.ends)), slices.Repeat([]uint64{math.MaxUint64}, len(r.ends))
 	for _, p := range placesOf(old) {
-		gaps, lacks := r.gapsAt(p)
+		gaps, lacks := r.gapsAt(p, "")
 		moved.nexts, moved.overtaken = append(moved.nexts, *gaps[0].from), moved.overtaken || lacks
 		for shard, g := range gaps {
 			if passed[shard] = max(passed[shard], *g.from); g.until != nil {
@@ -139,7 +139,7 @@ func (r *restoring) moveState(old *api.BackupPart_State) *api.BackupPart_State {
 		entry.Shard = r.cluster.ShardOf(entry.Name)
 	}
 	for _, p := range entry.Places {
-		gaps, overtaken := r.gapsAt(p)
+		gaps, overtaken := r.gapsAt(p, groupOf(entry))
 		if p.Next, p.Overtaken = *gaps[r.target(entry.Shard)].from, overtaken; r.reshards() {
 			p.Shard = entry.Shard
 		}

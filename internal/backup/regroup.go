@@ -68,7 +68,7 @@ func (r *restoring) followGroups() error {
 	}
 	for _, g := range r.regroupings {
 		for shard, p := range g.old {
-			wholeFrom := record.Offset(r.contents.shards[shard].wholeFrom)
+			wholeFrom := record.Offset(r.contents.wholeFrom(uint32(shard), g.definition.Name))
 			g.overtaken = g.overtaken || p.Next < wholeFrom
 			for _, b := range p.Backlogs {
 				g.overtaken = g.overtaken || b.From < wholeFrom
@@ -165,7 +165,7 @@ func (r *restoring) movedStates() (entries []*api.BackupPart_State) {
 		}
 	}
 	for _, old := range r.contents.States {
-		if !r.reshards() || old.Machine != groups.Definitions.Name && old.Machine != groups.Ledgers.Name {
+		if !r.reshards() || groupOf(old) == "" {
 			entries = append(entries, r.moveState(old))
 		}
 	}

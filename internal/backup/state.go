@@ -34,6 +34,7 @@ func (t *taking) state(ctx context.Context, machine string, shard uint32) error 
 				return err
 			}
 			after = entry.Name
+			t.groups.Add(entry)
 		}
 	}
 }

@@ -87,6 +87,7 @@ type taking struct {
 	copied      *nameFilter
 	firstFloors []record.Floors
 	namespaces  []*api.Namespace
+	groups      GroupPrefixes
 }
 
 // horizons notes where each shard begins, so that whatever retention removes from then on shows.

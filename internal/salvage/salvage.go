@@ -65,6 +65,7 @@ type copying struct {
 	*Remains
 	send   func(*api.BackupPart) error
 	states []*state
+	groups backup.GroupPrefixes
 	events uint64
 }
 
@@ -78,11 +79,11 @@ func (c *copying) run() error {
 	if err := c.send(&api.BackupPart{Part: &api.BackupPart_Header_{Header: header}}); err != nil {
 		return err
 	}
-	passes := []func(record.ShardID) error{c.begin}
+	passes := []func(record.ShardID) error{c.begin, c.sendState}
 	for round := range backup.Rounds {
 		passes = append(passes, func(id record.ShardID) error { return c.turn(id, round) })
 	}
-	for _, pass := range append(passes, c.sendState) {
+	for _, pass := range passes {
 		for id := range c.shards {
 			if err := pass(record.ShardID(id)); err != nil {
 				return fmt.Errorf("shard %d: %w", id, err)
@@ -155,7 +156,12 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 		if e.Offset < within.From || e.Offset >= within.To {
 			continue
 		}
-		if e.Record.Kind() != record.Event || removal.Removes(e) {
+		if removal.Removes(e) || e.Record.Kind() == record.Deleted {
+			if page.ThinnedBelow = uint64(e.Offset) + 1; e.Record.IsOfStream() {
+				c.groups.NoteRemoved(page, string(e.Record.Name()), page.ThinnedBelow)
+			}
+			continue
+		} else if e.Record.Kind() != record.Event {
 			continue
 		}
 		fields := e.Record.Fields()

@@ -93,6 +93,7 @@ func (c *copying) sendState(id record.ShardID) error {
 	for _, name := range operation.BackedUp() {
 		for entry := range machines[name].(machine.Durable).Export("") {
 			entry.Machine, entry.Shard = name, uint32(id)
+			c.groups.Add(entry)
 			parts = append(parts, &api.BackupPart{Part: &api.BackupPart_State_{State: entry}})
 		}
 	}

@@ -1,0 +1,62 @@
+package backup
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/groups"
+)
+
+// GroupPrefixes has those of the streams that a backup's groups consume. A page says how far events are removed
+// under each, so that a restore gives a group no gap for another's streams. A saved cursor doesn't name its streams.
+type GroupPrefixes []string
+
+// groupOf returns the name of the group that an entry is about, or "".
+func groupOf(entry *api.BackupPart_State) string {
+	if entry.Machine == groups.Definitions.Name || entry.Machine == groups.Ledgers.Name {
+		return entry.Name
+	}
+	return ""
+}
+
+// prefixOf returns the streams of the group that an entry defines, if it does.
+func prefixOf(entry *api.BackupPart_State) (string, bool) {
+	d := new(api.GroupDefinition)
+	ok := entry.Machine == groups.Definitions.Name && d.UnmarshalVT(entry.Data) == nil
+	return d.Streams, ok
+}
+
+// Add must be given every entry before the first page.
+func (p *GroupPrefixes) Add(entry *api.BackupPart_State) {
+	if prefix, ok := prefixOf(entry); ok && !slices.Contains(*p, prefix) {
+		*p = append(*p, prefix)
+	}
+}
+
+// NoteRemoved says in a page that it lacks the event of a stream just below an offset.
+func (p *GroupPrefixes) NoteRemoved(page *api.BackupPart_Page, stream string, next uint64) {
+	for _, prefix := range *p {
+		if !strings.HasPrefix(stream, prefix) {
+			continue
+		}
+		if i := slices.IndexFunc(page.Floors, func(f *api.BackupPart_Floor) bool { return f.IsPrefix && f.Name == prefix }); i >= 0 {
+			page.Floors[i].Offset = max(page.Floors[i].Offset, next)
+		} else {
+			page.Floors = slices.Insert(page.Floors, 0, &api.BackupPart_Floor{Name: prefix, IsPrefix: true, Offset: next})
+		}
+	}
+}
+
+type prefixInShard struct {
+	prefix string
+	shard  uint32
+}
+
+// wholeFrom returns the offset from which a shard lacks none of a group's events. For any other name, that is all its records.
+func (c *Contents) wholeFrom(shard uint32, group string) uint64 {
+	if prefix, known := c.prefixes[group]; known {
+		return max(c.shards[shard].keptFrom, c.thinnedUnder[prefixInShard{prefix, shard}])
+	}
+	return max(c.shards[shard].keptFrom, c.shards[shard].thinnedBelow)
+}
