@@ -161,6 +161,9 @@ func (s *shard) appendEvents(next record.Parts, w *write, answer dedup.Reply) {
 		records = append(records, r)
 		parts = record.Parts{Kind: record.Event, Name: next.Name, Fields: fields[len(next.Fields):]}
 	}
+	if encoded != nil { // These may have been overwritten.
+		w.Events, w.Headers, w.IdempotencyKey = nil, nil, nil
+	}
 	s.Append(records, &answer)
 	s.node.served.events += uint64(len(records))
 	if h := s.heads[next.Name]; h != nil {

@@ -229,7 +229,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 
 // committed is table.Get for a key that probably has this incarnation. The table's search would miss the cache a dozen times.
 func (l *Leases) committed(key Key, incarnation uint64) *Registration {
-	if i, ok := l.index[incarnation]; ok && l.leases[i].Key == key && !l.table.endedWithoutRecord {
+	if i, ok := l.index[incarnation]; ok && l.leases[i].Key == key && !l.table.bypassed {
 		return l.leases[i].Registration
 	}
 	return l.table.Get(key)

@@ -84,8 +84,6 @@ type Table struct {
 	// names has the keys of services in order, so that a prefix finds its own without a walk over the rest.
 	names []string
 	byAge ageList
-	// endedWithoutRecord is set once End has been called. A lease may then outlive its registration.
-	endedWithoutRecord bool
 	// unheard counts the registrations that are marked.
 	unheard int
 	// used is the room that they take. See room.go.
@@ -146,7 +144,6 @@ func (t *Table) Disown(offsets record.Ranges) {
 
 // End removes a live registration without a record.
 func (t *Table) End(reg *Registration) {
-	t.endedWithoutRecord = true
 	t.bypassed = true
 	t.byAge.remove(reg.Incarnation)
 	t.remove(reg.Key)
