@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/cli"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/place"
 )
 
 // consumeNumbers starts a named watch that gives the events 0 to 99 to a shell script, as JSON.
@@ -94,8 +94,13 @@ func TestAConsumerGetsEveryEventOnceAndInOrderInBatches(t *testing.T) {
 	mark := watch.next("progress")
 	watch.signal(syscall.SIGKILL).wait()
 	c.run("append", "s", "100")
-	if saved, err := c.ownClient().LoadCursor(deadline(t), "s"); err != nil || saved != client.Cursor(mark.Cursor) {
-		t.Errorf("the watch had said %s, and saved %s; error %v", mark.Cursor, saved, err)
+	cursor, err := c.ownClient().LoadCursor(deadline(t), "s")
+	check(t, err)
+	saved, err := place.Parse(string(cursor))
+	check(t, err)
+	// It may have saved a later mark before it was killed.
+	if said, err := place.Parse(mark.Cursor); err != nil || saved.Next[0] < said.Next[0] {
+		t.Errorf("the watch had said %v, and saved %v; error %v", said, saved, err)
 	}
 	c.expectToGoOnWith("s", 100)
 }

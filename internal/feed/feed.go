@@ -133,5 +133,5 @@ func Millis(staleness time.Duration) uint64 {
 // StalenessNow returns the staleness, in milliseconds, of an answer that is about to be
 // passed on. The one that it came with leaves out the time that has gone by since.
 func StalenessNow(asOf time.Time) uint64 {
-	return Millis(min(host.Padded(time.Since(asOf)), client.UnknownStaleness))
+	return Millis(min(host.Padded(min(time.Since(asOf), client.UnknownStaleness)), client.UnknownStaleness)) // Padding the age of the zero time would overflow.
 }
