@@ -14,7 +14,7 @@ import (
 // all the time. Such a node says in its heartbeats that it is streaming, and fills the gaps with keepalives
 // (peer/keepalive.go). Its partners suspect it as soon as a gap is clearly longer than those that they have seen.
 //
-// Keepalives are sent outside the turns, so neither a long turn nor a full CPU makes a gap. Load therefore
+// Keepalives are sent outside the turns, so neither a long turn nor a full CPU makes a gap. Load alone therefore
 // never turns this timing off, which is as well, since a failure matters most at peak.
 
 // stream is what has lately arrived from one node, on any lane.
@@ -85,13 +85,18 @@ func (d *Detector) gapTimeout(id shardmap.NodeID) time.Duration {
 		return timing.Forever
 	case accusers >= 2: // Those two are taking over already.
 		return health.LeastGapTimeout
-	case !known || d.cautious || d.linksAreLate() || d.state(id).patience.WithRoom() > d.Suspicion:
+	case !known || d.cautious || d.machinesAreStarved() || d.linksAreLate() || d.state(id).patience.WithRoom() > d.Suspicion:
 		return timing.Forever
 	case accusers == 1:
 		// The accuser has seen the same stream, so any longer gaps that this node has learnt were its own lateness.
 		return health.LeastGapTimeout
 	}
 	return learnt
+}
+
+// machinesAreStarved reports whether most nodes are late, and even their keepalives are. A failover would add to the trouble.
+func (d *Detector) machinesAreStarved() bool {
+	return d.gaps.AreLong() && health.SharedLateness(d.Suspicion, d.timeout) > 0
 }
 
 // linksAreLate reports whether most partners' heartbeats have lately been held up on their way, as when packets are

@@ -32,3 +32,6 @@ const LeastGapTimeout = timing.KeepaliveGap + timing.GapMargin
 func (g *Gaps) Timeout() (timeout time.Duration, ok bool) {
 	return max(g.longest+timing.GapMargin, LeastGapTimeout), g.watched == timing.LearnGaps
 }
+
+// AreLong reports whether some recent gap has spanned several keepalives.
+func (g *Gaps) AreLong() bool { return g.longest > 3*timing.KeepaliveGap }
