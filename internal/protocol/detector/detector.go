@@ -118,7 +118,7 @@ type state struct {
 	fault                       health.Fault
 	relieved                    bool
 	wellFor, faultFor, stuckFor time.Duration
-	goneFor                     time.Duration
+	slowFor, goneFor            time.Duration
 }
 
 // New returns a detector that has heard no one yet.

@@ -30,7 +30,7 @@ func (d *Detector) observe() *health.View {
 		o := health.Observation{
 			Boot: s.boot, Said: beat.Health, Unheard: beat.Unheard, Slow: beat.Slow, Syncing: beat.Syncing, Use: float64(beat.Use),
 			Stopped: s.stopped, Near: !s.far, Partner: d.isPartner(member.ID), HeardAt: s.heardAt, Silence: d.clock - s.heard,
-			WellFor: s.wellFor, FaultFor: s.faultFor, StuckFor: s.stuckFor, GoneFor: min(s.goneFor, d.clock-s.heard),
+			WellFor: s.wellFor, FaultFor: s.faultFor, SlowFor: s.slowFor, StuckFor: s.stuckFor, GoneFor: min(s.goneFor, d.clock-s.heard),
 		}
 		if member.ID == d.host.ID() {
 			o.Boot, o.Unheard, o.HeardAt, o.Silence = d.host.From.Boot, d.suspects(), d.host.Now(), 0
@@ -75,6 +75,11 @@ func (d *Detector) record(step time.Duration) {
 		s.fault, s.relieved, s.wellFor, s.faultFor = m.Fault, m.Relieved, m.WellFor+step, s.faultFor+step
 		if m.Fault == health.None {
 			s.faultFor = 0
+		}
+		if m.IsSlow() {
+			s.slowFor = min(s.slowFor+step, timing.ReplaceSlowAfter+timing.Probation)
+		} else {
+			s.slowFor = max(s.slowFor-step, 0)
 		}
 		s.stuckFor += step
 		if m.Fault != health.Stuck {

@@ -41,6 +41,9 @@ type Observation struct {
 	Answering bool
 	// WellFor is how long it has been able to work, and not relieved. FaultFor is how long it has had some fault.
 	WellFor, FaultFor time.Duration
+	// SlowFor is how long it has lately been slow, less the time that it has not. A verdict lapses
+	// whenever the others are late for a moment, and that must not bring the member's replicas back.
+	SlowFor time.Duration
 	// StuckFor is how long its fault has been a stuck disk.
 	StuckFor time.Duration
 	// GoneFor is how much of its Silence was the member's own: a second node missed it too, and this one reached most voters.

@@ -151,7 +151,7 @@ func (c *Cluster) compareFollowers(s Shard, a, b candidate) int {
 
 // isLastinglySlow reports whether a member has been slow for long enough to move a copy.
 func isLastinglySlow(m *health.Member) bool {
-	return m.IsSlow() && m.FaultFor > timing.ReplaceSlowAfter
+	return m.SlowFor > timing.ReplaceSlowAfter
 }
 
 // nextWriter returns the follower that would best take over from this node, among

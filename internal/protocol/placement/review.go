@@ -214,7 +214,7 @@ func (c *Cluster) reviewFollowers(s Shard, want []shardmap.Replica) (reason shar
 			reason = shardmap.FollowerStopping
 		case f.Idle:
 			reason = shardmap.FollowerFailed
-		case m.IsSlow():
+		case m.IsSlow() || isLastinglySlow(m):
 			reason = shardmap.FollowerSlow
 		}
 	}
