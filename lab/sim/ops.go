@@ -99,6 +99,9 @@ func (cl *Client) WriteAsIs(w *api.Write) *Op {
 
 // judge shows the checker what the caller of a write was told.
 func (c *Cluster) judge(call *check.Call, r clientcore.Result) {
+	if limit := r.Response.GetLimit(); limit != api.Response_NO_LIMIT {
+		c.checker.OverLimit(call, limit)
+	}
 	switch refused := errors.Is(r.Err, clientcore.ErrRefused); {
 	case r.Err == nil:
 		call.Acknowledged(r.Response)

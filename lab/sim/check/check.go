@@ -17,6 +17,7 @@
 //	P4      reads.go    a read is right for its position, and no staler than it says
 //	P5      leases.go   no lease ends early
 //	L1, L2  expiry.go   silent leases end, and renewed ones don't
+//	N2      limits.go   an append is refused only for its own namespace's limits
 //	G1-G4   groups.go   a group skips nothing, keeps each stream's order, and gives it to one member
 //
 // Each is checked twice where it can be: on the wire, which tests the nodes, and

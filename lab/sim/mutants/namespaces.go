@@ -17,6 +17,9 @@ var ofNamespaces = []Mutant{
 	{"N2a", "the shards that a failover hides count as room", []Edit{
 		{"protocol/quota/report.go", "now-a.wholeAt >= timing.PartialUsePatience", "true"},
 	}},
+	{"N2c", "an append is charged to the namespace of its first letter", []Edit{
+		{"protocol/quota/meter.go", "m.Of(w.Name)", "m.Of(w.Name[:1])"},
+	}},
 	{"N2b", "every writer has the whole rate", []Edit{
 		{"protocol/quota/meter.go", "rate*a.share*", "rate*"},
 	}},

@@ -58,6 +58,7 @@ var Stories = map[string]Test{
 	"11d": story("TestAStandInAtItsLimitDropsItsCopyAndNotTheHomes"),
 	"11e": story("TestAStandInFarBelowItsLimitKeepsItsCopy"),
 	"11f": story("TestAReleaseIsTakenBackIfAHomeLosesTheRecords"),
+	"N1c": story("TestAQuotaCountsWhatWasThereAndGivesBackWhatGoes"),
 	"N1d": story("TestShorteningARetentionChangesNothingUnlessItIsConfirmed"),
 	"N2a": story("TestAQuotaHoldsThroughFailoversAndRestartsAndHarmsNobodyElse"),
 	"N2b": story("TestARateIsSharedByTheWritersThatWantIt"),
