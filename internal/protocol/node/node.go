@@ -95,15 +95,14 @@ type Node struct {
 	// These record how much each token has used of the limits in confirm.go, congestion.go, head.go and fulldisk.go.
 	confirming, waitingReads, headLookups, writtenWhileFull fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
-	loopback   []*peer.Envelope
-	counters   map[string]uint64
-	appending  appending
-	served     served
-	waited     commitWaits
-	loads      loads
-	quotas     quotas
-	margins    margins
-	watchShare watchShare
+	loopback  []*peer.Envelope
+	counters  map[string]uint64
+	appending appending
+	served    served
+	waited    commitWaits
+	loads     loads
+	quotas    quotas
+	margins   margins
 
 	// clearingDamage is set while the disk has a ClearDamage under way.
 	clearingDamage bool
@@ -335,7 +334,6 @@ func (n *Node) tick(now time.Duration) {
 		n.watches.Sweep()
 		n.groups.Sweep(now)
 		n.renewFullDiskAllowance()
-		n.sweepWatchShare(now)
 		n.sweepQuotas(now)
 		n.expireTokens(now)
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.

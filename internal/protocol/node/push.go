@@ -92,7 +92,6 @@ func (s *Session) rank() (rank int) {
 
 // noteAnswer has routes follow an answer, in the same packet, if the client's are old.
 func (s *Session) noteAnswer(code api.Code) {
-	s.node.watchShare.answers++
 	switch p := &s.node.pushes; {
 	case code == api.Code_MOVED || code == api.Code_INTERRUPTED:
 		p.misled = append(p.misled, s)

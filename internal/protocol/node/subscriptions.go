@@ -74,10 +74,6 @@ type marking struct {
 // subscribe takes a subscription that has been checked.
 func (s *Session) subscribe(r *api.Request) {
 	s.cancel(r.Id)
-	if s.mustWaitToWatch() {
-		s.fail(r, api.Code_BUSY, tooBusyForWatches)
-		return
-	}
 	if !s.takeSubscriptions(r.Subscribe.Shards()) {
 		s.fail(r, api.Code_DENIED, tooManyWatches)
 		return

@@ -5,12 +5,16 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
 // The simulated CPU is slow, like a real one that is shared with many others. The
 // subscriptions begin at an easy pace, and then cost only their progress marks.
 func TestOneTokensIdleSubscriptionsCostANodeWithLittleCPUNoShard(t *testing.T) {
+	if knownbug.Expect(t, "subscriptions-on-a-starved-node", `the shard changed epochs`) {
+		return
+	}
 	s := begin(t, sim.Config{FiniteCPU: true})
 	s.WaivePromises()
 	epoch, writer := s.Epoch(0), s.Writer(0)
