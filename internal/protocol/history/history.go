@@ -106,6 +106,7 @@ type Shard struct {
 	tallies   tallies
 	// droppedStubs is set while the disk may give up all that is below the horizon.
 	droppedStubs bool
+	hadRoomAt    time.Duration
 	// released is where the records end that the disk may drop since the homes have them, and
 	// holders has those that have said so of the epochs before the open one. See release.go.
 	released record.Offset

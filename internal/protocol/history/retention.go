@@ -102,11 +102,16 @@ func (h *History) logExcess(reports []shardmap.Progress, now time.Duration) {
 // floor returns where the records begin that this node must keep.
 func (s *Shard) floor(usage disk.Usage) disk.Floor {
 	floor := disk.Floor{Offset: s.Info().OnDisksFrom()}
-	// A disk without any room can't write stubs, and could then free nothing. Repair fetches them later.
-	if usage.RanOut || s.droppedStubs {
+	// A disk that stays without any room can't write stubs, and could then free nothing. Repair fetches them later.
+	const patience = 10 * timing.LongestMarkGap
+	if !usage.RanOut || s.hadRoomAt == 0 {
+		s.hadRoomAt = s.all.Now()
+	}
+	dropsStubs := s.all.Now()-s.hadRoomAt >= patience
+	if dropsStubs || s.droppedStubs {
 		s.inventory = inventory{}
 	}
-	if s.droppedStubs = usage.RanOut; usage.RanOut {
+	if s.droppedStubs = dropsStubs; dropsStubs {
 		floor.Offset = max(floor.Offset, s.Horizon())
 	}
 	if s.releaseHolds() {

@@ -196,3 +196,25 @@ func TestStreamsAreListedAndMeasuredInTheLogAndInPacks(t *testing.T) {
 		})
 	}
 }
+
+// nearlyFull has less free space than the reserve.
+type nearlyFull struct{ vfs.FS }
+
+func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 64 << 20, AvailBytes: 4 << 20}, nil
+}
+
+func TestAFullDiskStillPurgesItsPacksAndItsLog(t *testing.T) {
+	m := newMachine(t, withPacks)
+	m.appendEvents(0, 200)
+	m.awaitPacks()
+	m.PowerCut()
+	m.appendEvents(200, purgedRecords)
+	m.stop()
+	m.wrap = func(fs vfs.FS) vfs.FS { return nearlyFull{fs} }
+	if m.start(); !m.store.Usage().Full {
+		t.Fatal("the disk is not full")
+	}
+	m.awaitPurge()
+	m.checkSurvivors()
+}

@@ -34,6 +34,8 @@ type Volume struct {
 	PackRecords int
 	// Unavailable makes reads of records get nowhere, with nothing lost, as when a node is short of memory.
 	Unavailable bool
+	// RanOut has the disk say that its writes find no room. Its own purges never need any.
+	RanOut bool
 	// UncheckedFor is the age of the oldest check that the disk reports.
 	UncheckedFor time.Duration
 }
@@ -57,6 +59,7 @@ func (d *Disk) Usage() disk.Usage {
 	below := func(level uint64, was bool) bool { return free < level || (was && free < level+reserve/4) }
 
 	u.Bytes, u.PacksWithin = d.image.logBytes, PacksWithin
+	u.RanOut = d.volume.RanOut
 	u.Full = below(reserve, u.Full)
 	low := reserve + max(reserve/2, u.Bytes/10)
 	u.Low, u.LowRoom = u.Full || below(low, u.Low), low-reserve

@@ -203,3 +203,34 @@ func TestAStreamThatWasDeletedOnAConditionIsNewToTheNextWriter(t *testing.T) {
 	s.Writer(0).Crash()
 	s.client.AppendIf(orders, 0, "new").Must()
 }
+
+func TestADiskWithoutAnyRoomGivesUpItsStubsAndGetsThemBack(t *testing.T) {
+	s := begin(t, sim.Config{Retention: time.Second})
+	_, full, _ := s.cast()
+	epoch := s.Epoch(0)
+	s.saveMany(3)
+	s.untilTrimmed()
+	full.Volume.RanOut = true
+	s.until(func() bool { return len(full.Disk.Held(0, epoch)) == 0 })
+	full.Volume.RanOut = false
+	s.until(func() bool { return full.Disk.Held(0, epoch).Has(2) })
+}
+
+func TestLostStubsHoldUpNoNewStream(t *testing.T) {
+	s := begin(t, sim.Config{Retention: time.Second})
+	epoch := s.Epoch(0)
+	s.saveMany(3)
+	s.untilTrimmed()
+	for _, n := range s.Nodes {
+		n.Restart()
+		s.Settle()
+	}
+	s.WaivePromises()
+	for _, n := range s.Nodes {
+		n.Disk.DamageRun(0, epoch, 1)
+		n.Disk.Scrub()
+	}
+	s.client.AppendIf("other", 0, "new").Must()
+	s.expectError(s.client.AppendIf(orders, 0, "its head is after the loss"), clientcore.ErrConflict)
+	s.until(func() bool { return len(s.Losses()) == 0 })
+}
