@@ -55,37 +55,38 @@ type packer struct {
 	pace throttle
 	// closedAt has when each log file was first seen to be closed.
 	closedAt map[*file]time.Time
+	// overdue is set while a file has waited for longer than it should, as those of an old log have.
+	overdue bool
 }
 
 // A passPace sets the packer's share of the time during one pass.
 type passPace struct {
 	began time.Time
-	// size is that of the pass's files. The rest are the packer's counts when it began.
-	size, backlog, written, packed float64
-	worked                         time.Duration
+	// These are the packer's counts when it began.
+	backlog, written, packed float64
+	worked                   time.Duration
 }
 
-func (p *packer) beginPass(files []*file) passPace {
-	pass := passPace{
+func (p *packer) beginPass() passPace {
+	p.pace.resume()
+	return passPace{
 		began: time.Now(), worked: p.pace.worked,
 		backlog: float64(p.unpackedBytes.Load()), written: float64(p.writtenBytes.Load()), packed: float64(p.packedBytes.Load()),
 	}
-	for _, f := range files {
-		pass.size += float64(p.records.catalog.sizeOf(f))
-	}
-	p.pace.resume()
-	return pass
 }
 
 // keepPace gives the packer the share of the time that it needs, going by what the pass has cost so far.
 func (p *packer) keepPace(pass passPace) {
 	written, packed := float64(p.writtenBytes.Load())-pass.written, float64(p.packedBytes.Load())-pass.packed
-	if packed == 0 {
+	if p.overdue {
+		p.pace.share = mostPackShare
+	}
+	if packed == 0 || p.overdue {
 		return
 	}
 	behind := max(pass.backlog+written-packed-float64(p.passBytes), 0)
 	rate := packAhead*written/time.Since(pass.began).Seconds() + behind/catchUpTime.Seconds()
-	rate = max(rate, pass.size/min(p.packAfter/4, longestPass).Seconds())
+	rate = max(rate, pass.backlog/min(p.packAfter/4, longestPass).Seconds())
 	p.pace.share = min(max(rate*(p.pace.worked-pass.worked).Seconds()/packed, leastPackShare), mostPackShare)
 }
 
@@ -152,7 +153,7 @@ func (p *packer) choose(floors []disk.Floor) (chosen []*file, frees bool) {
 			waiting, backlog, due = append(waiting, f), backlog+l.catalog.sizeOf(f), due || p.isDue(f)
 		}
 	}
-	p.closedAt = closedAt
+	p.closedAt, p.overdue = closedAt, len(waiting) > 0 && p.waited(waiting[0]) > p.packAfter
 	p.unpackedBytes.Store(uint64(backlog))
 	// Files that retention has passed go at once, and on a disk that is short of room so do those that it has reached.
 	usage := p.space.usage()
@@ -212,7 +213,7 @@ func (l *recordLog) isThinnable(shard record.ShardID, e entry) bool {
 
 // pass packs some files, of which the first is the newest, and reports whether it has packed all of them.
 func (p *packer) pass(files []*file, floors []disk.Floor, frees bool) (whole bool) {
-	l, needed, pass := p.records, p.records.needs(floors), p.beginPass(files)
+	l, needed, pass := p.records, p.records.needs(floors), p.beginPass()
 	spans := make(map[record.ShardID][]record.Stretch)
 	for _, f := range files {
 		if f.created.IsZero() || pass.backlog > float64(2*p.passBytes) {
@@ -242,12 +243,14 @@ func (p *packer) pass(files []*file, floors []disk.Floor, frees bool) (whole boo
 	return whole
 }
 
-// readIntoCache reads a file in order. Otherwise a cold one would be read a record at a time.
+// readIntoCache reads a file and its sidecar in order. Otherwise cold ones would be read a record and a shard at a time.
 func (p *packer) readIntoCache(f *file) {
-	r, size, err := p.records.dir.open(f.logName)
-	if err == nil { // Gathering meets any error again.
-		_, _ = io.CopyBuffer(&pacedWriter{to: io.Discard, pace: &p.pace}, io.NewSectionReader(r, 0, size), make([]byte, min(size+1, flushBytes)))
-		r.Close()
+	for _, name := range []string{f.logName, f.sidecarName} {
+		r, size, err := p.records.dir.open(name)
+		if err == nil { // Gathering meets any error again.
+			_, _ = io.CopyBuffer(&pacedWriter{to: io.Discard, pace: &p.pace}, io.NewSectionReader(r, 0, size), make([]byte, min(size+1, flushBytes)))
+			r.Close()
+		}
 	}
 }
 
