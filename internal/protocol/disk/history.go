@@ -60,7 +60,9 @@ type StreamQuery struct {
 	Prefix, After string
 	Range         record.Range
 	Limit         int
-	Removal       *record.Removal
+	// Rough lets Sizes count all of a long history's records as the namespace's, and so read nothing.
+	Rough   bool
+	Removal *record.Removal
 }
 
 // Spread adds to sizes, which is an answer to Sizes, the part of a stream's events that counts. They have
@@ -69,11 +71,16 @@ func (q *StreamQuery) Spread(sizes []uint64, stream []byte, r record.Range, byte
 	if floors := q.Removal.Floors; floors[floors.Index(stream)].Prefix != q.Prefix {
 		return
 	}
+	q.SpreadFrom(sizes, q.Removal.StartOf(stream), r, bytes)
+}
+
+// SpreadFrom is Spread for any records, of which those from start on count.
+func (q *StreamQuery) SpreadFrom(sizes []uint64, start record.Offset, r record.Range, bytes uint64) {
 	counted, width := r.Within(q.Range), q.Width()
 	before := func(at record.Offset) uint64 {
 		return uint64(float64(bytes) * float64(at-r.From) / float64(r.To-r.From))
 	}
-	for at := max(counted.From, q.Removal.StartOf(stream)); at < counted.To; {
+	for at := max(counted.From, start); at < counted.To; {
 		part := (at - q.Range.From) / width
 		end := min(q.Range.From+(part+1)*width, counted.To)
 		sizes[part], at = sizes[part]+before(end)-before(at), end

@@ -176,6 +176,8 @@ func (s *Shard) Hidden() *record.Removal {
 func (s *Shard) measure(t *tally, floor record.Offset) {
 	next, total, trims, began := s.tallies.next, t.total, s.Trims.End(), s.all.Now()
 	q := disk.StreamQuery{Shard: s.ID, Prefix: t.prefix, Range: record.Range{From: min(floor, next), To: next}, Limit: 2 * samplesPerTally, Removal: s.Hidden()}
+	table := s.all.Map.Namespaces()
+	q.Rough = len(table) == 1 && table[0].Quota == 0 // Status asks after every start, and nothing else depends on the answer.
 	t.measuring, t.stale = true, false
 	s.all.Sync(func() {
 		_, local := s.splitAtEviction(q)

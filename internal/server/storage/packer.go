@@ -268,15 +268,8 @@ type cutter struct {
 }
 
 func (c *cutter) packShard(shard record.ShardID, spans []record.Stretch, floor disk.Floor) (whole bool) {
-	packs := c.records.packs
-	var unpacked []record.Stretch
-	for _, s := range unionOf(spans) {
-		for _, r := range packs.held(shard, s.Epoch).Gaps(s.Range) {
-			unpacked = append(unpacked, record.Stretch{Epoch: s.Epoch, Range: r})
-		}
-	}
 	defer c.reset()
-	for _, s := range unpacked {
+	for _, s := range c.records.packs.lacking(shard, unionOf(spans)) {
 		// A pack has each offset once, and a closed epoch's last records may have the next one's offsets.
 		if n := len(c.stretches); n > 0 && s.Range.From < c.stretches[n-1].Range.To && !c.finish(shard, floor) {
 			return false

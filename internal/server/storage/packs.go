@@ -106,7 +106,9 @@ type packs struct {
 	dir     directory
 	handles *handles
 	cache   packCache
-	opened  time.Time
+	// ahead loads packs that readers are about to want.
+	ahead  *pool
+	opened time.Time
 	// tablesIn is the folder of dir that has the tables.
 	tablesIn string
 

@@ -53,6 +53,10 @@ func (s *Store) Streams(q disk.StreamQuery, done func(names []string, through st
 // Sizes implements disk.History.
 func (s *Store) Sizes(q disk.StreamQuery, done func(bytes []uint64)) {
 	s.measurers.submit(func() {
+		if sizes := s.records.roughSizes(q); sizes != nil {
+			s.deliver(func() { done(sizes) })
+			return
+		}
 		sizes, pace := make([]uint64, q.Limit), &throttle{env: s.env, share: purgeShare}
 		// Extents of one stream overlap where a pack was written again, or is held twice. They come in order of their ends.
 		var last []byte
@@ -72,6 +76,40 @@ func (s *Store) Sizes(q disk.StreamQuery, done func(bytes []uint64)) {
 		}
 		s.deliver(func() { done(sizes) })
 	})
+}
+
+// roughSizes is Sizes from the lists of packs and spans alone. It returns nil unless q allows that, and has many records.
+func (l *recordLog) roughSizes(q disk.StreamQuery) []uint64 {
+	const manyRecords = 1 << 12
+	if !q.Rough || q.Range.To-q.Range.From < manyRecords {
+		return nil
+	}
+	sizes := make([]uint64, q.Limit)
+	for info := range l.packs.of(q.Shard) {
+		q.SpreadFrom(sizes, 0, record.Range{From: info.first.offset, To: info.end.offset}, uint64(info.recordBytes))
+	}
+	for _, unpacked := range l.unpacked(q.Shard) {
+		spans, ranges := l.spansFrom(record.Query{Shard: q.Shard}.In(unpacked), math.MaxInt)
+		for i, s := range spans {
+			q.SpreadFrom(sizes, ranges[i].From, s.Range, uint64(s.Bytes))
+		}
+	}
+	return sizes
+}
+
+// unpacked returns a shard's records that are only in the log.
+func (l *recordLog) unpacked(shard record.ShardID) []record.Stretch {
+	return l.packs.lacking(shard, l.catalog.heldFrom(shard, 0))
+}
+
+// lacking returns the parts of some stretches that no pack holds.
+func (p *packs) lacking(shard record.ShardID, stretches []record.Stretch) (lacking []record.Stretch) {
+	for _, s := range stretches {
+		for _, r := range p.held(shard, s.Epoch).Gaps(s.Range) {
+			lacking = append(lacking, record.Stretch{Epoch: s.Epoch, Range: r})
+		}
+	}
+	return lacking
 }
 
 // visitStreams is pack.Directory's Streams for all that the disk holds of a shard.
@@ -120,21 +158,19 @@ func (s *Store) visitStreams(q disk.StreamQuery, pace *throttle, visit func(stre
 // extentsInLog returns those that q asks for among the records that no pack has, in the directory's order.
 func (s *Store) extentsInLog(q disk.StreamQuery, pace *throttle) (extents []namedExtent, err error) {
 	l := s.records
-	for _, held := range l.catalog.heldFrom(q.Shard, 0) {
-		for _, unpacked := range l.packs.held(q.Shard, held.Epoch).Gaps(held.Range) {
-			_, spans := l.spansFrom(record.Query{Shard: q.Shard, Epoch: held.Epoch, Range: unpacked}, math.MaxInt)
-			if len(spans) == 0 || spans[len(spans)-1].To != unpacked.To {
-				return nil, errUnlisted
+	for _, unpacked := range l.unpacked(q.Shard) {
+		_, spans := l.spansFrom(record.Query{Shard: q.Shard}.In(unpacked), math.MaxInt)
+		if len(spans) == 0 || spans[len(spans)-1].To != unpacked.Range.To {
+			return nil, errUnlisted
+		}
+		for _, r := range slices.DeleteFunc(spans, func(r record.Range) bool { return r.To <= q.Range.From || r.From >= q.Range.To }) {
+			all, err := s.logStreams.of(l, logSpan{q.Shard, record.Stretch{Epoch: unpacked.Epoch, Range: r}}, pace)
+			if err != nil {
+				return nil, err
 			}
-			for _, r := range slices.DeleteFunc(spans, func(r record.Range) bool { return r.To <= q.Range.From || r.From >= q.Range.To }) {
-				all, err := s.logStreams.of(l, logSpan{q.Shard, record.Stretch{Epoch: held.Epoch, Range: r}}, pace)
-				if err != nil {
-					return nil, err
-				}
-				for stream, x := range all {
-					if stream > q.After && strings.HasPrefix(stream, q.Prefix) {
-						extents = append(extents, namedExtent{stream, *x})
-					}
+			for stream, x := range all {
+				if stream > q.After && strings.HasPrefix(stream, q.Prefix) {
+					extents = append(extents, namedExtent{stream, *x})
 				}
 			}
 		}
