@@ -85,6 +85,8 @@ func IsRemoved(e record.Entry) bool { return e.Record.Kind() == record.Removed }
 func (s *Shard) endAtStub(q record.Query, page record.Page) (record.Page, error) {
 	i := slices.IndexFunc(page.Entries, IsRemoved)
 	switch {
+	case q.Range.From < q.Range.To && q.Range.To < s.Info().Floors().Of([]byte(q.Filter.Name)):
+		return record.Page{Next: q.Start()}, s.trimmed(q, 0) // The stub for its events may lie beyond the range.
 	case i < 0:
 		return page, nil
 	case i == 0:

@@ -234,3 +234,10 @@ func TestLostStubsHoldUpNoNewStream(t *testing.T) {
 	s.expectError(s.client.AppendIf(orders, 0, "its head is after the loss"), clientcore.ErrConflict)
 	s.until(func() bool { return len(s.Losses()) == 0 })
 }
+
+func TestAReadThatEndsBeforeAStreamsStubIsNotTakenForEmpty(t *testing.T) {
+	s := begin(t, sim.Config{Retention: time.Second})
+	s.saveMany(3)
+	s.untilTrimmed()
+	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: new(uint64(0)), To: new(uint64(2))}), clientcore.ErrTrimmed)
+}
