@@ -13,14 +13,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
-	"github.com/harborline/tideline/internal/memory"
 	"github.com/harborline/tideline/lab/bench/faults"
 	"github.com/harborline/tideline/lab/bench/history"
 	"github.com/harborline/tideline/lab/bench/load"
@@ -33,13 +30,6 @@ const (
 	// appendsPerWorker keeps each worker's heap, and so its collections, small.
 	appendsPerWorker = 30_000
 	maxFiles         = 20_000
-	// workerRoom is the garbage that builds up between a worker's collections, for up to workerPeriod. One worker has
-	// the heap of hundreds of machines, so it sets that up as a node does (journal/the-go-clients-cost.md).
-	workerRoom   = 600 << 20
-	workerPeriod = time.Minute
-	// workerMemory, and twice its share of the unanswered appends, is a worker's GOMEMLIMIT.
-	// Otherwise the backlog of an overload would take three times its size.
-	workerMemory = 2 << 30
 )
 
 // orders are what a worker reads from its standard input.
@@ -157,10 +147,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		cancel()
 	}()
 	runtime.GOMAXPROCS(o.Procs)
-	defer memory.Tune(workerRoom, workerPeriod)()
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), workerMemory+2*load.TotalPendingBytes/int64(o.Share.Of)))
-	}
+	defer tuneHeap(o)()
 
 	dialer, err := faults.NewDialer(o.Rendezvous, o.Plan.Thin)
 	if err != nil {
@@ -176,6 +163,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	var helpers sync.WaitGroup
 	var profileErr error
 	helpers.Go(func() { meter(ctx, config, history.Watcher, ownUsage) })
+	helpers.Go(func() { collectBeforeEvents(ctx, config) })
 	if o.Profile != "" {
 		helpers.Go(func() { profileErr = profile(ctx, config, o.Profile) })
 	}
