@@ -318,14 +318,15 @@ func TestAnAppendThatIsReadAfterItsTimeIsNotStarted(t *testing.T) {
 					call.Send(m) // If it fails, Recv says why.
 				}
 			}()
-			for last := uint64(c.ahead * api.MaxManyRequests); ; {
+			last := uint64(c.ahead * api.MaxManyRequests)
+			for left := int(last) + 1; left > 0; {
 				answer, err := call.Recv()
 				check(t, err)
+				left -= len(answer.Outcomes)
 				if i := slices.IndexFunc(answer.Outcomes, func(o *api.Outcome) bool { return o.Index == last }); i >= 0 {
 					if got := codes.Code(answer.Outcomes[i].Code); got != c.want {
 						t.Errorf("%s: got %v, want %v", name, got, c.want)
 					}
-					return
 				}
 			}
 		})
