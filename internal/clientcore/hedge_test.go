@@ -199,6 +199,27 @@ func TestInquiriesThatGetNoAnswerBecomeRare(t *testing.T) {
 	s.takeN("b", 3)
 }
 
+func TestANewWriterThatIsSlowInTheRushIsHedgedOnlyLater(t *testing.T) {
+	s := newHedgingStory(t)
+	s.failOver("b")
+	s.append(time.Second)
+	s.pass(rushPatiences*firstPatience - ms)
+	s.takeN("c", 0)
+	equal(t, "the hedge's flag", s.await("c", 2*ms).Hedge, true)
+}
+
+func TestASilentNodeIsSentItsCancellationsOnceItSpeaks(t *testing.T) {
+	s := newHedgingStory(t)
+	s.Subscribe(WatchConfig{Filter: new(api.Filter)}, func(Delivery) {})
+	s.say(s.take("a"), api.Code_OK)
+	_, first, _ := s.hedgedAppend(time.Second)
+	s.silent["a"] = true
+	s.failOver("b")
+	s.takeN("a", 0)
+	s.say(first, api.Code_MOVED)
+	equal(t, "whether it is a cancellation", s.take("a").Cancel, true)
+}
+
 func TestAFarClientLearnsNotToHedge(t *testing.T) {
 	s, hedges := newHedgingStory(t), 0
 	for range 500 {

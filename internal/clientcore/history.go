@@ -59,6 +59,6 @@ func (s *Session) followHistory(r *api.Routes) {
 	for i := range s.shards {
 		sh := &s.shards[i]
 		sh.version, sh.known = 0, 0
-		s.reroute(sh, 0, nil)
+		s.reroute(sh, 0, nil, s.world.Now())
 	}
 }

@@ -73,6 +73,8 @@ type link struct {
 
 	awaited       int // attempts in flight that have had no answer
 	subscriptions int
+	// cancellations wait for a silent node to speak.
+	cancellations []*api.Request
 	// hasCrowd is set once a crowded watch has come here from its writer. No new route would tell it that this node is lost.
 	hasCrowd bool
 	// owed is set from a request until the next response. Unlike awaited it outlives
@@ -139,8 +141,22 @@ func (l *link) asked(now time.Duration) {
 // heard notes that a response has arrived.
 func (l *link) heard(now time.Duration) {
 	l.silentSince, l.owed, l.excuses = now, false, 0
+	for _, r := range l.cancellations {
+		l.s.world.Send(l.id, r)
+	}
+	l.cancellations = nil
 	if l.state == suspect && !l.losing(now) {
 		l.becomeUp()
+	}
+}
+
+// cancel ends a subscription. A node that is silent has probably failed, and every
+// client would otherwise spend a system call on it in the busiest moment of the failover.
+func (l *link) cancel(r *api.Request) {
+	if l.node.silent && l.owed {
+		l.cancellations = append(l.cancellations, r)
+	} else {
+		l.s.world.Send(l.id, r)
 	}
 }
 

@@ -122,6 +122,7 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 	if len(nodes) > 0 && (s.members == nil || r.Version > s.version) {
 		s.members, s.version = nodes, r.Version
 	}
+	now := s.world.Now()
 	for _, route := range r.Shards {
 		sh := &s.shards[route.Shard]
 		if route.Epoch < sh.epoch || (route.Epoch == sh.epoch && r.Version <= sh.version) {
@@ -133,7 +134,7 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 		}
 		sh.version, sh.known = r.Version, max(sh.known, route.Start)
 		if route.Epoch != sh.epoch || !slices.Equal(replicas, sh.replicas) {
-			s.reroute(sh, route.Epoch, replicas)
+			s.reroute(sh, route.Epoch, replicas, now)
 		}
 	}
 	for _, m := range s.groupMembers.items {
@@ -163,12 +164,15 @@ func (sets *replicaSets) of(indexes []uint32, nodes []*node) []*node {
 
 // reroute is the client's half of a failover. Everything that waits on the shard
 // goes to the new writer now, with no timeout and no back-off.
-func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
+func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node, now time.Duration) {
 	before, known := sh.writer(), sh.replicas
 	sh.epoch, sh.replicas = epoch, replicas
 	writer := sh.writer()
 	if writer == nil {
 		return
+	}
+	if before != nil && writer != before {
+		s.vigil.rushEnds = now + failoverRush
 	}
 	if before != nil && (writer != before || !writer.link.joined()) { // It may have restarted.
 		s.revive(writer)

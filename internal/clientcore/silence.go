@@ -10,6 +10,10 @@ import "time"
 // timely answer shortens it by one in patienceDecay, so it settles where about 2% of waits outlast it.
 const patienceGrowth, patienceDecay = 8, 512
 
+// In the rush of a failover the nodes that are left answer late, and hedging their work too would double it. So for
+// failoverRush after one node has fallen silent or a writer has changed, the others get rushPatiences times as long.
+const rushPatiences = 4
+
 // A hearing is what the session has lately heard from one node.
 type hearing struct {
 	// awaited counts the attempts that the node has yet to answer.
@@ -27,6 +31,13 @@ type vigil struct {
 	checkAt time.Duration
 	// excused is set if the last check ran late, and was put off.
 	excused bool
+	// alarmEnds and rushEnds are failoverRush after a node was found silent, unless it has since spoken, and after a writer changed.
+	alarmEnds, rushEnds time.Duration
+}
+
+// silentAt returns when n will have been quiet for too long.
+func (v *vigil) silentAt(n *node) time.Duration {
+	return min(max(n.quietSince+v.patience, v.alarmEnds, v.rushEnds), n.quietSince+rushPatiences*v.patience)
 }
 
 // await counts a among the attempts that its link and its node must answer.
@@ -69,7 +80,7 @@ func (n *node) heard(now time.Duration, awaited bool) {
 	case n.silent:
 		n.silent = false
 		v.patience = min(v.patience+v.patience/patienceGrowth, longestPatience)
-		v.checkAt = min(v.checkAt, now+v.patience)
+		v.alarmEnds, v.checkAt = 0, min(v.checkAt, now)
 	case awaited:
 		v.patience = max(v.patience-v.patience/patienceDecay, shortestPatience)
 	}
@@ -90,12 +101,12 @@ func (s *Session) checkSilence(now time.Duration) {
 	}
 	found := false
 	for _, n := range s.nodes {
-		switch due := n.quietSince + v.patience; {
+		switch due := v.silentAt(n); {
 		case n.silent || n.awaited == 0:
 		case due > now:
 			v.checkAt = min(v.checkAt, due)
 		default:
-			n.silent, found = true, true
+			n.silent, found, v.alarmEnds = true, true, now+failoverRush
 		}
 	}
 	if found {

@@ -222,7 +222,7 @@ func (u *Subscription) spread() {
 // unsubscribe tells the node to stop, and detaches.
 func (u *Subscription) unsubscribe() {
 	if u.link != nil {
-		u.s.world.Send(u.link.id, &api.Request{Id: u.id, Shard: u.shard.id, To: u.forwardedTo(), Cancel: true})
+		u.link.cancel(&api.Request{Id: u.id, Shard: u.shard.id, To: u.forwardedTo(), Cancel: true})
 		u.detach()
 	}
 }

@@ -36,6 +36,8 @@ const (
 	longestPatience  = 250 * time.Millisecond
 	// A check for silence that runs lateSilenceCheck late is put off once, for as long.
 	lateSilenceCheck = 4 * time.Millisecond
+	// failoverRush is how long a failover keeps the other nodes busier than usual.
+	failoverRush = 300 * time.Millisecond
 	// hedgeTopUp is how often a budget for hedges that has run out is given its minimum again.
 	hedgeTopUp = 10 * time.Second
 	// A node's word that the cluster has room for hedges holds for hedgeWelcome. Without that word none
