@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"syscall"
 
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/lab/bench/faults/firewall"
@@ -62,7 +63,10 @@ func NewDialer(rendezvous string, wholeProcess bool) (d *Dialer, err error) {
 		return d, nil
 	}
 	wall := &firewall.Firewall{WholeProcess: wholeProcess}
-	d.dialer.Control = wall.Control
+	d.dialer.Control = func(network, addr string, socket syscall.RawConn) error {
+		useEveryPort(socket)
+		return wall.Control(network, addr, socket)
+	}
 	d.agent, err = startAgent(rendezvous, localcluster.ClientHost, func(c conditions) error { return wall.Drop(c.Drop) })
 	return d, err
 }

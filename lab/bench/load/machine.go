@@ -2,9 +2,12 @@ package load
 
 import (
 	"context"
+	"strconv"
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/lab/bench/history"
 )
 
@@ -51,6 +54,7 @@ func (g *generator) keepConnected(ctx context.Context, m *machine) {
 		for ctx.Err() == nil {
 			if _, err := c.Cluster(ctx); err == nil {
 				m.connected.Store(c)
+				g.connectToAll(ctx, m, c)
 				break
 			}
 		}
@@ -70,6 +74,25 @@ func (g *generator) keepConnected(ctx context.Context, m *machine) {
 		g.Clock.SleepUntil(ctx, cuts[0].to)
 		c, _ = g.newMachineClient(m.pacer) // The same settings worked before.
 		m.client.Store(c)
+	}
+}
+
+// connectToAll has a Go client dial every node before warm-up begins, as one that has run for a while has done.
+// It dials only for work, and 15,000 that did so in the same second would stall the bench for the whole run.
+func (g *generator) connectToAll(ctx context.Context, m *machine, c *machineClient) {
+	goClient, ok := c.caller.(goCaller)
+	ctx, cancel := context.WithDeadline(ctx, g.Clock.Time(g.Plan.Begin()))
+	defer cancel()
+	if !ok || !g.Clock.SleepUntil(ctx, time.Duration(m.number)*time.Millisecond) {
+		return
+	}
+	reached := map[string]bool{}
+	for i := 0; len(reached) < min(g.workload.Nodes, g.workload.Shards) && i < 16*g.workload.Nodes && ctx.Err() == nil; i++ {
+		name := g.Plan.Namespace + "nobody/" + strconv.Itoa(i)
+		if _, replicas := goClient.Route(api.ShardOf(name, g.workload.Shards)); len(replicas) > 0 && !reached[replicas[0]] {
+			reached[replicas[0]] = true
+			_, _ = goClient.Discover(ctx, name, client.DiscoverOptions{}) // If this fails, the first work dials.
+		}
 	}
 }
 
