@@ -110,7 +110,6 @@ func (s *shard) leadMachines() {
 }
 
 func (s *shard) sweepMachines(now time.Duration) {
-	s.shedCrowd()
 	for _, m := range s.leading {
 		m.Sweep(now)
 	}

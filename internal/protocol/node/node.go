@@ -344,6 +344,7 @@ func (n *Node) tick(now time.Duration) {
 		for _, s := range n.shards {
 			s.expireParked(now)
 			s.sweepMachines(now)
+			s.shedCrowd()
 		}
 	}
 }
