@@ -13,7 +13,8 @@ import (
 // handle gets each stream's events one at a time, in order, and at least once. Different streams are handled side
 // by side. To return nil acknowledges the event. After an error it is tried again, after 100 ms and then twice as
 // long each time, up to 30 s, and only its own stream waits. handle's context ends with ctx, and when the member's
-// lease is at risk: another member may then be given the event.
+// lease is at risk: another member may then be given the event. If a stream is deleted, handle gets an event of the
+// type StreamDeleted, which has no data.
 //
 // Consume outlasts any outage, and joins again if its lease has expired. When ctx ends it waits for handle,
 // passes its streams on, and returns nil. It fails with ErrConflict if the group is reset or deleted.
