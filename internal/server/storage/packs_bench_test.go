@@ -55,10 +55,10 @@ func BenchmarkOpenPacks(b *testing.B) {
 	}
 }
 
-// This has all the work of a pass and of the directory, with the log in the page cache.
+// This has all the work of a pass and of the directory, with the log in the page cache. It then has retention purge every pack.
 func BenchmarkPacking(b *testing.B) {
 	const records = 2_500_000
-	var cpu, wall time.Duration
+	var cpu, wall, purgeCPU, purgeWall time.Duration
 	for b.Loop() {
 		m := newMachine(b, onRealDisk, func(m *machine) {
 			m.tuning = defaultTuning
@@ -85,8 +85,19 @@ func BenchmarkPacking(b *testing.B) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		cpu, wall = cpu+used()-before, wall+time.Since(began)
+
+		before, began = used(), time.Now()
+		for shard, end := range ends {
+			m.store.Remove(record.ShardID(shard), &record.Removal{Floors: record.Floors{{Offset: end}}, EndOf: someRemoval.EndOf})
+		}
+		for m.store.records.packs.size() > 16<<20 {
+			time.Sleep(100 * time.Millisecond)
+		}
+		purgeCPU, purgeWall = purgeCPU+used()-before, purgeWall+time.Since(began)
 		m.stop()
 	}
 	b.ReportMetric(cpu.Seconds()/float64(b.N)/records*recordsPerSecond, "cores/node")
 	b.ReportMetric(float64(b.N)*records/wall.Seconds(), "records/s")
+	b.ReportMetric(purgeCPU.Seconds()/float64(b.N)/records*recordsPerSecond, "purge-cores/node")
+	b.ReportMetric(float64(b.N)*records/purgeWall.Seconds(), "purged/s")
 }

@@ -17,11 +17,9 @@ import (
 // is synced before the old one is given up, so a crash leaves both, and the old one is then purged again.
 // The log needs no purge, since the packer leaves such records out.
 
-const (
-	// purgeShare is the purger's share of the time, unless room is short or it has over purgeBacklog packs of one shard to do.
-	purgeShare   = 0.2
-	purgeBacklog = 4
-)
+// purgeShare is the purger's usual share of the time. It takes more while room is short, or while more
+// packs have become due by the end of each long round of the shards.
+const purgeShare = 0.2
 
 // A thinning says which removals a pack has been checked against. It is zero for one from a peer.
 type thinning struct {
@@ -65,9 +63,9 @@ type purger struct {
 }
 
 func (s *Store) runPurger() {
-	for rest := s.tick; s.sleep(rest) && s.failure() == nil; {
+	for rest, share := s.tick, purgeShare; s.sleep(rest) && s.failure() == nil; {
 		rest = s.tick
-		p := &purger{cutter: cutter{packer: &packer{Store: s, pace: throttle{env: s.env}}}}
+		p := &purger{cutter: cutter{packer: &packer{Store: s, pace: throttle{env: s.env, share: share}}}}
 		for _, shard := range s.records.packs.shardIDs() {
 			due, floors := false, s.records.floors.Load()
 			s.records.packs.inspect(shard, func(s *shardPacks) { due, s.purgeDue = s.purgeDue, false })
@@ -75,6 +73,9 @@ func (s *Store) runPurger() {
 				s.records.packs.inspect(shard, func(s *shardPacks) { s.purgeDue = true })
 				rest = retryTicks * s.tick
 			}
+		}
+		if share = min(1.5*share, mostPackShare); p.pace.worked < s.tick {
+			share = purgeShare
 		}
 	}
 }
@@ -85,7 +86,6 @@ func (p *purger) purgeShard(shard record.ShardID, floor disk.Floor) (whole bool)
 	removal := packs.removalOf(shard)
 	_, highest := removal.Floors.Under("")
 	var due, unsure []packInfo
-	p.pace.share = purgeShare
 	for info := range packs.of(shard) {
 		switch {
 		case info.empty || floor.Above(info.end.epoch, info.end.offset):
@@ -101,8 +101,8 @@ func (p *purger) purgeShard(shard record.ShardID, floor disk.Floor) (whole bool)
 	// In this order each can be joined with what is left of the one before.
 	slices.SortFunc(due, func(a, b packInfo) int { return cmp.Compare(a.first.offset, b.first.offset) })
 	for _, info := range due {
-		if usage := p.space.usage(); usage.Tight || usage.NearLimit || len(due) > purgeBacklog {
-			p.pace.share = 2.5 * purgeShare
+		if usage := p.space.usage(); usage.Tight || usage.NearLimit {
+			p.pace.share = mostPackShare
 		}
 		whole = p.awaitRoom() && p.purge(info, floor, removal) && whole
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -217,4 +218,36 @@ func TestAFullDiskStillPurgesItsPacksAndItsLog(t *testing.T) {
 	}
 	m.awaitPurge()
 	m.checkSurvivors()
+}
+
+// Reads race with the packer, the purger and the indexer, which all replace the files that they need.
+func TestHeadsAndSurvivorsStayReadableWhileFloorsRise(t *testing.T) {
+	m := newMachine(t, withPacks)
+	m.store.Drop(nil)
+	const step = 40
+	for end := record.Offset(step); end <= 60*step; end += step {
+		m.appendEvents(end-step, end)
+		removal := &record.Removal{
+			Floors: record.Floors{{Offset: end / 3}, {Prefix: "short/", Offset: end}}, Purged: end, EndOf: someRemoval.EndOf,
+			Trims: map[string]record.Trim{"keep/b": {Before: end / 2, At: end - 1}},
+		}
+		m.store.Remove(0, removal)
+		for i, stream := range purgedStreams {
+			filter := record.Filter{Class: record.Stream, Name: stream}
+			left := disktest.Read(t, m, record.Query{Epoch: 1, Range: record.Range{To: end}, Filter: filter, Backward: true, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt})
+			if left.Next == end && m.store.Held(0, 1).Reach(0) == end {
+				continue // Its files were replaced too often, which only makes it unavailable.
+			}
+			for n, offset := 0, int(end)-len(purgedStreams)+i; offset >= 0 && (n == 0 || offset >= int(removal.StartOf([]byte(stream)))); n, offset = n+1, offset-len(purgedStreams) {
+				want := record.Entry{Offset: record.Offset(offset), Record: eventAt(record.Offset(offset))}
+				if n >= len(left.Entries) || left.Entries[n].Offset != want.Offset || !removal.Removes(want) && !bytes.Equal(left.Entries[n].Record, want.Record) {
+					t.Fatalf("with %d records, a read of %s lacks offset %d", end, stream, offset)
+				}
+			}
+		}
+		time.Sleep(time.Duration(m.rng.IntN(8)) * time.Millisecond)
+	}
+	if m.store.Stats().Damage > 0 {
+		t.Error("a race was taken for damage")
+	}
 }
