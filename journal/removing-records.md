@@ -30,7 +30,7 @@ Nothing below was measured against an alternative. The options were weighed by r
 - **A stream's only stub may lie pages ahead of a watcher,** which must hear before it gets any later event. The first version said resync whenever a floor passed the cursor, even for an empty namespace. Now the watch searches that namespace for stubs first.
 - **A caller that reads nothing can't name the head.** `ReadLast` therefore returns it.
 
-The simulator found four bugs in the first version. An append after a deletion left the writer's head marked as deleted, so a second "first" append succeeded. A follower took a conditional deletion for the stream's last event. A read that ended before a stream's only stub found nothing, so a group skipped an event without counting a gap. And a group's copy of a deletion lost its kind, and arrived as an empty event.
+The simulator found five bugs in the first version. An append after a deletion left the writer's head marked as deleted, so a second "first" append succeeded. A follower took a conditional deletion for the stream's last event. A read that ended before a stream's only stub found nothing, so a group skipped an event without counting a gap. A node that dropped its state during a read forgot the trims, and showed trimmed events. And a group's copy of a deletion lost its kind, and arrived as an empty event.
 
 ## What stays weak
 

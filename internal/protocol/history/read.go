@@ -36,7 +36,11 @@ func (s *Shard) ReadWhile(q record.Query, wanted func() bool, done func(record.P
 func (s *Shard) readStubs(q record.Query, wanted func() bool, done func(record.Page, error)) {
 	q.Shard, q.NoHoles = s.ID, !q.Unpurged
 	q.MaxRecords, q.MaxBytes = min(q.MaxRecords, s.all.PageRecords), min(q.MaxBytes, PageBytes)
-	s.readOn(q, record.Page{Next: q.Start()}, false, wanted, done)
+	trimmed := s.trimFor(q) // The node may drop its state during the read, and the trims with it.
+	s.readOn(q, record.Page{Next: q.Start()}, false, wanted, func(page record.Page, err error) {
+		page.Entries = s.hide(q, page.Entries, max(trimmed, s.trimFor(q)))
+		done(page, err)
+	})
 }
 
 // readOn takes the next step of a read. barren says that the last one found nothing.
@@ -73,7 +77,6 @@ func (s *Shard) readOn(q record.Query, page record.Page, barren bool, wanted fun
 				return
 			}
 			barren := len(got.Entries) == 0
-			got.Entries = s.hide(q, got.Entries)
 			if page.Entries != nil {
 				got.Entries = append(page.Entries, got.Entries...)
 			}

@@ -54,13 +54,17 @@ func (s *Shard) reach(q record.Query) record.Offset {
 	return s.Start(q.Filter)
 }
 
-// hide replaces the records that are removed, but still on a disk, by what a purge would leave.
-func (s *Shard) hide(q record.Query, entries []record.Entry) []record.Entry {
-	removal := record.Removal{Floors: s.Info().Floors()}
-	var trimmed record.Offset
+// trimFor returns the offset below which a query is to find no events, by its stream's trim.
+func (s *Shard) trimFor(q record.Query) (trimmed record.Offset) {
 	if q.Filter.Class == record.Stream && !q.Unpurged {
 		trimmed = s.Trims.Of(q.Filter.Name).Before
 	}
+	return trimmed
+}
+
+// hide replaces the records that are removed, but still on a disk, by what a purge would leave.
+func (s *Shard) hide(q record.Query, entries []record.Entry, trimmed record.Offset) []record.Entry {
+	removal := record.Removal{Floors: s.Info().Floors()}
 	whole := max(s.Info().WholeFrom(), trimmed)
 	if len(entries) == 0 || min(entries[0].Offset, entries[len(entries)-1].Offset) >= whole {
 		return entries
