@@ -63,6 +63,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Making old epochs cheap](old-epochs.md)
 - [One table of calls, and no gRPC connection in memory](one-front-end.md)
 - [Packs and the directory share one sorted file format of our own](pack-format.md)
+- [Packages for TypeScript and Python, and one suite for all clients](packages-for-other-languages.md)
 - [Long history goes into packs, below `disk.History`](packs.md)
 - [Pipelines and the pulse: a first-class way in for other languages](pipelines.md)
 - [Placing writers by load](placing-writers-by-load.md)

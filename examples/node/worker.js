@@ -7,6 +7,7 @@ process.once("SIGINT", () => stopping.abort()).once("SIGTERM", () => stopping.ab
 
 // An order may come again after a crash, so work must be safe to repeat. If this throws, the order is retried.
 async function makeInvoice(order) {
+  if (order.type !== "APPENDED") return; // Its stream was deleted.
   await tideline.put(`invoices/${order.stream}/${order.offset}`, order.data);
   console.log(`invoiced ${order.stream}: ${order.data}`);
 }

@@ -11,6 +11,8 @@ from tideline import Event, Tideline
 async def main() -> None:
     # An order may come again after a crash, so work must be safe to repeat. If this raises, the order is retried.
     async def make_invoice(order: Event) -> None:
+        if order.type != Event.APPENDED:  # Its stream was deleted.
+            return
         await tideline.put(f"invoices/{order.stream}/{order.offset}", order.data)
         print(f"invoiced {order.stream}: {order.data.decode(errors='replace')}", flush=True)
 

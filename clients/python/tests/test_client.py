@@ -47,6 +47,20 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.texts(), ["one", "två", "three"])
         self.assertEqual((await self.client.read_last(self.name, 2)).events[0].headers, {"type": "a"})
 
+    async def test_streams_are_listed_beyond_one_page_trimmed_and_deleted(self):
+        names = [f"{self.name}/{1000 + i}" for i in range(1001)]
+        first, *_ = await asyncio.gather(*(self.client.append(name, "old") for name in names))
+        self.assertEqual([info.stream async for info in self.client.streams(self.name)], names)
+
+        last = await self.client.append(names[0], "new")
+        await self.client.trim_stream(names[0], first.cursor)
+        self.assertFalse((await self.client.read(names[0], until="1h")).events)
+        events = self.client.watch(names[0], since="oldest")
+        self.assertEqual((await until(events, lambda event: event.type == Event.APPENDED)).data, b"new")
+        with contextlib.suppress(UnknownOutcomeError):
+            await self.client.delete_stream(names[0], if_last=last.cursor)
+        await until(events, lambda event: event.type == Event.STREAM_DELETED)
+
     async def test_a_bad_or_cancelled_append_fails_alone(self):
         append = self.client.append
         calls = [append(self.name, "before"), self.assert_refused("INVALID_ARGUMENT", append("no spaces", "x"))]

@@ -31,6 +31,10 @@ export interface ReadOptions extends LookUpOptions {
   /** A cursor. The default is to start at the oldest retained event. */
   after?: string;
   limit?: number;
+  /** Without a cursor, start at this time. It is in RFC 3339, or a duration ago such as "2h". */
+  since?: string;
+  /** End before this time. Give it with every page. */
+  until?: string;
 }
 
 export interface DiscoverOptions extends LookUpOptions {
@@ -48,6 +52,8 @@ export type WatchSource =
 export interface WatchOptions extends CallOptions {
   /** A cursor. The default is to start when the first event is asked for. */
   after?: string;
+  /** For streams, without a cursor: start at "oldest", or at a time as in `read`. */
+  since?: string;
 }
 
 /** The calls with one request and one answer. */
@@ -97,12 +103,32 @@ export class Tideline implements AsyncDisposable {
     return this.#cluster.call("readLast", { ...options, stream, count }, { signal });
   }
 
+  /** Yields the streams under a prefix that have a retained event, in order of name. */
+  async *streams(prefix: string, options: CallOptions = {}): AsyncGenerator<api.StreamInfo, void> {
+    let after = "";
+    do {
+      const page = await this.#cluster.call("listStreams", { prefix, after }, options);
+      yield* page.streams;
+      after = page.next;
+    } while (after);
+  }
+
+  /** Removes a stream's events up to a cursor. It takes the admin right over the stream. */
+  async trimStream(stream: string, before: string, options: CallOptions = {}): Promise<void> {
+    await this.#cluster.call("trimStream", { stream, before }, { ...options, inDoubt: "repeat" });
+  }
+
+  /** Removes all of a stream's events. Without `ifLast`, a call of unknown outcome may delete later events too. */
+  async deleteStream(stream: string, { ifLast, signal }: CallOptions & { ifLast?: string } = {}): Promise<void> {
+    await this.#cluster.call("deleteStream", { stream, ifLast }, { signal, inDoubt: ifLast ? "repeat" : "fail" });
+  }
+
   /**
    * Yields what is committed after a cursor: in order within each stream, service or key, once each, and with no
    * gap but after a RESYNC. Once it has begun it outlasts any outage. A PROGRESS comes every 2 s, with a newer cursor.
    */
-  watch(source: WatchSource, { after, signal }: WatchOptions = {}): AsyncGenerator<api.Event, never> {
-    return watch(this.#cluster, { ...source, after }, signal);
+  watch(source: WatchSource, { after, since, signal }: WatchOptions = {}): AsyncGenerator<api.Event, never> {
+    return watch(this.#cluster, { ...source, after, since }, signal);
   }
 
   /** Registers an instance, in place of any of that name, and renews it until the lease ends. */
@@ -171,6 +197,7 @@ export class Tideline implements AsyncDisposable {
    *
    * `handler` gets each stream's events one at a time, in order, and at least once. To return acknowledges
    * the event. If it throws, the event is tried again after a growing pause, and only its own stream waits.
+   * An event's type is APPENDED or STREAM_DELETED.
    */
   async consume(group: string, streams: string, handler: Handler, options: ConsumeOptions = {}): Promise<void> {
     await consume(this.#cluster, group, streams, handler, options);

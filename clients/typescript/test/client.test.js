@@ -38,6 +38,23 @@ test("an append keeps its bytes, headers and condition", async () => {
   assert.deepEqual(page.events[1].headers, { type: "a" });
 });
 
+test("streams are listed beyond one page, trimmed and deleted", async () => {
+  const prefix = unique();
+  const names = Array.from({ length: 1001 }, (_, i) => `${prefix}/${1000 + i}`);
+  const [first] = await Promise.all(names.map((name) => client.append(name, "old")));
+  const listed = [];
+  for await (const { stream } of client.streams(prefix)) listed.push(stream);
+  assert.deepEqual(listed, names);
+
+  const { cursor } = await client.append(names[0], "new");
+  await client.trimStream(names[0], first.cursor);
+  assert.deepEqual(texts(await client.read(names[0], { until: "1h" })), []);
+  const events = client.watch({ stream: names[0] }, { since: "oldest" });
+  assert.equal((await until(events, (event) => event.type === "APPENDED")).data.toString(), "new");
+  await client.deleteStream(names[0], { ifLast: cursor }).catch((error) => assert.equal(error.code, "UNKNOWN"));
+  await until(events, (event) => event.type === "STREAM_DELETED");
+});
+
 test("a bad append fails alone", async () => {
   const stream = unique();
   await Promise.all([

@@ -84,18 +84,51 @@ class Tideline:
         )
         return self._cluster.producer.append(request)
 
-    async def read(self, stream: str, *, after: str = "", limit: int = 0, max_staleness: float = 0) -> api.ReadResponse:
+    async def read(
+        self,
+        stream: str,
+        *,
+        after: str = "",
+        limit: int = 0,
+        since: str = "",
+        until: str = "",
+        max_staleness: float = 0,
+    ) -> api.ReadResponse:
         """Returns one page of a stream, from its oldest retained event. While it has `more`, go on `after` its cursor.
 
+        `since` and `until` bound it by times in RFC 3339, or by durations ago such as "2h".
         With `max_staleness`, any replica may answer that is at most so stale. The default is linearizable.
         """
-        request = api.ReadRequest(stream=stream, after=after, limit=limit, max_staleness_ms=_ms(max_staleness))
+        request = api.ReadRequest(
+            stream=stream, after=after, limit=limit, since=since, until=until, max_staleness_ms=_ms(max_staleness)
+        )
         return await self._cluster.call("Read", request, api.ReadResponse)
 
     async def read_last(self, stream: str, count: int = 1, *, max_staleness: float = 0) -> api.ReadResponse:
         """Returns a stream's newest events, oldest first."""
         request = api.ReadLastRequest(stream=stream, count=count, max_staleness_ms=_ms(max_staleness))
         return await self._cluster.call("ReadLast", request, api.ReadResponse)
+
+    async def streams(self, prefix: str) -> AsyncGenerator[api.StreamInfo]:
+        """Yields the streams under a prefix that have a retained event, in order of name."""
+        request = api.ListStreamsRequest(prefix=prefix)
+        while True:
+            page = await self._cluster.call("ListStreams", request, api.ListStreamsResponse)
+            for stream in page.streams:
+                yield stream
+            if not page.next:
+                return
+            request.after = page.next
+
+    async def trim_stream(self, stream: str, before: str) -> None:
+        """Removes a stream's events up to a cursor. It takes the admin right over the stream."""
+        request = api.TrimStreamRequest(stream=stream, before=before)
+        await self._cluster.call("TrimStream", request, api.WriteResponse, "repeat")
+
+    async def delete_stream(self, stream: str, *, if_last: str | None = None) -> None:
+        """Removes all of a stream's events. Without `if_last`, a call of unknown outcome may delete later ones too."""
+        request = api.DeleteStreamRequest(stream=stream, if_last=if_last)
+        await self._cluster.call("DeleteStream", request, api.WriteResponse, "repeat" if if_last else "fail")
 
     def watch(
         self,
@@ -106,17 +139,18 @@ class Tideline:
         prefix: str | None = None,
         values: str | None = None,
         after: str = "",
+        since: str = "",
     ) -> AsyncGenerator[api.Event]:
         """Follows one stream or service, or the `streams`, services (`prefix`) or `values` under a prefix.
 
         It starts `after` a cursor, or when the first event is asked for. Events come in order within each stream,
         service or key, once each, and with no gap but after a RESYNC. Once it has begun it outlasts any outage.
-        A PROGRESS comes every 2 s, with a newer cursor.
+        A PROGRESS comes every 2 s, with a newer cursor. Streams can also start `since` "oldest", or a time.
         """
         if [stream, streams, service, prefix, values].count(None) != 4:
             raise TypeError("give one of stream, streams, service, prefix and values")
         request = api.WatchRequest(
-            stream=stream, streams=streams, service=service, prefix=prefix, values=values, after=after
+            stream=stream, streams=streams, service=service, prefix=prefix, values=values, after=after, since=since
         )
         return _watch.watch(self._cluster, request)
 
@@ -229,6 +263,7 @@ class Tideline:
         `handler` gets each stream's events one at a time, in order, and at least once. To return acknowledges the
         event. If it raises, the event is tried again after a growing pause, and only its own stream waits.
         It is cancelled when the member ends or its lease is at risk, since another may then be given the event.
+        An event's type is APPENDED or STREAM_DELETED.
 
         Args:
             streams: The prefix of the streams' names. The group is created if need be.
