@@ -125,7 +125,7 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 ## 68: quotas
 
 - **Old:** Whatever a caller can make a node hold is charged to it and bounded as in L; one token can't take another's share of connections, memory, state, keys or queues; strangers can't exhaust a node. (L, S) *Check:* flood with one token, and watch the node's memory and a second token. *Exception* in S: no quota on rate or disk.
-- **New:** Whatever a caller can make a node hold is charged to it and bounded as in L; one token can't take another's share of connections, memory, state, keys or queues; strangers can't exhaust a node; a namespace's appends are refused only at its own quota or rate, and pass its quota by about a second's worth at most while the cluster is well. (L, S) *Check:* flood with one token, and watch the node's memory and a second token. *Exception* in S: no quota on reads, or on writes other than appends.
+- **New:** Whatever a caller can make a node hold is charged to it and bounded as in L; one token can't take another's share of connections, memory, state, keys or queues; strangers can't exhaust a node; a namespace's appends are refused only at its own quota or rate, and pass its quota by about two seconds' worth at most while the cluster is well. (L, S) *Check:* flood with one token, and watch the node's memory and a second token. *Exception* in S: no quota on reads, or on writes other than appends.
 - **Why:** stronger: see [namespaces](namespaces.md).
 
 ## 73: revocation

@@ -14,7 +14,7 @@ There was one retention, fixed at the founding, and a tenant owned nothing. One 
 
 One list of marks serves all retentions. A mark goes when its neighbours are within a sixteenth of the next retention that will reach it, and within half of its age. The second rule is for a retention that is shortened later.
 
-Three things went wrong in the first design, and each has a test in `shardmap/namespaces_test.go`:
+There are three traps, which `shardmap/namespaces_test.go` covers:
 
 - The age's step follows the shortest retention. A step that was proposed before a namespace was removed, and committed after, would have counted 30 s for a wait of 250 ms. The command now says how long it waited.
 - When the step shrinks, the old marks need the old step's slack.
@@ -32,7 +32,19 @@ A namespace's streams are on every writer, and the protocol thread has no time t
 | Shares by how empty each writer's bucket is | By measured demand | A caller that retries in a loop has unbounded demand, and would take the whole rate from the namespace's quiet streams. |
 | Trimming by age across shards | The same fraction of each shard | That would cut the start off the newest stream while the oldest kept its end. |
 
-`BenchmarkTake` has what an append pays for all of this, hot streams included, on one core of a busy virtual machine: 9 ns with one namespace, 46 to 49 with ten, and 49 to 73 with 256. It allocates nothing.
+`BenchmarkTake` has what an append pays for all of this, hot streams included, on one core of a busy virtual machine: 6 to 9 ns with one namespace, 46 to 52 with ten, and 49 to 73 with 256. It allocates nothing.
+
+We also ran three real nodes on three shared cores, with 256 shards, 256 namespaces and 8,000 appends a second of 450 bytes, and killed and restarted one node. A quarter of the load went to each of three namespaces:
+
+| limit | result, in each of several runs |
+| --- | --- |
+| 5 MB, refuse | stopped at 5.07 to 5.18 MB, and took nothing more through the failover |
+| 5 MB, trim | held 4.9 to 6.2 MB |
+| 1,000 events a second | took 970 to 1,020 when calm. Each node begins with a full bucket, so it was up to 1,400 after the restart, and 2,000 in the first seconds |
+
+At first each report measured every namespace in every shard. That was 4.4% of a core, in turns of about 9 ms. Namespaces now take turns, which is 0.9%. Each replica's count of an event also found its namespace by a linear search, and now shares the binary one.
+
+Random seeds crashed a node in 4 of 800: the meter went by the table's revision, which doesn't change when a removed namespace finally leaves.
 
 ## `--max-bytes`
 

@@ -50,7 +50,7 @@ func (n *Node) namespaces(prefix string) *api.NamespaceTable {
 			continue
 		}
 		wire := a.Wire()
-		used, known := a.Measure(m, n.quotas.shards)
+		used, known := n.quotas.Used(a, m, n.quotas.shards)
 		wire.UsedBytes, wire.Partial, wire.AppendedEvents, wire.AppendedBytes = used, !known, a.Events, a.Bytes
 		wire.RefusedForQuota, wire.RefusedForRate = a.RefusedForQuota, a.RefusedForRate
 		table.Namespaces = append(table.Namespaces, wire)

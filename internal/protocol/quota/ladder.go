@@ -70,6 +70,7 @@ type shardLadder struct {
 
 // survey returns a namespace's ladder in each shard that this node writes, and their sum.
 func (m *Meter) survey(a *Account, now time.Duration, sm *shardmap.Map, shards []Shard) (all []shardLadder, sum ladder) {
+	mapAge := sm.Age - sm.AgeStep() // A mark may have been left just before a step.
 	for id, s := range shards {
 		for _, entry := range a.entries {
 			prefix := sm.Table[entry].Prefix
@@ -84,7 +85,7 @@ func (m *Meter) survey(a *Account, now time.Duration, sm *shardmap.Map, shards [
 			for from, newer := l.end, uint64(0); newer < total; l.ladder = append(l.ladder, newer) {
 				if len(l.ladder) == rungs {
 					newer = total
-				} else if older := m.timeline.reached(l.shard, now, ageOfRung(len(l.ladder)), sm); older < from {
+				} else if older := m.timeline.reached(l.shard, now, ageOfRung(len(l.ladder)), sm.Shards[id].Marks, mapAge); older < from {
 					used, _ := s.UsedFrom(prefix, older)
 					from, newer = older, min(max(used, newer), total)
 				}
@@ -142,12 +143,11 @@ func (t *timeline) note(now time.Duration, shards []Shard) {
 }
 
 // reached returns an offset that a shard had come to so long ago.
-func (t timeline) reached(shard record.ShardID, now, ago time.Duration, m *shardmap.Map) (offset record.Offset) {
+func (t timeline) reached(shard record.ShardID, now, ago time.Duration, marks []shardmap.Mark, mapAge time.Duration) (offset record.Offset) {
 	if i := sort.Search(len(t), func(i int) bool { return now-t[i].at < ago }); i > 0 {
 		offset = t[i-1].applied[shard]
 	}
-	marks := m.Shards[shard].Marks
-	if i := sort.Search(len(marks), func(i int) bool { return m.Age-m.AgeStep()-marks[i].Age < ago }); i > 0 {
+	if i := sort.Search(len(marks), func(i int) bool { return mapAge-marks[i].Age < ago }); i > 0 {
 		offset = max(offset, marks[i-1].Offset)
 	}
 	return offset

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -36,6 +37,10 @@ type Meter struct {
 	limited  []*Account
 	// Hot has the busiest streams.
 	Hot HotStreams
+
+	// written has the shards that this node wrote at the last sweep, and turn is the account that was last measured.
+	written []record.ShardID
+	turn    int
 
 	timeline   timeline
 	refilledAt time.Duration
@@ -64,6 +69,7 @@ type Account struct {
 	total, counted uint64
 	// wholeAt is when total last had every shard. Until the first such total, appends wait for up to waitUntil.
 	wholeAt, waitUntil time.Duration
+	measured           measurement
 	sent               sentUse
 	surveyed           bool
 }
@@ -110,6 +116,7 @@ func (a *Account) set(n shardmap.Namespace, writers int, now time.Duration) {
 	if a.Namespace, a.entries, a.surveyed = n, nil, false; !a.refuses() {
 		a.waitUntil = 0
 	}
+	a.forgetMeasurement()
 	a.findRoom()
 }
 

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -28,25 +29,11 @@ type sentUse struct {
 	ladders []shardLadder
 }
 
-// Measure returns a namespace's bytes in the shards that this node writes.
-func (a *Account) Measure(sm *shardmap.Map, shards []Shard) (bytes uint64, known bool) {
-	table, known := sm.Namespaces(), true
-	for _, s := range shards {
-		if !s.Serving() {
-			continue
-		}
-		for _, entry := range a.entries {
-			used, ok := s.UsedFrom(table[entry].Prefix, 0)
-			bytes, known = bytes+used, known && ok
-		}
-	}
-	return bytes, known
-}
-
 // Sweep returns a report for the leader, if one is due.
 func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer.UseReport {
 	m.timeline.note(now, shards)
 	m.Hot.sweep(now)
+	m.measureSome(sm, shards)
 	gap := timing.UseReportGap
 	for _, a := range m.limited {
 		if now >= a.waitUntil {
@@ -62,12 +49,7 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 		return nil
 	}
 	m.reportedAt, m.answered = now, false
-	report := &peer.UseReport{Revision: m.revision, At: now, Uses: make([]peer.Use, len(m.limited))}
-	for id, s := range shards {
-		if s.Serving() {
-			report.Shards = append(report.Shards, record.ShardID(id))
-		}
-	}
+	report := &peer.UseReport{Revision: m.revision, At: now, Shards: slices.Clone(m.written), Uses: make([]peer.Use, len(m.limited))}
 	for i, a := range m.limited {
 		use := &report.Uses[i]
 		if a.Rate > 0 {
@@ -75,7 +57,7 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 		}
 		a.sent = sentUse{counted: a.Bytes, wanted: use.Wanted}
 		if a.Quota > 0 {
-			bytes, known := a.Measure(sm, shards)
+			bytes, known := m.Used(a, sm, shards)
 			if use.Bytes, use.Counting = bytes, !known; a.surveyed {
 				a.sent.ladders, use.Newer = m.survey(a, now, sm, shards)
 			}
