@@ -16,6 +16,7 @@ func TestARecoveryThatDiesAtAnyStepIsFinishedByAnotherPair(t *testing.T) {
 		for death, die := range deaths {
 			t.Run(death+" while "+step, func(t *testing.T) {
 				s := beginApart(t, sim.Config{})
+				s.loseSharedTails()
 				writer, a, b := s.cast()
 				epoch := s.Epoch(0)
 
