@@ -29,6 +29,9 @@ func (s *Shard) Streams(prefix, after string, limit int, wanted func() bool, don
 	}
 	q := disk.StreamQuery{Shard: s.ID, Prefix: prefix, After: after, Range: record.Range{From: min(s.Start(filter), onDisk), To: onDisk}, Limit: min(limit, maxListed)}
 	s.findAllStreams(q, func(found *peer.StreamNames, err error) {
+		if err == nil && s.replica.Progress().Applied < progress.Applied {
+			err = ErrUnavailable // The node has dropped its state, and knows no trims.
+		}
 		if err != nil {
 			done(nil, "", err)
 			return

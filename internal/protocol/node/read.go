@@ -97,7 +97,7 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		session.fail(r, api.Code_BUSY, tooManyScans)
 		return
 	}
-	m, now := r.Scan, s.node.host.Now
+	m, now, applied := r.Scan, s.node.host.Now, s.Applied()
 	began, staleness, horizon := now(), s.Staleness(), s.History.Start(filterOf(m.Filter))
 	q := record.Query{
 		Range:  record.Range{From: min(horizon, s.Applied()), To: s.Applied()},
@@ -112,6 +112,9 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 	}
 	s.readToStart(session, q, func(page record.Page, start record.Offset, err error) {
 		session.giveScan()
+		if m.SkipTrimmed && s.Applied() < applied { // The node has dropped its state, and knows no trims.
+			page, err = record.Page{}, history.ErrUnavailable
+		}
 		if err != nil || m.Backward {
 			horizon = max(s.History.Start(q.Filter), start, history.ResumeAt(err)) // Otherwise it must be the one that the page began at.
 		}
