@@ -33,7 +33,7 @@ func main() {
 	root.PersistentFlags().StringVar(&tideline.Binary, "tideline", "../../bin/tideline", "the tideline program")
 	root.PersistentFlags().IntVar(&nats.Partitions, "nats-partitions", 5, "how many JetStream streams share the events")
 	root.AddCommand(
-		newRunCommand(systems), newCompareCommand(systems), newRenderCommand(),
+		newRunCommand(systems), newCompareCommand(systems), newRenderCommand(), newFeaturesCommand(&tideline, &nats),
 		newNodeCommand("etcd-node", system.ServeEtcd), newNodeCommand("nats-node", system.ServeNATS),
 	)
 	if root.Execute() != nil {
@@ -52,6 +52,7 @@ func newRunCommand(systems []system.System) *cobra.Command {
 		Args: cobra.ExactArgs(2),
 	}
 	scale := cmd.Flags().Float64("scale", 1, "multiplies the rates, registrations, watchers and machines")
+	feature := cmd.Flags().String("feature", "", "play groups, values or locks alone, in place of the whole workload")
 	nodeFlags := cmd.Flags().String("node-flags", "", "more of the server's own flags, for each node")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		chosen := slices.IndexFunc(systems, func(s system.System) bool { return s.Name() == args[0] })
@@ -66,7 +67,7 @@ func newRunCommand(systems []system.System) *cobra.Command {
 		ctx, stop := interruptible()
 		defer stop()
 		result, err := play.Run(ctx, play.Config{
-			System: systems[chosen], Workload: w, Scale: *scale, NodeFlags: strings.Fields(*nodeFlags),
+			System: systems[chosen], Workload: w, Scale: *scale, Feature: play.Feature(*feature), NodeFlags: strings.Fields(*nodeFlags),
 		})
 		if err != nil {
 			return err
@@ -116,6 +117,41 @@ func newCompareCommand(systems []system.System) *cobra.Command {
 			return err
 		}
 		return errors.Join(err, results.Save(args[1]), results.Render(args[1], "svg"))
+	}
+	return cmd
+}
+
+func newFeaturesCommand(tideline, nats system.System) *cobra.Command {
+	type contest struct {
+		rival  system.System
+		scales []float64
+	}
+	contests := map[play.Feature]contest{
+		play.Groups: {nats, []float64{0.05, 0.1, 0.2, 0.3, 0.5, 1, 1.5}},
+		play.Values: {system.Etcd{}, []float64{0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1}},
+		play.Locks:  {system.Etcd{}, []float64{0.005, 0.01, 0.02, 0.03, 0.04, 0.06, 0.08}},
+	}
+	cmd := &cobra.Command{
+		Use: "feature groups|values|locks WORKLOAD", Short: "Sweep the load of one feature in Tideline and its rival, and print the results",
+		Args: cobra.ExactArgs(2),
+	}
+	budget := cmd.Flags().Duration("budget", 10*time.Minute, "the time for everything")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		config := compare.Config{Feature: play.Feature(args[0]), Budget: *budget, Progress: os.Stderr}
+		c, known := contests[config.Feature]
+		if !known {
+			return fmt.Errorf("no feature is called %q", args[0])
+		}
+		config.Entrants = []compare.Entrant{{System: c.rival, Scales: c.scales}, {System: tideline, Scales: c.scales}}
+		if config.Workload, err = workload.Load(args[1]); err != nil {
+			return err
+		}
+		debug.SetGCPercent(gcPercent)
+		ctx, stop := interruptible()
+		defer stop()
+		results, err := compare.Run(ctx, config)
+		results.Print(cmd.OutOrStdout())
+		return err
 	}
 	return cmd
 }

@@ -36,6 +36,8 @@ const (
 // Config says what to compare.
 type Config struct {
 	Workload *workload.Workload
+	// Feature is empty for the whole workload. A feature has no freeze test.
+	Feature  play.Feature
 	Entrants []Entrant
 	// FreezeScale is the scale of the freeze test, for each system that holds it.
 	FreezeScale float64
@@ -130,7 +132,7 @@ func (c *Config) try(ctx context.Context, e Entrant, end time.Time) (s Standing,
 func (c *Config) play(ctx context.Context, s system.System, w *workload.Workload, scale float64) (*play.Result, error) {
 	debug.FreeOSMemory() // So that no run pays for the garbage of the last.
 	began := time.Now()
-	r, err := play.Run(ctx, play.Config{System: s, Workload: w, Scale: scale})
+	r, err := play.Run(ctx, play.Config{System: s, Workload: w, Scale: scale, Feature: c.Feature})
 	if err == nil {
 		test := "calm"
 		if len(w.Events) > 0 {

@@ -48,6 +48,8 @@ type Config struct {
 	System   system.System
 	Workload *workload.Workload
 	Scale    float64
+	// Feature is empty for the whole workload.
+	Feature Feature
 	// NodeFlags are more of the server's own flags, for each node.
 	NodeFlags []string
 }
@@ -56,6 +58,7 @@ type Config struct {
 type run struct {
 	system   system.System
 	workload *workload.Workload // Scaled.
+	feature  Feature
 	seed     uint64
 	cluster  system.Cluster
 	clock    history.Clock
@@ -81,10 +84,13 @@ type machine struct {
 // can't take the load is a Result, and no error.
 func Run(ctx context.Context, config Config) (_ *Result, err error) {
 	r := &run{
-		system: config.System, workload: config.Workload.Scaled(config.Scale), seed: rand.Uint64(),
+		system: config.System, workload: config.Workload.Scaled(config.Scale), feature: config.Feature, seed: rand.Uint64(),
 		clock: history.NewClock(history.OriginAt(time.Now())),
 	}
 	w := r.workload
+	if r.feature != "" {
+		w.Registrations, w.Watchers, w.Discovery = nil, nil, workload.Discovery{}
+	}
 	if err := checkPlayable(w); err != nil {
 		return nil, err
 	}
@@ -203,7 +209,10 @@ func (r *run) setUp(ctx context.Context) error {
 	if err := r.startLeases(ctx); err != nil {
 		return err
 	}
-	return r.startWatchers(ctx)
+	if err := r.startWatchers(ctx); err != nil {
+		return err
+	}
+	return r.startFeature(ctx)
 }
 
 func inParallel(n int, step func(i int) error) error {

@@ -30,7 +30,7 @@ func (r *run) startRequests(ctx context.Context) {
 		r.pace(ctx, random, w.Appends.Rate/float64(pacers), func(m *machine, due time.Duration) {
 			payload := make([]byte, max(draw.Size(random, w.Appends.Size), stampBytes))
 			draw.Bytes(random, payload)
-			r.append(ctx, m, streams.Draw(random), stamp(payload, due), due)
+			r.write(ctx, m, streams.Draw(random), stamp(payload, due), due)
 		})
 	}
 
@@ -57,12 +57,16 @@ func (r *run) pace(ctx context.Context, random *rand.Rand, rate float64, send fu
 				timer.Sleep(min(max(nap, shortestNap), pollEvery))
 				continue
 			}
-			r.tasks.Add(1)
-			r.unanswered.Add(1)
+			r.expectAnswer()
 			send(r.machines[random.IntN(len(r.machines))], due)
 			due += draw.Gap(random, rate)
 		}
 	})
+}
+
+func (r *run) expectAnswer() {
+	r.tasks.Add(1)
+	r.unanswered.Add(1)
 }
 
 func (r *run) answered(m *machine, n note) {

@@ -45,9 +45,7 @@ func (r *run) startWatchers(ctx context.Context) error {
 		if topics[i].Kind == workload.WatchStream || topics[i].Kind == workload.WatchShard {
 			kind = history.Event
 		}
-		return m.Watch(ctx, topics[i], func(payload []byte) {
-			m.add(note{op: history.Entry, kind: kind, due: readStamp(payload), got: r.clock.Now()})
-		})
+		return m.Watch(ctx, topics[i], r.noteDelivery(m, kind))
 	})
 }
 

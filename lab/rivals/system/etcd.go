@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdmain"
 	"go.uber.org/zap"
 
@@ -83,7 +84,7 @@ func (e Etcd) Writer(ctx context.Context, c Cluster, _ string) (*localcluster.No
 }
 
 func (Etcd) Connect(ctx context.Context, c Cluster, machine int) (Client, error) {
-	client := &etcdClient{cluster: c, node: machine % c.Workload.Nodes}
+	client := &etcdClient{cluster: c, node: machine % c.Workload.Nodes, idleSessions: make(chan *concurrency.Session, 256)}
 	var err error
 	if client.conn, err = dialEtcd(c.Node(client.node).Addr); err != nil {
 		return nil, err
@@ -105,6 +106,8 @@ type etcdClient struct {
 	conn    *clientv3.Client
 	probing atomic.Bool
 	node    int // Belongs to whoever is probing.
+
+	idleSessions chan *concurrency.Session
 }
 
 func (c *etcdClient) Close() { c.conn.Close() }
@@ -142,12 +145,7 @@ func etcdService(s Service) string { return "r/" + s.String() + "/" }
 func (c *etcdClient) key(stream string) string { return etcdShard(c.cluster.ShardOf(stream)) + stream }
 
 func (c *etcdClient) Append(ctx context.Context, stream string, payload []byte, done func(error)) {
-	go func() {
-		done(c.retry(ctx, func(ctx context.Context) error {
-			_, err := c.conn.Put(ctx, c.key(stream), string(payload))
-			return err
-		}))
-	}()
+	go func() { done(c.Put(ctx, stream, payload)) }()
 }
 
 func (c *etcdClient) Discover(ctx context.Context, s Service) (instances int, err error) {

@@ -30,6 +30,12 @@ func TestContract(t *testing.T) {
 			defer client.Close()
 			testEvents(ctx, t, cluster, client)
 			testLeases(ctx, t, client)
+			if c, ok := client.(Consumer); ok {
+				testGroup(ctx, t, c)
+			}
+			if c, ok := client.(Coordinator); ok {
+				testValuesAndLocks(ctx, t, c)
+			}
 		})
 	}
 }
@@ -70,6 +76,45 @@ func testLeases(ctx context.Context, t *testing.T, client Client) {
 	if err := silent.Renew(ctx); !errors.Is(err, ErrNoLease) {
 		t.Errorf("renewing an expired lease: %v", err)
 	}
+}
+
+// testGroup expects the events of testEvents.
+func testGroup(ctx context.Context, t *testing.T, c Consumer) {
+	got := make(chan string, 16)
+	for member := range 2 {
+		must(t, c.Consume(ctx, member, func(b []byte) { got <- string(b) }))
+	}
+	for missing := map[string]bool{"first": true, "second": true}; len(missing) > 0; {
+		select {
+		case event := <-got:
+			delete(missing, event)
+		case <-ctx.Done():
+			t.Fatalf("the group never got %v", missing)
+		}
+	}
+}
+
+func testValuesAndLocks(ctx context.Context, t *testing.T, c Coordinator) {
+	for _, want := range []string{"", "set"} {
+		if got, err := c.Get(ctx, "key"); err != nil || string(got) != want {
+			t.Errorf("got %q and %v, want %q", got, err, want)
+		}
+		must(t, c.Put(ctx, "key", []byte("set")))
+	}
+	unlock, err := c.Lock(ctx, "lock")
+	must(t, err)
+	taken := make(chan error, 1)
+	go func() {
+		_, err := c.Lock(ctx, "lock")
+		taken <- err
+	}()
+	select {
+	case err := <-taken:
+		t.Fatalf("a second caller didn't wait for the lock: %v", err)
+	case <-time.After(time.Second):
+	}
+	must(t, unlock(ctx))
+	must(t, <-taken)
 }
 
 // watch returns a function that checks what each of the topics yields next.
