@@ -8,3 +8,6 @@ import "unsafe"
 //
 //go:noescape
 func lines(p unsafe.Pointer, bytes uintptr)
+
+//go:noescape
+func lineToWrite(p unsafe.Pointer)

@@ -13,3 +13,9 @@ next:
 	CMPQ       AX, BX
 	JCS        next
 	RET
+
+// func lineToWrite(p unsafe.Pointer)
+TEXT ·lineToWrite(SB), NOSPLIT, $0-8
+	MOVQ p+0(FP), AX
+	BYTE $0x0f; BYTE $0x0d; BYTE $0x08 // PREFETCHW (AX), which the assembler lacks
+	RET

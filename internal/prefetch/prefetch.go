@@ -22,8 +22,8 @@ func Value[T any](p *T) {
 	}
 }
 
-// Line asks for only the first cache line of *p.
-func Line[T any](p *T) { lines(unsafe.Pointer(p), 1) }
+// ToWrite asks for the first cache line of *p, and takes it from other cores. An atomic change would otherwise wait for that.
+func ToWrite[T any](p *T) { lineToWrite(unsafe.Pointer(p)) }
 
 // Behind asks for the start of what an interface points to. x may be nil.
 func Behind(x any) {

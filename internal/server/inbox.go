@@ -270,9 +270,8 @@ func (b *inbox) takeBefore(end class, batch []input) []input {
 		n, taken := 0, 0
 		for ; n < len(queue) && taken < limits[c].turn; n++ {
 			taken += queue[n].weight + queue[n].surcharge
-			account, _ := b.roomFor(class(c), &queue[n])
-			account.Add(queue[n].payer, -queue[n].weight)
 		}
+		b.refund(class(c), queue[:n])
 		batch = append(batch, queue[:n]...)
 		clear(queue[:n])
 		if n == len(queue) {
@@ -283,6 +282,19 @@ func (b *inbox) takeBefore(end class, batch []input) []input {
 		}
 	}
 	return batch
+}
+
+// refund gives back the room of inputs that leave a class, once for each run of them with the same payer. It needs b.mu.
+func (b *inbox) refund(c class, inputs []input) {
+	weight := 0
+	for i := range inputs {
+		in := &inputs[i]
+		if weight += in.weight; i+1 == len(inputs) || inputs[i+1].payer != in.payer || c == subscriptions {
+			account, _ := b.roomFor(c, in)
+			account.Add(in.payer, -weight)
+			weight = 0
+		}
+	}
 }
 
 // signal leaves a token in c, unless one is there.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -259,6 +260,7 @@ func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, of
 	l.warning, l.due = noWarning(), dueFlips{}
 	for i := range l.leases {
 		t := l.leases[i]
+		prefetch.Value(l.ahead(i))
 		own := e.reasonToHold(t, now)
 		lapsing, expiring := t.advance(&v, own)
 		l.warning.note(t)
@@ -298,9 +300,13 @@ func (l *Leases) judge(now time.Duration, reason api.HoldReason) verdict {
 // Silences implements silence.Shard.
 func (l *Leases) Silences(visit func(*silence.Lease)) {
 	for i := range l.leases {
+		prefetch.Value(&l.ahead(i).silence)
 		visit(&l.leases[i].silence)
 	}
 }
+
+// ahead returns the lease whose memory a walk over them all asks for when it is at i.
+func (l *Leases) ahead(i int) *lease { return l.leases[min(i+16, len(l.leases)-1)] }
 
 // Hearing implements silence.Shard.
 func (l *Leases) Hearing() bool { return l.doubt.reason == "" }

@@ -122,12 +122,11 @@ func (s *Shard) prefetchApplying(q *prefetch.Queue, commit uint64) {
 	first, second := s.window.entries.Parts(int(from-s.window.start), int(to-s.window.start))
 	prefetch.Slice(first)
 	prefetch.Slice(second)
-	prefetch.Value(&s.Info().Unsure)
+	prefetch.Value(s.Info())
 	prefetch.Value(s.dedup)
 	prefetch.Visit(q, s.History, (*history.Shard).PrefetchIndex, 0)
 	s.app.Prefetch(q)
 	if s.writer != nil {
-		prefetch.Value(&s.Info().Lost)
 		prefetch.Visit(q, s.writer.inFlight, (*dedup.Writer).PrefetchSettling, uint64(to-from))
 	}
 	prefetch.Later(q, s, (*Shard).prefetchRecords, uint64(to-from))

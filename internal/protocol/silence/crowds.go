@@ -157,10 +157,10 @@ func (cs *Crowds) Weigh(shards []Shard, now time.Duration) {
 	for _, n := range cs.tenants {
 		n.census = census{clients: n.clients[:0]}
 	}
-	missed := cs.listClients(shards, now)
-	cs.anyMissed, cs.allSilent = len(missed) > 0, false
+	suspects, missed := cs.listClients(shards, now)
+	cs.anyMissed, cs.allSilent = len(suspects) > 0, false
 	if cs.anyMissed {
-		cs.countSilent(shards, missed, now)
+		cs.countSilent(shards, suspects, missed, now)
 	}
 	anyToJoin := false
 	for id, n := range cs.tenants {
@@ -195,9 +195,10 @@ type suspect struct {
 	fresh, straggler bool
 }
 
-// listClients begins each tenant's census, and returns the suspects.
-func (cs *Crowds) listClients(shards []Shard, now time.Duration) map[Client]suspect {
-	suspects := map[Client]suspect{}
+// listClients begins each tenant's census, and returns the suspects. missed has the leases that
+// make them so, if their writers are hearing.
+func (cs *Crowds) listClients(shards []Shard, now time.Duration) (suspects map[Client]suspect, missed []*Lease) {
+	suspects = map[Client]suspect{}
 	var n *tenant
 	var id access.Tenant
 	eachLease(shards, func(t *Lease, hearing bool) {
@@ -216,13 +217,16 @@ func (cs *Crowds) listClients(shards []Shard, now time.Duration) map[Client]susp
 		}
 		if t.Missed(now) || t.rejoined() {
 			suspects[t.Client] = suspect{}
+			if hearing {
+				missed = append(missed, t)
+			}
 		}
 	})
-	return suspects
+	return suspects, missed
 }
 
 // countSilent completes the censuses. A client that has merely dropped one of its leases is not silent.
-func (cs *Crowds) countSilent(shards []Shard, suspects map[Client]suspect, now time.Duration) {
+func (cs *Crowds) countSilent(shards []Shard, suspects map[Client]suspect, missed []*Lease, now time.Duration) {
 	var maybe [1 << 12]bool // By the low bits of a client's id. It spares most leases a look into the map.
 	for c := range suspects {
 		maybe[c.ID%uint64(len(maybe))] = true
@@ -235,9 +239,9 @@ func (cs *Crowds) countSilent(shards []Shard, suspects map[Client]suspect, now t
 			suspects[t.Client] = suspect{heard: t.Heard}
 		}
 	})
-	eachLease(shards, func(t *Lease, hearing bool) {
-		if !hearing || t.Basis == Registered || !t.Missed(now) && !t.rejoined() || now-suspects[t.Client].heard <= t.TTL/2 {
-			return
+	for _, t := range missed {
+		if t.Basis == Registered || now-suspects[t.Client].heard <= t.TTL/2 {
+			continue
 		}
 		c, n := suspects[t.Client], cs.tenants[t.Client.Tenant]
 		if !c.fresh && t.Missed(now) && t.Age(now) <= Term(t.TTL) {
@@ -252,7 +256,7 @@ func (cs *Crowds) countSilent(shards []Shard, suspects map[Client]suspect, now t
 			n.namedStragglers = name(n.namedStragglers, t.Client)
 		}
 		suspects[t.Client] = c
-	})
+	}
 }
 
 // joinCrowds also takes in leases that have missed no renewal yet, since they may be cut off

@@ -92,7 +92,10 @@ func (c *Conn) Set() int { return c.set.number }
 
 // Send queues a message of about size bytes, which must not change afterwards.
 // It is for the owner's turns, and the message leaves when the turn has ended.
-func (c *Conn) Send(m Message, size int) { c.set.sent = append(c.set.sent, c.letter(m, size)) }
+func (c *Conn) Send(m Message, size int) {
+	c.set.sent = append(c.set.sent, c.letter(m, size))
+	c.set.prefetchSent()
+}
 
 // SendNow is Send for any goroutine.
 func (c *Conn) SendNow(m Message, size int) { c.set.postNow(c.letter(m, size)) }

@@ -29,7 +29,14 @@ func layersOf(conn net.Conn) (layers [4]any) {
 }
 
 // PrefetchSend asks for the memory that Send and Congested need. The rest is for the connection's thread to keep in its cache.
-func (c *Conn) PrefetchSend() { prefetch.Line(c) }
+func (c *Conn) PrefetchSend() { prefetch.ToWrite(c) }
+
+// prefetchSent asks for the place of a later letter. The set's own thread was the last to write there.
+func (s *set) prefetchSent() {
+	if ahead := len(s.sent) + 4; ahead < cap(s.sent) {
+		prefetch.ToWrite(&s.sent[:ahead+1][ahead])
+	}
+}
 
 func (t *thread) prefetchReads(ready []event) {
 	for _, e := range ready[:min(len(ready), connsPerPrefetch)] {
