@@ -165,3 +165,4 @@ generate:
 		sed -E 's/(if post(StringIndexmap(key|value)|bytesIndex)) > l /\1 > postIndex /' $$file >$$file.new && mv $$file.new $$file; \
 	done
 	$(TOOL) buf build api/tideline.proto --as-file-descriptor-set -o - | go run ./lab/cmd/openapi >api/openapi.json.new && mv api/openapi.json.new api/openapi.json
+	go test ./internal/cli -run TestTheReference -update

@@ -4,6 +4,6 @@
 
 **How it shows.** A seat's credit comes back only when an event has been handled (`clientcore/seat.go`). A stream is held to a quarter of the window, but one event may exceed that.
 
-**What could be done.** Give the credit back when a batch is taken, since the caller already bounds those in hand.
+**What could be done.** Give the credit back when a batch is taken, since the caller already bounds those in hand. That is safe in Go. But a gateway would then hold up to 1,000 large batches for a member, so it must first charge those to the token.
 
 **Test.** `TestALargeEventInHandHoldsUpNoOtherStream` is expected to fail.
