@@ -59,7 +59,10 @@ func (c *packCache) trim(read packID, finished bool) {
 	if cached := c.open[read]; cached != nil {
 		cached.finished = finished
 	}
-	size := c.size()
+	size := 0
+	for _, cached := range c.open {
+		size += cached.Footprint()
+	}
 	evict := func(limit int, all bool) {
 		for id, cached := range c.open {
 			if size > limit && id != read && (all || cached.finished) {
@@ -70,21 +73,6 @@ func (c *packCache) trim(read packID, finished bool) {
 	}
 	evict(maxLoadedBytes/4, false)
 	evict(maxLoadedBytes, true)
-}
-
-// size needs the lock.
-func (c *packCache) size() (bytes int) {
-	for _, cached := range c.open {
-		bytes += cached.Footprint()
-	}
-	return bytes
-}
-
-// hasRoom reports whether a pack can be loaded before it is wanted, without evicting one that is.
-func (c *packCache) hasRoom() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.size() < maxLoadedBytes/2
 }
 
 // cool closes the packs that have not been read since it was last called.

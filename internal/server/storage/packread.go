@@ -99,23 +99,10 @@ func (p *packs) readPack(info packInfo, q record.Query, page *record.Page) *read
 		p.cache.trim(info.id, page.Next == info.first.offset || page.Next == info.end.offset)
 	}
 	if err == nil && page.Next != from {
-		// A reader that has got well into a pack will probably want the next, and needn't then wait for it.
-		if early := info.first.offset + (info.end.offset-info.first.offset)/8; q.Filter.Class == record.All && from <= early && early < page.Next {
-			p.ahead.submit(func() { p.loadAt(q.Shard, info.end) })
-		}
 		return nil
 	}
 	err = cmp.Or(err, errNotAsListed)
 	return &readFailure{p.dir.join(info.name()), err, func() { p.recheck(info.packFile, err) }}
-}
-
-// loadAt has the cache hold all of the pack with a record, if there is one. It leaves any damage for the read to meet.
-func (p *packs) loadAt(shard record.ShardID, at position) {
-	if info, _, ok := p.find(shard, at); ok && p.cache.hasRoom() {
-		if opened, err := p.cached(info); err == nil {
-			_, _ = opened.Entries()
-		}
-	}
 }
 
 // indexedFrom returns a shard's tables, and the offsets from q's start on that are all in packs whose names those have.

@@ -106,9 +106,7 @@ type packs struct {
 	dir     directory
 	handles *handles
 	cache   packCache
-	// ahead loads packs that readers are about to want.
-	ahead  *pool
-	opened time.Time
+	opened  time.Time
 	// tablesIn is the folder of dir that has the tables.
 	tablesIn string
 
