@@ -67,6 +67,17 @@ Packing cost **0.2 core a node**, and none of 981,000 conditional appends failed
 | restart; an idle node's memory | 0.12 to 0.17 s; 93 MB | 2 s; 200 MB |
 | refill, from the node's start | 170 MB/s | 200: **missed** |
 
+With steady packing, four more runs of that size on the same three cores gave:
+
+| | measured | aim |
+| --- | --- | --- |
+| a conditional first append's p99, over a plain one's, in eight pairs | 1.0 to 1.9 times; the median is 1.5 | 1.5 |
+| a cold shard, in the three runs that got so far | 96 MB/s; 110 and 88 when the next pack was loaded ahead, which was taken out again | 200: **missed** |
+| refill | 182, 190, 151 MB/s | 200: **missed** |
+| packing the old log | 31, 37, 35 MB/s; and 8 while each small pass was paced by itself | |
+
+The cold read's profile is flat. A client asks for 256 KiB at a time and waits about 2 ms for each, so it needs larger pages or several in flight.
+
 A run with ten million streams and 4 GB was stopped after two minutes, with 2.8 GB packed: 23 MB/s on a quiet machine. We don't know why it was so slow, and it is [a known issue](bugs/an-unpacked-log-is-searched-file-by-file.md). No larger size was run.
 
 `BenchmarkOpenPacks` has a day's count of packs, without their files. Loading the manifest took 0.2 s and 70 MB, and for four days 0.8 s and 170 MB. So a start still grows, by the pack, and a month of that load on one disk would need the list to be paged. Saving a day's takes 0.6 s, and is held to 1% of the time.

@@ -19,6 +19,8 @@ Nothing below was measured against an alternative. The options were weighed by r
 | Does a deleted stream keep its version? | No: its name is new. | *Keeping it:* the name could never be used again without its last cursor. |
 | Who may trim? | The admin right over the stream. | *The right to write:* every existing producer's token could then erase history. |
 
+Retention used to cost only the deletion of a pack. Now each is read, and its stubs are written. `BenchmarkPacking` gives 0.09 core a node for that at Harborline's load, beside 0.36 for packing, in one run with the packs cached. After a long retention they are not, so the disk also reads as much as it takes in.
+
 ## Traps
 
 - **A stub must not stand for an earlier one unless its event was committed.** A disk has records from past an epoch's closed end. So a `Removal` says where each epoch ends, and a node that doesn't know keeps every stub.
@@ -30,11 +32,11 @@ Nothing below was measured against an alternative. The options were weighed by r
 - **A stream's only stub may lie pages ahead of a watcher,** which must hear before it gets any later event. The first version said resync whenever a floor passed the cursor, even for an empty namespace. Now the watch searches that namespace for stubs first.
 - **A caller that reads nothing can't name the head.** `ReadLast` therefore returns it.
 
-The simulator found five bugs in the first version. An append after a deletion left the writer's head marked as deleted, so a second "first" append succeeded. A follower took a conditional deletion for the stream's last event. A read that ended before a stream's only stub found nothing, so a group skipped an event without counting a gap. A node that dropped its state during a read forgot the trims, and showed trimmed events. And a group's copy of a deletion lost its kind, and arrived as an empty event.
+The simulator found six bugs in the first version. An append after a deletion left the writer's head marked as deleted, so a second "first" append succeeded. A follower took a conditional deletion for the stream's last event. A read that ended before a stream's only stub found nothing, so a group skipped an event without counting a gap. A node that dropped its state during a read forgot the trims, and showed trimmed events. The fix for that hid a page's registry changes if the floor passed them during the read, without a word. And a group's copy of a deletion lost its kind, and arrived as an empty event.
 
 ## What stays weak
 
 - A shard's watcher is told to resync once the default namespace's floor passes its cursor, since the registry's changes leave no stubs.
 - A backup has neither stubs nor trims. After a restore, a stream without events counts as new.
 - A listing reads the names in the unpacked log, which is up to 2 GiB a node at full load, and keeps them for a few seconds.
-- A namespace's size is exact as it grows. After a restart, a trim or a move of its floor it is interpolated between extents.
+- A namespace's size is exact as it grows. After a restart, a trim or a move of its floor it is interpolated between extents. While there is one namespace and no quota, a restarted node estimates it from all records, the registry's included. Otherwise status would have it read its whole directory after each start.

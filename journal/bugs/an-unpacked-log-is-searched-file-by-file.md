@@ -2,7 +2,7 @@
 
 **Open.** Rank 350: After an upgrade with hours of history, conditional appends that begin a stream are slow or time out until the old log is packed or has aged out. Wait for `tideline_disk_unpacked_bytes` to fall to about a gigabyte before relying on them.
 
-**How it shows.** The directory covers only [packs](../packs.md), and a search asks each log file that is left. A day of Harborline's load is 50,000 files. One goroutine packs a backlog, at about 23 MB/s in [our measurement](../packs.md#figures), so under that load retention removes most of the old log first. A node that takes appends faster than it can pack for a long time gets into the same state.
+**How it shows.** The directory covers only [packs](../packs.md), and a search asks each log file that is left. A day of Harborline's load is 50,000 files. One goroutine packs a backlog, at about 35 MB/s in [our measurement](../packs.md#figures), so under that load retention removes most of the old log first. A node that takes appends faster than it can pack for a long time gets into the same state.
 
 **What could be done.** Pack several shards at a time while behind. Or index the old log's names before its records are moved.
 

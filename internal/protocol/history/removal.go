@@ -66,7 +66,9 @@ func (s *Shard) trimFor(q record.Query) (trimmed record.Offset) {
 func (s *Shard) hide(q record.Query, entries []record.Entry, trimmed record.Offset) []record.Entry {
 	removal := record.Removal{Floors: s.Info().Floors()}
 	whole := max(s.Info().WholeFrom(), trimmed)
-	if len(entries) == 0 || min(entries[0].Offset, entries[len(entries)-1].Offset) >= whole {
+	// Other readers are told of nothing but the floor at each step, so they must get all that those steps found.
+	ofStreams := q.Filter.Class == record.All || q.Filter.Class == record.Stream || q.Filter.Class == record.Streams
+	if !ofStreams || len(entries) == 0 || min(entries[0].Offset, entries[len(entries)-1].Offset) >= whole {
 		return entries
 	}
 	left := make([]record.Entry, 0, len(entries))
