@@ -300,7 +300,7 @@ func (l *Leases) judge(now time.Duration, reason api.HoldReason) verdict {
 // Silences implements silence.Shard.
 func (l *Leases) Silences(visit func(*silence.Lease)) {
 	for i := range l.leases {
-		prefetch.Value(&l.ahead(i).silence)
+		prefetch.Value(l.ahead(i)) // Not only its field: Go would check the pointer by reading through it.
 		visit(&l.leases[i].silence)
 	}
 }
