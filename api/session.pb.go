@@ -2836,6 +2836,8 @@ type Response struct {
 	Granted *uint32 `protobuf:"varint,41,opt,name=granted,proto3,oneof" json:"granted,omitempty"`
 	// With FULL: the limit of its namespace that refused an append.
 	Limit Response_Limit `protobuf:"varint,130,opt,name=limit,proto3,enum=tideline.v1.Response_Limit" json:"limit,omitempty"`
+	// The answer to list_namespaces.
+	Namespaces *NamespaceTable `protobuf:"bytes,132,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
 	// The history that this answer's offsets are of. A cluster's first is 0.
 	History       uint64 `protobuf:"fixed64,200,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3157,6 +3159,13 @@ func (x *Response) GetLimit() Response_Limit {
 		return x.Limit
 	}
 	return Response_NO_LIMIT
+}
+
+func (x *Response) GetNamespaces() *NamespaceTable {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
 }
 
 func (x *Response) GetHistory() uint64 {
@@ -4963,7 +4972,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\x98\f\n" +
+	"\x06_maker\"\xd6\f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5010,7 +5019,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\vrationed_by\x18( \x01(\tR\n" +
 	"rationedBy\x12\x1d\n" +
 	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x122\n" +
-	"\x05limit\x18\x82\x01 \x01(\x0e2\x1b.tideline.v1.Response.LimitR\x05limit\x12\x19\n" +
+	"\x05limit\x18\x82\x01 \x01(\x0e2\x1b.tideline.v1.Response.LimitR\x05limit\x12<\n" +
+	"\n" +
+	"namespaces\x18\x84\x01 \x01(\v2\x1b.tideline.v1.NamespaceTableR\n" +
+	"namespaces\x12\x19\n" +
 	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5349,26 +5361,27 @@ var file_api_session_proto_depIdxs = []int32{
 	36, // 48: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
 	27, // 49: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
 	4,  // 50: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
-	5,  // 51: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	44, // 52: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	31, // 53: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	35, // 54: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	34, // 55: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	37, // 56: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	38, // 57: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	40, // 58: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	45, // 59: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	52, // 60: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
-	24, // 61: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	53, // 62: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
-	54, // 63: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
-	55, // 64: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
-	39, // 65: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	24, // 51: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
+	5,  // 52: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	44, // 53: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	31, // 54: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	35, // 55: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	34, // 56: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	37, // 57: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	38, // 58: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	40, // 59: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	45, // 60: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	52, // 61: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	24, // 62: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	53, // 63: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	54, // 64: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	55, // 65: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	39, // 66: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }

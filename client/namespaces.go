@@ -120,7 +120,7 @@ func (c *Client) Namespaces(ctx context.Context, prefix string) ([]*api.Namespac
 		results, err := c.ask(ctx, deadline, c.nodes(), &api.Admin{ListNamespaces: &prefix})
 		var tables []*api.NamespaceTable
 		for _, r := range results {
-			if table := r.Response.GetStatus().GetNamespaces(); table != nil {
+			if table := r.Response.GetNamespaces(); table != nil {
 				tables = append(tables, table)
 			} else if err == nil || errors.Is(r.Err, ErrDenied) {
 				err = r.Err

@@ -20,7 +20,16 @@ func TestPromtool(t *testing.T) {
 	run(t, "promtool", "check", "rules", "deploy/alerts.yaml")
 	run(t, "promtool", "test", "rules", "deploy/alerts_test.yaml")
 
-	metrics := run(t, "curl", "-sSf", startCluster(t).addr+"/metrics")
+	// Some series exist only for a group, at a node that writes a shard.
+	c := startCluster(t)
+	check(t, c.client.CreateGroup(t.Context(), client.Group{Name: "invoicer", Streams: "orders/"}, client.Start{}))
+	var metrics string
+	await(t, func() string {
+		writer, err := c.Writer(t.Context(), 0)
+		check(t, err)
+		metrics = run(t, "curl", "-sSf", writer.Addr+"/metrics")
+		return metrics
+	}, `group="invoicer"`)
 	lint := command(t, "promtool", "check", "metrics")
 	lint.Stdin = strings.NewReader(metrics)
 	if output, err := lint.CombinedOutput(); err != nil {

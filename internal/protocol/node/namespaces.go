@@ -32,7 +32,7 @@ func (s *Session) listNamespaces(r *api.Request) {
 	if n := s.node; n.log == nil {
 		s.fail(r, api.Code_RETRY, n.store.Problem())
 	} else {
-		s.Send(&api.Response{Id: r.Id, Status: &api.NodeStatus{Namespaces: n.namespaces(*r.Admin.ListNamespaces)}})
+		s.Send(&api.Response{Id: r.Id, Namespaces: n.namespaces(*r.Admin.ListNamespaces)})
 	}
 }
 

@@ -178,7 +178,7 @@ func TestANamespacesBytesAreCountedThroughRestartsAndTrims(t *testing.T) {
 	untilUsed := func(events uint64) {
 		t.Helper()
 		for range 50 {
-			table := s.client.Admin(s.Writer(0), &api.Admin{ListNamespaces: new("mine/")}).Must().Response.Status.Namespaces
+			table := s.client.Admin(s.Writer(0), &api.Admin{ListNamespaces: new("mine/")}).Must().Response.Namespaces
 			if n := table.Namespaces[0]; !n.Partial && n.UsedBytes/size == events {
 				return
 			}
