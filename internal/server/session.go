@@ -132,8 +132,9 @@ func (l *eventLoop) offerArrivals(set int) {
 
 // decode counts a large request's fields first. It may run on the thread that
 // also reads peers, so one slow frame could make them seem dead.
-func (s *session) decode(appends *flat.Decoder, payload []byte) (_ *api.Request, isAppend bool, _ error) {
-	if r := appends.Decode(payload); r != nil {
+func (s *session) decode(decoder *flat.Decoder, payload []byte) (_ *api.Request, isAppend bool, _ error) {
+	// An append that is also something else, such as a cancellation, goes to a queue that expects a whole request.
+	if r := decoder.Decode(payload); r != nil && classOf(r) == appends {
 		return r, true, nil
 	}
 	r := new(api.Request)
