@@ -22,3 +22,18 @@ So a home reads committed records as any reader does, and writes them as a new p
 
 - **Names by content.** Objects were first named by their range, number and digest alone. Three nodes with a directory each then uploaded the same records under the same name, and each read "the other's" upload back from its own directory. A story caught it. The name now has the uploader too, which also means that no two puts race for a key.
 - **Whoever finds damage mends it.** A node that saw an empty directory found everything damaged, and its rejected mendings starved the uploads. Mending now waits its turn like any job.
+- **One limit for all reads.** Reads that waited for a hung bucket could take all 256 places, and a new stream's look-up would have failed behind them, though it needs only the mirror. It now asks the mirror first, outside that limit.
+
+## Purging
+
+A trim or a floor makes a pack due, much as [on a disk](removing-records.md). The index remembers what each pack was purged by, and an extent's size says whether it has only stubs, so finding the due packs takes no request. A purge is an ordinary change of at most 32 packs, and the old ones are collected straight after.
+
+Every expired pack is downloaded once more, to leave its stubs. Those could be derived from the index. Small packs are never joined, so a quiet shard has 144 a day.
+
+## Figures
+
+[The docs](../docs/archive.md#figures) have the table. Cores a node for the same load, without and then with the archive, were 0.49 and 0.54, 0.45 and 0.48, and 0.48 and 0.48 with the bucket; and 0.42 and 0.54, and 0.47 and 0.60 with a directory. We don't know why the directory cost more; the nodes pay for its page cache, which SeaweedFS does otherwise. The last run of each kind was of the finished code, and the others from before purging was built.
+
+A replay of 100 events met its aim of 500 ms in every run. It takes two round trips from one pack, and took about four from 16. A conditional first append **missed** the aim of 1.5 times a plain one's p99, as it did [without an archive](packs.md#figures). Opening the mirror's files with fewer calls made no difference that we could see. A shard is read one pack after another, with no reading ahead.
+
+With `--archive` and `--local` of a few seconds, the audit kept every promise on one seed. So did the bench, on `rough.json`'s nine faults with executions at a scale of 0.04 and the directory away for 15 s: 6.7 million observations. Nothing larger than 1 GB was run.

@@ -1,6 +1,6 @@
 # Long history goes into packs, below `disk.History`
 
-[Removing records](removing-records.md) and [the pace of packing](steady-packing.md) have entries of their own, which overrule the plans at the end of this one.
+[Removing records](removing-records.md), [the archive](archive.md) and [the pace of packing](steady-packing.md) have entries of their own, which overrule the plans at the end of this one.
 
 ## The problem
 

@@ -1,0 +1,24 @@
+# Archives, lone disks and other shards all go through the ordinary restore
+
+**Problem.** Three things had no good way: restoring a lost cluster from [its archive](archive.md), backing up a lone directory, and changing the number of shards.
+
+## Salvage makes a backup
+
+A new cluster could adopt its parent's objects, and serve at once. It would then need the parent's offsets and epochs, could never purge a deleted stream without deleting the parent's objects, and could not change its shards. We chose to turn what is left into the parts of a backup, and append them again. That is slow for a long history, and has one restore to get right.
+
+The archive has a snapshot of each shard for this: the map's entry and a checkpoint without the registry. It is saved only once in each collection, and whenever a loss or a recovery changes how packs are to be read, since the packs after it are replayed. It lists where every shard's archive ends, which tells an empty shard from one whose objects are gone.
+
+A lone directory used to need a recovery and two empty nodes, at addresses out of its cluster's reach. It is now read offline. What lies beyond its checkpoints is unsure, as in a recovery.
+
+## Other shards
+
+An old shard's events go to many new ones, so no place in the old log is a place in the new.
+
+| consumer | tried or built | |
+| --- | --- | --- |
+| Any | Ordering the events so that every cursor is a clean cut. | Impossible once two cursors are each ahead in some shard. |
+| A stream's cursor | An offset in every new shard, of which the client takes its stream's. | Exact. The cursor doesn't name its stream. |
+| A group | At each shard's end, with a backlog for each stream that it is behind in. | Exact up to 4,096 streams a shard. |
+| A prefix's cursor | Before the first event that it had not passed. | It may repeat, and then says resync. |
+
+**A wrong guess.** We first took any removed record of a shard for a gap of every consumer behind it. A group then said resync because another tenant had trimmed a stream. Pages now say what is removed under each group's prefix. Saved cursors still get the cautious answer.
