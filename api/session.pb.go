@@ -4336,7 +4336,9 @@ type ShardStatus struct {
 	// Whether --max-bytes has dropped records that the retention would still keep.
 	Shortened bool `protobuf:"varint,130,opt,name=shortened,proto3" json:"shortened,omitempty"`
 	// The size of the shard's packs on this node.
-	PackedBytes   uint64 `protobuf:"varint,140,opt,name=packed_bytes,json=packedBytes,proto3" json:"packed_bytes,omitempty"`
+	PackedBytes uint64 `protobuf:"varint,140,opt,name=packed_bytes,json=packedBytes,proto3" json:"packed_bytes,omitempty"`
+	// Below this offset, only the archive need have the records.
+	Evicted       uint64 `protobuf:"varint,230,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4437,6 +4439,13 @@ func (x *ShardStatus) GetShortened() bool {
 func (x *ShardStatus) GetPackedBytes() uint64 {
 	if x != nil {
 		return x.PackedBytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetEvicted() uint64 {
+	if x != nil {
+		return x.Evicted
 	}
 	return 0
 }
@@ -5178,7 +5187,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\fprobation_ms\x18\n" +
 	" \x01(\x04R\vprobationMs\x12\x1f\n" +
 	"\vvoted_until\x18\x1d \x01(\x04R\n" +
-	"votedUntil\"\xb3\x02\n" +
+	"votedUntil\"\xce\x02\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05homes\x18\x02 \x03(\tR\x05homes\x126\n" +
@@ -5189,7 +5198,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\ain_sync\x18\a \x03(\tR\x06inSync\x12\x16\n" +
 	"\x06moving\x18\b \x01(\bR\x06moving\x12\x1d\n" +
 	"\tshortened\x18\x82\x01 \x01(\bR\tshortened\x12\"\n" +
-	"\fpacked_bytes\x18\x8c\x01 \x01(\x04R\vpackedBytes\"o\n" +
+	"\fpacked_bytes\x18\x8c\x01 \x01(\x04R\vpackedBytes\x12\x19\n" +
+	"\aevicted\x18\xe6\x01 \x01(\x04R\aevicted\"o\n" +
 	"\rSegmentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +

@@ -153,6 +153,7 @@ const listedSegments = 128
 
 func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	status := &api.ShardStatus{Shard: uint32(s.ID), Horizon: uint64(s.Horizon()), Applied: uint64(s.Applied()), Moving: s.Moving()}
+	status.Evicted = uint64(s.Info().Archive.Evicted)
 	status.Shortened, status.PackedBytes = s.Info().Shortened, s.node.host.Disk.PackedBytes(s.ID)
 	if s.IsWriter() {
 		status.Serving = s.Serving() && s.HasFollower()

@@ -126,6 +126,7 @@ func retained(early, late []*api.NodeStatus) (shards []*census) {
 				s = status.Shards[i]
 			}
 		}
+		s.Horizon = max(s.Horizon, s.Evicted)
 		shards = append(shards, &census{ShardStatus: s, records: make([]tally, max(ends[s.Shard], s.Horizon)-s.Horizon)})
 	}
 	return shards
