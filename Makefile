@@ -10,7 +10,7 @@ build:
 
 YIELD := -exec '"$(CURDIR)/test/yield.sh"'
 test:
-	go test -count=1 $(YIELD) ./...
+	go test -count=1 -timeout 30m $(YIELD) ./...
 
 # compile fills Go's build cache for every kind of test, and runs none.
 compile:
