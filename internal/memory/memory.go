@@ -38,13 +38,20 @@ const (
 // to finish in time. For tens of milliseconds that stalls the very goroutines that
 // others wait for. A collection that begins far from the limit should need less
 // help, though with thousands of goroutines it did not (journal/rounds.md).
-func Tune(room int, period time.Duration) (stop func()) {
+func Tune(room int, period time.Duration) (stop func()) { return TuneAhead(room, period, 0) }
+
+// TuneAhead is Tune for a process that can afford to wait, before it starts, until so many bytes of its
+// heap are ready. A virtual machine may provide only a few hundred megabytes of fresh pages a second.
+func TuneAhead(room int, period time.Duration, ready int) (stop func()) {
 	limit, err := memlimit.FromCgroup()
 	limited := err == nil
 	if limited {
 		room = int(min(uint64(room), limit/8))
 	}
 	pages := reserve(3 * room)
+	for upTo := 0; upTo < min(ready, room); upTo += 1 << 20 {
+		pages.touch(uint64(upTo))
+	}
 	// Either variable hands the collector back to Go, which can save memory. Leave them unset unless
 	// memory is short: with Go's defaults and no huge pages, five nodes took 1.5 to 1.6 GB against 2.9
 	// to 3.0, but a failover's longest wait was 177 to 757 ms against 181 to 195. The two were not

@@ -193,20 +193,26 @@ func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"
 // play runs the workers and the events, and gives the whole history to j.
 // Problems fail the run, but unlike an error they leave a history worth judging.
 func (r *run) play(ctx context.Context, j *judge) (problems []error, err error) {
-	start := time.Now()
+	var start time.Time
 	if r.Part != nil {
 		if start = r.Part.Start; time.Since(start) > 0 {
 			return nil, fmt.Errorf("the start time passed %v ago: choose a later one", time.Since(start).Round(time.Second))
 		}
 	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	workers, startErr := r.startWorkers(ctx)
+	if r.Part == nil {
+		start = time.Now()
+	}
 	r.origin = history.OriginAt(start)
+	for _, w := range workers {
+		_ = w.input.Encode(r.origin) // If it has died, wait will say how.
+	}
 	clock := history.NewClock(r.origin)
 	r.announceEvents(clock)
 	ownHistory, ownOutput := io.Pipe()
 	r.own = load.Config{Plan: r.plan, Addrs: r.Addrs, Credentials: r.Credentials, Clock: clock, Recorder: history.NewRecorder(ownOutput, clock)}
 
-	tasks, ctx := errgroup.WithContext(ctx)
-	workers, startErr := r.startWorkers(ctx)
 	tasks.Go(func() error {
 		defer ownHistory.Close()
 		streams := []io.Reader{ownHistory}

@@ -24,6 +24,8 @@ const (
 	roomPerRate = 120 << 10
 	memoryParts = 4
 	leastRoom   = 600 << 20
+	// garbagePerAppend is about that of an append and its deliveries. A worker has the pages for it ready before the run.
+	garbagePerAppend = 3 << 10
 	// A worker's GOMEMLIMIT is its room, baseMemory, and twice its share of the unanswered
 	// appends. Otherwise the backlog of an overload would take three times its size.
 	baseMemory = 3 << 29
@@ -35,25 +37,40 @@ const (
 func tuneHeap(o orders) (stop func()) {
 	machine, _ := memlimit.FromSystem() // Or go with leastRoom.
 	room := max(min(int(o.Plan.Workload.Appends.Rate)*roomPerRate, int(machine/memoryParts))/o.Share.Of, leastRoom)
-	if o.Probe {
-		room = leastRoom
+	var last, longest time.Duration
+	for _, at := range append(collections(o.Plan), o.Plan.End()) {
+		last, longest = at, max(longest, at-last)
 	}
-	stop = memory.Tune(room, time.Hour) // Go itself collects every two minutes.
+	ready := int(o.Plan.Workload.Appends.Rate*longest.Seconds()) * garbagePerAppend / o.Share.Of
+	if o.Probe {
+		room, ready = leastRoom, 0
+	}
+	stop = memory.TuneAhead(room, time.Hour, ready) // Go itself collects every two minutes.
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(room)+baseMemory+2*load.TotalPendingBytes/int64(o.Share.Of)))
 	}
 	return stop
 }
 
-func collectBeforeEvents(ctx context.Context, c load.Config) {
+// collections returns the times of the events that the workers collect before.
+func collections(p *load.Plan) (apart []time.Duration) {
 	var times []time.Duration
-	for _, e := range c.Plan.Workload.Events {
-		times = append(times, c.Plan.Measured()+e.At.D())
+	for _, e := range p.Workload.Events {
+		times = append(times, p.Measured()+e.At.D())
 	}
 	slices.Sort(times)
-	ahead := collectAhead + collectAhead*time.Duration(c.Share.Index)/time.Duration(c.Share.Of)
 	for i, at := range times {
-		if (i == 0 || at-times[i-1] >= eventsApart) && c.Clock.SleepUntil(ctx, at-ahead) {
+		if i == 0 || at-times[i-1] >= eventsApart {
+			apart = append(apart, at)
+		}
+	}
+	return apart
+}
+
+func collectBeforeEvents(ctx context.Context, c load.Config) {
+	ahead := collectAhead + collectAhead*time.Duration(c.Share.Index)/time.Duration(c.Share.Of)
+	for _, at := range collections(c.Plan) {
+		if c.Clock.SleepUntil(ctx, at-ahead) {
 			runtime.GC()
 		}
 	}

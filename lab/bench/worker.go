@@ -32,13 +32,12 @@ const (
 	maxFiles         = 20_000
 )
 
-// orders are what a worker reads from its standard input.
+// orders are what a worker reads from its standard input. It writes one byte once it is ready, and then reads the run's origin.
 type orders struct {
 	Plan        *load.Plan
 	Share       load.Share
 	Addrs       []string
 	Credentials load.Credentials
-	Origin      history.Origin
 	Rendezvous  string
 	Profile     string
 	// Probe makes the worker play the probe instead of a share of the machines.
@@ -50,6 +49,7 @@ type orders struct {
 // A worker is a process that plays some of the machines.
 type worker struct {
 	cmd     *exec.Cmd
+	input   *json.Encoder
 	history io.ReadCloser
 }
 
@@ -72,7 +72,7 @@ func (r *run) workerCount() int {
 // workerOrders deals this run's machines to workers. The first part of a run also has the probe.
 func (r *run) workerOrders() (all []orders) {
 	count, part := r.workerCount(), r.header.Share
-	common := orders{Plan: r.plan, Addrs: r.Addrs, Credentials: r.Credentials, Origin: r.origin}
+	common := orders{Plan: r.plan, Addrs: r.Addrs, Credentials: r.Credentials}
 	if r.injector != nil {
 		common.Rendezvous = r.injector.Rendezvous()
 	}
@@ -92,7 +92,7 @@ func (r *run) workerOrders() (all []orders) {
 	return all
 }
 
-// startWorkers returns those that it started, even with an error. They end with ctx.
+// startWorkers waits until they are ready. It returns those that it started, even with an error. They end with ctx.
 func (r *run) startWorkers(ctx context.Context) (workers []*worker, err error) {
 	for _, o := range r.workerOrders() {
 		w, err := r.startWorker(ctx, o)
@@ -100,6 +100,9 @@ func (r *run) startWorkers(ctx context.Context) (workers []*worker, err error) {
 			return workers, fmt.Errorf("starting a worker: %w", err)
 		}
 		workers = append(workers, w)
+	}
+	for _, w := range workers {
+		_, _ = w.history.Read(make([]byte, 1)) // If it has died, wait will say how.
 	}
 	return workers, nil
 }
@@ -122,8 +125,9 @@ func (r *run) startWorker(ctx context.Context, o orders) (*worker, error) {
 		return nil, errors.Join(err, history.Close())
 	}
 	// If this fails, the worker has died, and wait will say how.
-	_ = json.NewEncoder(input).Encode(o)
-	return &worker{cmd, history}, nil
+	w := &worker{cmd, json.NewEncoder(input), history}
+	_ = w.input.Encode(o)
+	return w, nil
 }
 
 func (w *worker) wait() error {
@@ -137,8 +141,18 @@ func (w *worker) wait() error {
 // history to out. It stops early if in is closed, as when the bench dies.
 func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	var o orders
-	if err := json.NewDecoder(in).Decode(&o); err != nil {
+	input := json.NewDecoder(in)
+	if err := input.Decode(&o); err != nil {
 		return fmt.Errorf("reading orders: %w", err)
+	}
+	runtime.GOMAXPROCS(o.Procs)
+	defer tuneHeap(o)()
+	var origin history.Origin
+	if _, err := out.Write([]byte{0}); err != nil {
+		return err
+	}
+	if err := input.Decode(&origin); err != nil {
+		return fmt.Errorf("reading the origin: %w", err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -146,15 +160,13 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		_, _ = io.Copy(io.Discard, in)
 		cancel()
 	}()
-	runtime.GOMAXPROCS(o.Procs)
-	defer tuneHeap(o)()
 
 	dialer, err := faults.NewDialer(o.Rendezvous, o.Plan.Thin)
 	if err != nil {
 		return err
 	}
 	defer dialer.Close()
-	clock := history.NewClock(o.Origin)
+	clock := history.NewClock(origin)
 	config := load.Config{
 		Plan: o.Plan, Share: o.Share, Addrs: o.Addrs, Credentials: o.Credentials,
 		Dial: dialer.Dial, Clock: clock, Recorder: history.NewRecorder(out, clock),
