@@ -215,6 +215,7 @@ func TestASilentNodeIsSentItsCancellationsOnceItSpeaks(t *testing.T) {
 	_, first, _ := s.hedgedAppend(time.Second)
 	s.silent["a"] = true
 	s.failOver("b")
+	s.pass(watchesFollow)
 	s.takeN("a", 0)
 	s.say(first, api.Code_MOVED)
 	equal(t, "whether it is a cancellation", s.take("a").Cancel, true)

@@ -16,13 +16,14 @@ type shard struct {
 	version  uint64  // of the routes that last changed it
 	replicas []*node // the writer first; empty while there is none
 	// successor is the follower that is expected to take over, or nil. See hedge.go.
-	successor *node
-	known     uint64 // the highest committed offset heard of; see api.Write.Known
-	writes    writeQueue
-	patient   *writeQueue         // nil until it is needed; see keys.go
-	guests    roster[*writeQueue] // the queues of Producers
-	tasks     roster[task]
-	listed    bool // it is in Session.active
+	successor   *node
+	known       uint64 // the highest committed offset heard of; see api.Write.Known
+	writes      writeQueue
+	patient     *writeQueue         // nil until it is needed; see keys.go
+	guests      roster[*writeQueue] // the queues of Producers
+	tasks       roster[task]
+	watchesMove bool // its watches have yet to follow its route
+	listed      bool // it is in Session.active
 	// surveyAt is when a mark next needs a ping of it. See producer.go.
 	surveyAt time.Duration
 	// These are for stall.go. stalledAt is when it first stalled after an answer.
@@ -162,8 +163,8 @@ func (sets *replicaSets) of(indexes []uint32, nodes []*node) []*node {
 	return *set
 }
 
-// reroute is the client's half of a failover. Everything that waits on the shard
-// goes to the new writer now, with no timeout and no back-off.
+// reroute is the client's half of a failover. The shard's writes and calls go to the
+// new writer now, with no timeout and no back-off. Its watches follow.
 func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node, now time.Duration) {
 	before, known := sh.writer(), sh.replicas
 	sh.epoch, sh.replicas = epoch, replicas
@@ -172,7 +173,7 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node, now time.Du
 		return
 	}
 	if before != nil && writer != before {
-		s.vigil.rushEnds = now + failoverRush
+		s.vigil.rushEnds, before.lostShard = now+failoverRush, true
 	}
 	if before != nil && (writer != before || !writer.link.joined()) { // It may have restarted.
 		s.revive(writer)
@@ -190,8 +191,60 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node, now time.Du
 	}
 	sh.eachQueue((*writeQueue).redirect)
 	for _, t := range sh.tasks.items {
-		t.redirect()
+		if _, isWatch := t.(swept); isWatch && before != nil {
+			sh.watchesMove = true
+		} else {
+			t.redirect()
+		}
 	}
+	if before != nil && !s.watchesMove.armed {
+		s.timers.set(&s.watchesMove, now+s.jitter(min(5*s.usualWait/2, watchesFollow)))
+	}
+}
+
+// noteWait takes the time that a write's attempt took.
+func (s *Session) noteWait(took time.Duration) {
+	const memory = 16
+	s.usualWait += (min(took, watchesFollow) - s.usualWait) / memory
+}
+
+// moveWatches has the watches follow the routes that have changed since it last ran. It runs one or two usual
+// waits after the change, so that in a loaded cluster the appends which were held up get the CPUs first.
+func (s *Session) moveWatches() {
+	for _, sh := range s.activeShards() {
+		if sh.watchesMove {
+			sh.redirectWatches()
+		}
+	}
+	// A node that has lost all its shards has probably failed, and no route says so to those who watch it as a follower.
+	for _, n := range s.nodes {
+		watched := n.lostShard && n.link != nil && n.link.subscriptions > 0
+		if n.lostShard = false; watched && !s.isWriter(n) {
+			n.shunned = true
+			for _, sh := range s.activeShards() {
+				sh.redirectWatches()
+			}
+			n.shunned = false
+		}
+	}
+}
+
+func (sh *shard) redirectWatches() {
+	sh.watchesMove = false
+	for _, t := range sh.tasks.items {
+		if _, isWatch := t.(swept); isWatch {
+			t.redirect()
+		}
+	}
+}
+
+func (s *Session) isWriter(n *node) bool {
+	for i := range s.shards {
+		if s.shards[i].writer() == n {
+			return true
+		}
+	}
+	return false
 }
 
 // A choice says which of a shard's replicas some work may use.
@@ -219,6 +272,9 @@ func (s *Session) choose(sh *shard, c choice, rotation int) (*node, *link) {
 	}
 	for i := range candidates {
 		n := candidates[(rotation+i)%len(candidates)]
+		if n.shunned {
+			continue
+		}
 		if l := s.reach(n); l.healthy() {
 			return n, l
 		}
@@ -250,6 +306,6 @@ func (sh *shard) misplaced(a *attempt, c choice) bool {
 	case c == writerOnly:
 		return a.node != sh.writer()
 	default:
-		return !slices.Contains(sh.replicas, a.node) || (a.link.state == suspect && len(sh.replicas) > 1)
+		return !slices.Contains(sh.replicas, a.node) || ((a.link.state == suspect || a.node.shunned) && len(sh.replicas) > 1)
 	}
 }

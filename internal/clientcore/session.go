@@ -110,7 +110,9 @@ type Session struct {
 	active        []*shard // those that have work, and some that had
 	writes        uint64   // how many it has been given
 	survey        survey
+	usualWait     time.Duration // of its writes, of late
 	replicaSets   replicaSets
+	watchesMove   timer
 
 	seeds      []*node
 	onlySeeds  bool
@@ -158,7 +160,7 @@ func New(config Config, world World) *Session {
 	s.hedges.askAgain.fire = s.hedgeAll
 	s.side.init(s, "")
 	s.side.owedSince, s.side.turns, s.timedOutAt = Never, s.rotation, -retryAllSilent
-	s.sweep.fire = s.sweepSubscriptions
+	s.sweep.fire, s.watchesMove.fire = s.sweepSubscriptions, s.moveWatches
 	s.stalls.bounded, s.stalls.check.fire = config.BoundStalledWork, s.checkStalls
 	for _, addr := range config.Seeds {
 		s.seeds = append(s.seeds, s.node(addr))
@@ -248,6 +250,7 @@ func (s *Session) Close() {
 	}
 	s.timers.stop(&s.sweep)
 	s.timers.stop(&s.stalls.check)
+	s.timers.stop(&s.watchesMove)
 	s.timers.stop(&s.hedges.askAgain)
 	s.release(&s.hedges.inquiry.attempt)
 	s.vigil.checkAt = Never

@@ -207,3 +207,38 @@ func TestASnapshotIsNotAskedForAgainWhileItsBytesArrive(t *testing.T) {
 		}
 	}
 }
+
+func TestAWatchLeavesAFollowerThatHasLostAllItsShards(t *testing.T) {
+	s := newUnconnectedStory(t)
+	s.shardCount = 2
+	s.pass(ms)
+	s.Subscribe(WatchConfig{Filter: new(api.Filter), Follower: true}, func(Delivery) {})
+	first := append(s.takeAll("b"), s.takeAll("c")...)[0]
+	s.say(first, api.Code_OK)
+	follower, other := uint32(1), "c"
+	if first.wire.addr == "c" {
+		follower, other = 2, "b"
+	}
+	for i, writer := range []uint32{follower, 0} {
+		routes := s.routes()
+		routes.Shards = []*api.Route{{Shard: 1, Epoch: uint64(i + 2), Replicas: []uint32{writer}}}
+		s.Receive(s.open("a")[0].id, &api.Response{Routes: routes})
+		s.pass(watchesFollow)
+		s.takeN(other, i)
+	}
+}
+
+func TestInALoadedClusterWatchesMoveAfterTheAppends(t *testing.T) {
+	s := newStory(t)
+	for range 50 {
+		s.append(time.Second)
+		s.pass(10 * ms)
+		s.say(s.take("a"), api.Code_OK)
+	}
+	s.Subscribe(WatchConfig{Filter: new(api.Filter)}, func(Delivery) {})
+	s.append(time.Second)
+	s.failOver("b")
+	s.pass(10 * ms)
+	equal(t, "whether the first request is the append", s.take("b").Write != nil, true)
+	equal(t, "whether the watch follows", s.await("b", watchesFollow-10*ms).Subscribe != nil, true)
+}

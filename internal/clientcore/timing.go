@@ -115,6 +115,8 @@ const (
 	// which is kept for at least sideKept after that. See renewal.go.
 	latePart = 6
 	sideKept = 10 * time.Second
+	// watchesFollow is the longest that watches wait before they follow a new route. See moveWatches.
+	watchesFollow = 24 * time.Millisecond
 	// resubscribeSpread spreads out the watchers that lost a connection together.
 	resubscribeSpread = 200 * time.Millisecond
 )
