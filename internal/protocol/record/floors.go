@@ -1,6 +1,9 @@
 package record
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // A Floor is where one namespace's retained events begin in a shard.
 type Floor struct {
@@ -47,6 +50,12 @@ func (f Floors) Of(stream []byte) Offset {
 		return 0
 	}
 	return f[f.Index(stream)].Offset
+}
+
+// Reach reports whether no stream has a lower floor in f than in other.
+func (f Floors) Reach(other Floors) bool {
+	isLower := func(at Floor) bool { return f.Of([]byte(at.Prefix)) < other.Of([]byte(at.Prefix)) }
+	return !slices.ContainsFunc(f, isLower) && !slices.ContainsFunc(other, isLower)
 }
 
 // Under returns the lowest and the highest floor that a stream with a prefix can have.

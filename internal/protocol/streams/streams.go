@@ -47,6 +47,15 @@ type state struct {
 	used   fairshare.Account
 	// end is the offset after the latest trim's record.
 	end record.Offset
+	// forgotten has the floors below which trims were dropped. They stand in for those trims, since this node's map may have lower floors.
+	forgotten record.Floors
+}
+
+// saved is the machine's section of a checkpoint.
+type saved struct {
+	_         struct{} `cbor:",toarray"`
+	Trims     []byte
+	Forgotten record.Floors
 }
 
 // New returns a machine without trims.
@@ -75,8 +84,14 @@ func (s *state) set(stream string, t record.Trim) {
 	}
 }
 
-// Of returns a stream's trim, which is zero if it has none.
-func (m *Machine) Of(stream string) record.Trim { return m.trims[stream] }
+// Of returns a stream's trim, or one that covers any that was forgotten. It may be zero.
+func (m *Machine) Of(stream string) record.Trim {
+	t := m.trims[stream]
+	if floor := m.forgotten.Of([]byte(stream)); floor > t.Before {
+		return record.Trim{Before: floor, At: floor}
+	}
+	return t
+}
 
 // End returns an offset above the records of all trims, or 0 if there has been none.
 func (m *Machine) End() record.Offset { return m.end }
@@ -157,7 +172,8 @@ func (m *Machine) Apply(e record.Entry) {
 		m.pending.Applied(stream, e.Offset)
 		return
 	}
-	for _, stream := range slices.Collect(m.below(decode[record.Floors](e))) {
+	m.forgotten = decode[record.Floors](e)
+	for _, stream := range slices.Collect(m.below(m.forgotten)) {
 		m.set(stream, record.Trim{})
 	}
 	m.room.ForgetProposals() // It counts afresh, without them.
@@ -189,7 +205,7 @@ func (m *Machine) Sweep(time.Duration) {
 	if len(m.trims) == 0 || !m.log.Open() {
 		return
 	}
-	if floors, _ := m.Retained(); !slices.Equal(floors, m.swept) {
+	if floors, _ := m.Retained(); !slices.Equal(floors, m.swept) && floors.Reach(m.forgotten) {
 		m.swept = floors
 		for range m.below(floors) {
 			m.log.Append("", codec.Append(nil, floors))
@@ -206,14 +222,20 @@ func (m *Machine) ForgetProposals() {
 
 // Capture implements machine.Machine.
 func (m *Machine) Capture() (encode func() []byte) {
-	trims := m.All()
-	return func() []byte { return machine.EncodeMap(trims) }
+	trims, forgotten := m.All(), m.forgotten
+	return func() []byte { return codec.Append(nil, saved{Trims: machine.EncodeMap(trims), Forgotten: forgotten}) }
 }
 
 // Decode implements machine.Machine.
 func (m *Machine) Decode(section []byte) (restore func(), err error) {
-	trims, err := machine.DecodeMap[string, record.Trim](section)
-	decoded := state{trims: make(map[string]record.Trim, len(trims))}
+	var from saved
+	if section != nil {
+		if err := codec.Decode(section, &from); err != nil {
+			return nil, err
+		}
+	}
+	trims, err := machine.DecodeMap[string, record.Trim](from.Trims)
+	decoded := state{trims: make(map[string]record.Trim, len(trims)), forgotten: from.Forgotten}
 	for stream, t := range trims {
 		decoded.set(stream, t)
 	}
