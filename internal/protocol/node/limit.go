@@ -72,6 +72,11 @@ func (s *shard) checkLimit(w *write) verdict {
 	return turnAway(api.Code_FULL, reason)
 }
 
+// knowsOfALimit reports whether this node has a limit on retained bytes, or another says that it has reached its own.
+func (n *Node) knowsOfALimit() bool {
+	return n.host.Disk.Usage().Limit > 0 || n.detector.View().Count(func(m *health.Member) bool { return m.Said.MarginOfLimit }) > 0
+}
+
 func hasMargin(m *health.Member) bool { return m.Reachable && m.Said.Margin > 0 }
 
 // tickMargins shares the room out afresh once no node has a margin.

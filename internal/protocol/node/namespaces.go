@@ -11,6 +11,9 @@ import (
 func (s *Session) setNamespace(r *api.Request) {
 	m, change := s.node.host.Map, r.Admin.SetNamespace
 	to, danger, err := m.Namespaces().Resolve(change.GetRequest())
+	if to.Removed && danger == "" && s.node.knowsOfALimit() && m.MayShortenWithout(to.Prefix) {
+		danger = "the default namespace would be the only one, and --max-bytes then drops the oldest events for good instead of refusing new ones"
+	}
 	switch {
 	case m.HasChange(change.Id):
 		s.Send(&api.Response{Id: r.Id, Revision: m.TableRevision})

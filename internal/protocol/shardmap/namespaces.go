@@ -85,8 +85,14 @@ func (m *Map) ShortestRetention() time.Duration {
 // them. It may only while the default namespace is alone, or one namespace's writes would erase
 // another's history. Tokens stand for tenants too, so a cluster that has had any must ask for it.
 // So must one with an archive, or a bucket that is down would cost it records.
-func (m *Map) MayShorten() bool {
-	table := m.Namespaces()
+func (m *Map) MayShorten() bool { return m.mayShortenWith(m.Namespaces()) }
+
+// MayShortenWithout is MayShorten once a namespace other than the default has been removed.
+func (m *Map) MayShortenWithout(prefix string) bool {
+	return m.mayShortenWith(slices.DeleteFunc(slices.Clone(m.Namespaces()), func(n Namespace) bool { return n.Prefix == prefix }))
+}
+
+func (m *Map) mayShortenWith(table Namespaces) bool {
 	switch {
 	case slices.ContainsFunc(table[1:], func(n Namespace) bool { return !n.Removed }):
 		return false

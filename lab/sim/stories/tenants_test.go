@@ -109,6 +109,13 @@ func TestTheLimitIsARingOnlyOnRequestAndWithOneNamespace(t *testing.T) {
 	s.expect(s.flood(orders) != nil, "the flood goes on")
 	s.expectList(s.client.Read("quiet"), "kept")
 
+	unconfirmed := s.StartSettingNamespace(&api.SetNamespaceRequest{Prefix: "quiet", Remove: true})
+	s.Run(time.Second)
+	s.flood(orders)
+	s.expectList(s.client.Read("quiet"), "kept")
+	answer := unconfirmed.Answers[len(unconfirmed.Answers)-1]
+	s.expect(answer.Code == api.Code_CONFLICT && strings.Contains(answer.Message, "--max-bytes"), "a removal that starts the ring got %v", answer)
+
 	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "quiet", Remove: true, Confirm: true})
 	s.expect(s.flood(orders) == nil, "the flood is still refused")
 }
