@@ -46,6 +46,12 @@ At first each report measured every namespace in every shard. That was 4.4% of a
 
 Random seeds crashed a node in 4 of 800: the meter went by the table's revision, which doesn't change when a removed namespace finally leaves.
 
+### Counts that are too high
+
+An independent review found that a quota trimmed events that fitted. A count keeps the bytes of a deleted stream, or of one that a nested namespace has taken, until the disk has been measured again. The trim didn't wait for that. A follower never measures, so after a failover the count had every stream that was ever deleted.
+
+Waiting for a count that is current would stop all trimming in a namespace that deletes streams all the time. So a ladder has what its shard held at the start of a measurement, and that start must come after the namespace was first taken to be over. Shards are measured at different moments, so a deletion in one and an append in another within that time can still add up to too much.
+
 ## `--max-bytes`
 
 The list of authors is gone. The limit drops records only while the default namespace is alone, and a cluster with tokens must ask for that with `--when-full trim`. Our first test for "has tokens" was whether any serial had been issued. A recovery skips serials, so random seeds found clusters that refused events after one.

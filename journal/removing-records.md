@@ -39,4 +39,4 @@ The simulator found six bugs in the first version. An append after a deletion le
 - A shard's watcher is told to resync once the default namespace's floor passes its cursor, since the registry's changes leave no stubs.
 - A backup has neither stubs nor trims. After a restore, a stream without events counts as new.
 - A listing reads the names in the unpacked log, which is up to 2 GiB a node at full load, and keeps them for a few seconds.
-- A namespace's size is exact as it grows. After a restart, a trim or a move of its floor it is interpolated between extents. While there is one namespace and no quota, a restarted node estimates it from all records, the registry's included. Otherwise status would have it read its whole directory after each start.
+- A namespace's size is exact as it grows. After a restart, a trim or a move of its floor it is measured from extents, and those that a trim or a floor cuts are read. The archive's are only interpolated, and records that were never committed count too. While there is one namespace and no quota, a restarted node estimates it from all records, the registry's included. Otherwise status would have it read its whole directory after each start.

@@ -68,10 +68,15 @@ type StreamQuery struct {
 // Spread adds to sizes, which is an answer to Sizes, the part of a stream's events that counts. They have
 // so many bytes, and are taken to lie evenly in a range.
 func (q *StreamQuery) Spread(sizes []uint64, stream []byte, r record.Range, bytes uint64) {
-	if floors := q.Removal.Floors; floors[floors.Index(stream)].Prefix != q.Prefix {
-		return
+	if q.Counts(stream) {
+		q.SpreadFrom(sizes, q.Removal.StartOf(stream), r, bytes)
 	}
-	q.SpreadFrom(sizes, q.Removal.StartOf(stream), r, bytes)
+}
+
+// Counts reports whether a stream is in the namespace that Sizes is asked about.
+func (q *StreamQuery) Counts(stream []byte) bool {
+	floors := q.Removal.Floors
+	return floors[floors.Index(stream)].Prefix == q.Prefix
 }
 
 // SpreadFrom is Spread for any records, of which those from start on count.

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -26,10 +27,12 @@ type tally struct {
 	// samples has the running total at some offsets, in order. It is never empty.
 	samples []sample
 	total   int64
-	// stale is set if the disk should be asked again, and trims is the Trims.End that it last knew of.
-	stale, measuring bool
-	trims            record.Offset
-	measureAt        time.Duration
+	// stale is set if the disk should be asked again, and rough if its last answer may count any record.
+	stale, measuring, rough bool
+	measureAt               time.Duration
+	// The last measurement began at measuredAt, and covered the records below measuredTo.
+	measuredAt time.Duration
+	measuredTo record.Offset
 }
 
 type sample struct {
@@ -48,6 +51,9 @@ type tallies struct {
 func (s *Shard) Count(e record.Entry) {
 	all := s.talliesAt(e.Offset)
 	if all.next++; e.Record.Kind() != record.Event {
+		if removesEvents(e.Record) {
+			all.each[all.floors.Index(e.Record.Name())].stale = true
+		}
 		return
 	}
 	i := all.floors.Index(e.Record.Name())
@@ -56,6 +62,15 @@ func (s *Shard) Count(e record.Entry) {
 	if last := t.samples[len(t.samples)-1]; !e.Record.More() && samplesPerTally*(t.total-last.total) >= last.total-t.samples[0].total {
 		t.addSample(all.next, all.floors[i].Offset)
 	}
+}
+
+// removesEvents reports whether a record trims or deletes a stream.
+func removesEvents(r record.Record) bool {
+	if r.Kind() != record.Command || len(r.Name()) == 0 {
+		return r.Kind() == record.Deleted
+	}
+	owner, _ := r.Fields().Get(record.TagMachine)
+	return string(owner) == api.StreamsMachine
 }
 
 // talliesAt returns the tallies for the map's namespaces, and begins them again unless they have counted up to an offset.
@@ -85,7 +100,7 @@ func (all *tallies) regroup(floors record.Floors) {
 		if all.each[i] = old[f.Prefix]; all.each[i] == nil {
 			all.each[i] = &tally{prefix: f.Prefix, samples: []sample{{offset: all.next}}}
 			around := all.each[floors[:i].Index([]byte(f.Prefix))]
-			around.stale = around.stale || around.total > around.samples[0].total
+			around.stale = around.stale || around.measuring || around.total > around.samples[0].total
 		}
 		delete(old, f.Prefix)
 	}
@@ -139,10 +154,19 @@ func (s *Shard) UsedFrom(prefix string, from record.Offset) (bytes uint64, known
 		return 0, false
 	}
 	known = t.samples[0].offset <= floor
-	if (!known || t.stale || t.trims != s.Trims.End()) && !t.measuring && s.all.Now() >= t.measureAt {
+	if (!known || t.stale) && !t.measuring && s.all.Now() >= t.measureAt {
 		s.measure(t, floor)
 	}
 	return t.from(max(from, floor), s.tallies.next), known
+}
+
+// Counted returns the last moment at which a namespace's count had nothing that had left it, and the shard's end
+// at that moment. Since then, the count may include streams that were trimmed, deleted or given to another namespace.
+func (s *Shard) Counted(prefix string) (at time.Duration, end record.Offset) {
+	if t, _ := s.tallyOf(prefix); t != nil && (t.stale || t.measuring) {
+		return t.measuredAt, t.measuredTo
+	}
+	return s.all.Now(), s.tallies.next
 }
 
 // FloorKeeping returns a floor that leaves a namespace about so many bytes in the shard, and no more.
@@ -164,7 +188,17 @@ func (s *Shard) tallyOf(prefix string) (t *tally, floor record.Offset) {
 	}
 	all := s.talliesAt(progress.Applied)
 	i := all.floors.Index([]byte(prefix))
-	return all.each[i], all.floors[i].Offset
+	if t = all.each[i]; t.rough && !s.mayCountRoughly() {
+		t = &tally{prefix: t.prefix, samples: []sample{{offset: all.next}}}
+		all.each[i] = t
+	}
+	return t, all.floors[i].Offset
+}
+
+// mayCountRoughly reports whether nothing but the status, which asks after every start, depends on the count.
+func (s *Shard) mayCountRoughly() bool {
+	table := s.all.Map.Namespaces()
+	return len(table) == 1 && table[0].Quota == 0
 }
 
 // Hidden returns the Removal that also has the trims which have yet to be purged.
@@ -174,11 +208,10 @@ func (s *Shard) Hidden() *record.Removal {
 
 // measure replaces all that a tally has counted so far by what the disk says.
 func (s *Shard) measure(t *tally, floor record.Offset) {
-	next, total, trims, began := s.tallies.next, t.total, s.Trims.End(), s.all.Now()
+	next, total, began := s.tallies.next, t.total, s.all.Now()
 	q := disk.StreamQuery{Shard: s.ID, Prefix: t.prefix, Range: record.Range{From: min(floor, next), To: next}, Limit: 2 * samplesPerTally, Removal: s.Hidden()}
-	table := s.all.Map.Namespaces()
-	q.Rough = len(table) == 1 && table[0].Quota == 0 // Status asks after every start, and nothing else depends on the answer.
-	t.measuring, t.stale = true, false
+	q.Rough = s.mayCountRoughly()
+	t.measuring, t.stale, t.rough = true, false, q.Rough
 	s.all.Sync(func() {
 		_, local := s.splitAtEviction(q)
 		t.stale = t.stale || !s.holds(local.Range)
@@ -195,7 +228,7 @@ func (s *Shard) measure(t *tally, floor record.Offset) {
 				measured = append(measured, sample{part.from, total})
 			}
 			slices.Reverse(measured)
-			t.samples, t.trims = append(measured, t.samples[t.after(next):]...), trims
+			t.samples, t.measuredAt, t.measuredTo = append(measured, t.samples[t.after(next):]...), began, next
 		})
 	})
 }

@@ -23,6 +23,9 @@ func (s *shard) UsedFrom(entry string, from record.Offset) (uint64, bool) {
 	return s.History.UsedFrom(entry, from)
 }
 
+// Counted implements quota.Shard.
+func (s *shard) Counted(entry string) (time.Duration, record.Offset) { return s.History.Counted(entry) }
+
 // FloorKeeping implements quota.Shard.
 func (s *shard) FloorKeeping(entry string, bytes uint64) record.Offset {
 	return s.History.FloorKeeping(entry, bytes)

@@ -77,17 +77,21 @@ func (m *Meter) survey(a *Account, now time.Duration, sm *shardmap.Map, shards [
 			if !s.Serving() {
 				continue
 			}
+			// A count may include bytes that have left the namespace, and trimming for those would drop events that fit.
+			// So a ladder has only what the shard held at one moment, after the namespace was first taken to be over.
 			total, known := s.UsedFrom(prefix, 0)
-			if !known || total == 0 {
+			countedAt, end := s.Counted(prefix)
+			later, _ := s.UsedFrom(prefix, end)
+			if total -= later; !known || total == 0 || countedAt < a.surveyedSince {
 				continue
 			}
-			l := shardLadder{ladder{0}, record.ShardID(id), entry, s.Applied()}
+			l := shardLadder{ladder{0}, record.ShardID(id), entry, end}
 			for from, newer := l.end, uint64(0); newer < total; l.ladder = append(l.ladder, newer) {
 				if len(l.ladder) == rungs {
 					newer = total
 				} else if older := m.timeline.reached(l.shard, now, ageOfRung(len(l.ladder)), sm.Shards[id].Marks, mapAge); older < from {
 					used, _ := s.UsedFrom(prefix, older)
-					from, newer = older, min(max(used, newer), total)
+					from, newer = older, min(max(used-later, newer), total)
 				}
 			}
 			all, sum = append(all, l), sum.add(l.ladder)

@@ -72,8 +72,10 @@ func (l *Ledger) add(m *shardmap.Map, limited shardmap.Namespaces) []peer.UseTot
 			total.Bytes, total.Partial, newer = total.Bytes+use.Bytes, total.Partial || use.Counting, newer.add(use.Newer)
 		}
 		if n.Trims() && total.Bytes > n.Quota {
-			// A writer whose ladder is missing only makes the others trim less. The slack spares the map a change for each append.
-			total.Keep, over = newer.placeOf(n.Quota-n.Quota/16), append(over, i)
+			// A missing ladder only makes the others trim less. The slack spares the map a change for each append.
+			if over = append(over, i); newer.rung(rungs) > n.Quota {
+				total.Keep = newer.placeOf(n.Quota - n.Quota/16)
+			}
 		}
 	}
 	fullness := func(i int) float64 { return float64(totals[i].Bytes) / float64(limited[i].Quota) }

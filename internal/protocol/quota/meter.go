@@ -71,7 +71,9 @@ type Account struct {
 	wholeAt, waitUntil time.Duration
 	measured           measurement
 	sent               sentUse
-	surveyed           bool
+	// surveyed is set while the leader takes the namespace to be over its quota, and asks for its ladder.
+	surveyed      bool
+	surveyedSince time.Duration
 }
 
 // Follow takes up the namespaces of a map.

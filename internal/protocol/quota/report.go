@@ -17,6 +17,8 @@ type Shard interface {
 	Applied() record.Offset
 	// UsedFrom returns the bytes of an entry's retained events from an offset on.
 	UsedFrom(entry string, from record.Offset) (bytes uint64, known bool)
+	// Counted returns when an entry last had all the bytes that UsedFrom counts below end.
+	Counted(entry string) (at time.Duration, end record.Offset)
 	// FloorKeeping returns the floor that would leave an entry about so many bytes.
 	FloorKeeping(entry string, bytes uint64) record.Offset
 }
@@ -84,6 +86,9 @@ func (m *Meter) Hear(now time.Duration, answer *peer.UseTotals, sm *shardmap.Map
 		if !total.Partial || now-a.wholeAt >= timing.PartialUsePatience || total.Bytes > a.total+a.sent.counted-a.counted {
 			a.total, a.counted = total.Bytes, a.sent.counted
 			a.findRoom()
+		}
+		if !a.surveyed {
+			a.surveyedSince = now
 		}
 		if a.surveyed = total.Survey; total.Keep > 0 {
 			trims = a.sent.appendTrims(trims, total.Keep, sm, shards)

@@ -251,3 +251,28 @@ func TestHeadsAndSurvivorsStayReadableWhileFloorsRise(t *testing.T) {
 		t.Error("a race was taken for damage")
 	}
 }
+
+func TestATrimmedEventIsNotMeasuredWithALaterOneOfItsStream(t *testing.T) {
+	m := newMachine(t, withPacks)
+	var last record.Record
+	for offset, bytes := range []int{5000, 1} {
+		last = record.New(record.Event, "job/1", record.Origin{Producer: 1, Sequence: 1}, false, make([]byte, bytes))
+		first := record.Offset(10 * offset)
+		m.store.Append(record.Run{Epoch: 1, First: first, Records: []record.Record{last}})
+		m.appendEvents(first+1, first+10)
+	}
+	removal := &record.Removal{Floors: record.Floors{{}, {Prefix: "job/"}}, Trims: map[string]record.Trim{"job/1": {Before: 1, At: 20}}, Purged: 21}
+	for _, packed := range []bool{false, true} {
+		if packed {
+			m.awaitPacks()
+		}
+		m.await(func(done func()) {
+			m.store.Sizes(disk.StreamQuery{Prefix: "job/", Range: record.Range{To: 20}, Limit: 1, Removal: removal}, func(sizes []uint64) {
+				if len(sizes) != 1 || sizes[0] != uint64(len(last)) {
+					t.Errorf("packed %t: measured %v bytes, and the event that is left has %d", packed, sizes, len(last))
+				}
+				done()
+			})
+		})
+	}
+}

@@ -61,21 +61,68 @@ func (s *Store) Sizes(q disk.StreamQuery, done func(bytes []uint64)) {
 		// Extents of one stream overlap where a pack was written again, or is held twice. They come in order of their ends.
 		var last []byte
 		var counted record.Offset
+		var cut []namedExtent
 		err := s.visitStreams(q, pace, func(stream []byte, x pack.Extent) bool {
 			if string(stream) != string(last) {
 				last, counted = append(last[:0], stream...), 0
 			}
-			if from := max(x.From, counted); from < x.To {
+			switch from, start := max(x.From, counted), q.Removal.StartOf(stream); {
+			case from >= x.To || !q.Counts(stream):
+			case x.From < start && start < x.To:
+				cut = append(cut, namedExtent{string(stream), pack.Extent{Range: record.Range{From: max(from, start), To: x.To}}})
+			default:
 				q.Spread(sizes, stream, record.Range{From: from, To: x.To}, uint64(float64(x.Bytes)*float64(x.To-from)/float64(x.To-x.From)))
 			}
 			counted = x.To
 			return pace.rest() == nil
 		})
+		if err == nil {
+			err = s.records.addExactSizes(q, cut, sizes, pace)
+		}
 		if cmp.Or(err, pace.rest()) != nil {
 			sizes = nil
 		}
 		s.deliver(func() { done(sizes) })
 	})
+}
+
+// addExactSizes reads what a removal has left of some extents. An estimate could count nearly all of the removed bytes.
+func (l *recordLog) addExactSizes(q disk.StreamQuery, extents []namedExtent, sizes []uint64, pace *throttle) error {
+	held := l.catalog.heldFrom(q.Shard, 0) // First, since records move from the log to packs.
+	l.packs.inspect(q.Shard, func(s *shardPacks) { held = slices.Concat(held, s.stretches.heldFrom(0)) })
+	for _, x := range extents {
+		read := map[record.Epoch]record.Ranges{}
+		for _, stretch := range held {
+			part := stretch.Range.Within(x.Range)
+			if part.From >= part.To {
+				continue
+			}
+			for _, unread := range read[stretch.Epoch].Gaps(part) {
+				if err := l.addSizesOf(q, x.stream, record.Stretch{Epoch: stretch.Epoch, Range: unread}, sizes, pace); err != nil {
+					return err
+				}
+			}
+			read[stretch.Epoch] = read[stretch.Epoch].Add(part)
+		}
+	}
+	return nil
+}
+
+func (l *recordLog) addSizesOf(q disk.StreamQuery, stream string, in record.Stretch, sizes []uint64, pace *throttle) error {
+	read := record.Query{Shard: q.Shard, Filter: record.Filter{Class: record.Stream, Name: stream}, MaxRecords: gatherPageBytes / entryOverhead, MaxBytes: gatherPageBytes}.In(in)
+	for read.Range.From < read.Range.To {
+		page := l.read(read)
+		if page.Next == read.Start() || pace.rest() != nil {
+			return errUnlisted
+		}
+		for _, e := range page.Entries {
+			if e.Record.Kind() == record.Event {
+				q.SpreadFrom(sizes, 0, record.Range{From: e.Offset, To: e.Offset + 1}, uint64(len(e.Record)))
+			}
+		}
+		read = read.Rest(page.Next)
+	}
+	return nil
 }
 
 // roughSizes is Sizes from the lists of packs and spans alone. It returns nil unless q allows that, and has many records.

@@ -14,6 +14,12 @@ var ofNamespaces = []Mutant{
 	{"N1d", "a shorter retention needs no confirming", []Edit{
 		{"protocol/node/namespaces.go", `danger != "" && `, "false && "},
 	}},
+	{"N1e", "a quota trims by a count from before a deletion", []Edit{
+		{"protocol/quota/ladder.go", "countedAt, end := s.Counted(prefix)", "countedAt, end := now, s.Applied()"},
+	}},
+	{"N1f", "nothing stands in for a forgotten trim", []Edit{
+		{"protocol/streams/streams.go", "floor > t.Before {", "false {"},
+	}},
 	{"N2a", "the shards that a failover hides count as room", []Edit{
 		{"protocol/quota/report.go", "now-a.wholeAt >= timing.PartialUsePatience", "true"},
 	}},

@@ -60,6 +60,8 @@ var Stories = map[string]Test{
 	"11f": story("TestAReleaseIsTakenBackIfAHomeLosesTheRecords"),
 	"N1c": story("TestAQuotaCountsWhatWasThereAndGivesBackWhatGoes"),
 	"N1d": story("TestShorteningARetentionChangesNothingUnlessItIsConfirmed"),
+	"N1e": story("TestAQuotaTrimsNothingForBytesThatHaveLeftItsNamespace"),
+	"N1f": story("TestAFollowerWithAnOldMapDoesNotShowADeletedStreamAgain"),
 	"N2a": story("TestAQuotaHoldsThroughFailoversAndRestartsAndHarmsNobodyElse"),
 	"N2b": story("TestARateIsSharedByTheWritersThatWantIt"),
 	"11g": story("TestOneTenantsFloodDoesNotEraseAnothersHistory"),
