@@ -18,7 +18,7 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 
 - **Old:** Events stay for the retention, or less only under `--max-bytes`, which deletes the oldest first and leaves three quarters of the limit. (G, Z)
 - **New:** Events stay for their namespace's retention, or less only if that namespace chose to trim at a quota, or under `--max-bytes` while it is the only namespace and, where there are tokens, has asked for that. The limit then deletes the oldest first and leaves three quarters of itself. No namespace's writes shorten another's history, and a change that drops events sooner needs confirming. (G, Z)
-- **Why:** stronger: see [namespaces](namespaces.md).
+- **Why:** stronger by default. Weaker only on request: a quota can trim, and tenants that share a namespace which trims can shorten each other's history. See [namespaces](namespaces.md).
 
 ## 34: nothing early
 
@@ -125,7 +125,7 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 ## 68: quotas
 
 - **Old:** Whatever a caller can make a node hold is charged to it and bounded as in L; one token can't take another's share of connections, memory, state, keys or queues; strangers can't exhaust a node. (L, S) *Check:* flood with one token, and watch the node's memory and a second token. *Exception* in S: no quota on rate or disk.
-- **New:** Whatever a caller can make a node hold is charged to it and bounded as in L; one token can't take another's share of connections, memory, state, keys or queues; strangers can't exhaust a node; a namespace's appends are refused only at its own quota or rate, and pass its quota by about two seconds' worth at most while the cluster is well. (L, S) *Check:* flood with one token, and watch the node's memory and a second token. *Exception* in S: no quota on reads, or on writes other than appends.
+- **New:** Whatever a caller can make a node hold is charged to it and bounded as in L; one token can't take another's share of connections, memory, state, keys or queues; strangers can't exhaust a node; a quota or a rate refuses only its own namespace's appends, which pass the quota by about two seconds' worth at most while the cluster is well and the namespace is not being counted again. (L, S) *Check:* flood with one token, and watch the node's memory and a second token. *Exception* in S: no quota on reads, or on writes other than appends.
 - **Why:** stronger: see [namespaces](namespaces.md).
 
 ## 73: revocation

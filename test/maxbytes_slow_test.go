@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
@@ -94,4 +96,22 @@ func TestRepairUnderMaxBytesKeepsTheHistory(t *testing.T) {
 	if !said {
 		t.Error("no node logged that its limit moved the horizons")
 	}
+}
+
+func TestAConditionWhoseHeadMaxBytesHasDroppedIsRefusedAsTrimmed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Args: []string{"--max-bytes", "2MiB"}})
+	own, opened := c.ownClient(), c.run("append", "account", "opened")[0]
+	eventually(t, "the head is forgotten", func() bool {
+		_, err := own.Append(deadline(t), "flood", make([]byte, 64<<10))
+		check(t, err)
+		page, err := own.ReadLast(deadline(t), "account", 1, 0)
+		check(t, err)
+		return page.Last == ""
+	})
+	check(t, c.WaitRepaired(deadline(t))) // So that any writer has that map.
+	c.start("append", "account", "deposit", "--if-last", opened.Cursor).fails("refused: retention has removed")
+	gateway := api.NewTidelineClient(dialGRPC(t, c.Node(0)))
+	_, err := gateway.Append(deadline(t), &api.AppendRequest{Stream: "account", Events: payloads("deposit"), IfLast: &opened.Cursor})
+	expectCode(t, err, codes.OutOfRange)
 }
