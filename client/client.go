@@ -55,7 +55,7 @@ type Client struct {
 	deny         context.CancelCauseFunc
 	cluster      Cluster // without Nodes and History; fixed once ready is closed
 
-	mu          sync.Mutex // guards the rest, and watchers' queues and leases' state
+	mu          sync.Mutex // guards the rest, and leases' state
 	session     *clientcore.Session
 	links       []*link
 	linkIDs     []clientcore.LinkID // of links, in the same order

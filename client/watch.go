@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -66,13 +67,19 @@ type Watcher struct {
 	shard   uint32        // whose those are
 	history uint64        // and of which history
 	reading int           // what that delivery has taken of room
+	// consumed is the cost that Next has taken since it last gave credit back, which it does at creditAt.
+	consumed, creditAt int
 
 	// Guarded by the client's lock.
 	subscription subscription
 	feeds        []feed // one for each shard, from place.first
-	queue        queue[delivery]
-	pending      int // feeds that must answer before the watch has begun
-	err          error
+	pending      int    // feeds that must answer before the watch has begun
+
+	// mu guards the rest. It is taken after the client's lock, so that Next seldom needs that: all of a
+	// gateway's watchers share one client, and each would wake up only to wait for whoever woke it.
+	mu    sync.Mutex
+	queue queue[delivery]
+	err   error // changed only under both locks
 	// done is of the context that signals wake, until unhook is called.
 	done   <-chan struct{}
 	unhook func() bool
@@ -217,6 +224,7 @@ func (w *Watcher) subscribe(filter *api.Filter, o WatchOptions) error {
 	}
 	defer c.unlock()
 	window := max(cmp.Or(o.BufferBytes, defaultBuffer), minBuffer)
+	w.creditAt = window / 16
 	deliver := func(d clientcore.Delivery) { w.deliver(delivery{Delivery: d, feed: int(d.Shard - w.place.First)}) }
 	if filter.SpansShards() {
 		w.subscription = c.session.SubscribePrefix(clientcore.PrefixConfig{Filter: filter, Start: w.start, Window: window, Follower: o.Follower}, deliver)
@@ -250,7 +258,7 @@ func (w *Watcher) awaitStart(ctx context.Context) error {
 	return w.err
 }
 
-// deliver runs under the client's lock.
+// deliver runs under the client's lock. Next may reuse d's response as soon as it returns.
 func (w *Watcher) deliver(d delivery) {
 	if d.Err != nil {
 		w.end(d.Err)
@@ -266,6 +274,8 @@ func (w *Watcher) deliver(d delivery) {
 		w.end(errNoRoom)
 		return
 	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	f, r := &w.feeds[d.feed], d.Response
 	isMark := len(r.Entries) == 0 && r.Restart == api.Restart_RESTART_NONE
 	// Marks spend no credit, so they would pile up behind a reader that has stopped.
@@ -292,6 +302,8 @@ func (w *Watcher) deliver(d delivery) {
 }
 
 func (w *Watcher) dropUnread() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for d, ok := w.queue.pop(); ok; d, ok = w.queue.pop() {
 		if d.charge > 0 {
 			w.room.Give(d.charge)
@@ -301,8 +313,10 @@ func (w *Watcher) dropUnread() {
 
 // end runs under the client's lock. Next returns err once the queue is empty.
 func (w *Watcher) end(err error) {
+	w.mu.Lock()
 	w.err = cmp.Or(w.err, err)
 	w.unhook()
+	w.mu.Unlock()
 	w.subscription.Cancel()
 	w.stopWaiting()
 	signal(w.wake)
@@ -334,23 +348,31 @@ func (w *Watcher) Next(ctx context.Context) (Event, error) {
 
 // take waits for a delivery, and gives its credit back.
 func (w *Watcher) take(ctx context.Context) (delivery, error) {
-	c := w.client
 	for {
-		c.mu.Lock()
+		w.mu.Lock()
 		if d, ok := w.queue.pop(); ok {
-			w.subscription.Consumed(d.Cost)
-			c.unlock()
+			w.mu.Unlock()
+			w.giveCredit(d.Cost)
 			return d, nil
 		}
 		err := cmp.Or(w.err, ctx.Err())
 		if err == nil {
 			w.wakeWhenDone(ctx)
 		}
-		c.unlock()
+		w.mu.Unlock()
 		if err != nil {
 			return delivery{}, err
 		}
 		<-w.wake
+	}
+}
+
+func (w *Watcher) giveCredit(cost int) {
+	if w.consumed += cost; w.consumed >= w.creditAt {
+		w.client.mu.Lock()
+		defer w.client.unlock()
+		w.subscription.Consumed(w.consumed)
+		w.consumed = 0
 	}
 }
 
@@ -435,5 +457,7 @@ func (w *Watcher) abort(err error) {
 	w.client.mu.Lock()
 	defer w.client.unlock()
 	w.end(err)
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.queue = queue[delivery]{}
 }

@@ -34,7 +34,7 @@ type WatchConfig struct {
 // A Delivery is one answer to a subscription, or its end.
 type Delivery struct {
 	Shard uint32
-	// Response has entries, or is a progress mark or a restart.
+	// Response has entries, or is a progress mark or a restart. The session never reads it again.
 	Response *api.Response
 	// Cost is to be passed to Consumed, once the entries have been.
 	Cost int
