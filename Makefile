@@ -119,7 +119,7 @@ audit: build
 	go run ./lab/audit run -binary bin/tideline $(if $(SEED),-seed $(SEED))
 	go run ./lab/audit run -binary bin/tideline -loss $(if $(SEED),-seed $(SEED))
 
-# measure times WHAT no workload can: lone, callers, idle, churn, history, day, epochs or checkpoint. See lab/measure.
+# measure times WHAT no workload can: lone, callers, operations, idle, churn, history, day, epochs or checkpoint. See lab/measure.
 measure: build
 	go run ./lab/measure $(if $(GB),-gb $(GB)) $(WHAT)
 

@@ -897,7 +897,7 @@ type AppendManyRequest struct {
 	Appends []*AppendRequest `protobuf:"bytes,1,rep,name=appends,proto3" json:"appends,omitempty"`
 	// How long the node tries each, from sent_ms, or else from when it reads this. 0, or over 30 s, is 30 s.
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// When you sent this, counted from when you began the call. Under overload the node reads late,
+	// When you sent this, by any steady clock of yours. Under overload the node reads late,
 	// and with this it starts no append whose time is over.
 	SentMs *uint64 `protobuf:"varint,3,opt,name=sent_ms,json=sentMs,proto3,oneof" json:"sent_ms,omitempty"`
 	// 16 to 255 bytes. The call's first message names it, and later ones need not.

@@ -12,3 +12,7 @@
 **What was tried,** all in the bench's caller, one run each, from 1,330 violations. Looking at each answer too left 50, and a timer 98. A timer and a look at every unsent append left 11, of which those printed were refused by the node 17 s after their deadline. None was kept: a deadline that the node can see would be the fix.
 
 **Tests.** `TestAnAppendThatIsReadAfterItsTimeIsNotStarted`, and two in `lab/bench/grpcclient/stale_test.go`. The eleven that were left had been sent behind requests with later deadlines, where the caller never looked.
+
+The same workload, cut to 75 s on four cores, then had no violation, against 856 before. Each is one run.
+
+**A mistake on the way.** The first version counted `sent_ms` from the call's start. A review found that a clock which drifts would in the end have made every append late. `gateway/lateness.go` now learns its zero afresh.
