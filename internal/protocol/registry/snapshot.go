@@ -32,6 +32,7 @@ func (t *Table) snapshot(f record.Filter, onlyOffered bool) watch.Snapshot {
 		if onlyOffered {
 			refill = s.offer()
 		}
+		pieces = slices.Grow(pieces, len(s.chunks))
 		for _, c := range s.chunks {
 			c.shared, pieces, bytes = true, append(pieces, piece{c, refill}), bytes+c.bytes
 		}

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -34,7 +33,7 @@ func Encoded(pieces [][]byte) Snapshot {
 // Take returns the next pieces, until they have so many bytes.
 func (s *Snapshot) Take(bytes int) (pieces [][]byte) {
 	const typical = 16
-	pieces = slices.Grow(pieces, min(s.Pieces-s.taken, typical))
+	pieces = make([][]byte, 0, min(s.Pieces-s.taken, typical))
 	for ; s.More() && bytes > 0; s.taken++ {
 		if piece := s.Encode(s.taken); piece != nil {
 			pieces, bytes = append(pieces, piece), bytes-len(piece)
