@@ -32,7 +32,7 @@ Retention used to cost only the deletion of a pack. Now each is read, and its st
 - **A stream's only stub may lie pages ahead of a watcher,** which must hear before it gets any later event. The first version said resync whenever a floor passed the cursor, even for an empty namespace. Now the watch searches that namespace for stubs first.
 - **A caller that reads nothing can't name the head.** `ReadLast` therefore returns it.
 
-The simulator found six bugs in the first version. An append after a deletion left the writer's head marked as deleted, so a second "first" append succeeded. A follower took a conditional deletion for the stream's last event. A read that ended before a stream's only stub found nothing, so a group skipped an event without counting a gap. A node that dropped its state during a read forgot the trims, and showed trimmed events. The fix for that hid a page's registry changes if the floor passed them during the read, without a word. And a group's copy of a deletion lost its kind, and arrived as an empty event.
+The simulator found seven bugs in the first version. An append after a deletion left the writer's head marked as deleted, so a second "first" append succeeded. A follower took a conditional deletion for the stream's last event. A read that ended before a stream's only stub found nothing, so a group skipped an event without counting a gap. A node that dropped its state during a read forgot the trims, and showed trimmed events. The fix for that hid a page's registry changes if the floor passed them during the read, without a word. A replica forgot a trim by the writer's floors before its own map had them, and showed the events again. And a group's copy of a deletion lost its kind, and arrived as an empty event.
 
 ## What stays weak
 

@@ -172,7 +172,13 @@ func (m *Machine) Apply(e record.Entry) {
 		m.pending.Applied(stream, e.Offset)
 		return
 	}
-	m.forgotten = decode[record.Floors](e)
+	floors := decode[record.Floors](e)
+	for _, f := range slices.Concat(floors, m.forgotten) {
+		if floors.Of([]byte(f.Prefix)) < m.forgotten.Of([]byte(f.Prefix)) {
+			return // Its writer had an older map than an earlier one.
+		}
+	}
+	m.forgotten = floors
 	for _, stream := range slices.Collect(m.below(m.forgotten)) {
 		m.set(stream, record.Trim{})
 	}
