@@ -120,3 +120,11 @@ func (im *Image) HasEvent(shard record.ShardID, stream string, below record.Offs
 	events := im.events(disk.StreamQuery{Shard: shard, Prefix: stream, Range: record.Range{To: below}})
 	return slices.ContainsFunc(events, func(e record.Entry) bool { return string(e.Record.Name()) == stream })
 }
+
+// Offsets counts those that the image holds. Size leaves out holes, though a real disk needs a file for every few million.
+func (im *Image) Offsets() (count int) {
+	for _, e := range im.epochs {
+		count += int(e.held.Count())
+	}
+	return count
+}

@@ -128,7 +128,7 @@ const (
 func (r *run) measure() {
 	sample := map[string]int{mapSize: len(r.Map().Encode()), heapSize: liveHeap()}
 	for _, n := range r.Nodes {
-		sample[disksSize] += int(n.Disk.Size())
+		sample[disksSize] += int(n.Disk.Size()) + n.Disk.Offsets()
 		if !n.Running() {
 			continue
 		}
