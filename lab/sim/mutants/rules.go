@@ -17,6 +17,9 @@ var All = append([]Mutant{
 	{"1d", "an epoch is closed before its tail is on two disks", []Edit{
 		{"protocol/shardlog/copy.go", "len(r.holders) >= 2", "len(r.holders) >= 1"},
 	}},
+	{"1e", "a shared tail counts as a copy while it is only in memory", []Edit{
+		{"protocol/shardlog/copy.go", "len(gaps) == 0", "len(gaps) == 0 || c.At == s.at() && s.window.end() >= c.Range.To"},
+	}},
 	{"2a", "a writer goes on after it has sealed", []Edit{
 		{"protocol/shardlog/shard.go", "s.isReplica && s.sealed < s.segment.Epoch", "s.isReplica && (s.writer != nil || s.sealed < s.segment.Epoch)"},
 	}},
@@ -81,6 +84,9 @@ var All = append([]Mutant{
 	}},
 	{"4b", "one answer to a seal is enough", []Edit{
 		{"protocol/shardlog/end.go", "certain >= len(segment.Replicas)-1", "certain >= 1"},
+	}},
+	{"4c", "a follower takes a tail that was shared in an earlier epoch", []Edit{
+		{"protocol/shardlog/sharetail.go", " || run.Epoch != s.segment.Epoch", ""},
 	}},
 	{"5", "a sealed follower still answers the old writer", []Edit{
 		{"protocol/shardlog/follower.go", " || at.Epoch <= s.sealed", ""},
