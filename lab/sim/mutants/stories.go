@@ -17,6 +17,7 @@ var Stories = map[string]Test{
 	"3m":  story("TestAKeyedAttemptThatIsHeldUpForLongerThanItsKeyIsNoSecondCopy"),
 	"3p":  story("TestAWriteThatOnlyItsHedgeCarriesIsNotCalledRefused"),
 	"3q":  story("TestAHedgeDoesNotPassAnEarlierWriteWhoseHedgeWasRefused"),
+	"4c":  story("TestASharedTailOfAClosedEpochChangesNothing"),
 	"17h": story("TestAPagedSnapshotIsOneStateHoweverLongItTakes"),
 	"18h": story("TestAPagedSnapshotIsOneStateHoweverLongItTakes"),
 	"18i": story("TestAPagedSnapshotIsOneStateHoweverLongItTakes"),

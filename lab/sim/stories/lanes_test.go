@@ -34,6 +34,7 @@ func TestAShardGoesOnBesideDeadLanes(t *testing.T) {
 func TestAFailoverGoesRoundADeadBulkLane(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, a, b := s.cast()
+	s.loseSharedTails()
 	s.Drop(all(onLanes(peer.Bulk), from(a), to(b)))
 	s.Drop(all(records, from(writer), to(b)))
 	s.save("last")
@@ -85,6 +86,7 @@ func TestNothingIsFetchedTwiceOverASlowLink(t *testing.T) {
 func TestALatePageIsStillAnAnswer(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, _, b := s.cast()
+	s.loseSharedTails()
 	s.Drop(all(records, from(writer), to(b)))
 	s.save("last")
 	s.Drop(all(fetched, func(m sim.Message) bool {

@@ -61,8 +61,18 @@ func (s *story) serves(shard record.ShardID) bool {
 }
 
 func TestATakeoverCostsAFewSyncs(t *testing.T) {
-	s, mean := meanTakeover(t, (*story).bystander)
-	atMost(s, "mean time without a writer", mean, 18500*time.Microsecond)
+	t.Parallel()
+	for _, tails := range []string{"shared", "fetched"} {
+		t.Run("tails are "+tails, func(t *testing.T) {
+			s, mean := meanTakeover(t, func(s *story) *sim.Node {
+				if tails == "fetched" {
+					s.loseSharedTails()
+				}
+				return s.bystander()
+			})
+			atMost(s, "mean time without a writer", mean, 18500*time.Microsecond)
+		})
+	}
 }
 
 func TestAnElectionAddsLittleToATakeover(t *testing.T) {
