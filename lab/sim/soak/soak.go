@@ -118,17 +118,19 @@ func (r *run) strike() {
 
 // The sizes that are measured, besides each field of the nodes' memory.
 const (
-	heapSize   = "the heap, with the simulator"
-	nodesSize  = "the nodes' memory"
-	mapSize    = "the encoded map"
-	disksSize  = "the disks"
-	fullestLog = "the fullest log"
+	heapSize    = "the heap, with the simulator"
+	nodesSize   = "the nodes' memory"
+	mapSize     = "the encoded map"
+	disksSize   = "the disks"
+	offsetsHeld = "the offsets that the disks hold"
+	fullestLog  = "the fullest log"
 )
 
 func (r *run) measure() {
 	sample := map[string]int{mapSize: len(r.Map().Encode()), heapSize: liveHeap()}
 	for _, n := range r.Nodes {
-		sample[disksSize] += int(n.Disk.Size()) + n.Disk.Offsets()
+		sample[disksSize] += int(n.Disk.Size())
+		sample[offsetsHeld] += 16 * n.Disk.Offsets() // About what each would take in an index.
 		if !n.Running() {
 			continue
 		}
