@@ -24,7 +24,7 @@ func (n *trimmingNode) Send(r *api.Request) {
 	answer, trimmed := &api.Response{Id: r.Id}, time.Now().After(n.trimsAt)
 	switch {
 	case r.Admin != nil:
-		answer.Status = &api.NodeStatus{Namespaces: new(api.NamespaceTable)}
+		answer.Namespaces = new(api.NamespaceTable)
 	case r.Hello != nil:
 		answer.Routes = &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{"node:1"}, Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0}}}}
 	case r.Lookup != nil && !trimmed:
@@ -74,7 +74,7 @@ func (n *sleepingNode) Send(r *api.Request) {
 			answer.Routes.Shards = append(answer.Routes.Shards, &api.Route{Shard: shard, Epoch: 1, Replicas: []uint32{0}})
 		}
 	} else if r.Admin != nil {
-		answer.Status = &api.NodeStatus{Namespaces: new(api.NamespaceTable)}
+		answer.Namespaces = new(api.NamespaceTable)
 	} else if r.Scan != nil && time.Now().Before(n.wakesAt) {
 		answer.Code = api.Code_RETRY
 	}
