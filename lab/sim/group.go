@@ -19,10 +19,18 @@ func command(operation string, args interface{ MarshalVT() ([]byte, error) }) *a
 // DefineGroup creates, resets, changes or deletes a group, and waits for that. It sets g's generation.
 func (cl *Client) DefineGroup(operation string, g *api.GroupDefinition) *api.GroupDefinition {
 	cl.cluster.t.Helper()
-	if op := cl.Write(&api.Write{Name: g.Name, Command: command(operation, g)}).Must(); operation != api.OpUpdateGroup {
+	cl.TryToDefineGroup(operation, g).Must()
+	return g
+}
+
+// TryToDefineGroup is DefineGroup for a caller that judges the outcome itself.
+func (cl *Client) TryToDefineGroup(operation string, g *api.GroupDefinition) *Op {
+	cl.cluster.t.Helper()
+	op := cl.Write(&api.Write{Name: g.Name, Command: command(operation, g)}).Wait()
+	if op.Err == nil && operation != api.OpUpdateGroup {
 		g.Generation = op.Response.Offset + 1
 	}
-	return g
+	return op
 }
 
 func refTo(g *api.GroupDefinition) *api.GroupRef {

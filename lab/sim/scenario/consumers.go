@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,9 +23,16 @@ type worker struct {
 }
 
 func (s *story) newTeam() *team {
-	t := &team{s: s, group: s.users[0].DefineGroup(api.OpCreateGroup, &api.GroupDefinition{
+	t := &team{s: s, group: &api.GroupDefinition{
 		Name: s.users[0].Unique(), Streams: pick(s.Rand, "", "jobs/", "jobs/"), ParkAfter: pick[uint32](s.Rand, 0, 1, 2),
-	})}
+	}}
+	create := func() *sim.Op { return s.users[0].TryToDefineGroup(api.OpCreateGroup, t.group) }
+	op := create()
+	for errors.Is(op.Err, clientcore.ErrOutcomeUnknown) && s.config.Tuning.DedupEntries != 0 { // So small a table can forget any write.
+		t.group.Name = s.users[0].Unique()
+		op = create()
+	}
+	op.Must()
 	failures, slowest := pick(s.Rand, 0, 0.02, 0.3), pick(s.Rand, 2*time.Millisecond, 200*time.Millisecond, 2*time.Second)
 	for range 2 + s.Rand.IntN(3) {
 		machine := s.NewClient()
