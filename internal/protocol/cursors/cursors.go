@@ -191,6 +191,17 @@ func (m *Machine) Apply(e record.Entry) {
 	m.pending.Applied(name, e.Offset)
 }
 
+// Renumber gives each value that an unsure record saved the last revision of the loss around it, which no write has had.
+// Otherwise a caller whose lost write had the same offset could replace a value that it has never seen.
+func (m *Machine) Renumber(unsure, losses record.Ranges) {
+	for name, c := range m.saved {
+		if offset := record.Offset(c.revision - 1); unsure.Has(offset) {
+			c.revision = machine.Revision(losses.Reach(offset) - 1)
+			m.saved[name] = c
+		}
+	}
+}
+
 // ForgetProposals implements machine.Machine.
 func (m *Machine) ForgetProposals() { m.pending.Clear() }
 

@@ -56,11 +56,13 @@ func (s *shard) machine(kind *machine.Definition) machine.Machine {
 func (s *shard) Apply(e record.Entry) {
 	s.fences.Apply(e) // A record of any kind may raise a fence.
 	s.History.Count(e)
-	kind := e.Record.Kind()
+	kind, unsure := e.Record.Kind(), s.Info().Unsure.Has(e.Offset)
 	if kind == record.Event || kind == record.Deleted {
 		s.followHead(e)
 	}
-	if kind != record.Event {
+	// A forgotten epoch may have refused such a deletion, and applying it would erase committed events for good.
+	mayBeRefused := unsure && e.Record.IsConditionalDeletion()
+	if kind != record.Event && !mayBeRefused {
 		owner, _ := e.Record.Fields().Get(record.TagMachine)
 		for _, m := range s.machines {
 			if m.kind != fences.Definition && (kind != record.Command || m.kind.Name == string(owner)) {
@@ -68,7 +70,7 @@ func (s *shard) Apply(e record.Entry) {
 			}
 		}
 	}
-	if s.Info().Unsure.Has(e.Offset) {
+	if unsure {
 		s.hub.Jumped() // Reading from here, its watchers meet the loss.
 	} else {
 		s.hub.Publish(e)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/cursors"
 	"github.com/harborline/tideline/internal/protocol/fences"
 	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/machine"
@@ -74,8 +75,11 @@ func (n *Node) newShard(log *shardlog.Shard) shardlog.App {
 	return s
 }
 
-// Disown implements shardlog.App. An incarnation is only an offset, so a forgotten epoch may have given it out too.
-func (s *shard) Disown(offsets record.Ranges) { s.registry.Table.Disown(offsets) }
+// Disown implements shardlog.App. An incarnation or a revision is only an offset, so a forgotten epoch may have given it out too.
+func (s *shard) Disown(offsets record.Ranges) {
+	s.registry.Table.Disown(offsets)
+	s.machine(cursors.Definition).(*cursors.Machine).Renumber(offsets, s.Info().LostOrUnsure())
+}
 
 // Abandon implements shardlog.App. Watchers subscribe again, and are then told if their copies have diverged.
 func (s *shard) Abandon() { s.hub.EndAll(api.Code_MOVED) }
