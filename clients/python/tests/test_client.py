@@ -145,6 +145,31 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 self.assertFalse(lock.held)
                 await asyncio.sleep(60)
 
+    async def test_a_holder_that_never_awaits_again_still_hears_of_the_loss(self):
+        with self.assertRaises(LeaseLostError):
+            async with self.client.lock(self.name, ttl=1):
+                time.sleep(1.1)  # noqa: ASYNC251
+
+    async def test_a_task_that_is_cancelled_while_it_runs_ends_at_its_next_call(self):
+        """That is how asyncio.run passes Ctrl-C on to a busy program."""
+
+        async def interrupted(call):
+            await self.client.get(self.name)
+            asyncio.current_task().cancel()
+            await call(self.name)
+
+        for call in self.client.get, self.client.discover, lambda name: anext(self.client.watch(name)):
+            with self.assertRaises(asyncio.CancelledError):
+                await asyncio.create_task(interrupted(call))
+
+    async def test_more_watches_than_a_connection_takes_hold_up_no_call(self):
+        watches = [self.client.watch(self.name) for _ in range(4200)]
+        for first in range(0, len(watches), 200):
+            await asyncio.gather(*map(anext, watches[first : first + 200]))
+        self.assertIsNone(await self.client.get(self.name))
+        for watch in watches:
+            await watch.aclose()
+
     async def test_a_failing_event_is_parked_and_an_interrupted_one_is_not(self):
         await self.client.append(f"{self.name}/s", "bad", "good", "slow")
         arrived = asyncio.Queue()

@@ -50,6 +50,9 @@ const channelOptions = {
   "grpc.service_config": JSON.stringify({ loadBalancingConfig: [{ pick_first: { shuffleAddressList: true } }] }),
 };
 
+/** A node takes 4,096 calls on a connection, and further ones wait. Calls that have no end must leave room for the rest. */
+const CROWDED_AT = 2048;
+
 const asItIs = (body: Buffer) => body;
 
 /** One connection to one node. It repeats nothing. */
@@ -59,10 +62,12 @@ export class Connection {
   readonly #metadata = new Metadata();
   readonly #calls = new Set<{ cancel(): void }>();
   #closed?: TidelineError;
+  /** Another connection to the node, for the streams that would crowd this one. */
+  #overflow?: Connection;
 
   constructor(
     readonly addr: string,
-    config: Config,
+    private readonly config: Config,
   ) {
     this.#sockets = new Sockets(addr.replace(/^\[|\]?:\d+$/g, ""), config.tls);
     this.#client = new Client(`dns:${addr}`, this.#sockets, channelOptions);
@@ -93,12 +98,14 @@ export class Connection {
   }
 
   /** Yields a call's answers. */
-  async *stream<Answer>(
-    { path, body, decode }: Call<Answer>,
-    timeoutMs: number,
-    signal?: AbortSignal,
-  ): AsyncGenerator<Answer, void> {
+  async *stream<Answer>(request: Call<Answer>, timeoutMs: number, signal?: AbortSignal): AsyncGenerator<Answer, void> {
     if (this.#closed) throw this.#closed;
+    if (this.#calls.size >= CROWDED_AT) {
+      this.#overflow ??= new Connection(this.addr, this.config);
+      yield* this.#overflow.stream(request, timeoutMs, signal);
+      return;
+    }
+    const { path, body, decode } = request;
     const call = this.#client.makeServerStreamRequest(path, asItIs, decode, body, this.#metadata, {
       deadline: Date.now() + Math.ceil(timeoutMs),
     });
@@ -134,5 +141,6 @@ export class Connection {
     for (const call of this.#calls) call.cancel();
     this.#client.close();
     this.#sockets.destroy();
+    this.#overflow?.close(why);
   }
 }

@@ -156,6 +156,16 @@ test("large lists come whole, and a watch ends with its signal", async () => {
   );
 });
 
+test("more watches than a connection takes hold up no call", async () => {
+  const name = unique();
+  const watches = Array.from({ length: 4200 }, () => client.watch({ stream: name }));
+  for (let first = 0; first < watches.length; first += 200) {
+    await Promise.all(watches.slice(first, first + 200).map((watch) => watch.next()));
+  }
+  assert.equal(await client.get(name), undefined);
+  for (const watch of watches) await watch.return();
+});
+
 test("a value may be empty, and is fenced", async () => {
   const key = unique();
   await create(key, "");

@@ -67,7 +67,8 @@ class Cluster:
 
     def _forget(self, connection: Connection) -> None:
         self._connections.remove(connection)
-        _track(connection.channel.close(), self._closings)
+        for channel in connection.channels:
+            _track(channel.close(), self._closings)
 
     async def close(self) -> None:
         self.closed = True

@@ -16,6 +16,9 @@ from ._waiting import Watchdog
 
 SERVICE = tideline_pb2.DESCRIPTOR.services_by_name["Tideline"]
 
+# A node takes 4,096 calls on a connection, and further ones wait. Calls that have no end must leave room for the rest.
+CROWDED_AT = 2048
+
 _OPTIONS = {
     # A shared socket could be the very one that has gone silent.
     "grpc.use_local_subchannel_pool": 1,
@@ -47,21 +50,38 @@ class Connection:
 
     def __init__(self, addr: str, config: Config, on_close: Callable[["Connection"], None]) -> None:
         self.addr = addr
-        target, options = f"dns:///{addr}", list(_OPTIONS.items())
-        self.channel = (
-            grpc.aio.secure_channel(target, config.tls, options)
-            if config.tls
-            else grpc.aio.insecure_channel(target, options)
-        )
+        self._tls = config.tls
+        self.channel = self._dial()
+        # Each channel, with the number of its calls that have no end. More are dialled only for those.
+        self.channels = {self.channel: 0}
         self._metadata = [("authorization", f"Bearer {config.token}")] if config.token else []
         self._on_close = on_close
         self._calls: set[grpc.aio.Call] = set()
         self._closed = ""
 
+    def _dial(self) -> grpc.aio.Channel:
+        target, options = f"dns:///{self.addr}", list(_OPTIONS.items())
+        if self._tls:
+            return grpc.aio.secure_channel(target, self._tls, options)
+        return grpc.aio.insecure_channel(target, options)
+
     @contextlib.contextmanager
-    def _call(self, kind: Any, method: str, *request: Message, seconds: float | None = None) -> Iterator[Any]:
+    def _uncrowded_channel(self) -> Iterator[grpc.aio.Channel]:
+        self._check_open()
+        channel = next((one for one, calls in self.channels.items() if calls < CROWDED_AT), None) or self._dial()
+        self.channels[channel] = self.channels.get(channel, 0) + 1
+        try:
+            yield channel
+        finally:
+            self.channels[channel] -= 1
+
+    def _check_open(self) -> None:
         if self._closed:
             raise TidelineError("UNAVAILABLE", self._closed)
+
+    @contextlib.contextmanager
+    def _call(self, kind: Any, method: str, *request: Message, seconds: float | None = None) -> Iterator[Any]:
+        self._check_open()
         call = kind(*_describe(method))(*request, metadata=self._metadata, timeout=seconds)
         self._calls.add(call)
         try:
@@ -70,8 +90,12 @@ class Connection:
             self._calls.remove(call)
             call.cancel()
 
-    async def result(self, step: Any) -> Any:
-        """Awaits a step of a call. gRPC's CancelledError for a cancelled call must not pass for the task's own."""
+    async def result(self, step: Any, watchdog: Watchdog | None = None) -> Any:
+        """Awaits a step of a call. gRPC's CancelledError for a cancelled call must not pass for the task's own.
+
+        The count of cancellations can't tell alone. It has risen already if the task was cancelled while it ran,
+        as by Ctrl-C.
+        """
         task = asyncio.current_task()
         assert task
         cancellations = task.cancelling()
@@ -82,7 +106,11 @@ class Connection:
         except asyncio.CancelledError:
             if task.cancelling() > cancellations:
                 raise
-            raise TidelineError("UNAVAILABLE", self._closed or "the call was given up") from None
+            if self._closed:
+                raise TidelineError("UNAVAILABLE", self._closed) from None
+            if watchdog and watchdog.fired:
+                raise SilenceError("UNAVAILABLE", f"{self.addr} is silent") from None
+            raise
 
     async def unary(self, method: str, request: Message, seconds: float) -> Any:
         with self._call(self.channel.unary_unary, method, request, seconds=seconds) as call:
@@ -98,16 +126,12 @@ class Connection:
     async def stream(self, method: str, request: Message, silence: float) -> AsyncGenerator[Any]:
         """Yields the answers of a call that has no end. It raises SilenceError after so many seconds without one."""
         with (
-            self._call(self.channel.unary_stream, method, request) as call,
+            self._uncrowded_channel() as channel,
+            self._call(channel.unary_stream, method, request) as call,
             contextlib.closing(Watchdog(silence, call.cancel)) as watchdog,
         ):
             while True:
-                try:
-                    answer = await self.read(call)
-                except TidelineError:
-                    if call.cancelled() and not self._closed:
-                        raise SilenceError("UNAVAILABLE", f"{self.addr} is silent") from None
-                    raise
+                answer = await self.read(call, watchdog)
                 watchdog.suspend()
                 yield answer
                 watchdog.heard()
@@ -115,8 +139,8 @@ class Connection:
     def pipeline(self) -> contextlib.AbstractContextManager[Any]:
         return self._call(self.channel.stream_stream, "AppendPipeline")
 
-    async def read(self, call: Any) -> Any:
-        if (answer := await self.result(call.read())) is grpc.aio.EOF:
+    async def read(self, call: Any, watchdog: Watchdog | None = None) -> Any:
+        if (answer := await self.result(call.read(), watchdog)) is grpc.aio.EOF:
             raise TidelineError("UNAVAILABLE", f"{self.addr} has ended the call")
         return answer
 

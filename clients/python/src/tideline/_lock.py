@@ -64,6 +64,8 @@ async def hold(cluster: Cluster, name: str, ttl_ms: int, value: str) -> AsyncIte
         lock = Lock(name, lease)
         async with _until(lock._lost):
             yield lock
+        if not lock.held:  # A body that has blocked the event loop, and not awaited since, could not be cancelled.
+            raise await lease.ended()
 
 
 async def _acquire(cluster: Cluster, name: str, ttl_ms: int, value: str) -> Lease:

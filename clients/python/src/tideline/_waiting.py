@@ -27,6 +27,7 @@ class Watchdog:
 
     def __init__(self, limit: float, silent: Callable[[], object]) -> None:
         self.limit = limit
+        self.fired = False
         self._silent = silent
         self._ticks = -1.0
         self._tick()
@@ -35,6 +36,7 @@ class Watchdog:
         self._timer = asyncio.get_running_loop().call_later(self.limit / 8, self._tick)
         self._ticks += 1
         if self._ticks > 8:
+            self.fired = True
             self._silent()
 
     def heard(self) -> None:
