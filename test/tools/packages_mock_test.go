@@ -24,6 +24,8 @@ type uselessNode struct {
 	api.UnimplementedTidelineServer
 	visitors, refusals atomic.Int64
 	renewals           *atomic.Int64
+	// overlong is set by a renewal that a frozen node could keep for over half its TTL.
+	overlong *atomic.Bool
 }
 
 func (n *uselessNode) AppendPipeline(call api.Tideline_AppendPipelineServer) error {
@@ -39,9 +41,17 @@ func (n *uselessNode) Register(context.Context, *api.RegisterRequest) (*api.Regi
 	return &api.RegisterResponse{Incarnation: 1}, nil
 }
 
-func (n *uselessNode) Renew(context.Context, *api.LeaseRequest) (*api.RenewResponse, error) {
+func (n *uselessNode) Renew(ctx context.Context, _ *api.LeaseRequest) (*api.RenewResponse, error) {
+	const halfTTL, rounding = 1500 * time.Millisecond, 100 * time.Millisecond
+	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > halfTTL+rounding {
+		n.overlong.Store(true)
+	}
 	if n.visitors.Load() > 0 {
-		return nil, status.Error([]codes.Code{codes.ResourceExhausted, codes.Canceled}[n.refusals.Add(1)%2], "no room")
+		code := []codes.Code{codes.Canceled, codes.DeadlineExceeded, codes.ResourceExhausted}[n.refusals.Add(1)%3]
+		if code == codes.DeadlineExceeded {
+			<-ctx.Done()
+		}
+		return nil, status.Error(code, "no room")
 	}
 	n.renewals.Add(1)
 	return new(api.RenewResponse), nil
@@ -62,12 +72,13 @@ func (n *uselessNode) Read(ctx context.Context, _ *api.ReadRequest) (*api.ReadRe
 
 func checkDetours(t *testing.T, l language, dir string) {
 	var renewals atomic.Int64
+	var overlong atomic.Bool
 	var addrs []string
 	for range 2 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		check(t, err)
 		server := grpc.NewServer()
-		api.RegisterTidelineServer(server, &uselessNode{renewals: &renewals})
+		api.RegisterTidelineServer(server, &uselessNode{renewals: &renewals, overlong: &overlong})
 		go server.Serve(listener)
 		t.Cleanup(server.Stop)
 		addrs = append(addrs, listener.Addr().String())
@@ -82,4 +93,7 @@ func checkDetours(t *testing.T, l language, dir string) {
 		`+l.exec("driver"), addrVariable(addrs...))...)
 	await(t, driver.output, "after the cursor", "beyond the gap")
 	await(t, func() string { return strconv.FormatBool(renewals.Load() > 2) }, "true")
+	if overlong.Load() {
+		t.Error("a renewal would wait for a frozen node until its lease was at risk")
+	}
 }

@@ -134,13 +134,23 @@ func TestPackages(t *testing.T) {
 // checkWorkers has the worker of each language take over from the last, which stops cleanly.
 func checkWorkers(t *testing.T, dirs map[string]string) {
 	c := startCluster(t)
-	for _, l := range languages {
+	first := c.append("orders/17", "first")
+	for i, l := range languages {
 		worker := start(t, "env", script(dirs[l.name], l.exec("worker"), addrVariable(c.Addrs()...))...)
 		order := c.append("orders/17", "for "+l.name)
 		await(t, worker.output, "invoiced orders/17: for "+l.name)
 		invoice, err := c.client.Get(t.Context(), fmt.Sprint("invoices/orders/17/", order.Offset))
 		check(t, err)
 		expect(t, string(invoice.Data), "for "+l.name)
+		// Only a change of epoch may repeat what was acknowledged.
+		if last := c.append("orders/17", "last of "+l.name); i > 0 && last.Epoch == first.Epoch && strings.Contains(worker.output(), "for "+languages[i-1].name) {
+			t.Errorf("the worker in %s handled old orders:\n%s", l.name, worker.output())
+		}
+		await(t, worker.output, "last of "+l.name)
+		await(t, func() string {
+			group, err := c.client.GroupStatus(t.Context(), "invoicer")
+			return fmt.Sprint(err == nil && group.Lag.Events == 0)
+		}, "true")
 
 		check(t, worker.cmd.Process.Signal(syscall.SIGTERM))
 		check(t, worker.cmd.Wait())
