@@ -81,13 +81,20 @@ func (z *zone) reply(ctx context.Context, query *dns.Msg, from asker) *dns.Msg {
 		explain(reply, err, room)
 		return reply
 	default:
-		// The flag sends resolvers to TCP for the rest. HAProxy uses an answer that has it only if that is of SRV records.
-		reply.Truncated = !fit(reply, records, room) && from.overUDP && query.Question[0].Qtype == dns.TypeSRV
+		// The flag sends resolvers to TCP for the rest. Without it they would take a part of the service for all of it.
+		reply.Truncated = !fit(reply, records, room) && from.overUDP && !dropsTruncated(query)
 	}
 	if reply.Authoritative = true; len(reply.Answer) == 0 && !reply.Truncated {
 		reply.Ns = []dns.RR{z.authority()}
 	}
 	return reply
+}
+
+// dropsTruncated reports whether a query looks like HAProxy's for addresses. That drops a truncated answer, and doesn't
+// try TCP. It offers 512 bytes with EDNS by default, and is usually set to 8,192. Resolvers offer neither.
+func dropsTruncated(query *dns.Msg) bool {
+	edns := query.IsEdns0()
+	return query.Question[0].Qtype != dns.TypeSRV && edns != nil && (edns.UDPSize() == dns.MinMsgSize || edns.UDPSize() == maxUDPBytes)
 }
 
 func (z *zone) authority() dns.RR {

@@ -148,7 +148,7 @@ func TestALargeServiceFillsTheAnswer(t *testing.T) {
 		overUDP, truncated bool
 		records            int
 	}{
-		{"large", dns.TypeA, true, false, 29},
+		{"large", dns.TypeA, true, true, 29},
 		{"large", dns.TypeSRV, true, true, 11},
 		{"large", dns.TypeA, false, false, 100},
 		{"large", dns.TypeSRV, false, false, 100},
@@ -374,4 +374,26 @@ func TestAnAnswerThatAgedWhileLookalikesWereListedIsNotGiven(t *testing.T) {
 			t.Errorf("got %v", reply)
 		}
 	})
+}
+
+func TestOnlyHAProxyIsNotToldThatAddressesAreLeftOut(t *testing.T) {
+	for _, c := range []struct {
+		asker     string
+		offer     uint16
+		truncated bool
+	}{
+		{"the C library, or nginx", 0, true},
+		{"Go, or Unbound", 1232, true},
+		{"Prometheus", 4096, true},
+		{"HAProxy", 512, false},
+		{"HAProxy as the docs set it up", 8192, false},
+	} {
+		query := new(dns.Msg).SetQuestion("huge.app.tideline.", dns.TypeA)
+		if c.offer > 0 {
+			query.SetEdns0(c.offer, false)
+		}
+		if reply := testZone().reply(t.Context(), query, asker{overUDP: true}); reply.Truncated != c.truncated || len(reply.Answer) < 28 {
+			t.Errorf("%s: truncated is %v, with %d records", c.asker, reply.Truncated, len(reply.Answer))
+		}
+	}
 }
