@@ -138,13 +138,13 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 
 - **Old:** A silent lease is marked unheard or expires within 2 s after its TTL, through rolling restarts too, and whoever asks for its lock then gets it. Only these delay that: time stops at its writer, the writer changes unplanned, a commit is slow, a node has over 5,000 marks and revivals a second to write, or the TTL is over half an hour. It expires after its linger, or within the limits on a hold. (G) *Check:* L1, L1-late.
 - **New:** A silent lease is marked unheard or expires within 2 s after its TTL, through rolling restarts too, and whoever asks for its lock then gets it. Only these delay that: time stops at its writer, the writer changes unplanned, a commit is slow, a node has over 5,000 marks and revivals a second to write, a shard has over 64,000 expiries at once, or the TTL is over half an hour. It expires after its linger, or within the limits on a hold. (G) *Check:* L1, L1-late.
-- **Why:** weaker: a shard could not hold so many before. It expires 40,000 a second, and its answers warn meanwhile ([large services](large-services.md)).
+- **Why:** weaker: a shard could not hold so many before. It expires at most 40,000 a second, and its answers warn meanwhile ([large services](large-services.md)).
 
 ## 65: DNS
 
 - **Old:** A DNS answer has every endpoint of one service that DNS can carry, or is SERVFAIL. It is never another service's, nor empty for a service with such instances, even under a name that only looks like that service's. It is at most 1 s stale, and only for the published prefixes. The resolver leaves an instance that ends or drains, and keeps its last list in an outage. (A, C) *Check:* compare with the record.
 - **New:** A DNS answer has every endpoint of one service that DNS can carry, or as many as fit in it, or is SERVFAIL. It is never another service's, nor empty for a service with such instances, even under a name that only looks like that service's. It is at most 1 s stale, and only for the published prefixes. The resolver leaves an instance that ends or drains, and keeps its last list in an outage. (A, C) *Check:* compare with the record.
-- **Why:** weaker: all or nothing gave HAProxy nothing from 29 instances on ([large services](large-services.md)).
+- **Why:** weaker: all or nothing gave HAProxy nothing from 29 instances on ([large services](large-services.md)). An answer over TCP, or of addresses to HAProxy, doesn't say that it is partial.
 
 ## 16: conditions after retention
 

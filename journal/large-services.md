@@ -63,7 +63,7 @@ A sweep still visits every lease, in about 30 ns each with the search for crowds
 | question | choice |
 | --- | --- |
 | Which records, when not all fit? | Random ones would make HAProxy replace its servers every second. Fixed ones would send all the clients of a resolver to the same few. So the source address and port pick an arc: HAProxy keeps its socket, and resolvers take a new port for each query. |
-| Is the answer marked truncated? | For SRV, yes. For addresses, no, since HAProxy drops those. A program that resolves a name over UDP therefore gets 29 to 75 addresses, where TCP used to give it all. |
+| Is the answer marked truncated? | Yes, except for addresses to a query that offers 512 or 8,192 bytes with EDNS, as HAProxy's do, since it drops those. At first no list of addresses was marked. Resolvers then got 29 to 253 of them, where TCP used to give them all ([the review](reviews/packages-and-large-services.md)). |
 | What is shared? | A copy of each service of 64 or more, which is brought up to date with the changes since its cursor. A `client.View` would not do: its marks come every 2 s, and DNS promises 1 s. |
 
 With `accepted_payload_size 8192`, HAProxy found 100 of 100 instances, where it found none.

@@ -1,0 +1,1 @@
+# An independent review of the packages and of large services
