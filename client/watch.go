@@ -224,7 +224,7 @@ func (w *Watcher) subscribe(filter *api.Filter, o WatchOptions) error {
 	}
 	defer c.unlock()
 	window := max(cmp.Or(o.BufferBytes, defaultBuffer), minBuffer)
-	w.creditAt = window / 16
+	w.creditAt = creditStep(window)
 	deliver := func(d clientcore.Delivery) { w.deliver(delivery{Delivery: d, feed: int(d.Shard - w.place.First)}) }
 	if filter.SpansShards() {
 		w.subscription = c.session.SubscribePrefix(clientcore.PrefixConfig{Filter: filter, Start: w.start, Window: window, Follower: o.Follower}, deliver)
@@ -366,6 +366,10 @@ func (w *Watcher) take(ctx context.Context) (delivery, error) {
 		<-w.wake
 	}
 }
+
+// creditStep returns how much Next takes before it gives credit back. The session caps a huge buffer,
+// and a watcher that waited for a part of the uncapped size would never give any, and would stop for good.
+func creditStep(bufferBytes int) int { return min(bufferBytes, defaultBuffer) / 16 }
 
 func (w *Watcher) giveCredit(cost int) {
 	if w.consumed += cost; w.consumed >= w.creditAt {
