@@ -23,12 +23,16 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int) (*Remains, erro
 	for id := range shards {
 		listing.Go(func() error {
 			of := history.ArchivedShard{Cluster: cluster, Shard: record.ShardID(id)}
-			s, packs, err := a.Remains(of)
+			left, err := a.Remains(of)
+			s := left.Snapshot
 			if s == nil {
 				s = &archive.Snapshot{Snapshot: history.Snapshot{Shard: new(shardmap.Shard)}}
 			}
 			snapshots[id], r.known.Shards[id] = s, s.Shard
-			r.shards[id] = shardRemains{floors: s.Floors, saved: s.State, pieces: piecesOf(a, of, packs, s.Shard.Horizon), unsureFrom: shardmap.NoEnd}
+			r.shards[id] = shardRemains{floors: s.Floors, saved: s.State, pieces: piecesOf(a, of, left.Packs, s.Shard.Horizon), unsureFrom: shardmap.NoEnd}
+			for _, index := range left.Indexes { // These show if the newest packs are missing.
+				r.shards[id].end = max(r.shards[id].end, index.Range.To)
+			}
 			return err
 		})
 	}
@@ -42,7 +46,7 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int) (*Remains, erro
 	r.known.Histories, r.namespaces = newest.Histories, newest.Namespaces
 	for id := range r.shards {
 		s := &r.shards[id]
-		if s.end = newest.Ends[id]; len(s.pieces) > 0 {
+		if s.end = max(s.end, newest.Ends[id]); len(s.pieces) > 0 {
 			s.end = max(s.end, s.pieces[len(s.pieces)-1].To)
 			if snapshots[id].Ends == nil {
 				s.end++ // Without a snapshot, nothing says that the packs have all its state.

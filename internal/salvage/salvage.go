@@ -151,12 +151,12 @@ func (c *copying) turn(id record.ShardID, round int) error {
 func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []record.Entry) error {
 	const pageBytes = 1 << 20
 	s, page, size := &c.shards[id], new(api.BackupPart_Page), 0
-	removal := record.Removal{Floors: s.floors, Trims: c.states[id].trims(), Purged: shardmap.NoEnd}
+	removal, trims := record.Removal{Floors: s.floors}, c.states[id].trims()
 	for _, e := range entries {
 		if e.Offset < within.From || e.Offset >= within.To {
 			continue
 		}
-		if removal.Removes(e) || e.Record.Kind() == record.Deleted {
+		if removal.Removes(e) || e.Record.Kind() == record.Deleted || e.Record.IsOfStream() && e.Offset < trims.Of(string(e.Record.Name())).Before {
 			if page.ThinnedBelow = uint64(e.Offset) + 1; e.Record.IsOfStream() {
 				c.groups.NoteRemoved(page, string(e.Record.Name()), page.ThinnedBelow)
 			}

@@ -46,8 +46,8 @@ func newState(id record.ShardID, saved shardlog.SavedState) (*state, error) {
 	return st, nil
 }
 
-func (st *state) trims() map[string]record.Trim {
-	return st.machines[streams.Definition.Name].(*streams.Machine).All()
+func (st *state) trims() *streams.Machine {
+	return st.machines[streams.Definition.Name].(*streams.Machine)
 }
 
 func (st *state) replay(p piece) error {

@@ -30,10 +30,12 @@ type Archive interface {
 	Purge(of ArchivedShard, removal *record.Removal) (*shardmap.Volume, error)
 	// Extend uploads all the records of a range that follows the archived ones.
 	Extend(of ArchivedShard, span record.Range, pages [][]record.Entry) (shardmap.Volume, error)
-	// Mend makes a volume again from the sound packs in the bucket, as far as those go without a gap.
+	// Mend makes a volume again from the sound packs in the bucket, up to the first gap that the disks can fill.
 	Mend(of ArchivedShard, damaged shardmap.Volume) (shardmap.Volume, error)
 	// ReadBack checks every byte that the staged volume has added to the bucket.
 	ReadBack(of ArchivedShard) error
+	// Confirm returns how far the bucket still has the packs that end within a range, even if it also fails.
+	Confirm(of ArchivedShard, span record.Range) (record.Offset, error)
 	// Collect deletes the objects that no volume will name again, and fails if the bucket lacks one that is named.
 	Collect(of ArchivedShard) error
 	// SaveSnapshot uploads one, with what a restore needs of the shard's checkpoint, which may be nil.

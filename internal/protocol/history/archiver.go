@@ -92,7 +92,7 @@ func (h *History) startArchiveJobs(now time.Duration) {
 	for i := range h.shards {
 		s := h.shards[(first+i)%len(h.shards)]
 		s.followArchive(now)
-		if a := &s.archiver; !a.busy && a.step == nil && !s.evict(now) && now >= a.retryAt && h.archiver.jobs < archiveJobsAtOnce {
+		if a := &s.archiver; !a.busy && a.step == nil && now >= a.retryAt && h.archiver.jobs < archiveJobsAtOnce {
 			if s.startArchiveJob(now); a.busy {
 				h.archiver.nextShard = int(s.ID) + 1
 			}
@@ -132,18 +132,23 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 		s.readBack(staged.Volume)
 	case mayStage && a.damage != nil && !a.unmendable && s.hasTurn(now-a.damagedSince, 0):
 		s.mend()
+	case s.LacksCheckpoint():
+		a.failure = nil // Its snapshot would have no state, and would replace one that has.
 	case s.collectionIsDue(now):
 		removal := s.Removal() // A restore must know of it before the packs lack those records.
 		s.afterSnapshot(func() {
 			a.purging = cmp.Or(a.purging, removal)
 			s.collect()
 		})
-	case mayStage && s.uploadIsDue(now) && s.snapshotIsStale(now):
+	// A shard with nothing to upload still has its state, and a restore must learn of a recovery or a new namespace.
+	case s.snapshotIsStale(now) && (mayStage && s.uploadIsDue(now) || s.hasArchived() && s.IsHome() && s.hasTurn(0, 0)):
 		s.afterSnapshot(func() {})
 	case mayStage && s.uploadIsDue(now):
 		s.upload()
 	case mayStage && a.purging != nil:
 		s.purge()
+	case s.evictionIsDue(now):
+		s.evict()
 	default:
 		a.failure = nil // Another node has done the job.
 	}
@@ -227,6 +232,11 @@ func (s *Shard) readBack(staged shardmap.Volume) {
 	})
 }
 
+// hasArchived reports whether the bucket should have anything of the shard. If all its records expired before any upload, that is only a snapshot.
+func (s *Shard) hasArchived() bool {
+	return s.archiver.seen.NextChange > 0 || s.Info().ArchiveFloor() > 0
+}
+
 // collectionIsDue spreads the shards' first collections over a period.
 func (s *Shard) collectionIsDue(now time.Duration) bool {
 	a := &s.archiver
@@ -234,7 +244,7 @@ func (s *Shard) collectionIsDue(now time.Duration) bool {
 		a.collectAt = now + s.all.collectionPeriod()*time.Duration(s.ID+1)/time.Duration(len(s.all.shards))
 	}
 	// Whoever has found a problem looks again, or it would report it for ever.
-	return now >= a.collectAt && (a.seen.NextChange > 0 && s.hasTurn(0, 0) || a.uncollected != nil || a.damage != nil)
+	return now >= a.collectAt && (s.hasArchived() && s.hasTurn(0, 0) || a.uncollected != nil || a.damage != nil)
 }
 
 // collectionPeriod is long enough for the listings to cost less than the uploads.

@@ -15,7 +15,8 @@ type Snapshot struct {
 	Namespaces []shardmap.Namespace `cbor:"3,keyasint,omitempty"`
 	Shard      *shardmap.Shard      `cbor:"4,keyasint"`
 	Floors     record.Floors        `cbor:"5,keyasint"`
-	// Ends has where every shard's archived records end, or 0 if it has none. That tells an empty shard from one whose objects are gone.
+	// Ends has where every shard's archived records end: 0 if it never had any, and 1 if all have expired.
+	// That tells an empty shard from one whose objects are gone.
 	Ends []record.Offset `cbor:"6,keyasint"`
 }
 
@@ -47,6 +48,8 @@ func (s *Shard) afterSnapshot(job func()) {
 		for id, other := range m.Shards {
 			if end := other.Archived().To; end > other.Horizon {
 				snapshot.Ends[id] = end
+			} else {
+				snapshot.Ends[id] = min(end, 1)
 			}
 		}
 		archive, of := s.all.Archive, s.archived()

@@ -127,24 +127,44 @@ func (s *Shard) extend(u *upload) {
 	})
 }
 
-// evict lets the disks give up the archived records that are old enough, and reports whether there are any.
-// It is left to the node that collects, which knows if the bucket has lost some of them since they were read back.
-func (s *Shard) evict(now time.Duration) bool {
+// evictable returns the archived records that the disks have kept for long enough.
+func (s *Shard) evictable() record.Range {
+	info := s.Info()
+	end := min(s.packedFrom(info.OnDisksFrom(), s.all.Map.LocalRetention()), info.Archived().To, info.Saved)
+	return record.Range{From: info.OnDisksFrom(), To: end}
+}
+
+// evictionIsDue leaves the job to the node that collects and purges, which knows of the most damage.
+func (s *Shard) evictionIsDue(now time.Duration) bool {
 	const stepsPerRetention = 16
-	a, info := &s.archiver, s.Info()
+	a := &s.archiver
 	if s.all.Local == 0 || now < a.evictAt {
 		return false
 	}
 	a.evictAt = now + min(max(s.all.Local/stepsPerRetention, timing.ShortestAgeStep), timing.LongestAgeStep)
-	local := s.all.Map.LocalRetention()
-	if local == 0 || !s.hasTurn(0, 0) || a.damage != nil && a.damage.Object.Range.To > info.OnDisksFrom() {
+	if s.all.Map.LocalRetention() == 0 || !s.hasTurn(0, 0) || a.damage != nil && a.damage.Object.Range.To > s.Info().OnDisksFrom() {
 		return false
 	}
-	end := min(s.packedFrom(info.OnDisksFrom(), local), info.Archived().To, info.Saved)
-	if end > info.OnDisksFrom() {
-		s.takeStep(shardmap.ArchiveStep{Evict: end})
-	}
-	return a.step != nil
+	span := s.evictable()
+	return span.From < span.To
+}
+
+// evict lets the disks give up the evictable records, once the bucket has shown that it still has their packs.
+// Those were read back hours ago. Since then the bucket may have been emptied, or the nodes given another.
+func (s *Shard) evict() {
+	span, end := s.evictable(), record.Offset(0)
+	s.runArchiveJob(s.archived(), func(a Archive, of ArchivedShard) (err error) {
+		end, err = a.Confirm(of, span)
+		return err
+	}, func(err error) error {
+		if end > span.From {
+			s.takeStep(shardmap.ArchiveStep{Evict: end})
+		}
+		if err = s.noteDamage(err); err != nil {
+			s.archiver.evictAt = 0
+		}
+		return err
+	})
 }
 
 // EvictionDue returns how far the replica's checkpoint should have come, if the usual ones would hold up eviction.

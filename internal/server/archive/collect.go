@@ -71,13 +71,16 @@ func (a *Archive) Collect(of history.ArchivedShard) error {
 type salvage struct {
 	*Archive
 	of history.ArchivedShard
-	// listed has those of the volume's index, if that can be read. candidates has those first, and then the rest, from the newest.
+	// index is the volume's, if that can be read.
+	index *index
+	// listed has the packs of that index. candidates has those first, and then the rest, from the newest.
 	listed, candidates []shardmap.Object
 }
 
 func (a *Archive) newSalvage(of history.ArchivedShard, v shardmap.Volume) (*salvage, error) {
 	s := &salvage{Archive: a, of: of}
 	if x, err := a.loadIndex(of, v); err == nil {
+		s.index = x
 		for _, p := range x.packs {
 			s.listed = append(s.listed, p.Object)
 		}
@@ -112,6 +115,7 @@ func (a *Archive) Mend(of history.ArchivedShard, damaged shardmap.Volume) (shard
 	}
 	var packs []listedPack
 	var tables pack.Directory
+	var missing record.Ranges
 	whole := damaged.Index.Range
 	span := record.Range{From: whole.From, To: max(whole.From, of.Floor)}
 	for span.To < whole.To {
@@ -123,10 +127,19 @@ func (a *Archive) Mend(of history.ArchivedShard, damaged shardmap.Volume) (shard
 		}
 		if err != nil {
 			return shardmap.Volume{}, err
-		} else if !found {
+		}
+		if found {
+			tables = append(tables, p.table)
+		} else if i := slices.IndexFunc(s.listed, func(o shardmap.Object) bool { return has(o.Range, span.To) }); i >= 0 && span.To < of.Evicted {
+			// It stays listed, since it may be put back. The records after it can then be uploaded again.
+			p.Object, missing = s.listed[i], missing.Add(s.listed[i].Range)
+		} else {
 			break
 		}
-		packs, tables, span.To = append(packs, listedPack{Object: p.Object}), append(tables, p.table), min(p.Range.To, whole.To)
+		packs, span.To = append(packs, listedPack{Object: p.Object}), min(p.Range.To, whole.To)
+	}
+	if len(missing) > 0 {
+		tables = append(tables, s.index.table.Without(missing.Gaps(whole)))
 	}
 	if len(packs) == 0 {
 		return shardmap.Volume{Index: shardmap.Object{Change: of.NextChange, By: of.Node, Range: span}}, nil

@@ -71,26 +71,34 @@ func newestFirst(sizes map[string]int64, want kind) (objects []shardmap.Object) 
 	return objects
 }
 
-// Remains returns what the bucket has of a shard whose map is lost: its newest sound
-// snapshot, or nil, and the packs of that history, the newest first. They may overlap.
-func (a *Archive) Remains(of history.ArchivedShard) (*Snapshot, []shardmap.Object, error) {
+// Remains is what the bucket has of a shard whose map is lost.
+type Remains struct {
+	// Snapshot is the newest that is sound, or nil.
+	Snapshot *Snapshot
+	// Packs and Indexes are those of its history, the newest first. They may overlap.
+	Packs, Indexes []shardmap.Object
+}
+
+// Remains lists a shard's folder.
+func (a *Archive) Remains(of history.ArchivedShard) (r Remains, _ error) {
 	sizes, err := a.bucket.List(folderOf(of))
 	if err != nil {
-		return nil, nil, err
+		return r, err
 	}
-	packs := newestFirst(sizes, packKind)
 	for _, o := range newestFirst(sizes, snapshotKind) {
 		s := new(Snapshot)
 		contents, err := download(a.bucket, nameOf(of, o, snapshotKind), o)
 		if err != nil && !isDamage(err) {
-			return nil, nil, err
+			return r, err
 		}
 		if err == nil && xxhash.Sum64(contents) == o.Digest && codec.Decode(contents, s) == nil && s.Shard != nil {
-			of.Archive = s.Shard.Archive
-			return s, slices.DeleteFunc(packs, func(o shardmap.Object) bool { return isForeign(of, o) }), nil
+			r.Snapshot, of.Archive = s, s.Shard.Archive
+			break
 		}
 	}
-	return nil, packs, nil
+	foreign := func(o shardmap.Object) bool { return isForeign(of, o) }
+	r.Packs, r.Indexes = slices.DeleteFunc(newestFirst(sizes, packKind), foreign), slices.DeleteFunc(newestFirst(sizes, indexKind), foreign)
+	return r, nil
 }
 
 // Entries returns all the records of one of those packs. It fails with a history.ArchiveDamage if it never can.

@@ -130,6 +130,32 @@ func (a *Archive) ReadBack(of history.ArchivedShard) error {
 	return nil
 }
 
+// packsPerConfirm bounds how long a shard's uploads wait for an eviction.
+const packsPerConfirm = 256
+
+// Confirm implements history.Archive. It reads each pack's last byte, and no index, since that can be made again.
+func (a *Archive) Confirm(of history.ArchivedShard, span record.Range) (record.Offset, error) {
+	for range packsPerConfirm {
+		v, found := volumeWith(of, span.From)
+		if !found {
+			break
+		}
+		var o shardmap.Object
+		err := a.useIndex(of, v, func(x *index) error {
+			o, found = x.packWith(span.From)
+			return nil
+		})
+		if err != nil || !found || o.Range.To > span.To {
+			return span.From, err
+		}
+		if err := a.bucket.ReadAt(nameOf(of, o, packKind), make([]byte, 1), o.Size-1); err != nil {
+			return span.From, blame(err, of, v, o, packKind)
+		}
+		span.From = o.Range.To
+	}
+	return span.From, nil
+}
+
 // confirmCut fails if a staged volume ends inside another, which this node can read beyond there.
 // A node that sees the wrong bucket finds everything missing, and would otherwise empty the archive.
 func (a *Archive) confirmCut(of history.ArchivedShard, end record.Offset) error {

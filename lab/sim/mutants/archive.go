@@ -22,6 +22,9 @@ var ofArchive = []Mutant{
 		{"protocol/history/fetch.go", "err != nil && s.fetchArchived(q, done)", "false"},
 		{"protocol/history/fetch.go", "c.held.Add(s.Info().Archived())", "c.held"},
 	}},
+	{"A2d", "disks evict what the bucket has lost since it was read back", []Edit{
+		{"server/archive/upload.go", "o.Size-1); err != nil {", "o.Size-1); err != nil && false {"},
+	}},
 	{"A3a", "an object of a change that is under way is deleted", []Edit{
 		{"server/archive/collect.go", "wanted := o.Change >= of.NextChange || ", "wanted := "},
 	}},

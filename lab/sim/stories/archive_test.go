@@ -249,3 +249,28 @@ func TestARecoveryFromAStaleMapKeepsTheArchive(t *testing.T) {
 	}
 	s.AwaitCleanStatus()
 }
+
+// The bucket is emptied, or the nodes are given another, long before the next collection would notice.
+func TestNothingIsEvictedThatTheBucketHasLost(t *testing.T) {
+	config := archiving(time.Minute)
+	config.ArchiveAfter = time.Minute
+	s := begin(t, config)
+	s.archiveMany(2)
+	s.Run(30 * time.Second)
+	s.untilEvicted()
+	s.Run(time.Minute)
+	s.client.Append("recent", "kept").Must()
+	recent := record.Offset(len(s.Log(0)))
+	s.saveMany(10)
+	s.until(func() bool { return s.archived() >= recent })
+	s.Run(time.Second) // The nodes copy the index.
+	s.ArchiveHarmed = true
+	clear(s.Bucket.Objects)
+
+	s.Run(2 * time.Minute)
+	s.expectList(s.client.Read("recent"), "kept")
+	s.Run(5 * time.Minute)
+	s.expect(s.evicted() >= recent, "eviction has stopped at %d, so the disks will fill", s.evicted())
+	s.expectList(s.client.Read("recent"), "kept")
+	s.expectArchiveError()
+}

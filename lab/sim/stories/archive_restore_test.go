@@ -1,0 +1,92 @@
+package stories
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/salvage"
+	"github.com/harborline/tideline/internal/server/archive"
+)
+
+// salvageArchive returns what a restore would get from the bucket, if the cluster were lost now.
+func (s *story) salvageArchive() (events []string, _ *backup.Contents) {
+	remains, err := salvage.FromArchive(archive.New(s.Bucket, nil, nil), s.Map().Cluster, len(s.Map().Shards))
+	s.expect(err == nil, "listing the archive: %v", err)
+	contents, err := backup.VerifyParts(remains.Parts(), func(*backup.Contents) {})
+	s.expect(err == nil, "reading the archive: %v", err)
+	for part := range remains.Parts() {
+		for _, e := range part.GetPage().GetEvents() {
+			events = append(events, string(e.Data))
+		}
+	}
+	return events, contents
+}
+
+// An upload ends once it has some megabytes, but never in the middle of a batch.
+func TestARestoreFromTheArchiveHasNoPartOfABatch(t *testing.T) {
+	const batches, batch = 7, 53
+	s := begin(t, archiving(0))
+	before := len(s.archiveMany(1))
+	s.Bucket.Down = true
+	for range batches {
+		s.client.Append("large", slices.Repeat([]string{strings.Repeat("x", 60_000)}, batch)...).Must()
+	}
+	s.Run(time.Second)
+	s.Bucket.Down = false
+	packs := len(s.Bucket.Names(".pack"))
+	s.until(func() bool { return len(s.Bucket.Names(".pack")) > packs })
+	events, contents := s.salvageArchive()
+	got := len(events) - before
+	s.expect(got > 0 && got < batches*batch && got%batch == 0 && contents.Losses == 0, "a restore would have %d events of the batches, and %d losses", got, contents.Losses)
+}
+
+// A shard forgets a deletion once retention has passed it. The archive's snapshot may still have the earlier floors.
+func TestARestoreFromTheArchiveBringsBackNoDeletedEvent(t *testing.T) {
+	config := archiving(0)
+	config.ArchiveAfter = 5 * time.Second
+	s := begin(t, config)
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "brief/", Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 5000}, Confirm: true})
+	s.client.Append("brief/a", secret).Must()
+	s.client.Delete("brief/a", nil).Must()
+	s.archiveMany(1)
+	for range 40 {
+		s.saveMany(10)
+		s.Run(500 * time.Millisecond)
+		events, _ := s.salvageArchive()
+		s.expect(!slices.Contains(events, secret), "a restore would have the deleted event")
+	}
+}
+
+func TestARestoreNoticesThatTheNewestPackIsMissing(t *testing.T) {
+	config := archiving(0)
+	config.ArchiveAfter = 5 * time.Second
+	s := begin(t, config)
+	s.archiveMany(1)
+	packs := s.Bucket.Names(".pack")
+	s.Bucket.Hidden = packs[len(packs)-1]
+	_, contents := s.salvageArchive()
+	s.expect(contents.Unaccepted > 0, "a restore would take %d events for all", contents.Events)
+}
+
+func TestTheArchiveHasTheStateOfAShardWhoseRecordsHadAllExpired(t *testing.T) {
+	config := archiving(0)
+	config.Retention, config.Tuning, config.ArchiveAfter = 5*time.Second, withoutHeads, 10*time.Minute
+	s := begin(t, config)
+	s.Bucket.Down = true
+	s.client.Write(&api.Write{Name: "reader", Cursor: []byte("kept")}).Must()
+	s.Run(time.Minute)
+	s.expect(int(s.Map().Shards[0].ArchiveFloor()) >= len(s.Log(0)), "some records have yet to expire")
+	s.Bucket.Down = false
+	expectState := func() {
+		s.Run(15 * time.Second)
+		_, contents := s.salvageArchive()
+		s.expect(len(contents.Cursors) == 1 && contents.Losses == 0, "a restore would have the values %v, and %d losses", contents.Cursors, contents.Losses)
+	}
+	expectState()
+	s.replaceEveryDisk() // A new disk has no checkpoint at first.
+	expectState()
+}
