@@ -95,6 +95,9 @@ const (
 	Code_TRIMMED Code = 12
 	// Every copy is gone of the records from where the read had got to, to next.
 	Code_LOST Code = 13
+	// This attempt at a conditional write did nothing, since its stream's last event is in the archive, which
+	// can't be read now. Don't send it again: the producer's later writes would wait for the archive too.
+	Code_ARCHIVE_DOWN Code = 190
 	// For an Offer: send the write itself.
 	Code_SEND Code = 40
 	// For a Subscribe with may_spread: subscribe with spread instead, at a replica picked at random.
@@ -126,6 +129,7 @@ var (
 		11:  "FULL",
 		12:  "TRIMMED",
 		13:  "LOST",
+		190: "ARCHIVE_DOWN",
 		40:  "SEND",
 		140: "CROWDED",
 	}
@@ -152,6 +156,7 @@ var (
 		"FULL":         11,
 		"TRIMMED":      12,
 		"LOST":         13,
+		"ARCHIVE_DOWN": 190,
 		"SEND":         40,
 		"CROWDED":      140,
 	}
@@ -5211,7 +5216,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
 	"\vepoch_store\x18\x04 \x01(\bR\n" +
 	"epochStore\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xc6\x02\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xd9\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +
@@ -5239,7 +5244,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x12\b\n" +
 	"\x04FULL\x10\v\x12\v\n" +
 	"\aTRIMMED\x10\f\x12\b\n" +
-	"\x04LOST\x10\r\x12\b\n" +
+	"\x04LOST\x10\r\x12\x11\n" +
+	"\fARCHIVE_DOWN\x10\xbe\x01\x12\b\n" +
 	"\x04SEND\x10(\x12\f\n" +
 	"\aCROWDED\x10\x8c\x01*B\n" +
 	"\aRestart\x12\x10\n" +

@@ -43,7 +43,8 @@ var (
 	// ErrJustStalled is ErrStalled for a write whose shard may only be slow.
 	ErrJustStalled = fmt.Errorf("%w", ErrStalled)
 
-	errForgotten = errors.New("the shard no longer remembers whether an earlier attempt took effect")
+	errArchiveDown = errors.New("the stream's last event can't be looked up now")
+	errForgotten   = errors.New("the shard no longer remembers whether an earlier attempt took effect")
 )
 
 // An overLimit is a kind of ErrFull.
@@ -70,6 +71,7 @@ var causes = map[api.Code]error{
 	api.Code_KEY_REUSED:   ErrKeyReused,
 	api.Code_KEYS_FULL:    ErrKeysFull,
 	api.Code_KEY_OUTDATED: ErrKeyOutdated,
+	api.Code_ARCHIVE_DOWN: errArchiveDown,
 }
 
 // An Error is why work failed. It matches both its outcome and its cause.

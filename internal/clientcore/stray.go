@@ -60,7 +60,7 @@ func (st *stray) onAnswer(r *api.Response) {
 // didNothing reports whether the attempt that got this code surely had no effect.
 func didNothing(code api.Code) bool {
 	switch code {
-	case api.Code_FORGOTTEN, api.Code_KEY_OUTDATED, api.Code_FULL, api.Code_INVALID, api.Code_DENIED:
+	case api.Code_FORGOTTEN, api.Code_KEY_OUTDATED, api.Code_FULL, api.Code_INVALID, api.Code_DENIED, api.Code_ARCHIVE_DOWN:
 		return true
 	}
 	return retryable(code) && !inconclusive(code)

@@ -82,6 +82,9 @@ type ArchiveConfig struct {
 // maxArchiveReads bounds the goroutines and the memory that a bucket can tie up by not answering. Other reads wait their turn.
 const maxArchiveReads = 256
 
+// ErrArchive is in the error of a read that the archive has failed.
+var ErrArchive = errors.New("the records are in the archive, which can't be read")
+
 var (
 	errNoArchive   = errors.New("this node was started without --archive")
 	errArchiveSlow = fmt.Errorf("it has not answered in %v", timing.ArchiveReadTimeout)
@@ -106,12 +109,27 @@ func (s *Shard) readEvicted(q record.Query, done func(record.Page, error)) {
 		return
 	}
 	archive.Go(func() { absent = archive.RulesOut(of, q) }, func() {
-		if absent {
+		switch {
+		case absent:
 			done(record.Page{Next: q.End()}, nil)
-		} else {
+		case q.Urgent && s.all.archiver.hangs():
+			done(record.Page{Next: q.Start()}, s.all.noteFailedRead(errArchiveSlow))
+		default:
 			s.readArchive(q, done)
 		}
 	})
+}
+
+// hangs reports whether a read that was given up is still waiting, and none has succeeded since it began.
+func (a *archiver) hangs() bool {
+	return slices.ContainsFunc(a.reads, func(read *archiveRead) bool { return read.done == nil && read.began >= a.readSucceededAt })
+}
+
+func (h *History) noteFailedRead(cause error) error {
+	a := &h.archiver
+	a.failedReads++
+	a.readFailure, a.readFailedAt = fmt.Errorf("%w: %w", ErrArchive, cause), h.Now()
+	return a.readFailure
 }
 
 // readArchive answers q from the archive. A failure always counts as Unavailable: an object
@@ -136,9 +154,7 @@ func (s *Shard) askArchive(work func(Archive, ArchivedShard) error, done func(er
 	h, of := s.all, s.archived()
 	read := &archiveRead{began: h.Now(), done: func(err error) {
 		if err != nil {
-			h.archiver.failedReads++
-			err = fmt.Errorf("the records are in the archive, which can't be read: %w", err)
-			h.archiver.readFailure, h.archiver.readFailedAt = err, h.Now()
+			err = h.noteFailedRead(err)
 		}
 		done(err)
 	}}
@@ -158,6 +174,12 @@ func (h *History) startArchiveReads() {
 		var err error
 		h.Archive.Go(func() { err = read.work() }, func() {
 			a.reads = slices.DeleteFunc(a.reads, func(other *archiveRead) bool { return other == read })
+			if now := h.Now(); err == nil {
+				a.readSucceededAt = now
+			} else if now-read.began > timing.ArchiveReadTimeout && !a.hangs() {
+				// One read goes on waiting for as long as the bucket hangs, so that no write has to find that out again.
+				a.waitingReads = append(a.waitingReads, &archiveRead{began: now, work: read.work})
+			}
 			if h.startArchiveReads(); read.done != nil {
 				read.done(err)
 			}

@@ -25,10 +25,10 @@ type archiver struct {
 	// proposeAt is when the steps that the map has yet to take are proposed next.
 	proposeAt time.Duration
 
-	reads, waitingReads     []*archiveRead
-	failedReads, failedJobs uint64
-	readFailure             error
-	readFailedAt            time.Duration
+	reads, waitingReads           []*archiveRead
+	failedReads, failedJobs       uint64
+	readFailure                   error
+	readFailedAt, readSucceededAt time.Duration
 }
 
 // shardArchiver is a node's work on one shard's archive.

@@ -162,7 +162,7 @@ func (s *Shard) explain(q record.Query, err error) error {
 // On the writer, to may include uncommitted records. Once the answer is no longer wanted, it
 // fails with ErrUnfinished, and the entry's offset is how far it has got.
 func (s *Shard) Last(filter record.Filter, to record.Offset, wanted func() bool, done func(record.Entry, error)) {
-	q := record.Query{Range: record.Range{To: to}, Filter: filter, Backward: true, MaxRecords: 1, MaxBytes: 1}
+	q := record.Query{Range: record.Range{To: to}, Filter: filter, Backward: true, MaxRecords: 1, MaxBytes: 1, Urgent: true}
 	s.readStubs(q, wanted, func(page record.Page, err error) {
 		switch lost, _ := errors.AsType[*LostError](err); {
 		case lost != nil && lost.Accepted:

@@ -128,6 +128,8 @@ func (s *shard) awaitHead(session *Session, r *api.Request) verdict {
 		if _, lost := errors.AsType[*history.LostError](err); lost {
 			// Only an operator can end this, and the producer's later writes would wait until then.
 			session.fail(r, api.Code_LOST, "the stream's last event may be among them")
+		} else if errors.Is(err, history.ErrArchive) {
+			session.fail(r, api.Code_ARCHIVE_DOWN, err.Error())
 		} else if err != nil {
 			session.fail(r, api.Code_RETRY, err.Error())
 		} else {

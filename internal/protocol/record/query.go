@@ -82,6 +82,8 @@ type Query struct {
 	Unpurged bool `cbor:",omitempty"`
 	// A page is full once it has MaxRecords or MaxBytes. Both are positive.
 	MaxRecords, MaxBytes int
+	// Urgent says that writes may be waiting behind this, so it fails rather than wait for an archive that hangs.
+	Urgent bool `cbor:"-"`
 }
 
 // Matches reports whether q asks for r.

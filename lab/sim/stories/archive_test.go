@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -273,4 +274,28 @@ func TestNothingIsEvictedThatTheBucketHasLost(t *testing.T) {
 	s.expect(s.evicted() >= recent, "eviction has stopped at %d, so the disks will fill", s.evicted())
 	s.expectList(s.client.Read("recent"), "kept")
 	s.expectArchiveError()
+}
+
+// A client's writes to a shard take effect in order, and all the callers of a gateway share one client.
+func TestAConditionalAppendThatNeedsTheBucketHoldsUpNoLaterOne(t *testing.T) {
+	for name, fault := range map[string]sim.BucketFaults{"down": {Down: true}, "hung": {Hung: true}, "missing": {Hidden: ".pack"}} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, archiving(time.Millisecond))
+			s.client.Append("old", "first").Must()
+			s.archiveMany(3)
+			s.untilEvicted()
+			s.Bucket.BucketFaults = fault
+			for _, within := range []time.Duration{4 * time.Second, 100 * time.Millisecond} { // The first finds out that it hangs.
+				conditional, plain := s.client.AppendIf("old", 1, s.client.Unique()), s.client.Append("plain", s.client.Unique())
+				s.Run(within)
+				s.expect(plain.Done && plain.Err == nil && conditional.Done, "after %v, a plain append has no answer, or %v", within, plain.Err)
+				s.expectError(conditional, clientcore.ErrRefused)
+				s.expect(strings.Contains(conditional.Err.Error(), "the archive"), "the refusal says %v", conditional.Err)
+			}
+			s.Bucket.BucketFaults = sim.BucketFaults{}
+			s.Run(time.Second)
+			s.client.AppendIf("old", 1, "second").Must()
+			s.expectList(s.client.Read("old"), "first", "second")
+		})
+	}
 }
