@@ -74,7 +74,7 @@ func (n *lossyNode) Send(r *api.Request) {
 	answer := &api.Response{Id: r.Id}
 	switch {
 	case r.Admin != nil:
-		answer.Status = &api.NodeStatus{Namespaces: new(api.NamespaceTable)}
+		answer.Namespaces = new(api.NamespaceTable)
 	case r.Hello != nil:
 		answer.Routes = &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{"node:1"}, Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0}}}}
 	case r.Scan != nil && r.Scan.GetFrom() == 0:
