@@ -31,6 +31,7 @@ var Stories = map[string]Test{
 	"A1c": story("TestANodeThatSeesAnotherBucketNeitherStopsNorEmptiesTheArchive"),
 	"A2b": story("TestNothingIsEvictedUnlessEveryNodeIsToldTo"),
 	"A2c": story("TestRecordsThatEveryDiskHasLostAreRepairedFromTheArchive"),
+	"A2d": story("TestNothingIsEvictedThatTheBucketHasLost"),
 	"A3b": story("TestARecoveryFromAStaleMapKeepsTheArchive"),
 	"20i": story("TestAWriteThatTheGoClientGaveUpDoesNotUndoALaterOne"),
 	"6c":  story("TestOneCheckpointIsEnoughToReadForgottenEpochs"),
