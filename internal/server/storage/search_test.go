@@ -49,6 +49,7 @@ func (m *machine) packHistory() {
 	m.t.Helper()
 	withPacks(m)
 	m.tuning.packBytes = 200
+	m.tuning.fileBytes = smallTuning.fileBytes // Or each tiny file would count as full, and be deleted in a walk of its own.
 	m.restart()
 	m.awaitPacks()
 }
