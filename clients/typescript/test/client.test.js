@@ -38,6 +38,12 @@ test("an append keeps its bytes, headers and condition", async () => {
   assert.deepEqual(page.events[1].headers, { type: "a" });
 });
 
+test("a header may have any name", async () => {
+  const [stream, headers] = [unique(), JSON.parse('{"__proto__": "a", "constructor": "b", "é": "\\ufeff"}')];
+  await client.append(stream, "x", { headers });
+  assert.deepEqual((await client.readLast(stream)).events[0].headers, headers);
+});
+
 test("streams are listed beyond one page, trimmed and deleted", async () => {
   const prefix = unique();
   const names = Array.from({ length: 1001 }, (_, i) => `${prefix}/${1000 + i}`);
