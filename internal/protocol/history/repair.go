@@ -351,9 +351,18 @@ func (h *History) dateGap(r *shardRepair) {
 	})
 }
 
+// On a saturated cluster a page has at most saturatedPageRecords, and repair rests saturatedRest times as long as one took.
+const saturatedPageRecords, saturatedRest = 256, 2
+
 // repairPage copies the last page of a shard's last gap.
 func (h *History) repairPage(r *shardRepair) {
 	s, g, q := r.shard, r.gaps[len(r.gaps)-1], r.lastOfGap(h.PageRecords)
+	// A rate in bytes says little about what small records cost. So with no CPU to spare, pages are
+	// short, and each is followed by a rest that grows with how long it waited for its turns.
+	saturated, askedAt := h.detector.View().Saturated(), h.Now()
+	if saturated {
+		q.MaxRecords = min(q.MaxRecords, saturatedPageRecords)
+	}
 	h.repair.copying = true
 	s.fetchPreferring(r.source, peer.Fetch{Query: q, Lacks: r.lacks()}, func(answer peer.Fetched, err error) {
 		r.inPack = answer.InPack
@@ -380,6 +389,9 @@ func (h *History) repairPage(r *shardRepair) {
 		age := now - r.writtenBy
 		r.writtenBy, r.datedAt = min(r.writtenBy, now-answer.Age), page.Next
 		h.repair.readyAt += time.Duration(page.Bytes) * time.Second / time.Duration(h.repairRate(defaultPageRate))
+		if saturated && len(page.Entries) >= saturatedPageRecords {
+			h.repair.readyAt = max(h.repair.readyAt, now+saturatedRest*(now-askedAt))
+		}
 		// Waiting for the sync keeps repair from outrunning a slow disk.
 		h.Disk.Backfill(run, age, func() { h.finishPage(r, page.Next) })
 	})
