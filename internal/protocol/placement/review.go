@@ -64,6 +64,9 @@ func (c *Cluster) reviewAsReplica(s Shard) Change {
 		change.Reason = shardmap.WriterLost
 	case writer.Fault == health.Silent && !c.keepsAnotherFollower(s, writer):
 		change.Reason = shardmap.WriterUnreachable
+		if c.isAlone(s) {
+			change.Wait = timing.SealAloneAfter
+		}
 	case c.restarted(s.Open().Writer()):
 		change.Reason = shardmap.WriterRestarted
 	case c.shouldRelieve(s, writer, self):
@@ -88,6 +91,12 @@ func (c *Cluster) reviewAsReplica(s Shard) Change {
 		}
 	}
 	return change
+}
+
+// isAlone reports whether both other replicas are silent, so that no recovery can end the epoch until one is back.
+func (c *Cluster) isAlone(s Shard) bool {
+	heard := func(r shardmap.Replica) bool { return r.Node != c.Self && c.Member(r.Node).Fault != health.Silent }
+	return len(s.Open().Replicas) == shardmap.Copies && !slices.ContainsFunc(s.Open().Replicas, heard)
 }
 
 // keepsAnotherFollower reports whether a writer that is silent here still has a follower to commit

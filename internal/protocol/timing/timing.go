@@ -99,6 +99,9 @@ const (
 const (
 	// Stagger separates the replicas that could take over, so that they seldom compete.
 	Stagger = 150 * time.Millisecond
+	// SealAloneAfter is how long a follower waits before a seal that can't end the epoch, since both other replicas
+	// are silent. If the writer has only stalled, it then goes on in its epoch.
+	SealAloneAfter = 400 * time.Millisecond
 	// FinishAfter is how long a sealed writer leaves the change to whoever sealed it, and
 	// FinishForWriterAfter how long a sealed follower does while the writer is well.
 	FinishAfter          = 300 * time.Millisecond

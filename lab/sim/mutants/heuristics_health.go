@@ -24,6 +24,10 @@ var healthHeuristics = []Heuristic{
 		story("TestIdleDisksThatWereStuckTogetherAreMeasuredAgain"), []Edit{
 			{"protocol/detector/detector.go", "d.load.Syncing() > timing.UselessSync/2", "false"},
 		}},
+	{"no-seal-alone", "a writer that stalls beside a silent follower loses its shard after it is back",
+		story("TestAWriterThatStallsWhileAFollowerIsSilentKeepsItsEpoch"), []Edit{
+			{"protocol/placement/review.go", "if c.isAlone(s) {", "if false {"},
+		}},
 	{"keepalives-outlast-turns", "one long turn deposes a writer",
 		story("TestALongTurnIsNoFailureUnlessItNeverEnds"), []Edit{
 			{"protocol/peer/keepalive.go", "now+timing.KeepaliveFor", "now+timing.Suspicion"},

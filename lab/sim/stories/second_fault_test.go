@@ -123,3 +123,14 @@ func TestAFollowerThatCannotBeReplacedMayStallForThreeSeconds(t *testing.T) {
 	s.stall(3*time.Second, 20*time.Second, follower)
 	s.expect(s.Epoch(0) == epoch, "the stall cost an epoch")
 }
+
+func TestAWriterThatStallsWhileAFollowerIsSilentKeepsItsEpoch(t *testing.T) {
+	s := beginApart(t, sim.Config{}).stream()
+	writer, a, _ := s.cast()
+	epoch := s.Epoch(0)
+	a.Pause()
+	s.Run(200 * time.Millisecond)
+	s.stall(250*time.Millisecond, 300*time.Millisecond, writer)
+	s.save("after")
+	s.expect(s.Epoch(0) == epoch, "the last follower sealed an epoch that it could not end")
+}

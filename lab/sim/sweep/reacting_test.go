@@ -5,6 +5,7 @@ package sweep
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/internal/knownbug"
 )
@@ -20,5 +21,14 @@ func TestReactingToStallsMakesNoWaitMuchLonger(t *testing.T) {
 		if err := Compare(&report, 1+set*seedsPerCell, "3n-0z-load50-stall60s-slowdisk"); err != nil {
 			t.Fatalf("%v:\n%s", err, &report)
 		}
+	}
+}
+
+// The node writes again while it copies what it has missed. When repair took no rest, appends waited 2.5 s.
+func TestANodeThatThawsIsNotSwampedByItsRepair(t *testing.T) {
+	t.Parallel()
+	c := cell{9, 3, 70, 0, frozen}
+	if f := c.play(c.config(2), runLength); f.longest() > time.Second {
+		t.Errorf("an append waited %v", f.longest())
 	}
 }
