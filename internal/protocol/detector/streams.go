@@ -25,6 +25,8 @@ type stream struct {
 	gap time.Duration
 	// timed is set if that gap began while the node was streaming and the cluster was steady.
 	timed bool
+	// slack is how much longer than usual the node has said that this gap may be.
+	slack time.Duration
 }
 
 // NoteAppend says that a client has sent an append, which makes this node stream for a while.
@@ -51,10 +53,11 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 		s.stream.timed = s.stream.timed && d.beatsFast(s)
 		if s.stream.arrived {
 			if s.stream.timed {
-				d.gaps.Note(s.stream.gap)
+				d.gaps.Note(s.stream.gap, s.stream.slack)
 			}
 			// The rush after a failover makes long turns. An alarm then would only add to them.
 			s.stream = stream{timed: s.beat.Streaming && d.beatsFast(s) && d.clock >= d.steadyAt}
+			s.stream.slack = s.beat.KeepaliveGap() - timing.KeepaliveGap
 		}
 		shortest = min(shortest, s.stream.gap)
 	}
@@ -68,6 +71,7 @@ func (d *Detector) Watch(now time.Duration) (next time.Duration) {
 		if s.stream.gap >= timeout { // Most turns are spared the rest.
 			timeout = d.gapTimeout(member.ID)
 		}
+		timeout += s.stream.slack
 		if left := timeout - s.stream.gap; left > 0 {
 			next = min(cmp.Or(next, now+left), now+left)
 		} else if s.stream.gap-shortest >= timeout/2 { // If nobody is heard, this node's own reading may have stalled.

@@ -15,10 +15,10 @@ type Gaps struct {
 	watched time.Duration
 }
 
-// Note takes a gap that has ended. One beyond timing.Suspicion is a stall, for which see Patience.
-func (g *Gaps) Note(gap time.Duration) {
+// Note takes a gap that has ended, of which slack was announced. One beyond timing.Suspicion is a stall, for which see Patience.
+func (g *Gaps) Note(gap, slack time.Duration) {
 	if gap <= timing.Suspicion {
-		g.longest, g.watched = max(g.longest, gap), min(g.watched+gap, timing.LearnGaps)
+		g.longest, g.watched = max(g.longest, gap-slack), min(g.watched+gap, timing.LearnGaps)
 	}
 }
 

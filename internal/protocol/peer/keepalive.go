@@ -14,9 +14,18 @@ import (
 type Keepalives struct{ promises []promise }
 
 type promise struct {
-	addr          string
-	empty         *Envelope
-	sentAt, until time.Duration
+	addr               string
+	empty              *Envelope
+	gap, sentAt, until time.Duration
+}
+
+// KeepaliveGap returns the longest gap that the heartbeat's sender leaves in its stream.
+func (h *Heartbeat) KeepaliveGap() time.Duration {
+	const nearlyAll = 0.9
+	if h.Use > nearlyAll {
+		return timing.FullKeepaliveGap
+	}
+	return timing.KeepaliveGap
 }
 
 // Note takes an envelope that the node has sent. It reports whether Send, which had nothing more to do, must be called again.
@@ -36,7 +45,7 @@ func (k *Keepalives) Note(now time.Duration, addr string, e *Envelope) (wake boo
 	if p.empty == nil || p.empty.From != e.From {
 		p.empty = &Envelope{From: e.From}
 	}
-	p.sentAt, p.until = now, now+timing.KeepaliveFor
+	p.gap, p.sentAt, p.until = e.Heartbeat.KeepaliveGap(), now, now+timing.KeepaliveFor
 	return wake
 }
 
@@ -45,11 +54,11 @@ func (k *Keepalives) Send(now time.Duration, send func(addr string, e *Envelope)
 	k.promises = slices.DeleteFunc(k.promises, func(p promise) bool { return now > p.until })
 	for i := range k.promises {
 		p := &k.promises[i]
-		if now-p.sentAt > timing.KeepaliveGap*3/4 { // Those that are nearly due share the wake-up.
+		if now-p.sentAt > p.gap*3/4 { // Those that are nearly due share the wake-up.
 			p.sentAt = now
 			send(p.addr, p.empty)
 		}
-		if due := p.sentAt + timing.KeepaliveGap; next == 0 || due < next {
+		if due := p.sentAt + p.gap; next == 0 || due < next {
 			next = due
 		}
 	}

@@ -52,6 +52,8 @@ const (
 	// KeepaliveGap is the longest gap that it leaves in the stream. Keepalives go on for KeepaliveFor after its last heartbeat.
 	KeepaliveGap = 8 * time.Millisecond
 	KeepaliveFor = 300 * time.Millisecond
+	// FullKeepaliveGap is for a node whose turns take nearly all of its time, where each further message lengthens its queues.
+	FullKeepaliveGap = Suspicion / 2
 	// GapMargin is how much longer than any recent gap one must be to raise an alarm.
 	GapMargin = 12 * time.Millisecond
 	// LearnGaps is how much of such streams a node must have watched before it judges by their gaps.
