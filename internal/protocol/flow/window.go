@@ -21,6 +21,9 @@ type Window struct {
 // Room returns how much more may be sent. It is negative after a write that was larger than the room.
 func (w *Window) Room() int { return leastWindow + w.acked.Bytes() - w.InFlight }
 
+// CarriedIn returns about how much the follower has lately acknowledged in a short time.
+func (w *Window) CarriedIn(d time.Duration) int { return w.acked.Bytes() / int(timing.WindowSpan/d) }
+
 // Acked takes bytes out of flight that the follower has synced.
 func (w *Window) Acked(bytes int) {
 	w.InFlight -= bytes

@@ -18,6 +18,8 @@ type lane struct {
 	window flow.Window
 	// waiting has the followers with records that the window had no room for, the next first.
 	waiting []waitingFollower
+	// sharedBytes counts the tails that have been sent since the last sweep. See sharetail.go.
+	sharedBytes int
 }
 
 type waitingFollower struct {

@@ -248,6 +248,9 @@ func (l *Log) Tick() {
 
 func (l *Log) sweep(now time.Duration) {
 	l.sweeps++
+	for _, lane := range l.lanes {
+		lane.sharedBytes = 0
+	}
 	l.prefetchSweep()
 	budget := checkpointBytesPerSweep
 	for i := range l.shards {

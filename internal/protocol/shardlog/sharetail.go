@@ -7,14 +7,16 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // When a busy writer falls silent, one follower usually has a few records more than the other. Each therefore
 // sends its uncommitted records with its seal or its answer. The other then need not be told to fetch them,
 // which takes up to four more hops, two of them on the bulk lane. If they are lost, copy.go does that.
 
-// sharedTailBytes bounds an envelope with such records, since heartbeats share its lane.
-const sharedTailBytes = 256 << 10
+// The other follower has most of these records already, and on a narrow link they would delay the seals behind them.
+// So in each sweep a node is sent only as much as its link is known to carry in a tick, or leastSharedBytes.
+const leastSharedBytes = 2 << 10
 
 // shareTail adds a follower's uncommitted records to an envelope for the other follower, once in each epoch.
 func (s *Shard) shareTail(e *peer.Envelope, to shardmap.NodeID) {
@@ -24,8 +26,10 @@ func (s *Shard) shareTail(e *peer.Envelope, to shardmap.NodeID) {
 		return
 	}
 	s.sharedTailOf = s.segment.Epoch
-	room := max(sharedTailBytes-e.Weight(), 0)
+	lane := s.log.laneTo(to)
+	room := max(lane.window.CarriedIn(timing.Tick), leastSharedBytes) - lane.sharedBytes
 	if records, bytes := s.window.appendRecords(nil, s.commit, s.tail, room); bytes < room {
+		lane.sharedBytes += bytes
 		e.Tails = append(e.Tails, record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: s.commit, Records: records})
 	}
 }

@@ -97,3 +97,16 @@ func TestALatePageIsStillAnAnswer(t *testing.T) {
 	s.save("after")
 	s.end("last", "after")
 }
+
+// A writer that hears nothing commits nothing, so both followers have long tails, and each has the other's.
+func TestLongTailsDoNotGoWithSealsOnAQuietLink(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 48})
+	deaf := s.Nodes[0]
+	shared := s.overhear(func(m sim.Message) bool { return len(m.Tails) > 0 })
+	s.Drop(to(deaf))
+	for _, shard := range s.writtenBy(deaf) {
+		s.client.Append(s.NameIn(shard), s.client.Unique()+strings.Repeat("x", 8<<10))
+	}
+	s.untilRelieved(deaf)
+	atMost(s, "envelopes with tails", len(*shared), 0)
+}
