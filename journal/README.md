@@ -33,6 +33,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The cost of a round](cost-of-a-round.md)
 - [Direct connections, one connection, or datagrams](datagrams.md)
 - [A silent writer is found by a gap in its stream, which keepalives fill from outside the turns](detecting-by-the-stream.md)
+- [Keeping the quick failover on at peak load](failing-over-at-peak.md)
 - [Real faults without root](faults-without-root.md)
 - [Fences: the log refuses a lock's former holder](fences.md)
 - [Fencing the restart check](fencing-the-restart-check.md)

@@ -176,7 +176,11 @@ func (v *View) canDoWithout(idle int, already bool) bool {
 // Busy reports whether this node has no CPU or link to spare, or most of those that work well have
 // none. Shards are inherited unevenly, so one node can be swamped while the rest have room.
 func (v *View) Busy() bool {
-	return v.Member(v.Self).isBusy() || v.Majority(worksWell, (*Member).isBusy)
+	return v.selfOrMost((*Member).isBusy)
+}
+
+func (v *View) selfOrMost(match func(*Member) bool) bool {
+	return match(v.Member(v.Self)) || v.Majority(worksWell, match)
 }
 
 func (m *Member) isBusy() bool { return m.Said.Busy || m.Said.Congested || m.Said.Rationing }
@@ -186,7 +190,15 @@ func (v *View) Saturated() bool {
 	saturated := func(m *Member) bool {
 		return m.Use > fullUse || m.Said.Overloaded || m.Said.Congested || m.Said.Rationing
 	}
-	return saturated(v.Member(v.Self)) || v.Majority(worksWell, saturated)
+	return v.selfOrMost(saturated)
+}
+
+// NeedsHelp is Busy for deciding whether shards must hurry back to a node, before clients have reconnected to it. That
+// makes appends wait for hundreds of milliseconds, so waits for a turn count only if turns take most of the time.
+func (v *View) NeedsHelp() bool {
+	const mostUse = 0.7
+	needy := func(m *Member) bool { return m.Said.Busy && m.Use > mostUse || m.Said.Congested || m.Said.Rationing }
+	return v.selfOrMost(needy)
 }
 
 // Overloaded reports whether most of the members that work well are well behind with their work.

@@ -157,7 +157,7 @@ func (c *Cluster) reviewAsWriter(s Shard) Change {
 	change := Change{Reason: shardmap.WriterMovingHome, Writer: next, Paced: true}
 	// Clients need time to connect to a node that has been away. Only a cluster that is
 	// short of room meanwhile, and is just undoing a takeover, does without that.
-	if reason := s.Open().Reason; !c.Busy() || (reason != shardmap.WriterUnreachable && reason != shardmap.FollowerLeftBehind) {
+	if reason := s.Open().Reason; !c.NeedsHelp() || (reason != shardmap.WriterUnreachable && reason != shardmap.FollowerLeftBehind) {
 		change.Wait = timing.HandoverAfter
 	}
 	return change

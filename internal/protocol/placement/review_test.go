@@ -43,6 +43,9 @@ func member(kind rune) (m health.Member) {
 	case 'k':
 		m.Fault, m.WellFor = health.SlowDisk, time.Hour
 	}
+	if m.Said.Busy {
+		m.Use = 0.85
+	}
 	if m.IsSlow() {
 		m.SlowFor = time.Minute
 	}

@@ -218,11 +218,11 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"busy-ends-probation", "a busy cluster does without a node that is well again",
 		story("TestABusyClusterSoonGivesWorkBack"), []Edit{
-			{"protocol/placement/backoff.go", "case !c.Busy() && ", "case "},
+			{"protocol/placement/backoff.go", "case !c.NeedsHelp() && ", "case "},
 		}},
 	{"swamped-writer-hands-back", "one node is swamped with the shards of another that is well again, and idle",
 		story("TestOneSwampedNodeSoonGivesWorkBack"), []Edit{
-			{"protocol/health/view.go", "v.Member(v.Self).isBusy() || ", ""},
+			{"protocol/health/view.go", "match(v.Member(v.Self)) || ", ""},
 		}},
 	{"shortest-probation", "a flapping node gets its shards back every time, while the cluster needs it",
 		story("TestAFlappingNodeComesToRestBesideAnotherFault"), []Edit{
@@ -234,7 +234,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"busy-hands-back", "a busy cluster waits for clients to connect to a node that they never left",
 		story("TestABusyClusterSoonGivesWorkBack"), []Edit{
-			{"protocol/placement/review.go", "!c.Busy() || ", "true || "},
+			{"protocol/placement/review.go", "!c.NeedsHelp() || ", "true || "},
 		}},
 
 	// Giving work back.

@@ -117,3 +117,19 @@ func TestAFollowerThatWasOnceLateToReadDoesNotSlowAFailover(t *testing.T) {
 	s.Run(2 * time.Second)
 	atMost(s, "failover", s.deposedWithin(), 35*time.Millisecond)
 }
+
+// Work waits for turns, as on a shared machine, but the nodes have time for the absent one's shards. If
+// those hurried back, clients whose connections have yet to recover from the outage would have to wait.
+func TestNodesThatAreOnlyLateDoNotHurryShardsBack(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Shards: 10, FiniteCPU: true})
+	s.trickle()
+	absent := s.bystander()
+	for _, n := range s.Others(absent) {
+		s.Every(100*time.Millisecond, func() { n.Occupy(40 * time.Millisecond) })
+	}
+	s.Run(3 * time.Second)
+	busy := s.overhear(func(m sim.Message) bool { return m.Heartbeat != nil && m.Heartbeat.Health.Busy })
+	s.stall(time.Second, 2*time.Second, absent)
+	s.expect(len(*busy) > 0, "no node said that it was busy")
+	atMost(s, "shards that are back after 2 s", len(s.writtenBy(absent)), 0)
+}
