@@ -19,7 +19,8 @@ import (
 //   - otherwise stops if its disk was given up, so that no client takes the old history for the cluster; and
 //   - otherwise stays where it is, and says so.
 //
-// But a node whose own epoch store works always stays: the operator was wrong, and this side has writes of its own.
+// But a node whose own epoch store works stays: the operator was wrong, and this side has writes of its own.
+// A store whose voters have only just started doesn't count as working.
 
 var errGivenUp = errors.New("`tideline recover` has given up this node's disk, and the cluster has gone on as a new history." +
 	" The disk is from after the fork, so it may have acknowledged writes that the cluster lacks: keep it if you want those." +
@@ -51,6 +52,9 @@ func (s *Store) consider(m *shardmap.Map) {
 		return
 	}
 	fork, descends := m.ChildOf(own.History())
+	if descends {
+		s.descendant = m
+	}
 	_, givenUp := m.Tombstone(s.host.ID())
 	switch lastTerm, lastIndex := s.log.last(); {
 	case !descends || s.log.savingSince != 0 || s.Retiring():
@@ -64,16 +68,31 @@ func (s *Store) consider(m *shardmap.Map) {
 	}
 }
 
-// isRevived reports whether this node has only just started, on a disk that had not passed a fork. Crashed voters
-// prove their disks and elect a leader before a survivor answers, so such a quorum says nothing against the recovery.
+func (s *Store) justStarted() bool { return s.host.Now()-s.startedAt < 2*timing.RaftStatusMemory }
+
+// isRevived reports whether this node has only just started, and no quorum of its history can have been working meanwhile.
+// Crashed voters prove their disks and elect a leader before a survivor answers, which says nothing against the recovery.
 func (s *Store) isRevived(fork shardmap.History) bool {
-	return s.startIndex <= fork.ForkedAt && s.host.Now()-s.startedAt < 2*timing.RaftStatusMemory
+	return s.justStarted() && (s.startIndex <= fork.ForkedAt || s.mostVotersJustStarted())
+}
+
+// mostVotersJustStarted is false if another voter has answered that has been running for longer.
+func (s *Store) mostVotersJustStarted() bool {
+	voters, started := s.host.Map.VoterList(), 0
+	for _, voter := range voters {
+		if a, answered := s.whereabouts[voter.ID]; voter.ID == s.host.ID() || a.JustStarted {
+			started++
+		} else if answered {
+			return false
+		}
+	}
+	return 2*started > len(voters)
 }
 
 // mayStillWork reports, once a descendant is known, whether this node's history may have outlived its recovery.
 // If it has, that stands for the rest of the boot, so that no later outage ends it.
 func (s *Store) mayStillWork() bool {
-	s.outlived = s.outlived || s.Available()
+	s.outlived = s.outlived || s.Available() && !s.justStarted()
 	for _, a := range s.whereabouts {
 		if a.Available && s.isRecent(a) {
 			return true
@@ -103,7 +122,7 @@ func (s *Store) begin(m *shardmap.Map, witnessed bool) {
 		clear(s.answers)
 		clear(s.whereabouts)
 		clear(s.visits)
-		s.outlived = false
+		s.outlived, s.descendant = false, nil
 		s.fence, s.fenceRequests, s.farewell, s.lastAsk, s.otherHistory = 0, nil, nil, 0, call{}
 		if s.publish(m); s.host.Map == nil || s.host.Map.Recorded() != m || !witnessed || m.IsLone() {
 			return

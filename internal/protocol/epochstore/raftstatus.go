@@ -88,7 +88,7 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	standing := &peer.RaftStatus{
 		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone,
 		Term: s.log.savedTerm, Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
-		SavedMap: s.log.savedMap(), Blank: s.isBlank(), Moved: s.MovedFrom() != "",
+		SavedMap: s.log.savedMap(), Blank: s.isBlank(), Moved: s.MovedFrom() != "", JustStarted: s.justStarted(),
 	}
 	if s.foreign(from) {
 		standing.Join = s.Join
@@ -146,6 +146,12 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 	}
 	if !s.foreign(from) {
 		s.noteWhereabouts(a)
+	}
+	if s.descendant != nil && s.justStarted() {
+		// The answer that shows this node to be revived would also let it vote, and so serve.
+		if s.consider(s.descendant); s.err != nil {
+			return
+		}
 	}
 	if s.host.Map != nil && (standing.Moved || s.heedsOldAddress(a)) && !s.foreign(from) {
 		if err == nil {

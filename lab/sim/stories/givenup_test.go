@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -24,5 +25,62 @@ func TestCrashedVotersThatWereGivenUpDoNotReviveTheirHistory(t *testing.T) {
 	s.Run(10 * time.Second)
 	for _, n := range lost {
 		s.expect(!n.Running() || n.Map().Includes(survivor.Map().History()), "%v runs on in the history that was given up", n)
+	}
+}
+
+// A survivor that has restarted often lacks the last entry, so the disks that it gives up are from beyond the fork.
+func TestCrashedVotersFromBeyondTheForkDoNotReviveTheirHistory(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: nodes})
+			survivor := s.Replicas(0)[2]
+			lost := s.Others(survivor)
+			s.closeWithout(survivor)
+			caller := s.NewClientOf(lost[0])
+			s.Run(time.Second)
+			s.WaivePromises()
+			for _, n := range lost {
+				n.Kill()
+			}
+			s.Heal()
+			caller.Cut(survivor)
+			s.Run(3 * time.Second)
+			s.recover(lost...)
+			for range 2 { // A supervisor starts them again after they exit.
+				for _, n := range lost {
+					n.Start()
+				}
+				stray := caller.Append(orders, caller.Unique())
+				s.Run(10 * time.Second)
+				for _, n := range lost {
+					s.expect(!n.Running(), "%v runs on in the history that was given up", n)
+				}
+				s.expect(stray.Wait().Err != nil, "the history that was given up acknowledged an append")
+			}
+		})
+	}
+}
+
+func TestNodesThatAMistakenRecoveryGaveUpCanRestartInTurn(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: nodes})
+			lone := s.Replicas(0)[2]
+			working := s.Others(lone)
+			s.closeWithout(lone)
+			s.WaivePromises()
+			s.Run(5 * time.Second)
+			s.recover(working...)
+			s.Heal()
+			for _, n := range working {
+				s.Run(5 * time.Second)
+				n.Kill()
+				n.Start()
+			}
+			s.Run(5 * time.Second)
+			for _, n := range working {
+				s.expect(n.Running(), "%v has stopped: %v", n, n.Err)
+			}
+		})
 	}
 }
