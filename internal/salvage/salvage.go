@@ -103,7 +103,7 @@ func (c *copying) sendPage(id record.ShardID, page *api.BackupPart_Page) error {
 // begin works out a shard's last state, which says what is trimmed, and sends its horizon and its losses.
 func (c *copying) begin(id record.ShardID) error {
 	s, info := &c.shards[id], c.known.Shards[id]
-	st, err := newState(id, s.saved)
+	st, err := newState(id, s.saved, func(offset record.Offset) bool { return offset >= s.unsureFrom || info.Unsure.Has(offset) })
 	if c.states = append(c.states, st); err != nil {
 		return err
 	}
@@ -150,8 +150,8 @@ func (c *copying) turn(id record.ShardID, round int) error {
 
 func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []record.Entry) error {
 	const pageBytes = 1 << 20
-	s, page, size := &c.shards[id], new(api.BackupPart_Page), 0
-	removal, trims := record.Removal{Floors: s.floors}, c.states[id].trims()
+	st, page, size := c.states[id], new(api.BackupPart_Page), 0
+	removal, trims := record.Removal{Floors: c.shards[id].floors}, st.trims()
 	for _, e := range entries {
 		if e.Offset < within.From || e.Offset >= within.To {
 			continue
@@ -168,7 +168,7 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 		headers, _ := fields.Get(record.TagHeaders)
 		page.Events = append(page.Events, &api.Event{
 			Stream: string(e.Record.Name()), Data: e.Record.Data(), Epoch: uint64(e.Epoch), Offset: uint64(e.Offset), TimeMs: fields.Time(), Headers: api.DecodeHeaders(headers),
-			Unsure: e.Offset >= s.unsureFrom || c.known.Shards[id].Unsure.Has(e.Offset),
+			Unsure: st.isUnsure(e.Offset) || e.Offset < st.perhapsDeleted[string(e.Record.Name())],
 		})
 		if size += len(e.Record); size >= pageBytes {
 			if err := c.sendPage(id, page); err != nil {

@@ -23,10 +23,14 @@ import (
 type state struct {
 	machines map[string]machine.Machine
 	next     record.Offset
+	isUnsure func(record.Offset) bool
+	// perhapsDeleted has the offset of each stream's last unsure deletion with a condition. A later
+	// writer may have refused that, so the events before it are kept as unsure.
+	perhapsDeleted map[string]record.Offset
 }
 
-func newState(id record.ShardID, saved shardlog.SavedState) (*state, error) {
-	st := &state{machines: map[string]machine.Machine{}, next: saved.Next}
+func newState(id record.ShardID, saved shardlog.SavedState, isUnsure func(record.Offset) bool) (*state, error) {
+	st := &state{machines: map[string]machine.Machine{}, next: saved.Next, isUnsure: isUnsure, perhapsDeleted: map[string]record.Offset{}}
 	shared := machine.Shard{ID: id, Room: machine.NewRoom(math.MaxInt32), Now: func() time.Duration { return 0 }}
 	for _, kind := range operation.Machines() {
 		if kind == registry.Definition {
@@ -63,6 +67,10 @@ func (st *state) replay(p piece) error {
 
 func (st *state) apply(e record.Entry) {
 	st.next = e.Offset + 1
+	if st.isUnsure(e.Offset) && e.Record.IsConditionalDeletion() {
+		st.perhapsDeleted[string(e.Record.Name())] = e.Offset
+		return
+	}
 	for name, m := range st.machines {
 		// A record of any kind may raise a fence.
 		if kind := e.Record.Kind(); name == fences.Definition.Name || kind != record.Event && (kind != record.Command || e.Record.IsCommandOf(name)) {

@@ -1,0 +1,49 @@
+package salvage
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// eventThenDeletion returns the remains of a shard with those two records.
+func eventThenDeletion(fields record.Fields, unsureFrom record.Offset) *Remains {
+	entries := []record.Entry{
+		{Epoch: 1, Offset: 0, Record: record.Parts{Kind: record.Event, Name: "orders", Data: []byte("paid")}.Encode()},
+		{Epoch: 1, Offset: 1, Record: record.Parts{Kind: record.Deleted, Name: "orders", Fields: fields, Data: codec.Append(nil, record.Trim{Before: 2, At: 1})}.Encode()},
+	}
+	log := piece{record.Range{To: 2}, func(take func([]record.Entry) error) error { return take(entries) }}
+	info := new(shardmap.Shard)
+	return &Remains{
+		known:  &shardmap.Map{Shards: []*shardmap.Shard{info}},
+		shards: []shardRemains{{floors: info.Floors(), pieces: []piece{log}, end: 2, unsureFrom: unsureFrom}},
+	}
+}
+
+func TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure(t *testing.T) {
+	conditional := record.Fields{}.With(record.TagConditional, nil)
+	for name, c := range map[string]struct {
+		remains *Remains
+		unsure  []bool
+	}{
+		"committed":           {eventThenDeletion(conditional, 2), nil},
+		"without a condition": {eventThenDeletion(nil, 1), nil},
+		"perhaps refused":     {eventThenDeletion(conditional, 1), []bool{true}},
+	} {
+		var unsure []bool
+		for part, err := range c.remains.Parts() {
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, e := range part.GetPage().GetEvents() {
+				unsure = append(unsure, e.Unsure)
+			}
+		}
+		if !slices.Equal(unsure, c.unsure) {
+			t.Errorf("%s: the events' marks are %v, want %v", name, unsure, c.unsure)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+# A recovery erased a stream whose deletion had been refused
+
+**Fixed.** An unsure deletion that has a condition removes nothing. A backup from data directories or an archive keeps its events, as unsure.
+
+**How it showed.** An independent review had a writer that was cut off number `delete --if-last`. The other nodes went on, took another event, and refused the deletion. Their disks were then lost. After `recover` from the old writer, the stream's committed events were hidden, and then purged, though its disk had them all.
+
+**Cause.** A shard applies its unsure records, since most were acknowledged. That was decided before any record could destroy earlier ones.
+
+**Options.**
+
+| option | why not |
+| --- | --- |
+| Apply no unsure trim or deletion. | After a restart up to half a minute of records is unsure, so acknowledged erasures would come back for no gain. One without a condition was asked for whatever else was written. |
+| Undo the trim at the fork. | The state no longer has the trim that it replaced. |
+
+So an acknowledged `delete --if-last` from just before the failure may have to be repeated. Readers meet the loss in its place. One case remains: a trim's record carries the stream's whole start, so an unsure trim that follows such a deletion of the same stream applies both.
+
+**Tests.** `TestARecoveryErasesNoStreamByADeletionThatWasRefused`, `TestARecoveryKeepsAnUnsureDeletionThatHadNoCondition` and `TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure`.
