@@ -42,7 +42,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Forwarding, in place of tunnels](forwarding.md)
 - [Only `tideline init` founds a cluster](founding-by-command.md)
 - [A session in memory for each token](gateway.md)
-- [Long-lived goroutines pass through Go's scheduler, and are not locked to threads](go-scheduler.md)
+- [Long-lived goroutines pass through Go's scheduler, and nodes collect at random](go-scheduler.md)
 - [A planned handover without waiting for the epoch store](handover.md)
 - [Waiting work goes to the successor, and one node tells each client](hedging-to-the-successor.md)
 - [The herd: 20,000 watchers that return at once](herd.md)
@@ -89,6 +89,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The scrub is paced by a period, and an overdue check fails status](scrub-period.md)
 - [Tenants are seen through the status, which a token that only monitors may read](seeing-tenants.md)
 - [gRPC streams against framed TCP, for the Go client](sessions-over-framed-tcp.md)
+- [One loop, which shares its applying by fork and join](several-loops.md)
 - [Shortening rule 8's waits](shortening-rule-8.md)
 - [The simulator](simulator.md)
 - [Socket threads around a protocol thread](socket-threads.md)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/memory"
+	"github.com/harborline/tideline/internal/prefetch"
+	"github.com/harborline/tideline/internal/server/forkjoin"
 )
 
 const (
@@ -34,6 +36,15 @@ func TuneRuntime() (release func()) {
 // spareProcessors is how many of GOMAXPROCS stand for no CPU. TuneRuntime adds one for the protocol
 // thread and one for the log's, so that neither waits for Go's scheduler, which has no priorities.
 var spareProcessors int
+
+// parallel returns node.World.Parallel. A small node's CPUs are all needed for its sockets, its turns and its log, so it has none.
+func parallel() func(int, int, func(int, *prefetch.Queue)) {
+	const leastCPUs, threads = 6, 3
+	if cpus() < leastCPUs {
+		return nil
+	}
+	return forkjoin.New(threads).Run
+}
 
 // cpus returns how many CPUs the node may use.
 func cpus() int { return runtime.GOMAXPROCS(0) - spareProcessors }

@@ -208,10 +208,11 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		},
 	})
 	l.node = node.New(c.Node, node.World{
-		Now:    now,
-		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Send:   peers.Send,
-		Inflow: peers.Inflow, Outflow: peers.Outflow,
+		Parallel: parallel(),
+		Now:      now,
+		Rand:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Send:     peers.Send,
+		Inflow:   peers.Inflow, Outflow: peers.Outflow,
 		Disk:   store,
 		Tokens: l.guard.Update,
 		Budget: l.forwardedBudget,

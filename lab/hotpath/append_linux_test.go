@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
 	realserver "github.com/harborline/tideline/internal/server"
 	"github.com/harborline/tideline/lab/bench/draw"
 	"github.com/harborline/tideline/lab/bench/workload"
@@ -198,6 +199,24 @@ func (l *load) cost() (c cost) {
 	runtime.ReadMemStats(&heap)
 	c.allocations, c.bytes = heap.Mallocs, heap.TotalAlloc
 	return c
+}
+
+// The simulator has one thread. Here turns are large enough for several to apply events at once, so the race detector sees what they share.
+func TestLargeTurnsAreAppliedOnSeveralThreads(t *testing.T) {
+	l := newLoad(t, shape{clients: 16, streams: 1000, perRound: 2000})
+	l.play(8000)
+	for range 20 { // Followers hear of the last commits in a tick.
+		l.round(time.Millisecond)
+	}
+	for _, s := range l.servers {
+		applied := 0
+		for shard := range record.ShardID(shards) {
+			applied += int(s.Applied(shard))
+		}
+		if applied != l.sent {
+			t.Errorf("%s has applied %d of %d events", s.addr, applied, l.sent)
+		}
+	}
 }
 
 // BenchmarkAppend reports what one append costs all three nodes together. ns/op is the sum of the

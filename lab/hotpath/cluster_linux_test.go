@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/server/forkjoin"
 	"github.com/harborline/tideline/internal/server/storage"
 )
 
@@ -146,6 +147,7 @@ func (c *cluster) newServer(config node.Config, seed uint64) *server {
 		Rand:      rand.New(rand.NewPCG(seed, 1)),
 		Disk:      &countingDisk{store, &s.syncs},
 		Log:       log,
+		Parallel:  forkjoin.New(3).Run,
 		Send: func(addr string, _ peer.Lane, e *peer.Envelope) {
 			s.parcels = append(s.parcels, parcel{c.serverAt(addr), e})
 		},

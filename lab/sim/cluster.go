@@ -48,6 +48,8 @@ type T interface {
 // what it is about: set one to test what handles it. Their gains weren't measured, and no journal
 // entry weighs them one by one.
 type Config struct {
+	// Parallel has nodes apply as those with many CPUs do.
+	Parallel bool
 	// NoProofs makes a node that is killed lose its note, so it must pass the restart check.
 	NoProofs  bool
 	Seed      uint64

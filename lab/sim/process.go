@@ -91,6 +91,7 @@ func newProcess(n *Node) *process {
 		Outflow:    p.outflow,
 		RenewalLag: func() (_, _ time.Duration, _ map[access.Tenant]time.Duration) { return p.clientLag(), 0, nil },
 		Background: p.background,
+		Parallel:   c.parallel(),
 		Archive:    p.openArchive(),
 		InTurns:    func() time.Duration { return n.Busy },
 		Applied:    c.checker.StoreApplied,

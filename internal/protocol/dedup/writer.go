@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/reuse"
@@ -10,8 +11,9 @@ import (
 type Writer struct {
 	*Table
 	// pending has those writes, in order.
-	pending reuse.Queue[pendingWrite]
-	active  activeProducers
+	pending    reuse.Queue[pendingWrite]
+	active     activeProducers
+	prefetches prefetch.Queue
 	// pendingKeys has the idempotency keys of pending writes, and tickPending says
 	// that a record.KeyTick is pending.
 	pendingKeys map[record.KeyID]record.Key
@@ -76,6 +78,22 @@ func (w *Writer) Settle(e record.Entry, unsure bool) (bytes int) {
 		p.end(pastWriteOf(e, p.sequence).outcome())
 	}
 	return p.bytes
+}
+
+// SettleEvents is Settle for the writes below an offset, which are all events without a key.
+func (w *Writer) SettleEvents(epoch record.Epoch, applied record.Offset) (bytes int) {
+	const prefetchedWrites = 32
+	for n := 0; w.pending.Len() > 0 && w.pending.At(0).first < applied; n++ {
+		if n%prefetchedWrites == 0 {
+			w.PrefetchSettling(&w.prefetches, min(prefetchedWrites, uint64(applied-w.pending.At(0).first)))
+			w.prefetches.Run()
+		}
+		p := w.pending.Pop()
+		w.active.settle(p.producer, p.sequence)
+		p.end(Outcome{Status: Committed, Epoch: epoch, Offset: p.first})
+		bytes += p.bytes
+	}
+	return bytes
 }
 
 // Interrupt answers the writes that were pending when the epoch closed.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -26,6 +27,8 @@ type Host struct {
 	Disk  disk.Disk
 	Log   *slog.Logger
 	Count func(coverage.Branch)
+	// Parallel is as in node.World.
+	Parallel func(items, records int, work func(int, *prefetch.Queue))
 	// Background is as in node.World.
 	Background func(work, done func())
 	// Applied, if set, is told of each Raft entry that is applied to the map.

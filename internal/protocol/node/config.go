@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/history"
@@ -111,6 +112,9 @@ func (c Config) withDefaults() Config {
 
 // A World is everything outside a node: real in the server, hostile in the simulator.
 type World struct {
+	// Parallel, if set, calls work once for each item, in any order or several at once, and returns when all are
+	// done. records says how much work there is in all. Calls that overlap get different queues.
+	Parallel func(items, records int, work func(int, *prefetch.Queue))
 	// Now reads a monotonic clock afresh. It is positive.
 	Now  func() time.Duration
 	Rand *rand.Rand

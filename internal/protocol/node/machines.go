@@ -52,7 +52,11 @@ func (s *shard) machine(kind *machine.Definition) machine.Machine {
 	return nil
 }
 
-// Apply implements shardlog.App.
+// Unwatched implements shardlog.App.
+func (s *shard) Unwatched() bool { return s.hub.Unwatched() }
+
+// Apply implements shardlog.App. For an event it must change nothing of s.node, except through the
+// hub, since it may run beside other shards' Apply.
 func (s *shard) Apply(e record.Entry) {
 	s.fences.Apply(e) // A record of any kind may raise a fence.
 	s.History.Count(e)

@@ -120,7 +120,7 @@ func New(given Config, w World) *Node {
 	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, worldsProblems: w.Problems, timeOfDay: timeOfDay{read: w.TimeOfDay}, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.snapshotBytes, n.reach = map[access.Tenant]int{}, Reach{Unfit: true}
 	n.revocations.mapVersions = map[string]uint64{}
-	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b coverage.Branch) {
+	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Parallel: w.Parallel, Count: func(b coverage.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
 		}
@@ -222,6 +222,7 @@ func (n *Node) Flush() (next time.Duration) {
 	now := n.host.Now()
 	var watchAt time.Duration
 	if n.log != nil {
+		n.log.ApplyCommitted()
 		watchAt = n.detector.Watch(now)
 	}
 	// A failover is several steps of news, and none should wait for the next tick.

@@ -54,7 +54,7 @@ func (s *Shard) advanceCommit() {
 		s.commit = commit
 		s.checkInvariants()
 		s.log.untold.add(s)
-		s.applyWindow()
+		s.applySoon()
 	}
 }
 
@@ -81,5 +81,5 @@ func (l *Log) tellCommits() {
 
 func (s *Shard) learnCommit(commit record.Offset) {
 	s.commit = max(s.commit, commit)
-	s.applyWindow()
+	s.applySoon()
 }

@@ -48,6 +48,9 @@ import (
 type App interface {
 	// Apply takes each committed record, in order.
 	Apply(record.Entry)
+	// Unwatched reports whether applying an event would change nothing outside the shard, unless its offset is
+	// unsure. While that is so, several shards' events may be applied at once, on other threads. See parallel.go.
+	Unwatched() bool
 	// Prefetch asks for the memory that Apply needs for any record. PrefetchApply comes two
 	// steps later, and asks for what it needs for one. Neither changes anything.
 	prefetch.Target
@@ -104,6 +107,7 @@ type Log struct {
 	// dirty has the shards with records to store or send, untold those whose
 	// followers haven't heard the latest commit, and asking those that need a probe.
 	dirty, untold, asking worklist
+	applying
 	handovers
 	// recovering has the shards whose epoch this node is changing.
 	recovering []*Shard
@@ -158,7 +162,7 @@ func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp 
 		PageRecords: c.PageRecords, RepairBytesPerSecond: c.RepairBytesPerSecond, FirstFetch: seed,
 		Propose: store.Propose, Sync: l.sync, RepairPace: l.repairPace,
 	}, h, d)
-	l.dirty.bit, l.untold.bit, l.asking.bit = 1, 2, 4
+	l.dirty.bit, l.untold.bit, l.asking.bit, l.committed.bit = 1, 2, 4, 8
 	for id := range h.Map.Shards {
 		s := &Shard{ID: record.ShardID(id), log: l, dedup: dedup.NewTable(tables)}
 		s.History = l.History.Add(replica{s})

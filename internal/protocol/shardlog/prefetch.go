@@ -60,7 +60,7 @@ func (l *Log) prefetchSweep() {
 
 // prefetchNextRecords is for a long run of committed records, of which earlier steps have asked for only the first.
 func (s *Shard) prefetchNextRecords() {
-	s.prefetchApplying(&s.log.prefetches, uint64(s.commit))
+	s.prefetchRun(&s.log.prefetches, uint64(s.commit), true)
 	s.log.prefetches.Run()
 }
 
@@ -112,8 +112,19 @@ func (s *Shard) prefetchCommitting(q *prefetch.Queue, synced uint64) {
 	s.prefetchApplying(q, min(synced, uint64(furthest)))
 }
 
-// prefetchApplying prepares for applying the first records below commit. Its later steps are given their number.
+// prefetchApplying prepares for applying the first records below commit.
 func (s *Shard) prefetchApplying(q *prefetch.Queue, commit uint64) {
+	if !s.appliesLater() {
+		s.prefetchRun(q, commit, true)
+	}
+}
+
+func (s *Shard) prefetchFolding(q *prefetch.Queue, _ uint64) {
+	s.prefetchRun(q, uint64(s.commit), false)
+}
+
+// prefetchRun gives its later steps the number of records.
+func (s *Shard) prefetchRun(q *prefetch.Queue, commit uint64, answers bool) {
 	from := s.state.applied
 	if record.Offset(commit) <= from || !s.window.has(from) {
 		return
@@ -126,7 +137,7 @@ func (s *Shard) prefetchApplying(q *prefetch.Queue, commit uint64) {
 	prefetch.Value(s.dedup)
 	prefetch.Visit(q, s.History, (*history.Shard).PrefetchIndex, 0)
 	s.app.Prefetch(q)
-	if s.writer != nil {
+	if s.writer != nil && answers {
 		prefetch.Visit(q, s.writer.inFlight, (*dedup.Writer).PrefetchSettling, uint64(to-from))
 	}
 	prefetch.Later(q, s, (*Shard).prefetchRecords, uint64(to-from))

@@ -11,6 +11,8 @@ import (
 type state struct {
 	loaded  bool
 	applied record.Offset
+	// unsettledBelow is how far foldEvents has come without answering, or 0. It is set only within ApplyCommitted.
+	unsettledBelow record.Offset
 	// latestTime is the latest that any record has, in Unix milliseconds.
 	latestTime int64
 
@@ -54,8 +56,8 @@ func (s *Shard) applyWindow() {
 	s.settleFreshness()
 }
 
-// apply takes the next committed record, which is in segment.
-func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
+// fold takes the next committed record, which is in segment, into the state.
+func (s *Shard) fold(e record.Entry, segment shardmap.Segment) {
 	s.require(e.Epoch == segment.Epoch, "a record is indexed under its own epoch")
 	s.require(e.Offset == s.state.applied, "records are applied in order, once each")
 	s.require(e.Offset < s.commit, "only committed records are applied")
@@ -66,6 +68,11 @@ func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
 	s.state.latestTime = max(s.state.latestTime, e.Record.Fields().Time())
 	s.dedup.Apply(e)
 	s.app.Apply(e)
+}
+
+// apply is fold, and answers the write that begins with the record.
+func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
+	s.fold(e, segment)
 	if w := s.writer; w != nil {
 		w.addPending(s.log, -w.inFlight.Settle(e, s.Info().Unsure.Has(e.Offset)))
 	}

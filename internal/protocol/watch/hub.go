@@ -109,6 +109,9 @@ func (h *Hub) Publish(e record.Entry) {
 	}
 }
 
+// Unwatched reports whether no subscription is live. Publish then changes nothing but the hub.
+func (h *Hub) Unwatched() bool { return h.live.size == 0 }
+
 // A published record is one that is being offered to subscriptions.
 type published struct {
 	*flat.Entry

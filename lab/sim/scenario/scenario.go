@@ -47,6 +47,7 @@ func play(seed uint64, trace io.Writer, noProofs bool) (outcome Outcome) {
 	}()
 	config := chooseConfig(rand.New(rand.NewPCG(seed, 1)))
 	config.Seed, config.Trace, config.NoProofs = seed, trace, noProofs
+	config.Parallel = seed%2 == 1
 	s := &story{Cluster: sim.New(panicker{}, config), config: config}
 	outcome.Reached = s.Reached
 	s.tell()
