@@ -15,8 +15,9 @@ type Watch struct {
 	Resyncs int
 	// Snapshots counts those that were no resync.
 	Snapshots int
-	// Started is set by the first delivery.
-	Started bool
+	// Started is set by the first delivery, and FirstNext is its cursor.
+	Started   bool
+	FirstNext uint64
 	// Err is why it ended, which fails the run unless the promises were waived.
 	Err error
 
@@ -75,6 +76,9 @@ func (w *Watch) deliver(d clientcore.Delivery) {
 		cl.cluster.Failf("P3: a watch of %v ended: %v", cl, d.Err)
 	}
 	w.checker.Delivered(d.Response, cl.clock.when(d.AsOf))
+	if !w.Started {
+		w.FirstNext = d.Response.Next
+	}
 	w.Started, w.Entries = true, append(w.Entries, d.Response.Entries...)
 	if d.Response.Restart == api.Restart_RESTART_RESYNC {
 		w.Resyncs++

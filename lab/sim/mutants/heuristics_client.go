@@ -60,6 +60,10 @@ var clientHeuristics = []Heuristic{
 		story("TestAFailoversWatchersAreSoonCurrent"), []Edit{
 			{"protocol/watch/quiet.go", "return byName &&", "return false && byName &&"},
 		}},
+	{"skip-events", "after a failover a watch by prefix reads all the events since its last mark",
+		story("TestAPrefixWatchResumesAtTheChangeThatItMissed"), []Edit{
+			{"protocol/watch/quiet.go", "case !ofRegistry ||", "case true || !ofRegistry ||"},
+		}},
 	{"rank-informants", "every node tells every client of a failover",
 		story("TestEachClientHearsOfAFailoverFromOneNode"), []Edit{
 			{"clientcore/informants.go", "n.lot < l.node.lot", "false"},

@@ -157,3 +157,27 @@ func TestAHedgeThatCameJustBeforeTheWriterFailedIsServed(t *testing.T) {
 	s.expectCode(call, api.Code_OK)
 	s.end("early")
 }
+
+func TestAPrefixWatchResumesAtTheChangeThatItMissed(t *testing.T) {
+	s := begin(t, sim.Config{})
+	from := s.client.Register(billing, "a", time.Minute).Must().Response.Offset + 1
+	s.saveMany(100)
+	missed := s.client.Register(billing, "b", time.Minute).Must().Response.Offset
+	watch := s.client.Subscribe(clientcore.WatchConfig{Filter: &api.Filter{Kind: api.Filter_PREFIX}, From: &from})
+	s.until(watch.Current)
+	s.expect(watch.FirstNext == missed, "it reads from offset %d, and has missed only %d", watch.FirstNext, missed)
+}
+
+// A replica remembers the offsets of only so many changes.
+func TestAPrefixWatchResumesFromBeforeAnyChange(t *testing.T) {
+	s := begin(t, sim.Config{})
+	var cursors []uint64
+	for i := range 40 {
+		at := s.client.Register(billing, fmt.Sprint(i), time.Minute).Must().Response.Offset
+		cursors = append(cursors, at, at+1)
+		s.saveMany(2)
+	}
+	for _, from := range cursors {
+		s.until(s.client.Subscribe(clientcore.WatchConfig{Filter: &api.Filter{Kind: api.Filter_PREFIX}, From: &from}).Current)
+	}
+}
