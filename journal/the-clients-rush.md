@@ -22,7 +22,9 @@
 | longest append wait | 120; 123; 94 | 96; 82; 692 |
 | longest delivery wait | 569; 794; 790 | 149; 136; 704 |
 
-The last run's generator stalled outside the failover. The long deliveries on the left were probably those of watches at the silent follower, which the delay does nothing for.
+The last run's generator stalled outside the failover. The delay does nothing for the long deliveries on the left.
+
+**A wrong guess.** I put those down to watches at the silent follower. A trace then showed one or two registrations, delivered to the ten watches by prefix. Each of those read every moved shard's events since its last progress mark. A replica now remembers the offsets of the registry's last 16 changes, and such a watch skips to the first that it may have missed (`watch/quiet.go`).
 
 **What failed.** On four shared cores, with 2,400 appends a second, the delay made both waits longer in three runs of three, and I nearly dropped it. A fixed delay also failed `TestAFailoversWatchersAreSoonCurrent`. So it follows the load, and is about 2 ms in an idle cluster.
 
