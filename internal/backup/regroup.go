@@ -18,6 +18,16 @@ import (
 // streams goes on from its first event of one of the others, and may get some after that again.
 const maxBacklogs = 4096
 
+// maxParkedBytes is what the most backlogs leave of that record. Many old shards may have more parked
+// events than that between them. The group then goes on from the first that doesn't fit, and parks them again if they fail.
+const maxParkedBytes = 2560 << 10
+
+// parkedBytes is the most that a parked event takes of the record, with its two places.
+func parkedBytes(p groups.Parked) int {
+	const framing = 64
+	return framing + len(p.Key.Stream) + len(p.Error)
+}
+
 // A regrouping is one group's progress on its way to other shards.
 type regrouping struct {
 	definition *api.BackupPart_State
@@ -29,9 +39,10 @@ type regrouping struct {
 }
 
 type regroupedShard struct {
-	backlogs map[string]*newBacklog
-	parked   []newParked
-	// stop points after the first event that no backlog had room for, if any. repeats is set if a handled one follows.
+	backlogs    map[string]*newBacklog
+	parked      []newParked
+	parkedBytes int
+	// stop points after the first event that the record had no room for, if any. repeats is set if any from there on was handled or parked.
 	stop    *uint64
 	repeats bool
 }
@@ -115,8 +126,10 @@ func (g *regrouping) sending(old uint32, e *api.Event, shard uint32, next *uint6
 	switch b := s.backlogs[e.Stream]; {
 	case s.stop != nil:
 		s.repeats = s.repeats || !due
+	case isParked && s.parkedBytes+parkedBytes(parked) > maxParkedBytes:
+		s.stop, s.repeats = next, true
 	case isParked:
-		s.parked = append(s.parked, newParked{parked, next})
+		s.parked, s.parkedBytes = append(s.parked, newParked{parked, next}), s.parkedBytes+parkedBytes(parked)
 	case !due:
 	case b != nil:
 		b.last, b.Count = next, b.Count+1

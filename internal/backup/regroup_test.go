@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/harborline/tideline/api"
@@ -57,6 +58,49 @@ func TestOtherShardsSkipNoEventAndRepeatNoneInSilence(t *testing.T) {
 		}
 		if cursorRepeats != moved.repeats || groupRepeats != (r.result.Repeating != nil) || groupRepeats && streams <= maxBacklogs {
 			t.Errorf("seed %d: the cursor repeats: %t, and says %t; the group: %t, and says %v", seed, cursorRepeats, moved.repeats, groupRepeats, r.result.Repeating)
+		}
+	}
+}
+
+func TestTheParkedEventsOfManyShardsFitOneOrAreDeliveredAgain(t *testing.T) {
+	for oldShards, fits := range map[int]bool{2: true, 16: false} {
+		definition, _ := (&api.GroupDefinition{Generation: 1}).MarshalVT()
+		r := &restoring{cluster: client.Cluster{Shards: 1}, contents: &Contents{
+			Shards: uint32(oldShards), shards: make([]shardContents, oldShards),
+			States: []*api.BackupPart_State{{Machine: groups.Definitions.Name, Name: "workers", Data: definition}},
+		}}
+		if err := r.followGroups(); err != nil {
+			t.Fatal(err)
+		}
+		r.followPlaces(1 << 60)
+		var sent []groups.ParkedKey
+		for old, p := range r.regroupings[0].old {
+			p.Parked = map[groups.ParkedKey]groups.Parked{}
+			for i := range api.MaxParked + maxBacklogs {
+				e := &api.Event{Stream: fmt.Sprintf("%0*d", api.MaxNameBytes, len(sent)), Offset: uint64(i), TimeMs: 1 << 41}
+				if key := (groups.ParkedKey{Stream: e.Stream, Offset: record.Offset(i)}); i < api.MaxParked {
+					p.Parked[key] = groups.Parked{Key: key, Error: strings.Repeat("x", api.MaxFailureBytes)}
+				} else if old > 0 {
+					break // The first shard alone takes all the room for backlogs.
+				}
+				offset := *r.ends[0]
+				*r.sending(uint32(old), e) = offset + 1
+				sent = append(sent, groups.ParkedKey{Stream: e.Stream, Offset: record.Offset(offset)})
+			}
+		}
+
+		entry := r.movedStates()[1]
+		if entry.SizeVT() > api.MaxBatchBytes {
+			t.Fatalf("the progress from %d shards has %d bytes, which a node would refuse", oldShards, entry.SizeVT())
+		}
+		p, _ := groups.ProgressIn(entry)
+		for _, key := range sent {
+			if _, parked := p.Parked[key]; !parked && key.Offset < p.Next && p.Backlogs[key.Stream].From != key.Offset {
+				t.Fatalf("of %d shards, the event at %d is neither parked nor due", oldShards, key.Offset)
+			}
+		}
+		if (len(p.Parked) == oldShards*api.MaxParked) != fits || (r.result.Repeating == nil) != fits {
+			t.Errorf("of %d shards, %d events stay parked, and %v are said to repeat", oldShards, len(p.Parked), r.result.Repeating)
 		}
 	}
 }
