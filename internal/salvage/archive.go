@@ -16,6 +16,10 @@ import (
 // FromArchive lists what an archive has of a cluster. Nothing here writes to the bucket.
 func FromArchive(a *archive.Archive, cluster uint64, shards int) (*Remains, error) {
 	r := &Remains{known: &shardmap.Map{Cluster: cluster, Shards: make([]*shardmap.Shard, shards)}, shards: make([]shardRemains, shards)}
+	begun, err := a.Begun(cluster)
+	if err != nil {
+		return nil, err
+	}
 	snapshots := make([]*archive.Snapshot, shards)
 	const listingsAtOnce = 16
 	var listing errgroup.Group
@@ -48,9 +52,9 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int) (*Remains, erro
 		s := &r.shards[id]
 		if s.end = max(s.end, newest.Ends[id]); len(s.pieces) > 0 {
 			s.end = max(s.end, s.pieces[len(s.pieces)-1].To)
-			if snapshots[id].Ends == nil {
-				s.end++ // Without a snapshot, nothing says that the packs have all its state.
-			}
+		}
+		if snapshots[id].Ends == nil && (len(s.pieces) > 0 || begun[record.ShardID(id)]) {
+			s.end++ // Without a snapshot, nothing says that the packs have all its state.
 		}
 	}
 	return r, nil

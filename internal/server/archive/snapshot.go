@@ -38,10 +38,30 @@ func (a *Archive) SaveSnapshot(of history.ArchivedShard, s history.Snapshot, che
 	if err := a.bucket.Put(nameOf(of, o, snapshotKind), contents); err != nil {
 		return err
 	}
+	if err := a.bucket.Put(fmt.Sprintf("%s%d-%x", begunFolder(of.Cluster), of.Shard, of.Node), nil); err != nil {
+		return err
+	}
 	if shards, err := a.Clusters(); err != nil || shards[of.Cluster] > 0 {
 		return err
 	}
 	return a.bucket.Put(fmt.Sprintf("%s%016x-%d-%x", clustersFolder, of.Cluster, len(s.Ends), of.Node), nil)
+}
+
+// begunFolder has an empty object, named SHARD-NODE, for each shard that a node has saved a snapshot of.
+// It is outside the shards' folders, so that a restore can tell one that is lost from one that never was.
+func begunFolder(cluster uint64) string { return fmt.Sprintf("%016x/shards/", cluster) }
+
+// Begun returns the shards of a cluster that have had a snapshot. No shard uploads a pack before that.
+func (a *Archive) Begun(cluster uint64) (map[record.ShardID]bool, error) {
+	names, err := a.bucket.List(begunFolder(cluster))
+	begun := map[record.ShardID]bool{}
+	for name := range names {
+		var id record.ShardID
+		if _, err := fmt.Sscanf(name, "%d-", &id); err == nil {
+			begun[id] = true
+		}
+	}
+	return begun, err
 }
 
 // Clusters returns the number of shards of each cluster in the bucket, by its id.

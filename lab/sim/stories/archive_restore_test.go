@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/salvage"
 	"github.com/harborline/tideline/internal/server/archive"
 )
@@ -89,4 +90,22 @@ func TestTheArchiveHasTheStateOfAShardWhoseRecordsHadAllExpired(t *testing.T) {
 	expectState()
 	s.replaceEveryDisk() // A new disk has no checkpoint at first.
 	expectState()
+}
+
+// The other shard's snapshot is from before this one's first upload, and so says that it has nothing.
+func TestARestoreNoticesThatANewShardsFolderIsMissing(t *testing.T) {
+	config := archiving(0)
+	config.Shards, config.ArchiveAfter = 2, time.Minute
+	s := begin(t, config)
+	for shard := range record.ShardID(2) {
+		for range 10 {
+			s.client.Append(s.NameIn(shard), s.client.Unique()).Must()
+		}
+		s.until(func() bool { return s.Map().Shards[shard].Archived().To > 0 })
+		_, contents := s.salvageArchive()
+		s.expect(contents.Losses == 0, "a whole archive has %d losses", contents.Losses)
+	}
+	s.Bucket.Hidden = "/1/"
+	_, contents := s.salvageArchive()
+	s.expect(contents.Unaccepted > 0, "a restore would take %d events for all", contents.Events)
 }
