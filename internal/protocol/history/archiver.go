@@ -115,7 +115,7 @@ func (s *Shard) followArchive(now time.Duration) {
 	if _, stands := s.damagedVolume(); !stands {
 		a.damage = nil
 	}
-	if a.purging != nil && !s.hasTurn(0, 0) {
+	if a.purging != nil && !s.purgesArchive() {
 		a.purging = nil
 	}
 	a.seen = is
@@ -124,7 +124,7 @@ func (s *Shard) followArchive(now time.Duration) {
 func (s *Shard) startArchiveJob(now time.Duration) {
 	a, staged := &s.archiver, s.Info().Archive.Staged
 	// Each rejection in a row doubles the wait, since every attempt uploads the same records again.
-	mayStage := staged == nil && s.IsHome() && now-a.changedAt >= min(timing.ArchiveRetry<<min(a.seen.Failing, 16), timing.LongestArchiveRetry)-timing.ArchiveRetry
+	mayStage := staged == nil && (s.IsHome() || a.purging != nil) && now-a.changedAt >= min(timing.ArchiveRetry<<min(a.seen.Failing, 16), timing.LongestArchiveRetry)-timing.ArchiveRetry
 	switch {
 	case !slices.Equal(a.mirrored, s.volumesToMirror()):
 		s.mirror()
@@ -134,6 +134,9 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 		s.mend()
 	case s.LacksCheckpoint():
 		a.failure = nil // Its snapshot would have no state, and would replace one that has.
+	case s.all.Disk.Checkpointed(s.ID) < s.Info().ReplayFrom():
+		// The same is true of a node that is no home. It may never get a checkpoint, so it leaves any problem to the homes.
+		a.failure, a.damage, a.uncollected = nil, nil, nil
 	case s.collectionIsDue(now):
 		removal := s.Removal() // A restore must know of it before the packs lack those records.
 		s.afterSnapshot(func() {
@@ -141,7 +144,7 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 			s.collect()
 		})
 	// A shard with nothing to upload still has its state, and a restore must learn of a recovery or a new namespace.
-	case s.snapshotIsStale(now) && (mayStage && s.uploadIsDue(now) || s.hasArchived() && s.IsHome() && s.hasTurn(0, 0)):
+	case s.snapshotIsStale(now) && (mayStage && s.uploadIsDue(now) || s.hasArchived() && s.IsHome() && s.tendsArchive()):
 		s.afterSnapshot(func() {})
 	case mayStage && s.uploadIsDue(now):
 		s.upload()
@@ -157,14 +160,46 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 // hasTurn reports whether this node should do a job that has waited so long, and that one node may not do.
 // Each rejection turns the line, so that a home which sees another bucket than the rest can't stop them.
 func (s *Shard) hasTurn(waited time.Duration, except shardmap.NodeID) bool {
-	var line []shardmap.NodeID
+	return s.hasTurnIn(s.archiveLine(except), waited)
+}
+
+// archiveLine returns the homes that can do a job, but for one.
+func (s *Shard) archiveLine(except shardmap.NodeID) (line []shardmap.NodeID) {
 	for _, home := range s.Info().Homes {
 		if member, _ := s.all.Map.Member(home); home != except && member.Archive.On && (home == s.all.ID() || s.all.detector.View().Reachable(home)) {
 			line = append(line, home)
 		}
 	}
+	return line
+}
+
+func (s *Shard) hasTurnIn(line []shardmap.NodeID, waited time.Duration) bool {
 	i := slices.Index(line, s.all.ID())
 	return i >= 0 && waited >= time.Duration((i+s.Info().Archive.Rejections)%len(line))*timing.ArchivePatience
+}
+
+func (s *Shard) replicasInLine() []shardmap.NodeID {
+	return slices.DeleteFunc(s.archiveLine(0), func(home shardmap.NodeID) bool {
+		_, isReplica := s.Info().Open().On(home)
+		return !isReplica
+	})
+}
+
+// tendsArchive reports whether this is the home that collects, purges and evicts. It is
+// a replica if any home is, since no other node knows which events have been trimmed.
+func (s *Shard) tendsArchive() bool {
+	if line := s.replicasInLine(); len(line) > 0 {
+		return s.hasTurnIn(line, 0)
+	}
+	return s.hasTurn(0, 0)
+}
+
+// purgesArchive is tendsArchive, but also true of the writer while no home is a replica.
+func (s *Shard) purgesArchive() bool {
+	if s.IsHome() {
+		return s.tendsArchive()
+	}
+	return s.Info().Open().Writer().Node == s.all.ID() && len(s.replicasInLine()) == 0
 }
 
 func (s *Shard) beginArchiveJob() {
@@ -244,7 +279,7 @@ func (s *Shard) collectionIsDue(now time.Duration) bool {
 		a.collectAt = now + s.all.collectionPeriod()*time.Duration(s.ID+1)/time.Duration(len(s.all.shards))
 	}
 	// Whoever has found a problem looks again, or it would report it for ever.
-	return now >= a.collectAt && (s.hasArchived() && s.hasTurn(0, 0) || a.uncollected != nil || a.damage != nil)
+	return now >= a.collectAt && (s.hasArchived() && s.purgesArchive() && !s.lacksState() || a.uncollected != nil || a.damage != nil)
 }
 
 // collectionPeriod is long enough for the listings to cost less than the uploads.

@@ -142,7 +142,7 @@ func (s *Shard) evictionIsDue(now time.Duration) bool {
 		return false
 	}
 	a.evictAt = now + min(max(s.all.Local/stepsPerRetention, timing.ShortestAgeStep), timing.LongestAgeStep)
-	if s.all.Map.LocalRetention() == 0 || !s.hasTurn(0, 0) || a.damage != nil && a.damage.Object.Range.To > s.Info().OnDisksFrom() {
+	if s.all.Map.LocalRetention() == 0 || !s.tendsArchive() || a.damage != nil && a.damage.Object.Range.To > s.Info().OnDisksFrom() {
 		return false
 	}
 	span := s.evictable()

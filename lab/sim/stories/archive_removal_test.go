@@ -3,6 +3,7 @@ package stories
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/lab/sim"
 	"github.com/harborline/tideline/lab/sim/memdisk"
 )
 
@@ -85,5 +87,34 @@ func TestEvictedStreamsAreListedAndCountTowardsTheirQuota(t *testing.T) {
 		s.Run(10 * time.Second)
 		err := s.client.Append("a/new", "more").Wait().Err
 		s.expect((err == nil) == (quota > 3_000_000), "with a quota of %d, an append gave %v", quota, err)
+	}
+}
+
+func TestDeletedEventsLeaveTheArchiveWhileHomesAreNoReplicas(t *testing.T) {
+	for name, full := range map[string]int{"the first": 1, "all": 3} {
+		t.Run(name, func(t *testing.T) {
+			config := archiving(0)
+			config.Nodes, config.ArchiveAfter = 6, memdisk.PacksWithin
+			s := begin(t, config)
+			s.client.Append("deleted", secret).Must()
+			events := s.archiveMany(1)
+			homes := s.Map().Shards[0].Homes[:full]
+			for _, home := range homes {
+				s.NodeOf(home).FillDisk()
+			}
+			areLeftOut := func() bool {
+				return slices.Equal(s.Map().Shards[0].Homes[:full], homes) &&
+					!slices.ContainsFunc(s.Replicas(0), func(n *sim.Node) bool { return slices.Contains(homes, n.ID()) })
+			}
+			s.until(areLeftOut)
+			s.expect(s.bucketHas(secret), "the search can't find the event")
+
+			s.client.Delete("deleted", nil).Must()
+			s.Run(12*config.ArchiveAfter + 3*time.Second)
+			s.expect(areLeftOut(), "a home is a replica again")
+			s.expect(!s.bucketHas(secret), "the bucket still has the deleted event")
+			restored, contents := s.salvageArchive()
+			s.expect(slices.Equal(restored, events) && contents.Losses == 0, "a restore would have %v, and %d losses", restored, contents.Losses)
+		})
 	}
 }
