@@ -20,12 +20,15 @@ It read the code of the archive, salvage and restores, and tried each suspicion 
 
 **A wrong guess:** that an upload could end inside a batch. Unfiltered pages never do. A story now checks it.
 
+## Seen in the code, and reproduced afterwards
+
+- Open: [a copy of the data directories deletes objects that the original needs.](../bugs/copy-shares-the-archive.md)
+- Fixed: [no trim was purged while a shard's first home was not a replica.](../bugs/archive-unpurged-without-the-first-home.md)
+- Fixed: [many shards' parked events didn't fit one.](../bugs/parked-events-failed-a-restore.md)
+- Fixed: [a restore missed the loss of a new shard's folder.](../bugs/restore-missed-a-lost-folder.md)
+
 ## Seen in the code, and neither reproduced nor fixed
 
-- A copy of the data directories that runs with the same `--archive` deletes objects that the original needs. The docs now warn of it.
-- Only a shard's first home purges, and it purges no trims while it is not a replica. The two hours don't allow for that.
-- A group's parked events for one new shard must fit in 4 MiB. A restore that joins a dozen shards with 1,024 each may fail, near its end.
-- If a shard's whole folder is lost in its first hour, no other shard's snapshot may yet say that it had one.
 - `backup --data` can't take evicted events from the archive. It fails, and leaves the rest.
 
 ## Changed tests
