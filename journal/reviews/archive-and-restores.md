@@ -35,6 +35,8 @@ It read the code of the archive, salvage and restores, and tried each suspicion 
 
 None of the archive's, backup's or restore's was loosened. Nor do the changes to the consumer's saved cursor, to `TestPromtool`, or to the scenario's creation of groups excuse a broken promise. The checker excuses only records below a floor or a committed trim, and checks the floors against the retention. The soak gains a measure.
 
+A second review found mutant A2a's added edit fair. It lifts a third guard of the same rule, since `Confirm` stops where the volumes end. By itself it can't evict beyond the archive, and that is the failure by which the mutant is caught.
+
 ## Not covered
 
 Hosted S3, a directory that hangs, `recover` with an archive on real processes, and quotas during a backup. Cursors, parked events and fences in other shards, and the released formats, were tried only by their existing tests.
