@@ -62,7 +62,7 @@ By a profile at a smaller scale, the allocations that remain are renewals (about
 | the gateway, a forwarded watch, a consumer group | `Delivery.Response` copies each record once, for all of them. |
 | an idle node's slabs | Each sweep lets go of those that point to records. |
 
-A pooled request's buffer is at most twice its size, or 128 bytes. It is recycled only when its events have been copied into records, so a path that keeps a request is safe without knowing of the pool.
+The pool has since gone: see [prefetching](prefetching.md). A pooled request's buffer is at most twice its size, or 128 bytes. It is recycled only when its events have been copied into records, so a path that keeps a request is safe without knowing of the pool.
 
 ## What to try next
 

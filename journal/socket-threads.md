@@ -128,6 +128,8 @@ A collection's marking takes 18 to 29 ms in every 2 s, and a trace showed no thr
 
 ## What to try next
 
+[Prefetching](prefetching.md) and [fork and join](several-loops.md) came of the first three.
+
 1. **Several protocol loops behind the same sockets.** The turn caps all four capacities, and its profile is flat. Sets and mail already keep connections apart from the thread that decides:
    - Split the node into a control plane and groups of shards, first on one thread, with the simulator interleaving them. The control plane publishes the map, the view, the tokens and the doubt as one snapshot.
    - Give each group an inbox, a `sent` list in each set, and replication links of its own. `offerArrivals` sorts requests by shard. Groups share the log's one sync.
