@@ -33,7 +33,7 @@ The second node's agreement costs one message, since both followers time the sam
 
 **The aim of 60 ms is missed.** The learnt timeout was 20 to 35 ms. What follows it takes over 100 ms, half of that for the backlog. The machine is nearly full: with no fault, each second's longest wait was 40 to 230 ms, and once 383.
 
-In the slow run a node had counted as busy until a few seconds before the fault, and the suspicion came from the heartbeats' timeout or later. Another append waited 411 ms there, 2 s after the fault. Timing a busy node's gaps too is the first thing to try.
+In the slow run a node had counted as busy until a few seconds before the fault, and the suspicion came from the heartbeats' timeout or later. Another append waited 411 ms there, 2 s after the fault. A busy node's gaps are [now timed too](failing-over-at-peak.md).
 
 No run had a false failover. One logged two suspicions in its warm-up. These are only 14 calm seconds each, so **ten calm minutes are untested.**
 

@@ -16,7 +16,7 @@ The first traces showed three things.
 
 | what turned stream timing off | now |
 | --- | --- |
-| The partner says that it is busy. | Nothing. Its keepalives don't wait for its turns. |
+| The partner says that it is busy. | It stays on, since keepalives don't wait for turns. A node whose turns take over 90% of its time sends fewer, and gets 22 ms more. |
 | Most nodes' heartbeats have been late. | Only lateness that neither end's long turns explain, or lateness together with gaps of over 24 ms. |
 | This node had a turn of over 60 ms, and the cluster has no room. | Only if another node missed it meanwhile. |
 | Real stalls of a whole process. | As before, since [they still need patience](reacting.md). |
@@ -27,10 +27,41 @@ Hedges are now refused only when turns take over 80% of the time, or nodes are o
 
 ### What failed
 
+- **Keepalives every 8 ms from every node.** They took a saturated cluster's p99 from 222 to 242 ms in the simulator. Two of its twenty seeds make most of that difference.
 - **Dropping the rule for late nodes altogether.** A growing overload on all nodes then ended 7 epochs.
 - **Counting the partners that had stalled,** to notice packet loss. Each node sees too few of those stalls.
 - **More patience with a second node while one is silent.** One cell of the sweep got worse (635 ms against 536), and the cell that it was meant for hardly changed.
 - **Letting followers stream too.** With two slow nodes, 45 to 84 batches of epochs ended, against 41 to 66.
+
+## After the suspicion
+
+| change | result |
+| --- | --- |
+| Tails go with seals and their answers. | Kept. In two runs of a silent node without it, the last tail was safe 12 and 15 ms after its end was chosen. With it that took under 2 ms, in the runs without an election. |
+| The same, with up to 256 KiB in an envelope | An independent review showed that on links of 10 or 50 Mbit/s a deaf writer's failover then took 440 to 600 ms, not 250. A node is now sent only what its link has lately carried in 10 ms. That case is back at 250 to 270, but **a crash on links that are 60% full still costs up to 35 ms more** than without sharing. |
+| Shards hurry back after 500 ms only if turns take over 70% of the time. | Kept. The one return that we traced while nodes said that they were busy cost 361 ms, and two others 125 and under 70. A collection in the generator was part of the 361, so the gain is uncertain. |
+| The leader commits all of a failover's closes together, and pushes wait for the hedges' answers ([the patch](measurements/gathering-closes-at-the-leader.patch)). | Dropped. The nodes entered their epochs within 8 to 16 ms of each other with it, and 6 to 17 without. |
+| Pushing routes to 24 clients a millisecond, not 64 | Not kept, but worth another try on a quiet machine. Its two quiet runs were our best, 81 and 94 ms against 106 and 124. In the 94, no routes followed the hedges' answers either. |
+
+## Where the wait goes now
+
+Each row is one short run of `failover.json`'s load with one fault, on a 32-thread virtual machine, with the tracer on. These are all the runs since the changes in which the host withheld under 20 CPU-seconds. Times are in ms after the fault, for the last shard.
+
+| fault | suspected | tails safe | epochs entered | committing | longest append wait | longest delivery wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| silent, before these changes | 78 | 91 | 105 | 120 | 169, and 361 at its return | 1,250 |
+| silent, with gathering | 44, 43 | 54, 60 | 69, 80 | 86, 99 | 124, 106 | 198, 211 |
+| silent, with the slower push | 41, 37 | 63, 47 | 78, 58 | 88, 66 | 94, 81 | 651, 141 |
+| SIGKILL: as kept, with gathering, with the slower push | 11, 14, 26 | 28, 24, 73 | 46, 48, 76 | 60, 65, 109 | 80, 114, 166 | 139, 150, 283 |
+| a zone of three, with gathering | 40 | 49 | 62 | 73 | 843, at its return | 1,160 |
+
+"Committing" is for nine shards in ten. On a starved host a silent node cost 188 to 222 ms, and a frozen leader 127 and 221. A planned stop and return cost 110 and 132.
+
+**The aims of 60, 40 and 20 ms are all missed.** The generator and the nodes use 23 of the 32 threads, and in these runs the median second's longest wait was 40 to 77 ms, fault or not. The learnt timeout was 25 to 30 ms, and the bench's cut takes some more to reach the peers. Where the failed node led the epoch store, the election added about 10 ms.
+
+The zone's return brings a third of the clients back with 5 s of appends, and a node rationed. On a starved host that cost 1.9 s. We did not separate it from the shards that move at the same time.
+
+Not measured: a whole `failover.json`, runs in turn with b18acb5, ten calm minutes, 10,000 clients, TLS, and `squeezed.json`. A stuck event loop is still found only after 320 ms.
 
 ## Harm that we found on the way
 

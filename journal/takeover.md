@@ -25,8 +25,8 @@ If the voter whose turn is first has the shorter log, the other now stands at on
 **Tried and dropped.** Putting off the sync of a commit index gained 0.1 to 0.5 ms. One sync for all of a turn's copies gained 1.0 and lost 0.5. Not gathering closes changed nothing, or lost 0.9.
 With syncs of a fixed length the nodes ran in lockstep, and most differences vanished, so the story draws them at random.
 
-**Sending tails with the seals** is built, and reverted in the commit after it. At peak a tail takes about 25 ms to become safe, through six hops, two of them on the bulk lane. If each follower sends its uncommitted records with its seal or answer, two hops are left.
-The simulator's hops are cheap, and it showed no gain (17.3 and 19.1 ms). Four stories would have had to be restaged, and we had no quiet machine to time it on. Try it first.
+**Sending tails with the seals** was first reverted, and is [now kept](failing-over-at-peak.md#after-the-suspicion). At peak a tail takes about 25 ms to become safe, through six hops, two of them on the bulk lane. If each follower sends its uncommitted records with its seal or answer, two hops are left.
+The simulator's hops are cheap, and it showed no gain (17.3 and 19.1 ms). Four stories would have had to be restaged, and we had no quiet machine to time it on.
 
 ## Leaving Raft out
 

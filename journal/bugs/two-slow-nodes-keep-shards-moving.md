@@ -10,4 +10,6 @@
 
 A shard that had changed a slow follower also waited out that probation before it left a slow writer. In `TestTwoSlowNodesOfABusyClusterDoNotTakeTurns` one therefore left at 39 s, where the story allows 35. Such a strike no longer delays its first move from a slow writer. Excusing every move let a `Backoff` cycle through 1,965 changes in an hour, against 68, as an independent review showed. `make sweep` was not run on that change.
 
+A verdict that lapses for a moment [no longer brings replicas back](../failing-over-at-peak.md#harm-that-we-found-on-the-way), which nearly halves the changes. The 15 s for which a link counts as full remain.
+
 **Test.** `TestABusyClusterSoonSettlesWithTwoSlowNodes`, a slow story, is expected to fail. It wants no change after 15 s, which is what the stories of an idle cluster allow.
