@@ -148,6 +148,9 @@ func (s *Session) giveUp(cause error, deadline time.Duration, n *node, last *api
 		e.Detail = "the shard has no writer"
 	case !n.way().healthy() && (last == nil || n.link == nil || n.link.state != starting):
 		e.Detail = n.addr + " can't be reached"
+	case last.GetCode() == api.Code_KEY_OUTDATED:
+		// The session has sent that write again. The answer's advice to take a new key could now store an event twice.
+		e.Detail = "no final answer from " + n.addr
 	case last != nil:
 		e.Detail = fmt.Sprintf("the last answer was %v %q", last.Code, last.Message)
 	default:
