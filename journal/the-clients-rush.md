@@ -28,6 +28,20 @@ The last run's generator stalled outside the failover. The delay does nothing fo
 
 **What failed.** On four shared cores, with 2,400 appends a second, the delay made both waits longer in three runs of three, and I nearly dropped it. A fixed delay also failed `TestAFailoversWatchersAreSoonCurrent`. So it follows the load, and is about 2 ms in an idle cluster.
 
+## All together
+
+`silent.json` on 32 threads, in turn with b18acb5 under the same generator. The nodes' changes of the same day are included. The host withheld CPU from the first pair.
+
+| ms | b18acb5 | aa6c472 |
+| --- | --- | --- |
+| longest append wait | 282; 204; 209 | 121; 86; 84 |
+| longest delivery wait | not reported | 183; 141; 448 |
+| from the first held append's acknowledgement to the median's | | 13; 18; 13 |
+| the same, to the last's | | 68; 50; 57 |
+
+**The last held append is no earlier than before.** It fell due later than the longest did, so it no longer sets the longest wait. Deliveries miss the aim of 40 ms more than appends, and the 448 was not traced.
+In single runs, a planned stop cost appends 53 ms and deliveries 60. Behind one address, at half the load, a silent node cost 104 and 663.
+
 ## gRPC callers
 
 A caller whose own node was silent waited 400 ms for the pulse. Now it opens a pipeline to the next node after 100 ms, and moves if that pulse comes first.

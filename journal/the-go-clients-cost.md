@@ -33,7 +33,7 @@ Collections of 55 to 75 ms remained, about one a second over all workers, each w
 | One reader for all of a process's clients, or buffers allocated in batches | Not built. Either would complicate the client, and help only a process with hundreds of them. |
 | **Room for half a minute's garbage, and a collection 1 to 2 s before each event** | Chosen (`lab/bench/heap.go`). Those collections count among the calm waits. It is the generator's gain, so a comparison with an older commit must give that the same file. |
 
-With that room, 4 of 12 runs had a lag of 0.3 to 1.8 s in the generator. The cause was not proved. On the machine where this was written, fresh pages come at 390 MB/s, and five workers took about 450. So a worker now touches its heap before the run's clock starts.
+With that room, 4 of 12 runs had a lag of 0.3 to 1.8 s in the generator. The cause was not proved. On the machine where this was written, fresh pages come at 390 MB/s, and five workers took about 450. So a worker now touches its heap before the run's clock starts. None of about 30 runs since has had such a lag.
 
 ## The client's share
 
@@ -49,3 +49,4 @@ At a third of a worker's load, a profile had 37% in Go's scheduler, 21% in the s
 | Prefetching the session and each answer's attempt | 1.22, 1.30 and 1.16, against the same. | No |
 
 **So the clients' CPU has not fallen:** 13.0 to 13.3 cores against 7.9 for thin ones, which is 1.67 times.
+Nor has the calm p99 with TLS. Under the same generator it was 76, 30 and 25 ms at b18acb5, and 75, 30 and 24 at aa6c472. What b18acb5 had lost beyond that was the generator's, and thin clients still have 21 ms.
