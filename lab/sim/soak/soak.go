@@ -68,7 +68,7 @@ func Steady(t sim.T, config Config, limited bool) {
 		r.measure()
 	}
 	fmt.Fprintf(config.Report, "%v with %d faults: %d of %d appends acknowledged\n", config.Duration, r.faults, r.load.acked, r.load.sent)
-	r.sizes.print(config.Report, heapSize, nodesSize, mapSize, disksSize, fullestLog)
+	r.sizes.print(config.Report, heapSize, nodesSize, mapSize, disksSize, mostOffsets, fullestLog)
 	if growing := r.sizes.growing(); len(growing) > 0 {
 		r.sizes.print(config.Report, growing...)
 		r.Failf("L5: these keep growing: %q", growing)
@@ -123,6 +123,7 @@ const (
 	mapSize     = "the encoded map"
 	disksSize   = "the disks"
 	offsetsHeld = "the offsets that the disks hold"
+	mostOffsets = "the most offsets that one disk holds"
 	fullestLog  = "the fullest log"
 )
 
@@ -130,7 +131,9 @@ func (r *run) measure() {
 	sample := map[string]int{mapSize: len(r.Map().Encode()), heapSize: liveHeap()}
 	for _, n := range r.Nodes {
 		sample[disksSize] += int(n.Disk.Size())
-		sample[offsetsHeld] += 16 * n.Disk.Offsets() // About what each would take in an index.
+		offsets := 16 * n.Disk.Offsets() // About what each would take in an index.
+		sample[offsetsHeld] += offsets
+		sample[mostOffsets] = max(sample[mostOffsets], offsets) // In the sum, a wiped disk hides the others' growth.
 		if !n.Running() {
 			continue
 		}
