@@ -13,7 +13,7 @@
 
 **What was tried.** For the fourth, `polled` was set to `sent` while the follower waits. Three runs logged 17, 62 and 18 endings against 144, 78 and 35, and acknowledged 82, 67 and 77 batches against 56, 65 and 81. The story was no better, so the change was not kept.
 
-For the second, a client asked before its first batches of over 1.5 MiB, and the node let them come one at a time (branch `trial/uploads-in-turn`). On five seeds the story's registration waited 2.2 to 2.6 s against 3.7 to 5.0, but the batches took a tenth to a fifth longer. That misses the story's 2 s, so it was not merged.
+For the second, a client asked before its first batches of over 1.5 MiB, and the node let them come one at a time ([the patch](../measurements/uploads-in-turn.patch)). On five seeds the story's registration waited 2.2 to 2.6 s against 3.7 to 5.0, but the batches took a tenth to a fifth longer. That misses the story's 2 s, so it was not merged.
 
 **What is mended.**
 
