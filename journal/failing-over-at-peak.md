@@ -74,3 +74,21 @@ These are from the simulator, each change by itself.
 | A verdict of slowness lapsed whenever the others were late for a moment, and replicas moved back and forth. | Time spent slow is made up for slowly. | Two slow nodes, on six seeds: 74 to 117 batches of epochs | 41 to 66 |
 | With light packet loss everywhere, two unrelated stalls made a node slow. | The margin grows sooner. | 5 of 30 seeds | 2 of 30 |
 | One node kept an idle disk's verdict of "stuck" that the others had dropped, so a shard moved every 5 s for ever. | A disk whose mean is over 100 ms goes on being measured. | | |
+
+## What it costs elsewhere
+
+`make sweep` fails 1 of 39 cells, where it failed 3, as b18acb5 does. Cells with frequent stalls mostly have a lower p99, and up to twice the epochs.
+**The one that is left got worse:** `5n-3z-load50-stall60s-frozen` has a longest wait of 2,292 ms, against 2,022 before, 980 at b18acb5 and the control's 1,434. A second node stalls for 235 ms while one is frozen, 19 shards lose both followers, and the node that stands in for them is swamped.
+
+These ran side by side with b18acb5, on five cores of a loaded machine. Waits are each event's longest, in ms. No run broke a promise.
+
+| | now | b18acb5 |
+| --- | --- | --- |
+| `hiccups.json`, three runs | 43, 33, 26; 37, 32, 18; 31, 30, 24 | 92, 75, 20; 92, 66, 18; 78, 68, 24 |
+| the same, starved by four clusters on those cores | **275, 294, 110** | 198, 124, 94 |
+| `noisy.json`, one run: its first minute, starved likewise, and the rest | **405,** 335 | 311, 302 |
+| its changes of epoch | **938** | 342 |
+| `limping.json` at scale 0.02, one run | 72, **70, 99, 164** | 118, 32, 47, 125 |
+| its calm p99, and its changes of epoch | **22; 768** | 14; 605 |
+
+So `noisy.json` and `limping.json` are not shown to be as good as at b18acb5. They need a quiet machine.
