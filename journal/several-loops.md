@@ -36,6 +36,7 @@ The fork and join was the first draft, whose helpers waited on a channel and too
 
 **So each is 1.5 to 1.7 times b18acb5's, and every aim is missed.** These loads have no watchers. With a watcher on every shard's writer, only the followers' part is shared.
 
+- The final code took 745, 745 and 746 from pipelining clients, on another machine. Its protocol thread was still 80% busy.
 - With many clients, the generator used 7.8 of its 8 CPUs, so that row may be its limit. On a starved host the turn was full too.
 - One hot shard is one writer's turn: decoding, checks, numbering and answers, at about 0.9 µs on a quiet core.
 - Prefetching alone gave pipelining clients nothing over b18acb5, whose turn did less. Their turns have a dozen records for each shard, and so miss the cache far less than calm ones.
@@ -44,9 +45,27 @@ An earlier set of single runs, on a host that withheld much CPU, varied by a fac
 
 ## The calm load
 
-This is failover.json without faults, from thin clients, in single runs.
+This is failover.json without faults, from thin clients, for 5 s, with the versions in turn. The host withheld CPU from some runs, and most from the first pair and those on 2 CPUs.
 
-The protocol thread was about half busy.
+| | b18acb5 | e9ff9958 | aim |
+| --- | --- | --- | --- |
+| 4 CPUs a node: server cores | 9.9, 9.8, 9.7 | 9.6, 9.9, 9.7 | 6.6 |
+| append p99, ms | 72, 34, 26 | 23, 37, 31 | |
+| the protocol thread's share of a CPU | | 58, 62, 60% | 40% |
+| of which turns | | 39, 43, 41% | |
+| turns of over 2 ms, each second on each node | | 7, 15, 14 | none |
+| 2 CPUs a node, at 0.7 of the load: server cores | 5.9 | 6.5 | |
+
+So on 4 CPUs the tenth more CPU that socket threads had cost is won back, and no more. That is twice the floor. On 2 CPUs we are probably still a tenth above b18acb5. **The aims for CPU and for the protocol thread are missed.**
+The kernel's work on clients' packets is over a third of a node's CPU, and we found no way to send fewer without delaying deliveries.
+
+Giving the replication links to the link thread from a quarter load left the protocol thread 50% busy, with 10.0 cores and a p99 of 22 ms. That was one run of unpinned nodes with no control, so the threshold stays.
+
+What we could not settle:
+
+- **There is no trace of the stalls over 60 s.** One such run was starved, and another hadn't finished after 106 s, where we expected 85. In 12 s on a half-starved host, before the last work on the sweep, most turns of over 2 ms were in the timers, at about the sweep's rate.
+- One of the runs above took 41 s from start to end in place of 20, with ordinary figures. We don't know where.
+- Two earlier runs of pinned nodes had a p99 of 7 and 8 s, all of it the generator's lag. Their generator still touched its fresh memory during the run. Four runs after that was mended had no such lag.
 
 ## What to try next
 
