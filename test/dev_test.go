@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 )
@@ -12,7 +13,7 @@ import (
 // freePorts returns the first of n ports in a row that are free just now.
 func freePorts(n int) int {
 	for {
-		first, free := 5000+rand.IntN(4000), 0
+		first, free := 5000+(firstPort+int(portsGiven.Add(int64(n)))-n)%4000, 0
 		for ; free < n; free++ {
 			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+free))
 			if err != nil {
@@ -43,3 +44,9 @@ func TestDevKeepsItsData(t *testing.T) {
 	withDev(func() { sh.run("append", "s", "kept") })
 	withDev(func() { sh.expect("kept", "s") })
 }
+
+// freePorts counts up from a random place, so that tests which run side by side never get the same ports.
+var (
+	firstPort  = rand.IntN(4000)
+	portsGiven atomic.Int64
+)

@@ -32,12 +32,7 @@ import (
 
 var loopback = []string{localcluster.ClientHost.String()}
 
-func freeAddr(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
+var freeAddr = clustertest.FreeAddr
 
 // foreignCerts returns a directory for a node of another authority, which trusts ours too.
 func (c secureCluster) foreignCerts() string {

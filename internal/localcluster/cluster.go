@@ -212,6 +212,13 @@ func (c *Cluster) freeAddr(index int) (addr string, err error) {
 	return addr, err
 }
 
+// ReserveAddr returns a free address that no local cluster, and no other call of this, takes until release is called.
+func ReserveAddr() (addr string, release func(), err error) {
+	c := new(Cluster)
+	addr, err = c.freeAddr(0)
+	return addr, c.releaseClaims, err
+}
+
 // claim keeps other local clusters from choosing a free address while its node is
 // starting or down. The claim lasts until Close, and is Linux's alone.
 func (c *Cluster) claim(addr string) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -15,18 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/storage"
 )
 
-func freeAddr(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	return listener.Addr().String()
-}
+var freeAddr = clustertest.FreeAddr
 
 // found founds a cluster on nodes that are running, or about to.
 func found(t *testing.T, config client.Config) {

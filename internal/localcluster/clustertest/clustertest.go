@@ -91,3 +91,15 @@ func Report(t testing.TB, c *localcluster.Cluster) {
 		}
 	}
 }
+
+// FreeAddr returns an address for a server that the test starts later. One from listening on port 0
+// would not do: the kernel may give it to another test, or to a connection, as soon as that listener is closed.
+func FreeAddr(t testing.TB) string {
+	t.Helper()
+	addr, release, err := localcluster.ReserveAddr()
+	t.Cleanup(release)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return addr
+}
