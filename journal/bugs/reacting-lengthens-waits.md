@@ -1,6 +1,6 @@
 # On noisy or busy machines, reacting to a late node can make appends wait longer
 
-**Open.** Rank 358: On busy or noisy machines, false alarms and failovers can make appends wait longer than not reacting would, and a crash can cost a little over the 450 ms that we aim for.
+**Open.** Rank 358: On busy or noisy machines, false alarms and failovers can make appends wait longer than not reacting would, and with no CPU to spare a failover can take seconds.
 
 **How it showed.** At 272d62b, `make sweep` failed in 6 of its 39 cells: the p99 or the longest wait was over 1.25 times that of a control which reacts only to a second of silence. In `make sim-noisy`, one crash made an append wait 453 ms, against a target of 450. [The figures](../measurements/long-runs-after-the-fixes.md#the-sweep) are with the long runs. These are delays only: no append failed in the sweep. Just before and after [flow control](../flow-control.md) it failed in 3 cells, though not the same three.
 
@@ -10,6 +10,6 @@ The rest is not traced. In the four cells with stalls, the cluster changed epoch
 
 **What was tried.** [Earlier work](../reacting.md#in-the-simulator) made false alarms rarer and cheaper. In a trial, a node whose Raft sync had taken over 10 ms asked a peer for the newer map at once. That cell then passed, with 290 ms. But `3n-0z-load50-stall60s-slowdisk` still failed on two of three sets of seeds, and the trial changes how the epoch store's maps spread, so it was not kept. Nothing was tried for the other cells, or for the crash.
 
-With [detection by the stream](../detecting-by-the-stream.md#what-it-costs-elsewhere), 3 cells failed. [One is left](../failing-over-at-peak.md#what-it-costs-elsewhere): when a second node stalls while one is frozen, the stand-in for both is swamped.
+With [detection by the stream](../detecting-by-the-stream.md#what-it-costs-elsewhere), 3 cells failed. [One is left](../failing-over-at-peak.md#what-it-costs-elsewhere): when a second node stalls while one is frozen, the stand-in for both is swamped. On [a starved host](../measurements/failover-on-a-starved-host.md), waits are now longer than at b18acb5.
 
 **Test.** `TestReactingToStallsMakesNoWaitMuchLonger`, a slow test that is expected to fail. It plays one cell of the sweep, on one set of seeds after another until one fails. Two of the first four sets do. The crash needs a simulated hour, so only `make sim-noisy` shows it.
