@@ -195,7 +195,30 @@ func (s shell) run(args ...string) []line {
 // read returns the events of a read, which must end by stating its staleness.
 func (s shell) read(args ...string) []line {
 	s.t.Helper()
-	lines := s.run(append([]string{"read"}, args...)...)
+	return s.eventsOf(args, s.run(append([]string{"read"}, args...)...))
+}
+
+// readShrinking is read for a stream whose oldest events are being removed. A read that
+// the removal overtakes must fail, and say so. It is then begun again.
+func (s shell) readShrinking(stream string) (lines []line) {
+	s.t.Helper()
+	eventually(s.t, "a read is not overtaken", func() bool {
+		p := s.start("read", stream)
+		lines = nil
+		for text := range p.lines {
+			lines = append(lines, p.parse(text))
+		}
+		if p.wait() == 1 && strings.Contains(p.stderr.String(), "retention has removed these records") {
+			return false
+		}
+		p.finish(0)
+		return true
+	})
+	return s.eventsOf([]string{stream}, lines)
+}
+
+func (s shell) eventsOf(args []string, lines []line) []line {
+	s.t.Helper()
 	if last := lines[len(lines)-1]; last.Type != "progress" || last.Staleness == nil || last.Cursor == "" {
 		s.t.Fatalf("read %v ended with %+v", args, last)
 	}

@@ -19,7 +19,7 @@ func TestRetentionOvertakesACursor(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{Retention: time.Second})
 	old := c.start("append", "s").feed("a\nb\n").finish(0)[0].Cursor
-	eventually(t, "the events are trimmed", func() bool { return len(c.read("s")) == 0 })
+	eventually(t, "the events are trimmed", func() bool { return len(c.readShrinking("s")) == 0 })
 
 	read := c.start("read", "s", "--after", old)
 	read.fails("read --after ")
@@ -39,7 +39,7 @@ func TestAStreamThatLostItsStartSaysSo(t *testing.T) {
 		t.Errorf("before any trimming, a read ended with %+v", got)
 	}
 	opened := c.run("append", "account", "opened")[0]
-	eventually(t, "the event is trimmed", func() bool { return len(c.read("account")) == 0 })
+	eventually(t, "the event is trimmed", func() bool { return len(c.readShrinking("account")) == 0 })
 	c.start("append", "account", "deposit", "--if-empty").fails("the condition does not hold")
 	gateway := api.NewTidelineClient(dialGRPC(t, c.Node(0)))
 	_, err := gateway.Append(deadline(t), &api.AppendRequest{Stream: "account", Events: payloads("deposit"), IfLast: new("")})

@@ -61,8 +61,8 @@ func TestNamespacesKeepTheirOwnLimitsAndSurviveARestore(t *testing.T) {
 	for i := range 100 {
 		check(t, errOf(cl.Append(deadline(t), "ring/a", fmt.Appendf(nil, "%-5000d", i))))
 	}
-	eventually(t, "the ring is trimmed, and the brief event is gone", func() bool { return len(c.read("ring/a")) <= 20 && len(c.read("brief/a")) == 0 })
-	if ring := c.read("ring/a"); len(ring) < 14 || !strings.HasPrefix(ring[len(ring)-1].Data, "99 ") {
+	eventually(t, "the ring is trimmed, and the brief event is gone", func() bool { return len(c.readShrinking("ring/a")) <= 20 && len(c.readShrinking("brief/a")) == 0 })
+	if ring := c.readShrinking("ring/a"); len(ring) < 14 || !strings.HasPrefix(ring[len(ring)-1].Data, "99 ") {
 		t.Errorf("the ring has %d events, which should end with the newest", len(ring))
 	}
 
