@@ -20,3 +20,21 @@
 A run takes about 190 s, so the host withheld up to six cores on average. These runs therefore don't say what a quiet machine would give.
 
 They do show that **f05fd4d bears a shortage of CPU worse than b18acb5.** It was worse in the second pair with less withheld, and four times as bad in the third with the same. Its servers take 1.2 to 1.4 cores more, which is about what [packing](../steady-packing.md) costs. We guess that this fills the machine, and did not test it. Nor did we trace the changes of epoch when calm, which may be false alarms of the quicker detection.
+
+## Half as long, as the host grew quiet
+
+The same file cut to 75 s, with the SIGKILL at 66 s and no SIGTERM. Nodes packed 7 GB in each run. Again every append was acknowledged, with no violation and no live lease lost.
+
+| | b18acb5 | ae1b68b |
+| --- | --- | --- |
+| CPU that the host withheld, s | 348, 28, 2 | 440, 3, 2 |
+| longest append wait, ms: the busiest node silent | 212, 202, 168 | **2,520,** 98, 112 |
+| the leader frozen | 733, 194, 167 | 134, 104, 121 |
+| SIGKILL | 1,140, 170, 147 | 187, 116, 111 |
+| at any time | 1,140, 274, 168 | **6,680,** 117, 195 |
+| longest delivery wait for the silent node, ms | not reported | 2,550, 133, 168 |
+| calm p99, ms | 386, 50, 32 | **3,720,** 41, 62 |
+| changes of epoch when calm | 0, 27, 21 | 20, 19, 23 |
+| server cores | 10.0, 10.4, 10.6 | 10.6, 11.2, 11.5 |
+
+So on a quiet machine a silent node costs 0.5 to 0.7 times what it did, and on a starved one far more.
