@@ -199,22 +199,25 @@ func (s shell) read(args ...string) []line {
 }
 
 // readShrinking is read for a stream whose oldest events are being removed. A read that
-// the removal overtakes must fail, and say so. It is then begun again.
-func (s shell) readShrinking(stream string) (lines []line) {
+// the removal overtakes must fail, and say so. It is then begun again, as long as the removal has advanced.
+func (s shell) readShrinking(stream string) []line {
 	s.t.Helper()
-	eventually(s.t, "a read is not overtaken", func() bool {
+	for start := uint64(0); ; {
 		p := s.start("read", stream)
-		lines = nil
+		var lines []line
 		for text := range p.lines {
 			lines = append(lines, p.parse(text))
 		}
-		if p.wait() == 1 && strings.Contains(p.stderr.String(), "retention has removed these records") {
-			return false
+		var shard, next uint64
+		if p.wait() == 1 {
+			_, _ = fmt.Sscanf(p.stderr.String(), "tideline: retention has removed these records; shard %d goes on at offset %d", &shard, &next)
 		}
-		p.finish(0)
-		return true
-	})
-	return s.eventsOf([]string{stream}, lines)
+		if next <= start {
+			p.finish(0)
+			return s.eventsOf([]string{stream}, lines)
+		}
+		start = next
+	}
 }
 
 func (s shell) eventsOf(args []string, lines []line) []line {
