@@ -33,12 +33,21 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 }
 
 // saveManifest needs the work lock.
-func (p *packs) saveManifest() error {
+func (p *packs) saveManifest() error { return p.saveManifestWith(packLoss{}) }
+
+// A packLoss is what damage has left of one pack. The zero value names no pack.
+type packLoss struct {
+	id   packID
+	left []record.Stretch
+}
+
+// saveManifestWith also records a loss that the list doesn't show yet.
+func (p *packs) saveManifestWith(loss packLoss) error {
 	if p.env.dir.isBroken(manifestName) {
 		return nil // Each start then finds the packs by itself.
 	}
 	p.setUnsaved(false)
-	b := p.encodeManifest()
+	b := p.encodeManifest(loss)
 	// The tables' names must be synced before a manifest has them.
 	err := ignoreMissing(p.dir.sub(p.tablesIn).sync())
 	if err == nil {
@@ -57,11 +66,14 @@ func (p *packs) setUnsaved(unsaved bool) {
 	p.unsaved = unsaved
 }
 
-func (p *packs) encodeManifest() []byte {
+func (p *packs) encodeManifest(loss packLoss) []byte {
 	now, pace := time.Now(), throttle{env: p.env, hurried: true}
 	b := appendNumbers(nil, uint64(now.UnixNano()), uint64(p.nextID))
 	for info := range p.all {
 		first, stretches, damaged := info.first, p.stretchesOf(info), uint64(0)
+		if info.id == loss.id {
+			stretches, info.damaged = loss.left, true
+		}
 		if info.damaged {
 			damaged = 1
 		}

@@ -2,7 +2,9 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -85,5 +87,31 @@ func TestABadInodeAmongThePacksKeepsNoStoreFromWorking(t *testing.T) {
 			m.awaitPacks()
 			log.Check(t, m, log.Runs)
 		})
+	}
+}
+
+// The power is cut at the first operation on the manifest after Held has changed.
+func TestALossThatHeldHasShownSurvivesAPowerCut(t *testing.T) {
+	var running atomic.Pointer[packs]
+	var cut atomic.Pointer[vfs.MemFS]
+	m, runs, path := withOnePack(t)
+	device := m.fs.(*vfs.MemFS)
+	cutPower := func() { cut.CompareAndSwap(nil, device.CrashClone(vfs.CrashCloneCfg{})) }
+	injecting(func(op errorfs.Op) error {
+		if p := running.Load(); p != nil && strings.Contains(op.Path, manifestName) && len(p.held(0, 1)) > 1 {
+			cutPower()
+		}
+		return nil
+	})(m)
+	m.flip(path, 100_000)
+	m.start()
+	if running.Store(m.store.records.packs); len(m.lacking(runs)) == 0 {
+		t.Fatal("no read met the damage")
+	}
+	held := m.store.Held(0, 1)
+	cutPower()
+	m.fs, m.wrap = cut.Load(), nil
+	if m.restart(); !slices.Equal(m.store.Held(0, 1), held) {
+		t.Fatalf("after a power cut the disk holds %v, not %v", m.store.Held(0, 1), held)
 	}
 }
