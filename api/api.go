@@ -5,6 +5,7 @@ package api
 import (
 	"fmt"
 	"math/bits"
+	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -118,6 +119,20 @@ func CheckName(what, name string) error {
 		}
 	}
 	return nil
+}
+
+// CheckPrefix explains what is wrong with the prefix of a namespace or a group, which may be empty.
+// Lists show one with a star at its end. Taken as it is, that would match no stream, and nobody would be told.
+func CheckPrefix(prefix string) error {
+	switch {
+	case prefix == "":
+		return nil
+	case strings.HasSuffix(prefix, "*"):
+		return fmt.Errorf("%q is a prefix, and no pattern: leave out the *", prefix)
+	case strings.HasPrefix(prefix, "\ufeff"):
+		return fmt.Errorf("the prefix %q begins with a byte order mark", prefix)
+	}
+	return CheckName("prefix", prefix)
 }
 
 // Cost is the credit that a subscription spends on e.

@@ -54,8 +54,6 @@ func CheckNamespace(r *SetNamespaceRequest) error {
 		return errors.New("the quota or the rate is too large: 0 is no limit")
 	case WhenFull_name[int32(r.WhenFull)] == "":
 		return errors.New("when_full is REFUSE or TRIM")
-	case r.Prefix != "":
-		return CheckName("prefix", r.Prefix)
 	}
-	return nil
+	return CheckPrefix(r.Prefix)
 }

@@ -93,7 +93,7 @@ func (a *appendCommand) run(ctx context.Context, in invocation) (err error) {
 		}
 	}
 
-	dash := len(in.args) == 2 && in.args[1] == "-" && (in.ArgsLenAtDash() < 0 || in.ArgsLenAtDash() > 1)
+	dash := in.meansStdin(1)
 	stdin := in.InOrStdin()
 	if dash {
 		stdin = &notEmpty{input: stdin}

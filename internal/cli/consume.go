@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/supervisor"
 )
 
 type consumeCommand struct {
@@ -19,6 +20,8 @@ type consumeCommand struct {
 
 	out     *output
 	command batchCommand
+	// leave ends the member, and gives its events back untried.
+	leave context.CancelCauseFunc
 }
 
 func newConsumeCommand() *cobra.Command {
@@ -60,7 +63,13 @@ func (c *consumeCommand) run(ctx context.Context, in invocation) (err error) {
 		return err
 	}
 	c.out = in.out
-	return in.client.ConsumeBatches(ctx, in.args[0], c.streams, c.options, c.serve)
+	ctx, c.leave = context.WithCancelCause(ctx)
+	defer c.leave(nil)
+	err = in.client.ConsumeBatches(ctx, in.args[0], c.streams, c.options, c.serve)
+	if why := context.Cause(ctx); errors.Is(why, supervisor.ErrNotRunnable) {
+		return why
+	}
+	return err
 }
 
 // serve runs COMMAND until the member ends.
@@ -152,5 +161,9 @@ func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) e
 	if lines.Len() == 0 {
 		return nil
 	}
-	return c.command.run(ctx, held, lines.Bytes())
+	err := c.command.run(ctx, held, lines.Bytes())
+	if errors.Is(err, supervisor.ErrNotRunnable) {
+		c.leave(err) // Or every event would be blamed in turn, and parked.
+	}
+	return err
 }

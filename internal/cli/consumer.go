@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"syscall"
 	"time"
+
+	"github.com/harborline/tideline/internal/supervisor"
 )
 
 // consumerGrace is how long an interrupted watch lets COMMAND finish its batch, and then how long it has after SIGTERM.
@@ -58,7 +60,7 @@ func (c batchCommand) run(ctx, allowed context.Context, batch []byte) error {
 		return child.Process.Signal(syscall.SIGTERM)
 	}
 	if err := runTied(child); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
-		return fmt.Errorf("%s did not acknowledge its batch: %w", c.args[0], err)
+		return fmt.Errorf("%s did not acknowledge its batch: %w", c.args[0], supervisor.ExplainStart(child, err))
 	}
 	return nil
 }

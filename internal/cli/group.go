@@ -60,7 +60,7 @@ func newGroupSetCommand() *cobra.Command {
 		return c.SetParkAfter(ctx, name, parkAfter)
 	})
 	addParkFlag(cmd, &parkAfter)
-	cmd.MarkFlagsOneRequired("park-after")
+	cobra.CheckErr(cmd.MarkFlagRequired("park-after"))
 	return cmd
 }
 
@@ -74,7 +74,7 @@ func newGroupResetCommand() *cobra.Command {
 		return c.ResetGroup(ctx, name, start)
 	})
 	cmd.Flags().StringVar(&from, "from", "", "start at `TIME`: "+startForms)
-	cmd.MarkFlagsOneRequired("from")
+	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	withoutEnv(cmd, "from")
 	return cmd
 }
@@ -85,7 +85,7 @@ func addDefinitionFlags(cmd *cobra.Command, streams, from *string, parkAfter *in
 	cmd.Flags().StringVar(streams, "streams", "", "the group consumes every stream whose name starts with `PREFIX`")
 	cmd.Flags().StringVar(from, "from", "oldest", "a new group starts at `TIME`: "+startForms)
 	addParkFlag(cmd, parkAfter)
-	cmd.MarkFlagsOneRequired("streams")
+	cobra.CheckErr(cmd.MarkFlagRequired("streams"))
 	withoutEnv(cmd, "streams", "from")
 }
 

@@ -3,10 +3,13 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/feed"
 )
@@ -16,7 +19,8 @@ func newKVCommand() *cobra.Command {
 		Use:   "kv (put | get | delete | list | watch)",
 		Short: "Keep values under keys, for good",
 		Long: `A key has one value of up to 64 KiB, which stays until it is replaced or deleted. Every change
-gives it a higher revision, which --if-revision can require. A saved cursor is a value too.`,
+gives it a higher revision, which --if-revision can require. A saved cursor is a value too.
+The VALUE - stands for all of standard input, byte for byte, unless it comes after --.`,
 		Example: `  tideline kv put config/limit 100
   tideline kv put config/owner me --if-revision 0   # only if it has none
   tideline kv watch config/`,
@@ -44,7 +48,7 @@ func newKVChangeCommand(use, short string, args int) *cobra.Command {
 		var ack client.Ack
 		key, o := in.args[0], client.PutOptions{IfRevision: ifGiven(in.Command, "if-revision", &revision), Fence: fence}
 		if len(in.args) == 2 {
-			ack, err = in.client.Put(ctx, key, []byte(in.args[1]), o)
+			ack, err = putValue(ctx, in, o)
 		} else {
 			ack, err = in.client.Delete(ctx, key, o)
 		}
@@ -58,6 +62,19 @@ func newKVChangeCommand(use, short string, args int) *cobra.Command {
 	addFenceFlag(cmd, "fail if the key has taken a later token of this lock, given as `LOCK=TOKEN`")
 	withoutEnv(cmd, "if-revision")
 	return cmd
+}
+
+func putValue(ctx context.Context, in invocation, o client.PutOptions) (_ client.Ack, err error) {
+	value := []byte(in.args[1])
+	if in.meansStdin(1) {
+		stdin := interruptible{ctx, &notEmpty{input: in.InOrStdin()}}
+		if value, err = io.ReadAll(io.LimitReader(stdin, api.MaxInstanceBytes+1)); err != nil {
+			return client.Ack{}, err
+		} else if len(value) > api.MaxInstanceBytes {
+			return client.Ack{}, fmt.Errorf("standard input is over the limit of %d bytes for a value", api.MaxInstanceBytes)
+		}
+	}
+	return in.client.Put(ctx, in.args[0], value, o)
 }
 
 // valueJSON is a client.Value in JSON.

@@ -88,7 +88,7 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 	if err := api.CheckEndpoint(r.instance.Endpoint); err != nil {
 		return usageError{err}
 	}
-	if err := r.offerFlags.parse(); err != nil {
+	if err := r.offerFlags.parse(in.Command); err != nil {
 		return err
 	}
 	if in.Flags().Changed("linger") {

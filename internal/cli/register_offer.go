@@ -30,13 +30,13 @@ func (f *offerFlags) add(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&f.drainFor, "drain-for", 2*time.Second, "when interrupted, how long the instance is draining before COMMAND gets SIGTERM")
 }
 
-func (f *offerFlags) parse() (err error) {
+func (f *offerFlags) parse(cmd *cobra.Command) (err error) {
 	switch {
 	case f.checkEvery <= 0 || f.checkTimeout <= 0:
 		return usagef("--check-every and --check-timeout must be more than 0")
 	case f.drainFor < 0:
 		return usagef("--drain-for can't be negative")
-	case f.checkURL != "":
+	case f.checkURL != "" || cmd.Flags().Changed("check"): // An empty one is usually a variable that a script didn't set.
 		f.check, err = parseHealthCheck(f.checkURL)
 	}
 	return err

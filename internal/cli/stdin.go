@@ -95,8 +95,13 @@ func readRaw(ctx context.Context, r io.Reader) ([][]byte, error) {
 	return [][]byte{event}, err
 }
 
-// notEmpty is the input that a PAYLOAD of - stands for. If that is empty, the dash was
-// probably meant as the event, and succeeding without it would lose it.
+// meansStdin reports whether argument i is a dash that doesn't come after --.
+func (in invocation) meansStdin(i int) bool {
+	return len(in.args) > i && in.args[i] == "-" && (in.ArgsLenAtDash() < 0 || in.ArgsLenAtDash() > i)
+}
+
+// notEmpty is the input that a PAYLOAD or VALUE of - stands for. If that is empty, the dash was
+// probably meant as itself, and succeeding without it would lose it.
 type notEmpty struct {
 	input io.Reader
 	begun bool
@@ -105,7 +110,7 @@ type notEmpty struct {
 func (r *notEmpty) Read(p []byte) (int, error) {
 	n, err := r.input.Read(p)
 	if r.begun = r.begun || n > 0; err == io.EOF && !r.begun {
-		err = usagef("the PAYLOAD - stands for standard input, which is empty: to append a dash, write `-- -`")
+		err = usagef("a dash stands for standard input, which is empty: to store a dash, write `-- -`")
 	}
 	return n, err
 }

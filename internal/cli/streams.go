@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -136,6 +137,9 @@ func (d *deleteCommand) run(ctx context.Context, in invocation) error {
 	case in.Flags().Changed("prefix") == (len(in.args) == 1):
 		return usagef("give either a STREAM or --prefix")
 	case len(in.args) == 1:
+		if err := warnIfAbsent(ctx, in, in.args[0]); err != nil {
+			return err
+		}
 		return remove(ctx, in.args[0])
 	case d.prefix == "":
 		return usagef("--prefix is empty, which would delete every stream: give at least one character")
@@ -149,6 +153,19 @@ func (d *deleteCommand) run(ctx context.Context, in invocation) error {
 		return listing.Err()
 	})
 	return cmp.Or(deleting.Wait(), err)
+}
+
+// warnIfAbsent keeps a wrong name from passing for an erasure. A deletion may be repeated, so only a name that
+// looks like a prefix is an error. A stream that can't be read, as after a loss, can still be deleted.
+func warnIfAbsent(ctx context.Context, in invocation, stream string) error {
+	if page, err := in.client.ReadLast(ctx, stream, 1, 0); err != nil || page.Last != "" {
+		return nil
+	}
+	if strings.HasSuffix(stream, "/") {
+		return fmt.Errorf("there is no stream %[1]s: to delete those under it, use --prefix %[1]s", printable(stream))
+	}
+	in.out.note("%s had no events", printable(stream))
+	return nil
 }
 
 // count fails with what --yes would delete, unless that is nothing.

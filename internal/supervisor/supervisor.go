@@ -126,7 +126,7 @@ func (s *supervisor) start(command []string) error {
 		}
 	}
 	if err := child.Start(); err != nil {
-		return err
+		return ExplainStart(child, err)
 	}
 	if s.command = child.Process; s.fuses != nil {
 		s.fuses.follow(child.Process)

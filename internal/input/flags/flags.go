@@ -91,7 +91,7 @@ func Complete(cmd *cobra.Command, args []string) error {
 	placeholders := Arguments(cmd)
 	for i := 0; i < len(args) && len(placeholders) > 0; i++ {
 		placeholder := placeholders[min(i, len(placeholders)-1)]
-		k, _ := kindOfText(placeholder)
+		k, _ := kindOfArgument(placeholder)
 		clean, err := k.read(args[i])
 		if err != nil {
 			return fmt.Errorf("invalid %s %q: %w", placeholder, args[i], err)

@@ -134,11 +134,19 @@ func kindOfText(placeholder string) (k kind, known bool) {
 	return lookUp(byPlaceholder, placeholder)
 }
 
+// kindOfArgument is kindOfText, except that the argument KEY is the name of a value. A flag's KEY is any word.
+func kindOfArgument(placeholder string) (k kind, known bool) {
+	if placeholder == "KEY" {
+		placeholder = "NAME"
+	}
+	return kindOfText(placeholder)
+}
+
 // Kind names how a flag is read. It is "" if this package doesn't know the flag's type or placeholder.
 func Kind(f *pflag.Flag) string { return kindName(kindOf(f)) }
 
 // ArgumentKind is Kind for a placeholder from Arguments.
-func ArgumentKind(placeholder string) string { return kindName(kindOfText(placeholder)) }
+func ArgumentKind(placeholder string) string { return kindName(kindOfArgument(placeholder)) }
 
 func kindName(k kind, known bool) string {
 	if !known {

@@ -3,7 +3,6 @@ package groups
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/harborline/tideline/api"
 )
@@ -14,12 +13,10 @@ func CheckDefinition(r *api.Request) error {
 	switch err := g.UnmarshalVT(r.Write.Command.Args); {
 	case err != nil:
 		return err
-	case strings.HasSuffix(g.Streams, "*"): // Lists show a prefix like that, and such a group would never get an event.
-		return fmt.Errorf("the streams %q are a prefix, and no pattern: leave out the *", g.Streams)
 	case (g.Generation == 0) != (r.Write.Command.Operation == api.OpCreateGroup):
 		return errors.New("a creation names no generation of the group, and any other change names one")
 	}
-	if err := api.CheckName("prefix", g.Streams); err != nil && g.Streams != "" {
+	if err := api.CheckPrefix(g.Streams); err != nil {
 		return err
 	}
 	return api.CheckGroupName(r.Write.Name)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"time"
+	"unicode/utf8"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -160,6 +161,9 @@ func (g *Gateway) SaveCursor(ctx context.Context, r *api.SaveCursorRequest) (*ap
 func (g *Gateway) LoadCursor(ctx context.Context, r *api.LoadCursorRequest) (*api.LoadCursorResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LoadCursorResponse, error) {
 		cursor, revision, err := c.LoadCursorRevision(ctx, r.Name)
+		if !utf8.ValidString(string(cursor)) { // The answer could not be encoded.
+			return nil, badRequest("the value under that name is not a cursor: use Get")
+		}
 		return &api.LoadCursorResponse{Cursor: string(cursor), Revision: revision}, err
 	})
 }

@@ -3,6 +3,7 @@ package web
 import (
 	"fmt"
 	"net/url"
+	"regexp"
 	"strings"
 	"unicode/utf8"
 
@@ -38,12 +39,20 @@ func dropStar(query url.Values) {
 	}
 }
 
-// keepPluses lets a mark be pasted into a query unescaped. A space is no part of base64, so it was a plus.
+// keepPluses lets a mark or a time be pasted into a query unescaped. A space is no part of base64, and
+// never stands before a time's zone, so it was a plus.
 func keepPluses(query url.Values) {
 	if given := query["mark"]; len(given) == 1 {
 		given[0] = strings.ReplaceAll(given[0], " ", "+")
 	}
+	for _, given := range [][]string{query["since"], query["until"]} {
+		if len(given) == 1 {
+			given[0] = spaceBeforeZone.ReplaceAllString(given[0], "$1+$2")
+		}
+	}
 }
+
+var spaceBeforeZone = regexp.MustCompile(`(:[\d.]+) (\d\d:\d\d)$`)
 
 // checkQuery refuses a query with anything that its route would ignore. With a misspelt cursor, a watch
 // would otherwise start now, and skip events in silence. request is nil if the route takes no query.

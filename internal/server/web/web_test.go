@@ -182,6 +182,17 @@ func TestWatchResumesFromLastEventID(t *testing.T) {
 	}
 }
 
+func TestATimesZoneNeedsNoEscapingInAQuery(t *testing.T) {
+	var request api.ReadRequest
+	h := serve(t, nil, func(stream grpc.ServerStream) error {
+		return errors.Join(stream.RecvMsg(&request), stream.SendMsg(&api.ReadResponse{}))
+	})
+	do(h, "GET /v1/read?stream=a&since=2027-01-08T10:00:00.5+01:00&until=2h+ago", "")
+	if request.Since != "2027-01-08T10:00:00.5+01:00" || request.Until != "2h ago" {
+		t.Errorf("the read was from %q until %q", request.Since, request.Until)
+	}
+}
+
 func TestOnlyANodeThatServesWithoutALeaderStaysBehindTheBalancer(t *testing.T) {
 	serving := []*api.ShardStatus{{}, {Serving: true}}
 	for name, c := range map[string]struct {
