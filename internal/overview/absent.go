@@ -43,15 +43,6 @@ func HasLeader(s client.Status) bool {
 	return slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Leader != "" })
 }
 
-// Members returns the addresses of the members in the newest map.
-func Members(s client.Status) (addrs []string) {
-	for _, m := range Newest(s).Members {
-		addrs = append(addrs, m.Address)
-	}
-	slices.Sort(addrs)
-	return addrs
-}
-
 // Absent returns the members that didn't answer.
 func Absent(s client.Status) (addrs []string) {
 	for _, m := range Newest(s).Members {

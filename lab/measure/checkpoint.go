@@ -41,14 +41,11 @@ func checkpoint(ctx context.Context) error {
 	if _, err := full.write(config); err != nil {
 		return err
 	}
-	r, err := startRigWith(ctx, config)
+	r, err := startRepairedRig(ctx, config)
 	if err != nil {
 		return err
 	}
 	defer r.close()
-	if err := r.cluster.WaitRepaired(ctx); err != nil {
-		return err
-	}
 
 	if err := r.timePauses(ctx, "saving", func() error { return nil }); err != nil {
 		return err

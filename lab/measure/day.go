@@ -40,14 +40,11 @@ func day(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	r, err := startRigWith(ctx, config)
+	r, err := startRepairedRig(ctx, config)
 	if err != nil {
 		return err
 	}
 	defer r.close()
-	if err := r.cluster.WaitRepaired(ctx); err != nil {
-		return err
-	}
 	for _, step := range []func(context.Context) error{r.awaitPacks, r.restartAndIdle, r.beginManyStreams, r.replayCold, r.readColdShard, r.refill} {
 		for _, n := range r.cluster.Nodes() {
 			err = errors.Join(err, evict(n.Dir))

@@ -105,14 +105,11 @@ func (c *agedCluster) prepare(ctx context.Context) error {
 		return err
 	}
 	c.say("the map takes %d bytes", len(m.Encode()))
-	r, err := startRigWith(ctx, c.config)
+	r, err := startRepairedRig(ctx, c.config)
 	if err != nil {
 		return err
 	}
 	defer r.close()
-	if err := r.cluster.WaitRepaired(ctx); err != nil {
-		return err
-	}
 	if c.epochs > 0 {
 		time.Sleep(checkpointsSavedWithin)
 	}
@@ -142,14 +139,11 @@ func (c *agedCluster) play(ctx context.Context, w *workload.Workload) error {
 
 // restartAndRead times a restart without load, and then checks every old event.
 func (c *agedCluster) restartAndRead(ctx context.Context) error {
-	r, err := startRigWith(ctx, c.config)
+	r, err := startRepairedRig(ctx, c.config)
 	if err != nil {
 		return err
 	}
 	defer r.close()
-	if err := r.cluster.WaitRepaired(ctx); err != nil {
-		return err
-	}
 	if err := r.restart(ctx, r.cluster.Node(1)); err != nil {
 		return err
 	}

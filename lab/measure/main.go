@@ -85,6 +85,19 @@ func startRigWith(ctx context.Context, config localcluster.Config) (*rig, error)
 	return &rig{cluster, c}, nil
 }
 
+// startRepairedRig is startRigWith for directories that have data. It waits until no node lacks any.
+func startRepairedRig(ctx context.Context, config localcluster.Config) (*rig, error) {
+	r, err := startRigWith(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.cluster.WaitRepaired(ctx); err != nil {
+		r.close()
+		return nil, err
+	}
+	return r, nil
+}
+
 func (r *rig) close() {
 	if err := errors.Join(r.client.Close(), r.cluster.Close()); err != nil {
 		log.Print(err)
