@@ -22,8 +22,7 @@ compile:
 # test-slow runs the tests that take long or need root, or those in PACKAGES whose names match TESTS.
 # They need the outside programs that .ci/run installs.
 # The build tags slow and tools add these tests and those of test-tools. They are off so that
-# `make test` is quick and needs only Go: use them before a change lands. Their gain wasn't
-# measured, and no journal entry weighs them.
+# `make test` is quick and needs only Go: use them before a change lands (journal/plain-switches.md).
 test-slow:
 	@test/slow.sh '$(TESTS)' $(PACKAGES)
 

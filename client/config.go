@@ -45,8 +45,7 @@ type Config struct {
 	// the first that it meets.
 	//
 	// It keeps a new client from writing to the wrong cluster. It is off because the ID must be known
-	// first: set it where addresses pass between clusters. Not measured, and no journal entry covers
-	// it.
+	// first: set it where addresses pass between clusters (journal/plain-switches.md).
 	Cluster uint64
 	// TLS is called for the configuration of each connection, so that what is trusted
 	// can change. See TrustFile. The default is no TLS, unless there is a Token: then

@@ -28,16 +28,18 @@ type DiscoverOptions struct {
 	// that could be reached have said. See Listing.Missing.
 	//
 	// It keeps one dead shard from failing the whole look-up. It is off because a missing instance
-	// then looks like a dead one: set it only if you heed Missing. Not measured, and no journal entry
-	// weighs it; journal/ways-in.md says why DNS and Prometheus do without.
+	// then looks like a dead one: set it only if you heed Missing (journal/plain-switches.md).
 	AllowPartial bool
-	// IncludeUnheard lists every unheard instance, and not only those that are Offered. It is for
-	// inspecting the registry: a list that routes calls would send them to the dead.
+	// IncludeUnheard lists every unheard instance, and not only those that are Offered. It is off because
+	// a list that routes calls would send them to the dead: set it to inspect the registry (journal/unheard-leases.md).
 	IncludeUnheard bool
 	// Subset lists only a share of a service's instances that have Meta. It excludes IncludeUnheard and Since.
 	Subset Subset
 	// Since is the Cursor of a service's list that the caller holds. The listing then has OnlyChanges, unless
 	// they are over 2 MiB or no longer retained. It implies IncludeUnheard, so ask for the first list with that too.
+	//
+	// It spares a poll the whole list. It is off because the caller must keep that: set it to poll a large service
+	// (journal/large-services.md).
 	Since Cursor
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // A lock is a queue in the registry: each contender is an instance of the service api.QueueOf(name), and the
-// lowest incarnation holds it. That is its fencing token. See journal/locks-are-queues.md.
+// lowest incarnation holds it. That is its fencing token.
 
 // ErrAtRisk is why the context of a lock or of a batch has ended, if a TTL has passed without a renewal.
 var ErrAtRisk = errors.New("the lease is at risk, so another may take over")

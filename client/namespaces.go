@@ -33,9 +33,15 @@ type NamespaceOptions struct {
 	// Retention may be Forever.
 	Retention time.Duration
 	// Quota bounds the bytes of one copy of its retained events, and Rate its events a second. 0 is no limit.
+	//
+	// They keep one tenant from filling the disks, or taking all the throughput. They are off because they refuse
+	// appends: set them where tenants share a cluster (journal/namespaces.md).
 	Quota, Rate *uint64
-	WhenFull    WhenFull
+	// WhenFull, as TrimWhenFull, lets appends go on at the quota. It is off because events then go before their time:
+	// set it if new events matter more than old ones (journal/namespaces.md).
+	WhenFull WhenFull
 	// Confirm allows a change that drops events sooner. Without it, that fails with ErrConflict.
+	// It is off because they can't be brought back: set it after reading that error (journal/namespaces.md).
 	Confirm bool
 }
 

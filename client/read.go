@@ -28,9 +28,7 @@ type ReadOptions struct {
 	// default the read is linearizable.
 	//
 	// It lets a read be answered without the shard's writer. It is off because the answer may lack
-	// acknowledged writes: set it when an old answer is better than a wait. The gain wasn't measured,
-	// and no journal entry weighs it; journal/bugs/staleness-left-out-the-wait.md covers how staleness
-	// is counted.
+	// acknowledged writes: set it when an old answer is better than a wait (journal/plain-switches.md).
 	MaxStaleness time.Duration
 	// IncludeUnsure asks for the records that are [Event.Unsure] too. By default
 	// they count as part of the loss that follows them.

@@ -9,6 +9,9 @@ import (
 // A Subset is a caller's share of a large service: the first Size instances after Key on a ring of hashes,
 // of those that are Offered and not draining. It changes only where an instance joins or leaves that stretch of the
 // ring, so the caller keeps its connections, and is sent only what concerns it. The zero Subset is the whole service.
+//
+// A subset spares the caller a list that can have 50 MB. It is off because it spreads callers less evenly: set it
+// for a service with thousands of instances (journal/large-services.md).
 type Subset struct {
 	// Key is the caller's own name, such as its host's. Different keys spread evenly over the instances.
 	Key string

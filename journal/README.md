@@ -68,6 +68,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Long history goes into packs, below `disk.History`](packs.md)
 - [Pipelines and the pulse: a first-class way in for other languages](pipelines.md)
 - [Placing writers by load](placing-writers-by-load.md)
+- [Switches that are off for what they cost, and were never measured](plain-switches.md)
 - [A turn asks for its memory first](prefetching.md)
 - [A prefix has one subscription to each node](prefix-subscriptions.md)
 - [`/readyz` approves the next step, and `/servingz` steers traffic](probes.md)

@@ -49,9 +49,10 @@ comes after --.`,
 		Args: arguments(1, 2),
 	}, a.run)
 	// Stores all of the lines or none. Off, since it must wait for the end of the input, and fit one
-	// request: use it for events that make sense only together. Not measured, and no journal entry
-	// covers it.
+	// request: use it for events that make sense only together (journal/plain-switches.md).
 	cmd.Flags().BoolVar(&a.batch, "batch", false, "append all of standard input as one atomic batch")
+	// Keeps bytes that aren't lines of text. Off, since it must wait for the end of the input: use it for a binary
+	// file (journal/plain-switches.md).
 	cmd.Flags().BoolVar(&a.raw, "raw", false, "append all of standard input as one event, byte for byte")
 	// For what this and the next four gain and when to use them, see client.AppendOptions.
 	cmd.Flags().StringVar(&a.ifLast, "if-last", "", "append only if `CURSOR` is that of the stream's last event (implies --batch)")

@@ -26,7 +26,8 @@ its new shards, and "tideline status" shows the progress. The old copies go as t
 		Example: "  tideline node balance\n  tideline node balance --apply",
 		Args:    arguments(0, 0),
 	}, func(ctx context.Context, in invocation) error { return balanceNodes(ctx, in, apply) })
-	// Off, since the copying takes time in which nodes are not ready: look at the plan first (journal/homes-by-bytes.md).
+	// Evens out the disks. Off, since the copying takes time in which nodes are not ready: give it after
+	// looking at the plan (journal/homes-by-bytes.md).
 	cmd.Flags().BoolVar(&apply, "apply", false, "carry the plan out")
 	withoutEnv(cmd, "apply")
 	return cmd

@@ -65,18 +65,18 @@ workloads/README.md describes the files and the report.`,
 	f.StringVar(&b.addr, "addr", "", "use the running cluster at `HOST:PORT,...`")
 	b.credentials.add(cmd)
 	// Puts TLS and tokens under the load and the faults. Off, as it is for a node: turn it on to judge
-	// a cluster that will use --certs. No journal entry covers it, or compares a run with it to one
-	// without.
+	// a cluster that will use --certs (journal/plain-switches.md).
 	f.BoolVar(&c.Secure, "secure", false, "turn on TLS and tokens in the bench's own cluster")
 	f.StringVar(&c.Dir, "data", "", "keep the data and logs of the bench's own cluster in `DIR`")
 	f.StringVar(&b.nodeFlags, "node-flags", "", "more `FLAGS` for each of its nodes, like '--pprof --log-level debug'")
 	// Finds records that repair left with fewer than three copies, which no client can see. Off unless
-	// an event calls for it, since it reads every disk: turn it on after a change to repair. Not
-	// measured, and no journal entry covers it.
+	// an event calls for it, since it reads every disk: turn it on after a change to repair (journal/plain-switches.md).
 	f.BoolVar(&c.VerifyCopies, "verify-copies", false, "count each record's copies on disk at the end (default: if an event harms a disk or changes the members)")
+	// Shows what a failover costs clients behind one address. Off, since forwarding adds a hop to the other figures:
+	// turn it on to judge such a set-up (journal/behind-a-load-balancer.md).
+	f.BoolVar(&c.Balancer, "balancer", false, "give the clients one address, whose connections go to random nodes")
 	// This and the next measure client.WatchOptions.Follower and client.ReadOptions.MaxStaleness,
 	// which say what they gain. They are off as they are there.
-	f.BoolVar(&c.Balancer, "balancer", false, "give the clients one address, whose connections go to random nodes")
 	f.BoolVar(&c.Followers, "followers", false, "watch replicas other than the writer")
 	f.DurationVar(&c.MaxStaleness, "max-staleness", 0, "let any replica answer look-ups and replays, if it is at most this stale")
 	f.IntVar(&c.Workers, "workers", 0, "how many processes play the clients (default: as many as they need)")
@@ -85,7 +85,8 @@ workloads/README.md describes the files and the report.`,
 	f.StringVar(&b.start, "start", "", "the `TIME` at which all parts start, in RFC 3339")
 	f.DurationVar(&b.skew, "skew", 10*time.Millisecond, "how far this machine's clock may be from the true time, with --part")
 	f.StringVar(&b.records, "records", "", "write this part's records to `FILE`, for bench merge")
-	// These two compare a running cluster with the floor on the same machines (journal/ten-times-harborline.md).
+	// These two give a cluster and the floor the same load. Off, since they leave the faults out: use them to
+	// compare the two on the same machines (journal/ten-times-harborline.md).
 	f.BoolVar(&b.calm, "calm", false, "leave out the events, and all else that the floor can't serve")
 	f.BoolVar(&c.Floor, "floor", false, "the nodes at --addr are the floor's; implies --calm and --api thin")
 	cmd.MarkFlagsRequiredTogether("part", "start", "records")
@@ -239,6 +240,8 @@ type verdict struct {
 func (v *verdict) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&v.file, "report", "", "write the report to `FILE`, as JSON")
 	cmd.Flags().BoolVar(&v.json, "json", false, "print the report as one line of JSON, instead of the summary")
+	// Shows where a failover's time goes. Off, since it makes the summary long: turn it on to trace a slow failover
+	// (journal/detecting-by-the-stream.md).
 	cmd.Flags().BoolVar(&v.steps, "steps", false, "add to the summary a timeline of the second after each fault")
 }
 

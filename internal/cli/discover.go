@@ -36,7 +36,7 @@ is left out, unless over half of its service is unheard or you ask for it.`,
 	}, d.run)
 	cmd.Flags().StringVar(&d.prefix, "prefix", "", "list every service whose name starts with `P`")
 	cmd.Flags().StringArrayVar(&d.meta, "meta", nil, "only instances with this `KEY=VALUE`; may be repeated")
-	// For what this and the next gain and when to use them, see client.DiscoverOptions.
+	// For what this and the next three gain and when to use them, see client.DiscoverOptions.
 	cmd.Flags().DurationVar(&d.options.MaxStaleness, "max-staleness", 0, "let any replica answer that is at most this stale (default: linearizable)")
 	cmd.Flags().BoolVar(&d.options.AllowPartial, "allow-partial", false, "with --prefix: at the timeout, list the shards that answered")
 	cmd.Flags().BoolVar(&d.options.IncludeUnheard, "include-unheard", false, "list every unheard instance too")

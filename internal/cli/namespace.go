@@ -58,6 +58,7 @@ A change that would drop events sooner changes nothing without --yes.`,
 		return reportNamespace(in, "set", err)
 	})
 	cmd.Flags().Var(&retention, "retention", "how long its events are kept, like 90d, or forever")
+	// For what this and the next two gain and when to use them, see client.NamespaceOptions.
 	cmd.Flags().Var(&quota, "quota", "the most bytes of one copy of its retained events; 0 is no limit")
 	cmd.Flags().Var(&rate, "rate", "the most events a second, beyond which appends are refused; 0 is no limit")
 	cmd.Flags().StringVar(&whenFull, "when-full", "", "at the quota, `refuse|trim`: refuse its appends (the default), or drop its oldest events")

@@ -62,7 +62,7 @@ that it can't delay its own end.`,
 	cmd.Flags().StringVar(&r.instance.Endpoint, "endpoint", "", "where the instance is reached, as `HOST:PORT` (required)")
 	cmd.Flags().DurationVar(&r.instance.TTL, "ttl", 10*time.Second, "how long the lease outlives its last renewal")
 	// Keeps a lone holder's incarnation through an outage of its own network. Unset, since the expiry
-	// of one that has died then comes as much later (journal/unheard-leases.md).
+	// of one that has died then comes as much later: set it if registering anew is costly (journal/unheard-leases.md).
 	cmd.Flags().DurationVar(&r.linger, "linger", 0, "how long the instance stays unheard after its TTL before it expires; 0 is at once (default: the cluster decides)")
 	cmd.Flags().StringArrayVar(&r.meta, "meta", nil, "metadata, as `KEY=VALUE`; may be repeated")
 	// Makes the registration a lock, whose command is stopped before the lease can end. Off, since an

@@ -107,8 +107,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	// ns (journal/tokens.md). The gain wasn't measured, and no entry compares TLS with none.
 	f.StringVar(&c.Certs, "certs", "", "use TLS and require tokens, with this node's `DIR` from 'tideline certs'")
 	// Spares a trial cluster its certificates. Off, since whoever can connect then has every right:
-	// turn it on only where the whole network is trusted. Not measured, and no journal entry covers
-	// it.
+	// turn it on only where the whole network is trusted (journal/plain-switches.md).
 	f.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without --certs: whoever can connect can do anything")
 	// Lets HTTP callers reach a node without TLS by another name. Empty, since answering to any name
 	// lets a web site in by DNS rebinding: list the names that are yours, such as a load balancer's.
@@ -139,6 +138,8 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.DurationVar(&c.Node.Tuning.ScrubPeriod, "scrub-period", 0, "check all data on the disk for damage this often (default: half the retention, from 6h to 7d)")
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 20ms for a node that takes appends, and 60ms for an idle one)")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
+	// Leaves bandwidth to other programs. Unset, since records then have two copies for longer: set it on a link that
+	// is shared or paid for (journal/plain-switches.md).
 	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node, like 100MiB/s")
 	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token")
 	s.tokenMemory = flags.Size(guard.DefaultLimits.Bytes)
@@ -152,10 +153,11 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.StringVar(&c.DNS.Listen, "dns-listen", "", "answer DNS queries for live instances on `HOST:PORT` (default: off)")
 	f.StringSliceVar(&c.DNS.Prefixes, "dns-prefix", nil, "publish in DNS the services whose names start with `PREFIX,...`")
 	f.StringVar(&c.DNS.Domain, "dns-domain", "tideline.", "the `DOMAIN` under which DNS has the services")
-	// Shows where a running node's time and memory go. Off, since it exposes the process and a profile
-	// takes CPU: turn it on to look into a slow or large node. Not measured, and no journal entry
-	// covers it.
+	// Spares callers the refused connections of a stop. Off, since it lengthens every stop: set it behind a balancer
+	// that doesn't try another node (journal/behind-a-load-balancer.md).
 	f.DurationVar(&c.StopDelay, "stop-delay", 0, "when told to stop, fail the probes and go on serving for this long first, so that a load balancer notices")
+	// Shows where a running node's time and memory go. Off, since it exposes the process and a profile
+	// takes CPU: turn it on to look into a slow or large node (journal/plain-switches.md).
 	f.BoolVar(&c.Profiling, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
 	f.StringVar(&s.logLevel, "log-level", "info", "the least that is logged: `debug|info|warn|error`")
 	f.StringVar(&s.logFormat, "log-format", "text", "the log's format: `text|json`")

@@ -13,6 +13,7 @@ import (
 type subsetFlags struct{ client.Subset }
 
 func (s *subsetFlags) add(cmd *cobra.Command) {
+	// For what this gains and when to use it, see client.Subset.
 	cmd.Flags().IntVar(&s.Size, "subset", 0, "only `N` serving instances of the service, which stay the same while they live")
 	cmd.Flags().StringVar(&s.Key, "subset-key", "", "with --subset: the `KEY` that picks them (default: the host's name)")
 	withoutEnv(cmd, "subset")

@@ -65,6 +65,7 @@ PREFIX, which may be followed by '*'. By itself, '*' is every name.`,
 	// Lets a token see the status. Off, since that names every tenant's busiest streams: give it to
 	// Prometheus and to the status page (journal/seeing-tenants.md).
 	cmd.Flags().BoolVar(&rights.Monitor, "monitor", false, "see the status, the metrics, top and the namespaces")
+	// For what this gains and when to use it, see client.TokenOptions.
 	cmd.Flags().DurationVar(&options.ExpiresAfter, "expires", 0, "end the token after so long, but not those that it has made (default: never)")
 	withoutEnv(cmd, "read", "write", "admin", "monitor", "expires")
 	return cmd
@@ -158,6 +159,8 @@ token has leaked. A token whose MAKER is unknown is listed if it could be one of
   tideline token revoke leaked-admin --descendants revoke`,
 		Args: arguments(1, 1),
 	}, func(ctx context.Context, in invocation) error { return revokeToken(ctx, in, descendants) })
+	// Lets a token that has made others be revoked. Unset, since either default would do harm unseen: give revoke
+	// after a leak, and keep in a rotation (journal/authority-lapses.md).
 	cmd.Flags().StringVar(&descendants, "descendants", "", "`revoke|keep` the tokens that it has made")
 	withoutEnv(cmd, "descendants")
 	return cmd

@@ -24,8 +24,7 @@ import (
 
 // showVariable names an environment variable. While it is set, marked tests run as if unmarked.
 //
-// It is unset so that CI passes with open bugs: set it to see one fail, or to work on its fix. Not
-// measured, and no journal entry covers it.
+// It is unset so that CI passes with open bugs: set it to see one fail, or to work on its fix (journal/plain-switches.md).
 const showVariable = "SHOW_KNOWN_BUGS"
 
 // Expect runs the calling test again in a process of its own, since a bug may end in a panic.

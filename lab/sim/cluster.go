@@ -45,8 +45,7 @@ type T interface {
 // network that loses nothing.
 //
 // Its faults and limits, such as Drift, Tamper and MaxBytes, are off so that a story meets only
-// what it is about: set one to test what handles it. Their gains weren't measured, and no journal
-// entry weighs them one by one.
+// what it is about: set one to test what handles it (journal/plain-switches.md).
 type Config struct {
 	// Parallel has nodes apply as those with many CPUs do.
 	Parallel bool
