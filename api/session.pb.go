@@ -2119,7 +2119,10 @@ type Admin struct {
 	SetNamespace   *NamespaceChange `protobuf:"bytes,131,opt,name=set_namespace,json=setNamespace,proto3" json:"set_namespace,omitempty"`
 	// Proposes that two shards exchange their homes. Each has only shard and its present homes. The
 	// answer is RETRY until the node's map has the change, and CONFLICT if it can't be made.
-	SwapHomes     []*ShardStatus `protobuf:"bytes,140,rep,name=swap_homes,json=swapHomes,proto3" json:"swap_homes,omitempty"`
+	SwapHomes []*ShardStatus `protobuf:"bytes,140,rep,name=swap_homes,json=swapHomes,proto3" json:"swap_homes,omitempty"`
+	// Says that no copy of the cluster needs its archive. It is the hold in this node's ArchiveStatus.
+	// The answer is RETRY until the node's map has no hold, and CONFLICT if it has another.
+	ClaimArchive  uint64 `protobuf:"fixed64,230,opt,name=claim_archive,json=claimArchive,proto3" json:"claim_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2278,6 +2281,13 @@ func (x *Admin) GetSwapHomes() []*ShardStatus {
 		return x.SwapHomes
 	}
 	return nil
+}
+
+func (x *Admin) GetClaimArchive() uint64 {
+	if x != nil {
+		return x.ClaimArchive
+	}
+	return 0
 }
 
 // A NamespaceChange is answered RETRY until the node's map has it, or CONFLICT if it needs confirm.
@@ -4910,7 +4920,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xdb\x05\n" +
+	"\b_history\"\x81\x06\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -4932,7 +4942,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0flist_namespaces\x18\x82\x01 \x01(\tH\x01R\x0elistNamespaces\x88\x01\x01\x12B\n" +
 	"\rset_namespace\x18\x83\x01 \x01(\v2\x1c.tideline.v1.NamespaceChangeR\fsetNamespace\x128\n" +
 	"\n" +
-	"swap_homes\x18\x8c\x01 \x03(\v2\x18.tideline.v1.ShardStatusR\tswapHomesB\x14\n" +
+	"swap_homes\x18\x8c\x01 \x03(\v2\x18.tideline.v1.ShardStatusR\tswapHomes\x12$\n" +
+	"\rclaim_archive\x18\xe6\x01 \x01(\x06R\fclaimArchiveB\x14\n" +
 	"\x12_raise_floor_aboveB\x12\n" +
 	"\x10_list_namespaces\"\x8b\x01\n" +
 	"\x0fNamespaceChange\x12\x0e\n" +

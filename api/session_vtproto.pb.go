@@ -1549,6 +1549,14 @@ func (m *Admin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClaimArchive != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClaimArchive))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.RaiseFloorAbove != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RaiseFloorAbove))
 		i--
@@ -4629,6 +4637,9 @@ func (m *Admin) SizeVT() (n int) {
 	}
 	if m.RaiseFloorAbove != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RaiseFloorAbove))
+	}
+	if m.ClaimArchive != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9744,6 +9755,16 @@ func (m *Admin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RaiseFloorAbove = &v
+		case 230:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimArchive", wireType)
+			}
+			m.ClaimArchive = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClaimArchive = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20040,6 +20061,16 @@ func (m *Admin) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RaiseFloorAbove = &v
+		case 230:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimArchive", wireType)
+			}
+			m.ClaimArchive = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClaimArchive = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6209,8 +6209,12 @@ type ArchiveStatus struct {
 	// The longest that one of those shards has had an upload due without the archive growing.
 	StalledMs uint64 `protobuf:"varint,5,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
 	// Totals since the node started.
-	FailedJobs    uint64 `protobuf:"varint,6,opt,name=failed_jobs,json=failedJobs,proto3" json:"failed_jobs,omitempty"`
-	FailedReads   uint64 `protobuf:"varint,7,opt,name=failed_reads,json=failedReads,proto3" json:"failed_reads,omitempty"`
+	FailedJobs  uint64 `protobuf:"varint,6,opt,name=failed_jobs,json=failedJobs,proto3" json:"failed_jobs,omitempty"`
+	FailedReads uint64 `protobuf:"varint,7,opt,name=failed_reads,json=failedReads,proto3" json:"failed_reads,omitempty"`
+	// The era in which this node writes to it, or 0 until it may. Each start of the whole cluster begins one.
+	Era uint64 `protobuf:"fixed64,8,opt,name=era,proto3" json:"era,omitempty"`
+	// Not 0 while older objects are kept for any copy of the cluster, which is until `tideline archive claim`.
+	Hold          uint64 `protobuf:"fixed64,9,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6290,6 +6294,20 @@ func (x *ArchiveStatus) GetFailedJobs() uint64 {
 func (x *ArchiveStatus) GetFailedReads() uint64 {
 	if x != nil {
 		return x.FailedReads
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetHold() uint64 {
+	if x != nil {
+		return x.Hold
 	}
 	return 0
 }
@@ -7495,7 +7513,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x12NamespacesResponse\x126\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\v2\x16.tideline.v1.NamespaceR\n" +
-	"namespaces\"\xe8\x01\n" +
+	"namespaces\"\x8e\x02\n" +
 	"\rArchiveStatus\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05packs\x18\x02 \x01(\x04R\x05packs\x12\x19\n" +
@@ -7505,7 +7523,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"stalled_ms\x18\x05 \x01(\x04R\tstalledMs\x12\x1f\n" +
 	"\vfailed_jobs\x18\x06 \x01(\x04R\n" +
 	"failedJobs\x12!\n" +
-	"\ffailed_reads\x18\a \x01(\x04R\vfailedReads*5\n" +
+	"\ffailed_reads\x18\a \x01(\x04R\vfailedReads\x12\x10\n" +
+	"\x03era\x18\b \x01(\x06R\x03era\x12\x12\n" +
+	"\x04hold\x18\t \x01(\x06R\x04hold*5\n" +
 	"\bWhenFull\x12\x13\n" +
 	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
 	"\n" +

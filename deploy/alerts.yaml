@@ -144,6 +144,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} or its authority's ends within 3 days, and then nobody can connect."
 
+      - alert: TidelineArchiveHeld
+        expr: max by (job) (tideline_archive_held) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Expired and removed events stay in the archive. If this is no copy of another cluster, see `tideline archive claim --help`.
+
       - alert: TidelineTokenExpiring
         expr: min by (job) (tideline_token_expiry_timestamp_seconds) - time() < 7 * 86400
         for: 1d

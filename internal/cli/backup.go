@@ -52,7 +52,7 @@ Registrations are not copied. See 'tideline restore --help' for what comes back.
 		case source.url == "":
 			return runBackup(ctx, in)
 		}
-		parts, err := source.parts(ctx, 0)
+		parts, err := source.parts(ctx, in.out, 0)
 		if err != nil {
 			return err
 		}

@@ -101,7 +101,7 @@ func (r *restoreCommand) fromArchive(ctx context.Context, in invocation) (err er
 			return err
 		}
 	}
-	parts, err := r.archive.parts(ctx, target.ID)
+	parts, err := r.archive.parts(ctx, in.out, target.ID)
 	if err != nil {
 		return err
 	}

@@ -1,33 +1,41 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/salvage"
 	"github.com/harborline/tideline/internal/server/archive"
 )
 
 // archiveSource is the flags by which backup and restore read a lost cluster's archive.
-type archiveSource struct{ url, cluster string }
+type archiveSource struct{ url, cluster, era string }
 
 func (s *archiveSource) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.url, "from-archive", "", "read the archive of a lost cluster, at the `URL` that was its --archive")
 	cmd.Flags().StringVar(&s.cluster, "cluster", "", "that cluster's `ID`, if the archive has several")
-	withoutEnv(cmd, "from-archive", "cluster")
+	cmd.Flags().StringVar(&s.era, "era", "", "the `ID` of its last era, if copies of that cluster have written to the archive")
+	withoutEnv(cmd, "from-archive", "cluster", "era")
 }
 
 // parts leaves out one cluster, since that which is being restored into may use the same archive.
-func (s *archiveSource) parts(ctx context.Context, except uint64) (backup.Parts, error) {
+func (s *archiveSource) parts(ctx context.Context, out *output, except uint64) (backup.Parts, error) {
+	era, err := strconv.ParseUint(cmp.Or(strings.TrimSpace(s.era), "0"), 16, 64)
+	if err != nil {
+		return nil, usagef("--era takes 16 hexadecimal digits, not %q", s.era)
+	}
 	location, err := parseArchive("--from-archive", s.url)
 	if err != nil {
 		return nil, err
@@ -46,7 +54,10 @@ func (s *archiveSource) parts(ctx context.Context, except uint64) (backup.Parts,
 	for _, id := range slices.Sorted(maps.Keys(clusters)) {
 		name := fmt.Sprintf("%016x", id)
 		if names = append(names, name); strings.EqualFold(name, s.cluster) || s.cluster == "" && len(clusters) == 1 {
-			remains, err := salvage.FromArchive(a, id, min(clusters[id], api.MaxShards))
+			remains, err := salvage.FromArchive(a, id, min(clusters[id], api.MaxShards), shardmap.EraID(era))
+			if err == nil && era == 0 && remains.Doubt() != "" {
+				out.note("%s", remains.Doubt())
+			}
 			return untilDone(ctx, remains), err
 		}
 	}

@@ -122,6 +122,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 			nodes[i]["archive"] = map[string]any{
 				"bytes": a.Bytes, "packs": a.Packs, "local_ms": a.LocalMs, "unarchived_records": a.UnarchivedRecords,
 				"stalled_ms": a.StalledMs, "failed_jobs": a.FailedJobs, "failed_reads": a.FailedReads,
+				"era": fmt.Sprintf("%016x", a.Era), "held": a.Hold != 0,
 			}
 		}
 	}

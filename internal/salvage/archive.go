@@ -13,39 +13,36 @@ import (
 	"github.com/harborline/tideline/internal/server/archive"
 )
 
-// FromArchive lists what an archive has of a cluster. Nothing here writes to the bucket.
-func FromArchive(a *archive.Archive, cluster uint64, shards int) (*Remains, error) {
+// FromArchive lists what an archive has of a cluster, up to the end of an era, or of the last if that is 0. Nothing here writes to the bucket.
+func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.EraID) (*Remains, error) {
 	r := &Remains{known: &shardmap.Map{Cluster: cluster, Shards: make([]*shardmap.Shard, shards)}, shards: make([]shardRemains, shards)}
-	begun, err := a.Begun(cluster)
+	folders, err := listFolders(a, cluster, shards)
+	if err != nil {
+		return nil, err
+	}
+	if r.known.Eras, err = chooseEra(folders, era); err != nil {
+		return nil, err
+	}
+	begun, err := a.Begun(cluster, r.known.Eras)
 	if err != nil {
 		return nil, err
 	}
 	snapshots := make([]*archive.Snapshot, shards)
-	const listingsAtOnce = 16
-	var listing errgroup.Group
-	listing.SetLimit(listingsAtOnce)
-	for id := range shards {
-		listing.Go(func() error {
-			of := history.ArchivedShard{Cluster: cluster, Shard: record.ShardID(id)}
-			left, err := a.Remains(of)
-			s := left.Snapshot
-			if s == nil {
-				s = &archive.Snapshot{Snapshot: history.Snapshot{Shard: new(shardmap.Shard)}}
-			}
-			snapshots[id], r.known.Shards[id] = s, s.Shard
-			r.shards[id] = shardRemains{floors: s.Floors, saved: s.State, pieces: piecesOf(a, of, left.Packs, s.Shard.Horizon), unsureFrom: shardmap.NoEnd}
-			for _, index := range left.Indexes { // These show if the newest packs are missing.
-				r.shards[id].end = max(r.shards[id].end, index.Range.To)
-			}
-			return err
-		})
-	}
-	if err := listing.Wait(); err != nil {
-		return nil, err
+	for id, folder := range folders {
+		of, left := history.ArchivedShard{Cluster: cluster, Shard: record.ShardID(id)}, folder.Remains(r.known.Eras)
+		s := left.Snapshot
+		if s == nil {
+			s = &archive.Snapshot{Snapshot: history.Snapshot{Shard: new(shardmap.Shard)}}
+		}
+		snapshots[id], r.known.Shards[id] = s, s.Shard
+		r.shards[id] = shardRemains{floors: s.Floors, saved: s.State, pieces: piecesOf(a, of, left.Packs, s.Shard.Horizon), unsureFrom: shardmap.NoEnd}
+		for _, index := range left.Indexes { // These show if the newest packs are missing.
+			r.shards[id].end = max(r.shards[id].end, index.Range.To)
+		}
 	}
 	newest := slices.MaxFunc(snapshots, func(a, b *archive.Snapshot) int { return cmp.Compare(a.MapVersion, b.MapVersion) })
 	if len(newest.Ends) != shards {
-		return nil, errors.New("the archive has no sound snapshot of that cluster")
+		return nil, errNoSnapshot
 	}
 	r.known.Histories, r.namespaces = newest.Histories, newest.Namespaces
 	for id := range r.shards {
@@ -58,6 +55,20 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int) (*Remains, erro
 		}
 	}
 	return r, nil
+}
+
+func listFolders(a *archive.Archive, cluster uint64, shards int) ([]archive.Folder, error) {
+	const listingsAtOnce = 16
+	var listing errgroup.Group
+	listing.SetLimit(listingsAtOnce)
+	folders := make([]archive.Folder, shards)
+	for id := range folders {
+		listing.Go(func() (err error) {
+			folders[id], err = a.Folder(history.ArchivedShard{Cluster: cluster, Shard: record.ShardID(id)})
+			return err
+		})
+	}
+	return folders, listing.Wait()
 }
 
 // piecesOf takes each offset from the newest pack that has it, since an older one may have events that were purged.

@@ -37,7 +37,8 @@ type Archive interface {
 	// Confirm returns how far the bucket still has the packs that end within a range, even if it also fails.
 	Confirm(of ArchivedShard, span record.Range) (record.Offset, error)
 	// Collect deletes the objects that no volume will name again, and fails if the bucket lacks one that is named.
-	Collect(of ArchivedShard) error
+	// If it finds an object that may be an unknown copy's, it returns that and does nothing else.
+	Collect(of ArchivedShard) (found *shardmap.Object, _ error)
 	// SaveSnapshot uploads one, with what a restore needs of the shard's checkpoint, which may be nil.
 	SaveSnapshot(of ArchivedShard, s Snapshot, checkpoint []byte) error
 	// Mirror keeps the volumes' indexes, and no others, on this node. It can then tell without the bucket that a stream is not in it.
@@ -47,6 +48,7 @@ type Archive interface {
 // An ArchivedShard is what one version of the map says of a shard's archive.
 type ArchivedShard struct {
 	shardmap.Archive
+	Eras    shardmap.Eras
 	Cluster uint64
 	Shard   record.ShardID
 	// Node is this one.
@@ -77,6 +79,8 @@ type ArchiveConfig struct {
 	Local time.Duration
 	// PackAfter is the longest that the disk waits to pack a record.
 	PackAfter time.Duration
+	// TimeOfDay dates an era.
+	TimeOfDay func() time.Time
 }
 
 // maxArchiveReads bounds the goroutines and the memory that a bucket can tie up by not answering. Other reads wait their turn.
@@ -98,7 +102,7 @@ type archiveRead struct {
 }
 
 func (s *Shard) archived() ArchivedShard {
-	return ArchivedShard{Archive: s.Info().Archive, Cluster: s.all.Map.Cluster, Shard: s.ID, Node: s.all.ID(), Floor: s.Info().ArchiveFloor()}
+	return ArchivedShard{Archive: s.Info().Archive, Eras: s.all.Map.Eras, Cluster: s.all.Map.Cluster, Shard: s.ID, Node: s.all.ID(), Floor: s.Info().ArchiveFloor()}
 }
 
 // readEvicted is readArchive, but a stream that has no evicted records doesn't wait behind the reads of a bucket that hangs.

@@ -24,6 +24,9 @@ type archiver struct {
 	nextShard int
 	// proposeAt is when the steps that the map has yet to take are proposed next.
 	proposeAt time.Duration
+	// waitingSince is when the map took this boot's request to be admitted to the era. held is as in the map at the last look.
+	waitingSince time.Duration
+	held         bool
 
 	reads, waitingReads           []*archiveRead
 	failedReads, failedJobs       uint64
@@ -69,18 +72,20 @@ func (h *History) SweepArchive(now time.Duration) {
 	}
 	if h.Archive != nil {
 		h.expireArchiveReads(now)
+		h.followEras(now)
 		h.startArchiveJobs(now)
 	}
-	if now < h.archiver.proposeAt {
+	// If admissions waited, a quick rolling restart would stop the last keeper, and so end the era.
+	if now < h.archiver.proposeAt && !h.owesEraReport(now) {
 		return
 	}
-	report := shardmap.ArchiveReport{Node: h.ID(), Flags: shardmap.ArchiveFlags{On: h.Archive != nil, Local: h.Local}}
+	report := shardmap.ArchiveReport{Node: h.ID(), Flags: shardmap.ArchiveFlags{On: h.Archive != nil, Local: h.Local}, Boot: h.From.Boot, Begin: h.newEra(now)}
 	for _, s := range h.shards {
 		if step := s.archiver.step; step != nil {
 			report.Steps = append(report.Steps, *step)
 		}
 	}
-	if self, isMember := h.Map.Member(h.ID()); isMember && (self.Archive != report.Flags || len(report.Steps) > 0) {
+	if self, isMember := h.Map.Member(h.ID()); isMember && (self.Archive != report.Flags || len(report.Steps) > 0 || h.owesEraReport(now)) {
 		h.Propose(shardmap.Command{Archiving: &report})
 	}
 	h.archiver.proposeAt = now + timing.LongestMarkGap
@@ -128,6 +133,7 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 	switch {
 	case !slices.Equal(a.mirrored, s.volumesToMirror()):
 		s.mirror()
+	case !s.all.keepsEra(): // This may be a copy of the cluster, which needs an era of its own first.
 	case staged != nil && s.hasTurn(now-a.changedAt, staged.By):
 		s.readBack(staged.Volume)
 	case mayStage && a.damage != nil && !a.unmendable && s.hasTurn(now-a.damagedSince, 0):
@@ -291,8 +297,12 @@ func (h *History) collectionPeriod() time.Duration {
 // collect doesn't count as a failing job, or keys that may not delete would slow the uploads.
 func (s *Shard) collect() {
 	s.archiver.collectAt = s.all.Now() + s.all.collectionPeriod()
-	s.runArchiveJob(s.archived(), Archive.Collect, func(err error) error {
-		if err == nil {
+	var found *shardmap.Object
+	s.runArchiveJob(s.archived(), func(a Archive, of ArchivedShard) (err error) {
+		found, err = a.Collect(of)
+		return err
+	}, func(err error) error {
+		if s.noteCopy(found); err == nil {
 			s.archiver.damage = nil
 		}
 		if s.archiver.uncollected = s.noteDamage(err); s.archiver.uncollected != nil {
@@ -302,17 +312,27 @@ func (s *Shard) collect() {
 	})
 }
 
+// noteCopy tells the map of an object that has stopped a collection, if any, and has that done again.
+func (s *Shard) noteCopy(found *shardmap.Object) {
+	if found != nil {
+		s.takeStep(shardmap.ArchiveStep{Found: found})
+		s.archiver.collectAt = s.all.Now() + timing.ArchiveRetry
+	}
+}
+
 // purge is done again and again, until nothing is left to remove. The old packs are then collected at once.
 func (s *Shard) purge() {
 	a, removal := &s.archiver, s.archiver.purging
 	var purged *shardmap.Volume
+	var found *shardmap.Object
 	collects := a.hasPurged
 	s.runArchiveJob(s.archived(), func(archive Archive, of ArchivedShard) (err error) {
 		if purged, err = archive.Purge(of, removal); purged == nil && collects {
-			_ = archive.Collect(of) // The next collection reports any failure.
+			found, _ = archive.Collect(of) // The next collection reports any failure.
 		}
 		return err
 	}, func(err error) error {
+		s.noteCopy(found)
 		if err = s.noteDamage(err); err != nil {
 			return err
 		}

@@ -17,6 +17,9 @@ func (h *History) ArchiveStatus() *api.ArchiveStatus {
 	status := &api.ArchiveStatus{
 		LocalMs: uint64(h.Map.LocalRetention().Milliseconds()), FailedJobs: h.archiver.failedJobs, FailedReads: h.archiver.failedReads,
 	}
+	if status.Hold = h.Map.Eras.Hold(); h.keepsEra() {
+		status.Era = uint64(h.Map.Eras.Present())
+	}
 	var lag time.Duration
 	for _, s := range h.shards {
 		for _, v := range s.Info().Archive.Volumes {
@@ -74,6 +77,19 @@ func (h *History) ArchiveProblems() []*api.Problem {
 		problems = append(problems, api.ProblemArchiveFailing.Newf("a read has failed: %v", h.archiver.readFailure))
 	}
 	return problems
+}
+
+// ArchiveAdvice names a hold. As a problem, it would keep every rolling restart after a power cut waiting for an operator.
+func (h *History) ArchiveAdvice() []string {
+	if h.Archive == nil || !h.Map.Eras.Held {
+		return nil
+	}
+	cause := "the whole cluster has restarted or been recovered, and may be a copy"
+	if slices.ContainsFunc(h.Map.Eras.Copies, func(e shardmap.Era) bool { return !e.Claimed }) {
+		cause = "another copy of this cluster has written to it"
+	}
+	return []string{"the archive is held, because " + cause + ". Older events stay in the bucket when they expire or are removed:" +
+		" if this is the real cluster, and no copy needs them, run `tideline archive claim`"}
 }
 
 func (h *History) archiveFlagsProblem() string {

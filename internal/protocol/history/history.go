@@ -16,6 +16,7 @@
 //	release.go    give up copies that the homes have
 //	archive.go    read from the archive what the disks no longer have
 //	archiver.go   share the work on the archive among the homes
+//	eras.go       get leave to write to it, which no copy of the disks has
 //	upload.go     send it records, and then let the disks give them up
 //
 // Package shardlog decides what is committed, and is seen from here only as a Replica. Like

@@ -18,16 +18,18 @@ type Snapshot struct {
 	// Ends has where every shard's archived records end: 0 if it never had any, and 1 if all have expired.
 	// That tells an empty shard from one whose objects are gone.
 	Ends []record.Offset `cbor:"6,keyasint"`
+	Eras shardmap.Eras   `cbor:"7,keyasint"`
 }
 
 // A snapshotBasis is what a restore can't work out from packs that are newer than its snapshot.
 type snapshotBasis struct {
-	history, namespaces uint64
-	lostEnd             record.Offset
+	history, namespaces, hold uint64
+	era                       shardmap.EraID
+	lostEnd                   record.Offset
 }
 
 func (s *Shard) snapshotBasis() snapshotBasis {
-	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.Info().Lost.End()}
+	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End()}
 }
 
 func (s *Shard) snapshotIsStale(now time.Duration) bool {
@@ -35,12 +37,16 @@ func (s *Shard) snapshotIsStale(now time.Duration) bool {
 	return a.snapshotAt == 0 || now-a.snapshotAt >= s.all.collectionPeriod() || a.basis != s.snapshotBasis()
 }
 
-// afterSnapshot saves one, and then starts a job.
+// afterSnapshot saves one, and then starts a job. It stops if the era ends meanwhile.
 func (s *Shard) afterSnapshot(job func()) {
 	s.beginArchiveJob()
 	s.all.Disk.LoadCheckpoint(s.ID, func(checkpoint []byte) {
+		if !s.all.keepsEra() {
+			s.endArchiveJob(nil)
+			return
+		}
 		m, basis := s.all.Map, s.snapshotBasis()
-		snapshot := Snapshot{MapVersion: m.Version, Histories: m.Histories, Shard: s.Info(), Floors: s.Info().Floors()}
+		snapshot := Snapshot{MapVersion: m.Version, Histories: m.Histories, Shard: s.Info(), Floors: s.Info().Floors(), Eras: m.Eras}
 		if m.TableRevision > 0 {
 			snapshot.Namespaces = m.Namespaces()
 		}
@@ -55,7 +61,7 @@ func (s *Shard) afterSnapshot(job func()) {
 		archive, of := s.all.Archive, s.archived()
 		var err error
 		archive.Go(func() { err = archive.SaveSnapshot(of, snapshot, checkpoint) }, func() {
-			if s.endArchiveJob(err); err == nil {
+			if s.endArchiveJob(err); err == nil && s.all.keepsEra() {
 				s.archiver.snapshotAt, s.archiver.basis = s.all.Now(), basis
 				job()
 			}

@@ -31,6 +31,8 @@ func (s *Session) admin(r *api.Request) {
 		s.acceptLoss(r)
 	case m.FinishUpgrade != 0:
 		s.finishUpgrade(r)
+	case m.ClaimArchive != 0:
+		s.claimArchive(r)
 	case m.SetNamespace != nil:
 		s.setNamespace(r)
 	case len(m.SwapHomes) > 0:

@@ -126,7 +126,7 @@ func New(given Config, w World) *Node {
 		}
 	}}
 	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag}
-	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter}
+	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: w.TimeOfDay}
 	n.rationing.writeLag = w.WriteLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}

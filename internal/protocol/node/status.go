@@ -103,6 +103,7 @@ func (n *Node) Status() *api.NodeStatus {
 	status.Trimming = n.log.History.Trimming()
 	status.Archive = n.log.History.ArchiveStatus()
 	status.Report(n.log.History.ArchiveProblems()...)
+	status.Advice = append(status.Advice, n.log.History.ArchiveAdvice()...)
 	status.ClusterVersion = uint32(m.ClusterVersion())
 	status.RetentionMs, status.Overloaded = uint64(m.Settings.Retention.Milliseconds()), view.Overloaded()
 	for i := range view.Members {

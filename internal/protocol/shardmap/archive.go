@@ -13,12 +13,14 @@ import (
 //
 // A change names only its own objects and those of the volumes that it found. So an object whose
 // number is used up, and that no volume names, is garbage for good, however stale the map that says so.
+// A copy of the cluster may still name it, though: see eras.go.
 
 // An Object describes one in the bucket. Its name is made from all of these fields, so it is never overwritten with other contents.
 type Object struct {
 	_ struct{} `cbor:",toarray"`
 	// Change is the number of the change that uploaded it.
 	Change uint64
+	Era    EraID
 	// By is the node that did. Without it, a node with a directory of its own could read back its own upload of the same records.
 	By NodeID
 	// Range includes any offsets between its records that are lost or skipped.
@@ -54,8 +56,10 @@ type Archive struct {
 	// Rejections counts the changes that could not be read back. Failing counts those since the last that could.
 	Rejections int `cbor:"5,keyasint,omitempty"`
 	Failing    int `cbor:"6,keyasint,omitempty"`
-	// Foreign has the numbers of changes that a recovery skipped. The history that it gave up may have used them.
+	// Foreign has the numbers of changes that a recovery or a new era skipped. Another cluster may have gone on with them.
 	Foreign record.Ranges `cbor:"7,keyasint,omitempty"`
+	// Shared is the first change whose objects may be deleted while the archive is held.
+	Shared uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // ArchiveFlags is how a member was started.
@@ -70,15 +74,19 @@ type ArchiveReport struct {
 	Node  NodeID        `cbor:"1,keyasint"`
 	Flags ArchiveFlags  `cbor:"2,keyasint"`
 	Steps []ArchiveStep `cbor:"3,keyasint,omitempty"`
+	Boot  Boot          `cbor:"4,keyasint,omitempty"`
+	Begin *NewEra       `cbor:"5,keyasint,omitempty"`
 }
 
-// An ArchiveStep has one of Stage, Accept, Reject and Evict.
+// An ArchiveStep has one of Stage, Accept, Reject, Evict and Found.
 type ArchiveStep struct {
 	Shard  record.ShardID `cbor:"1,keyasint"`
 	Stage  *Volume        `cbor:"2,keyasint,omitempty"`
 	Accept *Volume        `cbor:"3,keyasint,omitempty"`
 	Reject *Volume        `cbor:"4,keyasint,omitempty"`
 	Evict  record.Offset  `cbor:"5,keyasint,omitempty"`
+	// Found is an object that a copy of the cluster has uploaded.
+	Found *Object `cbor:"6,keyasint,omitempty"`
 }
 
 // ArchiveFloor returns where the records begin that the archive keeps.
@@ -123,7 +131,7 @@ func (m *Map) WantsStep(by NodeID, step ArchiveStep) bool {
 	stages := step.Stage != nil && a.Staged == nil && step.Stage.Index.Change == a.NextChange
 	// Above Saved, a replica would need the bucket to rebuild its state, and appends would wait for that.
 	evicts := step.Evict > a.Evicted && step.Evict <= min(s.Archived().To, s.Saved) && m.LocalRetention() > 0
-	return stages || judges(step.Accept) || judges(step.Reject) || evicts
+	return stages || judges(step.Accept) || judges(step.Reject) || evicts || step.Found != nil && m.Eras.IsNews(*step.Found, *a)
 }
 
 func (m *Map) noteArchiving(r ArchiveReport) {
@@ -135,6 +143,7 @@ func (m *Map) noteArchiving(r ArchiveReport) {
 		m.Members = slices.Clone(m.Members)
 		m.Members[i].Archive = r.Flags
 	}
+	m.noteBoot(r)
 	for _, step := range r.Steps {
 		if !m.WantsStep(r.Node, step) {
 			continue
@@ -148,6 +157,8 @@ func (m *Map) noteArchiving(r ArchiveReport) {
 			a.Staged, a.NextChange, a.Failing = nil, a.NextChange+1, 0
 		case step.Reject != nil:
 			a.Staged, a.NextChange, a.Failing, a.Rejections = nil, a.NextChange+1, a.Failing+1, a.Rejections+1
+		case step.Found != nil:
+			m.noteCopy(step.Found.Era)
 		default:
 			a.Evicted = step.Evict
 		}
@@ -189,8 +200,8 @@ func (m *Map) holdsUpEviction(s *Shard) bool {
 	return s.Saved < s.Archived().To && m.LocalRetention() > 0
 }
 
-// recovered returns the archive of a new history, whose changes are numbered above any that the old one may have made.
-func (a Archive) recovered(floor, history uint64) Archive {
+// forked returns the archive of a new history or era, whose changes are numbered above any that the old one may have made.
+func (a Archive) forked(floor, history uint64) Archive {
 	next := max(a.NextChange+raftMargin, floor) + scatter(history)
 	a.Foreign = slices.Clone(a.Foreign).Add(record.Range{From: record.Offset(a.NextChange), To: record.Offset(next)})
 	a.NextChange, a.Staged = next, nil

@@ -38,6 +38,8 @@ type Command struct {
 	Plans []Plan `cbor:"10,keyasint,omitempty"`
 	// Archiving needs api.ClusterVersionHeaders too.
 	Archiving *ArchiveReport `cbor:"230,keyasint,omitempty"`
+	// ClaimArchive is the hold that an operator ends. There is none before the first Archiving.
+	ClaimArchive uint64 `cbor:"231,keyasint,omitempty"`
 }
 
 // Heeds reports whether c may take effect at all. The node that proposed it has checked
@@ -127,6 +129,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	if c.Archiving != nil {
 		next.noteArchiving(*c.Archiving)
+	}
+	if c.ClaimArchive != 0 {
+		next.claimArchive(c.ClaimArchive)
 	}
 	if c.Swap != nil {
 		next.swap(*c.Swap)

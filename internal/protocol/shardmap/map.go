@@ -118,6 +118,8 @@ type Map struct {
 	Newcomer NodeID `cbor:"29,keyasint,omitempty"`
 	// Pins keep events from ageing out. See pins.go.
 	Pins []RetentionPin `cbor:"64,keyasint,omitempty"`
+	// Eras keep copies of the cluster apart in the archive. See eras.go.
+	Eras Eras `cbor:"230,keyasint,omitzero"`
 
 	// recorded is the map that this one is ahead of, or nil. See handover.go.
 	recorded *Map

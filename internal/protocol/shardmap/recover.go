@@ -64,7 +64,7 @@ func (m *Map) Recover(r Recovery) *Map {
 	for id, s := range m.Shards {
 		shard := next.edit(record.ShardID(id))
 		shard.Abandoned, shard.RebuiltIn = s.Open().Epoch, s.Open().Epoch
-		shard.Archive = s.Archive.recovered(next.Floor, r.History)
+		shard.Archive = s.Archive.forked(next.Floor, r.History)
 	}
 	if r.Above != 0 {
 		next.raiseFloor(record.Offset(r.Above + 1)) // For the shards that end on no guess.
@@ -85,7 +85,7 @@ func (m *Map) WithSecond(history uint64, n Member) *Map {
 	next := m.branch(history)
 	next.Version, next.Term, next.Floor = m.Version+1, m.Term+raftMargin, m.Floor+scatter(history)
 	for id, s := range m.Shards {
-		next.edit(record.ShardID(id)).Archive = s.Archive.recovered(next.Floor, history)
+		next.edit(record.ShardID(id)).Archive = s.Archive.forked(next.Floor, history)
 	}
 	next.changeMember(MemberChange{Op: Join, ID: n.ID, Addr: n.Addr, Zone: n.Zone})
 	next.giveVotes()
@@ -96,6 +96,7 @@ func (m *Map) WithSecond(history uint64, n Member) *Map {
 func (m *Map) branch(history uint64) *Map {
 	next := *m
 	next.recorded = nil
+	next.Eras.Keepers, next.Eras.Waiting = nil, nil // The history that is given up may go on in the era.
 	next.Histories, next.Shards = append(slices.Clip(m.Histories), History{ID: history, ForkedAt: m.Version}), slices.Clone(m.Shards)
 	return &next
 }

@@ -3,9 +3,9 @@
 //
 // A shard's objects are in the folder CLUSTER/SHARD/, and are of three kinds:
 //
-//	FROM-TO-CHANGE-NODE-DIGEST-SIZE.pack      some megabytes of records, in the format of package pack
-//	FROM-TO-CHANGE-NODE-DIGEST-SIZE.index     a volume's list of packs, and its table of streams (index.go)
-//	FROM-TO-CHANGE-NODE-DIGEST-SIZE.snapshot  the rest of what a restore needs (snapshot.go)
+//	FROM-TO-ERA-CHANGE-NODE-DIGEST-SIZE.pack      some megabytes of records, in the format of package pack
+//	FROM-TO-ERA-CHANGE-NODE-DIGEST-SIZE.index     a volume's list of packs, and its table of streams (index.go)
+//	FROM-TO-ERA-CHANGE-NODE-DIGEST-SIZE.snapshot  the rest of what a restore needs (snapshot.go)
 //
 // The map has each index's digest, and an index has each pack's. So an object that is damaged, or
 // has taken another's name, gives an error and never a wrong answer.
@@ -15,6 +15,7 @@
 //	streams.go  lists and measures streams, from the indexes alone
 //	purge.go    writes packs again without the records that are removed
 //	collect.go  deletes garbage, and mends volumes
+//	remains.go  finds what is left of a cluster whose map is lost
 //
 // Package bucket has the two kinds of Bucket.
 package archive
@@ -28,6 +29,7 @@ import (
 	"sync"
 
 	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/server/storage/pack"
 )
@@ -88,8 +90,13 @@ func folderOf(of history.ArchivedShard) string {
 	return fmt.Sprintf("%016x/%d/", of.Cluster, of.Shard)
 }
 
+// newObject describes one that this node uploads for the shard's next change.
+func newObject(of history.ArchivedShard, span record.Range, digest uint64, size int) shardmap.Object {
+	return shardmap.Object{Change: of.NextChange, Era: of.Eras.Present(), By: of.Node, Range: span, Digest: digest, Size: int64(size)}
+}
+
 func baseName(o shardmap.Object, k kind) string {
-	return fmt.Sprintf("%020d-%d-%d-%x-%x-%d%s", o.Range.From, o.Range.To, o.Change, o.By, o.Digest, o.Size, k)
+	return fmt.Sprintf("%020d-%d-%016x-%d-%x-%x-%d%s", o.Range.From, o.Range.To, o.Era, o.Change, o.By, o.Digest, o.Size, k)
 }
 
 func nameOf(of history.ArchivedShard, o shardmap.Object, k kind) string {
@@ -98,7 +105,7 @@ func nameOf(of history.ArchivedShard, o shardmap.Object, k kind) string {
 
 func parseName(base string) (o shardmap.Object, k kind, ok bool) {
 	numbers, suffix, _ := strings.Cut(base, ".")
-	_, err := fmt.Sscanf(numbers, "%d-%d-%d-%x-%x-%d", &o.Range.From, &o.Range.To, &o.Change, &o.By, &o.Digest, &o.Size)
+	_, err := fmt.Sscanf(numbers, "%d-%d-%x-%d-%x-%x-%d", &o.Range.From, &o.Range.To, &o.Era, &o.Change, &o.By, &o.Digest, &o.Size)
 	k = kind("." + suffix)
 	return o, k, err == nil && (k == packKind || k == indexKind || k == snapshotKind) && base == baseName(o, k)
 }

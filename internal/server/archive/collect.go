@@ -11,16 +11,39 @@ import (
 	"github.com/harborline/tideline/internal/server/storage/pack"
 )
 
-// isForeign reports whether an object was uploaded by a history that a recovery has given up.
+// isForeign reports whether an object of an earlier era was uploaded after this cluster had left that era.
 func isForeign(of history.ArchivedShard, o shardmap.Object) bool {
 	return of.Foreign.Has(record.Offset(o.Change))
 }
 
+// isHeld reports whether a copy of the cluster may need an object, so that it must stay whatever this one's map says.
+func isHeld(of history.ArchivedShard, o shardmap.Object, k kind) bool {
+	return of.Eras.Held && (o.Era != of.Eras.Present() || k != snapshotKind && o.Change < of.Shared)
+}
+
+// findCopy returns an object of a copy that the map doesn't know, or nil.
+func findCopy(of history.ArchivedShard, names []string) *shardmap.Object {
+	for _, base := range names {
+		o, k, ours := parseName(base)
+		if k == snapshotKind {
+			o.Change = 0 // It is a version of the map.
+		}
+		if ours && of.Eras.IsNews(o, of.Archive) {
+			return &o
+		}
+	}
+	return nil
+}
+
 // Collect implements history.Archive.
-func (a *Archive) Collect(of history.ArchivedShard) error {
+func (a *Archive) Collect(of history.ArchivedShard) (*shardmap.Object, error) {
 	sizes, err := a.bucket.List(folderOf(of))
 	if err != nil {
-		return err
+		return nil, err
+	}
+	names := slices.Sorted(maps.Keys(sizes))
+	if found := findCopy(of, names); found != nil {
+		return found, nil
 	}
 	// unknown has the ranges of the volumes whose packs can't be told from garbage. damage is the
 	// newest, since the disks may still have those records.
@@ -46,27 +69,27 @@ func (a *Archive) Collect(of history.ArchivedShard) error {
 		if isDamage(err) {
 			damage, unknown = err, unknown.Add(v.Index.Range)
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	snapshots := newestFirst(sizes, snapshotKind)
-	for _, base := range slices.Sorted(maps.Keys(sizes)) {
+	snapshots := inLine(of.Eras, newestFirst(sizes, snapshotKind))
+	for _, base := range names {
 		o, k, ours := parseName(base)
-		// A foreign pack may be the last copy of records that the recovery gave up.
-		wanted := o.Change >= of.NextChange || o.Range.To > of.Floor && (named[o] || unknown.Overlaps(o.Range) || isForeign(of, o))
+		// Mending may need a foreign pack, if that has replaced one of this cluster's.
+		wanted := o.Change >= of.NextChange || o.Range.To > of.Floor && (named[o] || unknown.Overlaps(o.Range) || damage != nil && isForeign(of, o))
 		if k == snapshotKind {
 			wanted = slices.Index(snapshots, o) < snapshotsKept
 		}
-		if ours && !wanted {
+		if wanted = wanted && of.Eras.InLine(o.Era) || isHeld(of, o, k); ours && !wanted {
 			if err := a.bucket.Delete(folderOf(of) + base); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return damage
+	return nil, damage
 }
 
-// A salvage looks for sound packs with a damaged volume's records. Every pack in the folder has only committed
+// A salvage looks for sound packs with a damaged volume's records. Every pack of this cluster has only committed
 // records, whether or not its upload was accepted, so any will do.
 type salvage struct {
 	*Archive
@@ -90,7 +113,7 @@ func (a *Archive) newSalvage(of history.ArchivedShard, v shardmap.Volume) (*salv
 	sizes, err := a.bucket.List(folderOf(of))
 	// Another history has the same records only in the volumes from before the two parted.
 	differs := func(o shardmap.Object) bool {
-		return isForeign(of, o) && o.Change < v.Index.Change || o.Change >= of.NextChange
+		return !of.Eras.InLine(o.Era) || isForeign(of, o) && o.Change < v.Index.Change || o.Change >= of.NextChange
 	}
 	s.candidates = slices.Concat(s.listed, slices.DeleteFunc(newestFirst(sizes, packKind), differs))
 	return s, err
@@ -122,7 +145,7 @@ func (a *Archive) Mend(of history.ArchivedShard, damaged shardmap.Volume) (shard
 		p, found, err := s.packWith(span.To)
 		if found && !slices.Contains(s.listed, p.Object) {
 			// Another node may be about to delete it as garbage, so the volume needs a copy of its own.
-			p.Change, p.By, p.Range = of.NextChange, of.Node, p.Range.Within(record.Range{From: span.To, To: whole.To})
+			p.Object = newObject(of, p.Range.Within(record.Range{From: span.To, To: whole.To}), p.Digest, len(p.contents))
 			err = a.bucket.Put(nameOf(of, p.Object, packKind), p.contents)
 		}
 		if err != nil {
@@ -142,7 +165,7 @@ func (a *Archive) Mend(of history.ArchivedShard, damaged shardmap.Volume) (shard
 		tables = append(tables, s.index.table.Without(missing.Gaps(whole)))
 	}
 	if len(packs) == 0 {
-		return shardmap.Volume{Index: shardmap.Object{Change: of.NextChange, By: of.Node, Range: span}}, nil
+		return shardmap.Volume{Index: newObject(of, span, 0, 0)}, nil
 	}
 	return a.putIndex(of, span, packs, tables)
 }

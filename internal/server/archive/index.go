@@ -67,7 +67,7 @@ func (a *Archive) putIndex(of history.ArchivedShard, span record.Range, packs []
 	contents = binary.LittleEndian.AppendUint32(contents, uint32(len(contents)-table.Len()))
 
 	v := shardmap.Volume{Packs: len(packs)}
-	v.Index = shardmap.Object{Change: of.NextChange, By: of.Node, Range: span, Digest: xxhash.Sum64(contents), Size: int64(len(contents))}
+	v.Index = newObject(of, span, xxhash.Sum64(contents), len(contents))
 	for _, p := range packs {
 		v.Bytes += p.Size
 	}

@@ -34,11 +34,12 @@ func (a *Archive) SaveSnapshot(of history.ArchivedShard, s history.Snapshot, che
 	state := shardlog.ReadCheckpoint(checkpoint, s.Shard)
 	state.Sections = slices.DeleteFunc(state.Sections, func(s shardlog.Section) bool { return s.Name == registry.Definition.Name })
 	contents := codec.Append(nil, Snapshot{s, state})
-	o := shardmap.Object{Change: s.MapVersion, By: of.Node, Range: record.Range{To: state.Next}, Digest: xxhash.Sum64(contents), Size: int64(len(contents))}
+	o := newObject(of, record.Range{To: state.Next}, xxhash.Sum64(contents), len(contents))
+	o.Change = s.MapVersion
 	if err := a.bucket.Put(nameOf(of, o, snapshotKind), contents); err != nil {
 		return err
 	}
-	if err := a.bucket.Put(fmt.Sprintf("%s%d-%x", begunFolder(of.Cluster), of.Shard, of.Node), nil); err != nil {
+	if err := a.bucket.Put(fmt.Sprintf("%s%d-%x-%x", begunFolder(of.Cluster), of.Shard, o.Era, of.Node), nil); err != nil {
 		return err
 	}
 	if shards, err := a.Clusters(); err != nil || shards[of.Cluster] > 0 {
@@ -47,17 +48,18 @@ func (a *Archive) SaveSnapshot(of history.ArchivedShard, s history.Snapshot, che
 	return a.bucket.Put(fmt.Sprintf("%s%016x-%d-%x", clustersFolder, of.Cluster, len(s.Ends), of.Node), nil)
 }
 
-// begunFolder has an empty object, named SHARD-NODE, for each shard that a node has saved a snapshot of.
+// begunFolder has an empty object, named SHARD-ERA-NODE, for each shard that a node has saved a snapshot of.
 // It is outside the shards' folders, so that a restore can tell one that is lost from one that never was.
 func begunFolder(cluster uint64) string { return fmt.Sprintf("%016x/shards/", cluster) }
 
-// Begun returns the shards of a cluster that have had a snapshot. No shard uploads a pack before that.
-func (a *Archive) Begun(cluster uint64) (map[record.ShardID]bool, error) {
+// Begun returns the shards of a cluster that have had a snapshot in a line of eras. No shard uploads a pack before that.
+func (a *Archive) Begun(cluster uint64, eras shardmap.Eras) (map[record.ShardID]bool, error) {
 	names, err := a.bucket.List(begunFolder(cluster))
 	begun := map[record.ShardID]bool{}
 	for name := range names {
 		var id record.ShardID
-		if _, err := fmt.Sscanf(name, "%d-", &id); err == nil {
+		var era shardmap.EraID
+		if _, err := fmt.Sscanf(name, "%d-%x-", &id, &era); err == nil && eras.InLine(era) {
 			begun[id] = true
 		}
 	}
@@ -91,41 +93,14 @@ func newestFirst(sizes map[string]int64, want kind) (objects []shardmap.Object) 
 	return objects
 }
 
-// Remains is what the bucket has of a shard whose map is lost.
-type Remains struct {
-	// Snapshot is the newest that is sound, or nil.
-	Snapshot *Snapshot
-	// Packs and Indexes are those of its history, the newest first. They may overlap.
-	Packs, Indexes []shardmap.Object
-}
-
-// Remains lists a shard's folder.
-func (a *Archive) Remains(of history.ArchivedShard) (r Remains, _ error) {
-	sizes, err := a.bucket.List(folderOf(of))
-	if err != nil {
-		return r, err
-	}
-	for _, o := range newestFirst(sizes, snapshotKind) {
-		s := new(Snapshot)
-		contents, err := download(a.bucket, nameOf(of, o, snapshotKind), o)
-		if err != nil && !isDamage(err) {
-			return r, err
-		}
-		if err == nil && xxhash.Sum64(contents) == o.Digest && codec.Decode(contents, s) == nil && s.Shard != nil {
-			r.Snapshot, of.Archive = s, s.Shard.Archive
-			break
+// inLine returns the objects of a line of eras, those of the latest era first, and otherwise in their order.
+func inLine(eras shardmap.Eras, objects []shardmap.Object) (own []shardmap.Object) {
+	for _, era := range slices.Backward(eras.Line) {
+		for _, o := range objects {
+			if o.Era == era.ID {
+				own = append(own, o)
+			}
 		}
 	}
-	foreign := func(o shardmap.Object) bool { return isForeign(of, o) }
-	r.Packs, r.Indexes = slices.DeleteFunc(newestFirst(sizes, packKind), foreign), slices.DeleteFunc(newestFirst(sizes, indexKind), foreign)
-	return r, nil
-}
-
-// Entries returns all the records of one of those packs. It fails with a history.ArchiveDamage if it never can.
-func (a *Archive) Entries(of history.ArchivedShard, o shardmap.Object) ([]record.Entry, error) {
-	p, err := a.downloadPack(of, o)
-	if err != nil {
-		return nil, blame(err, of, shardmap.Volume{}, o, packKind)
-	}
-	return p.opened.Entries()
+	return own
 }

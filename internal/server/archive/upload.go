@@ -69,7 +69,7 @@ func (a *Archive) putPack(of history.ArchivedShard, span record.Range, stretches
 	if err != nil {
 		return checkedPack{}, err
 	}
-	p, err := a.checkPack(of, shardmap.Object{Change: of.NextChange, By: of.Node, Range: span, Digest: cut.Digest, Size: int64(file.Len())}, file.Bytes(), cut)
+	p, err := a.checkPack(of, newObject(of, span, cut.Digest, file.Len()), file.Bytes(), cut)
 	if err != nil {
 		return p, err
 	}

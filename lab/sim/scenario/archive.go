@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
 
-// troubleBucket gives the bucket one fault after another, with calm spells between. Now and then one node has a bucket of its own.
+// troubleBucket gives the bucket one fault after another, with calm spells between. Now and then one node has a bucket of its own,
+// or the operator claims an archive that is held.
 func (s *story) troubleBucket() {
 	some := pick(s.Rand, ".", ".index", ".pack", "0.", "1.", "a", "b")
 	s.Bucket.BucketFaults = pick(s.Rand,
@@ -19,6 +21,9 @@ func (s *story) troubleBucket() {
 	s.Tracef("the bucket has the faults %+v", s.Bucket.BucketFaults)
 	if s.Chance(0.05) {
 		s.anyNode().Bucket = s.NewBucket()
+	}
+	if m := s.Map(); m != nil && m.Eras.Held && s.Chance(0.3) {
+		s.Dial(s.anyNode()).Send(&api.Request{Admin: &api.Admin{ClaimArchive: m.Eras.Hold()}})
 	}
 	s.later(s.spread(100*time.Millisecond, 3*time.Second), s.troubleBucket)
 }

@@ -9,13 +9,16 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/backup"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/salvage"
 	"github.com/harborline/tideline/internal/server/archive"
 )
 
 // salvageArchive returns what a restore would get from the bucket, if the cluster were lost now.
-func (s *story) salvageArchive() (events []string, _ *backup.Contents) {
-	remains, err := salvage.FromArchive(archive.New(s.Bucket, nil, nil), s.Map().Cluster, len(s.Map().Shards))
+func (s *story) salvageArchive() ([]string, *backup.Contents) { return s.salvageEra(0) }
+
+func (s *story) salvageEra(era shardmap.EraID) (events []string, _ *backup.Contents) {
+	remains, err := salvage.FromArchive(archive.New(s.Bucket, nil, nil), s.Map().Cluster, len(s.Map().Shards), era)
 	s.expect(err == nil, "listing the archive: %v", err)
 	contents, err := backup.VerifyParts(remains.Parts(), func(*backup.Contents) {})
 	s.expect(err == nil, "reading the archive: %v", err)
