@@ -18,6 +18,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A named watch's cursor moves only when its consumer acknowledges a batch](acknowledged-batches.md)
 - [Amended promises](amended-promises.md)
 - [Appends without allocations](appends-without-allocations.md)
+- [A cluster deletes from the archive only what it has uploaded since it last started](archive-eras.md)
 - [The archive has packs of its own, and the map says which count](archive.md)
 - [A node's right to accept tokens is a lease](authority-lapses.md)
 - [Backup: copy the events, not the disks](backup.md)
