@@ -25,13 +25,11 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A node with a bad link loses its shards within a second](bad-links.md)
 - [A client behind one address keeps links to two nodes](behind-a-load-balancer.md)
 - [Bounding a shard's state](bounding-a-shards-state.md)
-- [Budgets: what a caller can make a node hold](budgets.md)
 - [Checking every record of a run, as it happens](checking-every-record.md)
 - [CI runs in four lanes, each on its own cores](ci-in-lanes.md)
 - [Callers that wait for each answer](closed-loops.md)
 - [Comparing with etcd and NATS](comparing-with-rivals.md)
 - [Each shard's writer dispatches for a consumer group](consumer-groups.md)
-- [The cost of a round](cost-of-a-round.md)
 - [Direct connections, one connection, or datagrams](datagrams.md)
 - [A silent writer is found by a gap in its stream, which keepalives fill from outside the turns](detecting-by-the-stream.md)
 - [Keeping the quick failover on at peak load](failing-over-at-peak.md)
@@ -53,7 +51,6 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The holder checks its own health, and the shard keeps an operator's drain](instance-health.md)
 - [Large services are sent in pages of one state](large-services.md)
 - [A late attempt with an idempotency key is never a second copy](late-keyed-attempts.md)
-- [Half-failed machines](limping.md)
 - [Links after a silent partition](links-after-a-partition.md)
 - [A lock is a queue in the registry, and a value is a saved cursor](locks-are-queues.md)
 - [Disks that fill, and runs that last](long-runs.md)
@@ -85,7 +82,6 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Renewals in batches that keep their phase](renewing-in-batches.md)
 - [Repair and room: files in order of age, and a disk that runs out](repair-and-room.md)
 - [A restore skips to the floor first, and readers pass the gap in silence](restoring-above-the-floor.md)
-- [Rounds without wake-ups](rounds.md)
 - [Archives, lone disks and other shards all go through the ordinary restore](salvage.md)
 - [Scaling out](scaling-out.md)
 - [The scrub is paced by a period, and an overdue check fails status](scrub-period.md)
@@ -99,7 +95,6 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Packing keeps pace with the log, and stands still during a failover](steady-packing.md)
 - [Stopping a lock's command in time](stopping-a-locks-command.md)
 - [Storage: one log, an index beside each file, one cure for damage](storage.md)
-- [The suspicion timeout](suspicion-timeout.md)
 - [Seeing the harm of a reaction in the simulator](sweep.md)
 - [Shortening a takeover, and why it still waits for Raft](takeover.md)
 - [Ten times Harborline](ten-times-harborline.md)
@@ -109,15 +104,20 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Tokens: where they live and who checks them](tokens.md)
 - [Two rules for sharing room](two-rules-for-room.md)
 - [A lease that lapses and may not expire yet is marked unheard](unheard-leases.md)
-- [One service behind every way in](ways-in.md)
 - [What status counts](what-status-counts.md)
 - [Who serves watches: the writer or its followers](who-serves-watches.md)
 - [A write says what it replaces](writes-say-what-they-replace.md)
 
 ## Superseded
 
+- [Budgets: what a caller can make a node hold](budgets.md). Superseded by [two rules for sharing room](two-rules-for-room.md).
+- [The cost of a round](cost-of-a-round.md). Superseded in part by [socket threads](socket-threads.md): rounds no longer overlap. The pace, the poller and the collector are still as chosen here.
 - [One rule for when expiry waits](doubt.md). Superseded in part by [unheard leases](unheard-leases.md): a hold on a guess now delays only the expiry.
 - [`--max-bytes` is a ring for one tenant, and a cap for several](limit-and-tenants.md). Superseded by [namespaces](namespaces.md), except for who is refused.
+- [Half-failed machines](limping.md). Superseded by [a rebuilt reaction](reacting.md), since this rule did harm on busy and noisy machines.
 - [Pacing writes in the client](pacing-writes.md). Superseded by [flow control](flow-control.md).
-- [Who tells clients of a new writer](pushing-routes.md). Superseded by [hedging-to-the-successor](hedging-to-the-successor.md).
+- [Who tells clients of a new writer](pushing-routes.md). Superseded by [hedging to the successor](hedging-to-the-successor.md).
 - [Going on after two voters' disks are lost](rebuilding-the-epoch-store.md). Superseded by [recovering by command](recovering-by-command.md), as to who decides and how. What becomes of the records and the tokens still holds.
+- [Rounds without wake-ups](rounds.md). Superseded in part by [socket threads](socket-threads.md): clients and peers no longer share a round.
+- [The suspicion timeout](suspicion-timeout.md). Superseded by [the rebuilt reaction](reacting.md) and [detecting by the stream](detecting-by-the-stream.md).
+- [One service behind every way in](ways-in.md). Superseded in part by [one table of calls](one-front-end.md): there is no gRPC connection in memory.

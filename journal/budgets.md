@@ -1,5 +1,7 @@
 # Budgets: what a caller can make a node hold
 
+**Superseded** by [two rules for sharing room](two-rules-for-room.md).
+
 An independent review found eight ways for a stranger or a weak token to exhaust a node. One connection with no token held 1.6 GiB in unfinished health checks.
 One denied frame cost 0.8 s of CPU under the lock that also reads peers. Silent connections used up the descriptors, and the node exited.
 Each resource had its own counter or none, the counters were taken after the memory was spent, and a shared one refused whoever came next.

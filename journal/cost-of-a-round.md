@@ -1,6 +1,6 @@
 # The cost of a round
 
-Rounds no longer overlap: see [socket-threads](socket-threads.md). The pace, the poller and the collector are still as chosen here.
+**Superseded** in part by [socket threads](socket-threads.md): rounds no longer overlap. The pace, the poller and the collector are still as chosen here.
 
 At 40711d0, five nodes took 10.4 cores for Harborline, 6.4 for 40% of it, and 4.7 for 5%. The aims were 7 cores, 2 at 5%,
 and half the p99. **Only the aim at 5% is nearly met, and it is paid for in latency.**

@@ -1,6 +1,6 @@
 # Half-failed machines
 
-This rule did harm on busy and noisy machines, and [was rebuilt](reacting.md).
+**Superseded** by [a rebuilt reaction](reacting.md), since this rule did harm on busy and noisy machines.
 
 ## The problem
 

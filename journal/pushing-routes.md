@@ -1,6 +1,6 @@
 # Who tells clients of a new writer
 
-**Superseded** by [hedging-to-the-successor](hedging-to-the-successor.md).
+**Superseded** by [hedging to the successor](hedging-to-the-successor.md).
 
 **The problem.** At full load, a node's *return* made appends wait as long as its death:
 200 to 580 ms, some seconds after it was back, and the watchers of hot streams fell seconds behind.

@@ -1,5 +1,7 @@
 # Rounds without wake-ups
 
+**Superseded** in part by [socket threads](socket-threads.md): clients and peers no longer share a round.
+
 At efe5c02, Harborline on one 32-thread machine had an append p50 of 34 ms and a p99 of 121 ms, on 11.7 server and 15.0
 client cores. [The first attempt](measurements/calm-waits.md) had ended at "the waits are queueing for a CPU". This is the second.
 

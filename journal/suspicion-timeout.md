@@ -1,6 +1,6 @@
 # The suspicion timeout
 
-This describes the first detector. [limping.md](limping.md) describes the one that replaced it.
+**Superseded** by [the rebuilt reaction](reacting.md) and [detecting by the stream](detecting-by-the-stream.md).
 
 A node that has been silent for `--suspicion` loses its shards. That wait is most of a failover, so shorter is better, until nodes that are only slow start losing theirs. The default of 250 ms had not been tried on a bad network or a starved machine.
 

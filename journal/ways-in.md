@@ -1,5 +1,7 @@
 # One service behind every way in
 
+**Superseded** in part by [one table of calls](one-front-end.md): there is no gRPC connection in memory.
+
 **The problem.** gRPC, JSON, server-sent events, Prometheus discovery, DNS and the status page all read the same cluster.
 If each called the Go client itself, each would need its own check of rights and its own reading of errors.
 

@@ -9,7 +9,7 @@ An independent review then had 1,000 strangers that were answered send the rest 
 
 **Tests.** `TestAHandshakeThatComesByteByByteGoesLast`, `TestTheNewestHandshakeComputesFirst`, `TestNoHandshakeIsComputedForACallerThatHasLeft`.
 
-**At the brief's size.** These ran on five real nodes with TLS and tokens, on a 32-thread machine that other work had filled (load averages of 160 to 600). The bench had `herd.json`'s 20,000 watchers and 1,500 machines, but fewer appends and leases. All machines hung up for 5 s, and later all nodes were killed together for 3 s.
+**At Harborline's size.** These ran on five real nodes with TLS and tokens, on a 32-thread machine that other work had filled (load averages of 160 to 600). The bench had `herd.json`'s 20,000 watchers and 1,500 machines, but fewer appends and leases. All machines hung up for 5 s, and later all nodes were killed together for 3 s.
 
 | callers | appends a second | caught up after hanging up | after the kill |
 | --- | --- | --- | --- |
