@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -133,10 +132,7 @@ func oldBackupIsRefusedWhereItWouldDropHeaders(t *testing.T, program string) {
 
 func oldExamplesRunAnExecution(t *testing.T, bin string) {
 	c, ctx := clustertest.Start(t, localcluster.Config{Shards: Shards}), deadline(t)
-	// The gateway can't say which port it took, so it gets a fixed one.
-	const port = 9401
-	awaitPorts(t, port)
-	listen := net.JoinHostPort("127.0.0.1", fmt.Sprint(port))
+	listen := clustertest.FreeAddr(t)
 	start(t, exec.CommandContext(ctx, filepath.Join(bin, "gateway"), "-addr", c.Node(0).Addr, "-listen", listen))
 	start(t, exec.CommandContext(ctx, filepath.Join(bin, "worker"), "-addr", c.Node(1).Addr, "-step", "10ms"))
 

@@ -30,7 +30,15 @@ func startSeaweedFS(t *testing.T) (url string, server process) {
 	identities := filepath.Join(dir, "s3.json")
 	check(t, os.WriteFile(identities, fmt.Appendf(nil,
 		`{"identities":[{"name":"test","credentials":[{"accessKey":%q,"secretKey":%q}],"actions":["Admin","Read","Write","List"]}]}`, s3Key, s3Secret), 0o600))
+	// Whatever its host, the server names a socket in /tmp for each gRPC port. Two servers would take each other's calls.
+	grpcPort := func(part string) string {
+		_, port, err := net.SplitHostPort(clustertest.FreeAddr(t))
+		check(t, err)
+		t.Cleanup(func() { os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%s.sock", part, port)) })
+		return fmt.Sprintf("-%s.port.grpc=%s", part, port)
+	}
 	server = start(t, "weed", "-logdir="+dir, "server", "-dir="+dir, "-ip="+host, "-ip.bind="+host, "-master.telemetry=false",
+		grpcPort("master"), grpcPort("volume"), grpcPort("filer"), grpcPort("s3"),
 		"-master.peers=none", "-master.volumeSizeLimitMB=256", "-volume.max=30", "-volume.minFreeSpace=0", "-filer", "-filer.localSocket="+filepath.Join(dir, "f"),
 		"-s3", "-s3.ip.bind="+host, "-s3.port.iceberg=0", "-s3.localSocket="+filepath.Join(dir, "s"), "-s3.config="+identities)
 	endpoint := net.JoinHostPort(host, "8333")
