@@ -19,11 +19,16 @@ func TestAnIdlePollerDoesNotLookOverloaded(t *testing.T) {
 
 func TestSleepWithNothingToReadIsNoLag(t *testing.T) {
 	p := start(t)
-	lags := make([]time.Duration, 200)
-	for i := range lags {
-		time.Sleep(time.Millisecond)
-		lags[i] = p.Lag()
-	}
+	// A thread that loses its CPU in a round really does lag. So no round gives more samples than an idle one would.
+	var lags []time.Duration
+	samplesOf := map[int64]int64{}
+	eventually(t, "there were enough rounds", func() bool {
+		round := p.ordinary[0].caughtUpAt.Load()
+		if samplesOf[round]++; samplesOf[round] <= idleWait.Milliseconds() {
+			lags = append(lags, p.Lag())
+		}
+		return len(lags) == 200
+	})
 	if slices.Sort(lags); lags[len(lags)/2] > timing.BusyWait/2 {
 		t.Errorf("an idle poller's median lag is %v, and %v counts as busy", lags[len(lags)/2], timing.BusyWait)
 	}

@@ -8,8 +8,7 @@ import (
 
 func TestKeepalivesArriveWhileATurnIsStuck(t *testing.T) {
 	a, b := startEndpoint(t, "127.0.0.1:0"), startEndpoint(t, "127.0.0.1:0")
-	a.Send(b.addr, peer.Control, numbered(1))
-	await(t, b.received)
+	a.openLane(t, b, peer.Control)
 
 	promise, stuck := numbered(2), make(chan struct{})
 	defer close(stuck)

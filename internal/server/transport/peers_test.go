@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/frame"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/server/poller"
 )
@@ -144,6 +145,32 @@ func (e *endpoint) reach(t *testing.T, to *endpoint, n uint64) {
 	t.Fatalf("envelope %d never arrived", n)
 }
 
+// openLane sends envelope 1 until the lane's link is up, since a slow dial drops what was queued.
+// It then takes all that has arrived.
+func (e *endpoint) openLane(t *testing.T, to *endpoint, lane peer.Lane) {
+	t.Helper()
+	received := to.received
+	if lane == peer.Bulk {
+		received = to.bulk
+	}
+	for deadline, up := time.After(patience), false; !up; {
+		e.Send(to.addr, lane, numbered(1))
+		select {
+		case <-received:
+			up = true
+		case <-time.After(5 * time.Millisecond):
+		case <-deadline:
+			t.Fatal("the link never came up")
+		}
+	}
+	e.Send(to.addr, lane, numbered(0))
+	for await(t, received).Heartbeat.Sequence != 0 {
+	}
+	for len(to.bulkArrived) > 0 {
+		<-to.bulkArrived
+	}
+}
+
 func TestALinkKeepsOrderAndCloseFlushesIt(t *testing.T) {
 	a, b := startEndpoint(t, "127.0.0.1:0"), startEndpoint(t, "127.0.0.1:0")
 	a.reach(t, b, 0)
@@ -161,7 +188,7 @@ func TestALinkKeepsOrderAndCloseFlushesIt(t *testing.T) {
 }
 
 func TestAPeerThatExitsIsReportedAndFoundAgain(t *testing.T) {
-	a, b := startEndpoint(t, "127.0.0.1:0"), startEndpoint(t, "127.0.0.1:0")
+	a, b := startEndpoint(t, "127.0.0.1:0"), startEndpoint(t, clustertest.FreeAddr(t))
 	a.reach(t, b, 1)
 	b.stop()
 	if got := await(t, a.disconnected); got != b.addr {
@@ -294,6 +321,7 @@ func TestTheBytesThatRuledOutARouteGoToTheNext(t *testing.T) {
 // While Receive is busy with an envelope, so is whoever read and decoded it.
 func TestABulkEnvelopeDoesNotHoldUpHeartbeats(t *testing.T) {
 	a, b := startEndpoint(t, "127.0.0.1:0"), startEndpoint(t, "127.0.0.1:0")
+	a.openLane(t, b, peer.Bulk)
 	large := numbered(1)
 	large.Fetched = []peer.Fetched{{Checkpoint: bytes.Repeat([]byte("state"), 1<<20)}}
 	a.Send(b.addr, peer.Bulk, large)
