@@ -8,6 +8,8 @@
 
 **Options.** Stopping every given-up node that has just started would end a side that does work, at its next rolling restart. So a voter that has been running for longer still protects the others.
 
-**What remains.** Voters that hear of the recovery late, but within 2 s, acknowledge appends until then, and exit with a message that says so. Those that hear later serve apart, and status fails. No node can tell that case from a mistaken recovery. The rule has stories, but no model.
+**Frozen voters did the same.** A second review froze two voters, or cut each off from all, ran `recover`, and ended the fault. They served on in 8 stories of 8, though the survivor was in reach at once, since only a restart counted. Now any second without the epoch store counts as one, unless the node has already outlived that recovery. A node would have exited if it had heard during such an outage, so this only takes a race away.
 
-**Tests.** `TestCrashedVotersFromBeyondTheForkDoNotReviveTheirHistory` and `TestNodesThatAMistakenRecoveryGaveUpCanRestartInTurn`.
+**What remains.** Voters that hear of the recovery late, but within 2 s, acknowledge appends until then, and exit with a message that says so. Those that hear later serve apart, and status fails. No node can tell that case from a mistaken recovery. It is an assumption in [the guarantees](../../docs/guarantees.md#beyond-the-model), and `revival/beyond/heard-late` in the rule's model.
+
+**Tests.** `TestVotersThatWereGivenUpInAnOutageDoNotReviveTheirHistory`, `TestCrashedVotersFromBeyondTheForkDoNotReviveTheirHistory` and `TestNodesThatAMistakenRecoveryGaveUpCanRestartInTurn`.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -20,7 +21,8 @@ import (
 //   - otherwise stays where it is, and says so.
 //
 // But a node whose own epoch store works stays: the operator was wrong, and this side has writes of its own.
-// A store whose voters have only just started doesn't count as working.
+// A store whose voters have only just resumed, after a restart, a pause or a partition, doesn't count as working.
+// lab/model/revival has a model of that rule. Change that first.
 
 var errGivenUp = errors.New("`tideline recover` has given up this node's disk, and the cluster has gone on as a new history." +
 	" The disk is from after the fork, so it may have acknowledged writes that the cluster lacks: keep it if you want those." +
@@ -68,31 +70,43 @@ func (s *Store) consider(m *shardmap.Map) {
 	}
 }
 
-func (s *Store) justStarted() bool { return s.host.Now()-s.startedAt < 2*timing.RaftStatusMemory }
-
-// isRevived reports whether this node has only just started, and no quorum of its history can have been working meanwhile.
-// Crashed voters prove their disks and elect a leader before a survivor answers, which says nothing against the recovery.
-func (s *Store) isRevived(fork shardmap.History) bool {
-	return s.justStarted() && (s.startIndex <= fork.ForkedAt || s.mostVotersJustStarted())
+// noteOutage treats a long time without the store like a restart, since a recovery may have been right to give this node up meanwhile.
+// It must run before availableAt is renewed: a node that thaws still believes in its old leader.
+func (s *Store) noteOutage() {
+	if now := s.host.Now(); now-s.availableAt > host.Padded(timing.RebuildDelay) && s.host.Map != nil && !s.outlived {
+		s.resumedAt = now
+		_, s.resumedIndex = s.log.last()
+	}
 }
 
-// mostVotersJustStarted is false if another voter has answered that has been running for longer.
-func (s *Store) mostVotersJustStarted() bool {
-	voters, started := s.host.Map.VoterList(), 0
+// mayBeRevived reports whether the other voters' answers have yet to decide isRevived.
+func (s *Store) mayBeRevived() bool { return s.descendant != nil && s.justResumed() }
+
+func (s *Store) justResumed() bool { return s.host.Now()-s.resumedAt < 2*timing.RaftStatusMemory }
+
+// isRevived reports whether this node has only just resumed, and no quorum of its history can have been working meanwhile.
+// Crashed voters prove their disks and elect a leader before a survivor answers, which says nothing against the recovery.
+func (s *Store) isRevived(fork shardmap.History) bool {
+	return s.justResumed() && (s.resumedIndex <= fork.ForkedAt || s.mostVotersJustResumed())
+}
+
+// mostVotersJustResumed is false if another voter has answered that has been working for longer.
+func (s *Store) mostVotersJustResumed() bool {
+	voters, resumed := s.host.Map.VoterList(), 0
 	for _, voter := range voters {
-		if a, answered := s.whereabouts[voter.ID]; voter.ID == s.host.ID() || a.JustStarted {
-			started++
-		} else if answered {
+		if a := s.whereabouts[voter.ID]; voter.ID == s.host.ID() || s.isRecent(a) && a.JustResumed {
+			resumed++
+		} else if s.isRecent(a) {
 			return false
 		}
 	}
-	return 2*started > len(voters)
+	return 2*resumed > len(voters)
 }
 
 // mayStillWork reports, once a descendant is known, whether this node's history may have outlived its recovery.
 // If it has, that stands for the rest of the boot, so that no later outage ends it.
 func (s *Store) mayStillWork() bool {
-	s.outlived = s.outlived || s.Available() && !s.justStarted()
+	s.outlived = s.outlived || s.Available() && !s.justResumed()
 	for _, a := range s.whereabouts {
 		if a.Available && s.isRecent(a) {
 			return true

@@ -32,7 +32,7 @@ func (s *Store) ask() {
 	if m == nil {
 		addrs = slices.Concat(addrs, s.callers)
 	}
-	if known := s.known(); known != nil && (adrift || s.behind) {
+	if known := s.known(); known != nil && (adrift || s.behind || s.mayBeRevived()) {
 		for _, member := range known.Members {
 			addrs = append(slices.Clip(addrs), member.Addr)
 		}
@@ -88,7 +88,7 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	standing := &peer.RaftStatus{
 		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone,
 		Term: s.log.savedTerm, Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
-		SavedMap: s.log.savedMap(), Blank: s.isBlank(), Moved: s.MovedFrom() != "", JustStarted: s.justStarted(),
+		SavedMap: s.log.savedMap(), Blank: s.isBlank(), Moved: s.MovedFrom() != "", JustResumed: s.justResumed(),
 	}
 	if s.foreign(from) {
 		standing.Join = s.Join
@@ -147,7 +147,7 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 	if !s.foreign(from) {
 		s.noteWhereabouts(a)
 	}
-	if s.descendant != nil && s.justStarted() {
+	if s.mayBeRevived() {
 		// The answer that shows this node to be revived would also let it vote, and so serve.
 		if s.consider(s.descendant); s.err != nil {
 			return

@@ -69,8 +69,8 @@ type RaftStatus struct {
 	LastIndex uint64 `cbor:"7,keyasint,omitempty"`
 	// Checked means that the sender is past the check that follows a restart.
 	Checked bool `cbor:"8,keyasint,omitempty"`
-	// JustStarted means that the sender's boot is too new to show that its history has gone on working.
-	JustStarted bool `cbor:"22,keyasint,omitempty"`
+	// JustResumed means that the sender started, or was without a quorum, too recently to show that its history has gone on working.
+	JustResumed bool `cbor:"22,keyasint,omitempty"`
 	// Map is the sender's map, if that is newer than the asker's.
 	Map []byte `cbor:"9,keyasint,omitempty"`
 	// Handovers are those by which the sender is ahead of the epoch store.

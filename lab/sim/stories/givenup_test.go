@@ -84,3 +84,39 @@ func TestNodesThatAMistakenRecoveryGaveUpCanRestartInTurn(t *testing.T) {
 		})
 	}
 }
+
+// In each case the old history has had no quorum since before the recovery, and its voters hear of that as soon as they can work again.
+func TestVotersThatWereGivenUpInAnOutageDoNotReviveTheirHistory(t *testing.T) {
+	for name, outage := range map[string]struct{ begin, end func(*story, *sim.Node) }{
+		"frozen":  {func(_ *story, n *sim.Node) { n.Pause() }, func(_ *story, n *sim.Node) { n.Resume() }},
+		"cut off": {func(s *story, n *sim.Node) { s.Isolate(n) }, func(s *story, _ *sim.Node) { s.Heal() }},
+		"killed, with slow disks": {func(_ *story, n *sim.Node) { n.Kill() }, func(_ *story, n *sim.Node) {
+			n.Start()
+			n.SlowDisk(400 * time.Millisecond)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			survivor := s.Replicas(0)[2]
+			lost := s.Others(survivor)
+			s.closeWithout(survivor)
+			caller := s.NewClientOf(lost[0])
+			s.Run(5 * time.Second)
+			s.WaivePromises()
+			s.Heal()
+			for _, n := range lost {
+				outage.begin(s, n)
+			}
+			caller.Cut(survivor)
+			s.Run(5 * time.Second)
+			s.recover(lost...)
+			for _, n := range lost {
+				outage.end(s, n)
+			}
+			s.Run(10 * time.Second)
+			for _, n := range lost {
+				s.expect(!n.Running(), "%v runs on in the history that was given up", n)
+			}
+		})
+	}
+}
