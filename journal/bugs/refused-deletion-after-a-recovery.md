@@ -13,6 +13,12 @@
 | Apply no unsure trim or deletion. | After a restart up to half a minute of records is unsure, so acknowledged erasures would come back for no gain. One without a condition was asked for whatever else was written. |
 | Undo the trim at the fork. | The state no longer has the trim that it replaced. |
 
-So an acknowledged `delete --if-last` from just before the failure may have to be repeated. Readers meet the loss in its place. One case remains: a trim's record carries the stream's whole start, so an unsure trim that follows such a deletion of the same stream applies both.
+So an acknowledged `delete --if-last` from just before the failure may have to be repeated. Readers meet the loss in its place.
 
-**Tests.** `TestARecoveryErasesNoStreamByADeletionThatWasRefused`, `TestARecoveryKeepsAnUnsureDeletionThatHadNoCondition` and `TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure`.
+A second review found three more places that obeyed such a deletion, and fixed each:
+
+- A later trim's record repeated the deletion's start, and so applied both. It now also says what it asked for itself.
+- A backup of the recovered cluster took the deletion for a floor, so a restore would leave the stream's events out.
+- The list of streams lacked the stream.
+
+**Tests.** `TestAnUnsureTrimDoesNotApplyTheRefusedDeletionBeforeIt`, `TestABackupTakesNoFloorFromADeletionThatWasRefused`, `TestAStreamWhoseDeletionWasRefusedIsListedAfterARecovery`, `TestARecoveryErasesNoStreamByADeletionThatWasRefused`, `TestARecoveryKeepsAnUnsureDeletionThatHadNoCondition` and `TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure`.

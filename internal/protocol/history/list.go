@@ -60,12 +60,26 @@ func (s *Shard) lastEvents(names []string, to record.Offset, wanted func() bool,
 		}
 	}
 	for i, name := range names {
-		s.Last(record.Filter{Class: record.Stream, Name: name}, to, wanted, func(e record.Entry, err error) {
+		s.lastInEffect(name, to, wanted, func(e record.Entry, err error) {
 			last[i], failure = e, cmp.Or(failure, err)
 			finish()
 		})
 	}
 	finish()
+}
+
+// lastInEffect is Last for a stream, but looks past deletions that removed nothing.
+func (s *Shard) lastInEffect(name string, to record.Offset, wanted func() bool, done func(record.Entry, error)) {
+	s.Last(record.Filter{Class: record.Stream, Name: name}, to, wanted, func(e record.Entry, err error) {
+		switch {
+		case e.Record != nil && s.Info().IsVoidDeletion(e):
+			s.lastInEffect(name, e.Offset, wanted, done)
+		case e.Record != nil && e.Offset < s.Trims.Of(name).Before:
+			done(record.Entry{}, nil)
+		default:
+			done(e, err)
+		}
+	})
 }
 
 // findStreams asks this node's disk, or else a peer's. It gives nil if none can answer.

@@ -64,9 +64,7 @@ func (s *shard) Apply(e record.Entry) {
 	if kind == record.Event || kind == record.Deleted {
 		s.followHead(e)
 	}
-	// A forgotten epoch may have refused such a deletion, and applying it would erase committed events for good.
-	mayBeRefused := unsure && e.Record.IsConditionalDeletion()
-	if kind != record.Event && !mayBeRefused {
+	if kind != record.Event && !s.Info().IsVoidDeletion(e) {
 		owner, _ := e.Record.Fields().Get(record.TagMachine)
 		for _, m := range s.machines {
 			if m.kind != fences.Definition && (kind != record.Command || m.kind.Name == string(owner)) {

@@ -87,3 +87,9 @@ func (s *Shard) IsUnreached(offset record.Offset) bool {
 	last := s.Branches[len(s.Branches)-1]
 	return last.From < last.To && last.To == offset && s.Fork.At < offset
 }
+
+// IsVoidDeletion reports whether a record is a deletion that removes nothing, because it is unsure and had a condition.
+// A forgotten epoch may have refused it, and to obey it would erase committed events for good.
+func (s *Shard) IsVoidDeletion(e record.Entry) bool {
+	return e.Record.Kind() == record.Deleted && s.Unsure.Has(e.Offset) && e.Record.IsConditionalDeletion()
+}

@@ -26,7 +26,7 @@ var Definition = &machine.Definition{Name: api.StreamsMachine, New: func(machine
 
 // A Machine has one shard's trims. It implements machine.Machine and machine.Active.
 //
-// The data of a stream's record is its new record.Trim. That of a record without a name is
+// The data of a stream's record is a change. That of a record without a name is
 // some record.Floors, below which trims are forgotten.
 type Machine struct {
 	// Retained returns the shard's floors, and the offset below which trims are being purged. Only the writer asks.
@@ -49,6 +49,15 @@ type state struct {
 	end record.Offset
 	// forgotten has the floors below which trims were dropped. They stand in for those trims, since this node's map may have lower floors.
 	forgotten record.Floors
+}
+
+// A change is the data of a trim or a deletion.
+type change struct {
+	_ struct{} `cbor:",toarray"`
+	// Trim is the stream's after the change. If that moves nothing, it repeats an earlier record's.
+	Trim record.Trim
+	// Before is what the request itself asked for.
+	Before record.Offset
 }
 
 // saved is the machine's section of a checkpoint.
@@ -138,7 +147,7 @@ func (m *Machine) trim(w machine.Write, kind record.Kind, before record.Offset) 
 		return machine.Refuse(api.Code_STATE_FULL)
 	}
 	m.pending.Set(w.Name, w.Offset, t)
-	return machine.Proposal{Kind: kind, Data: codec.Append(nil, t)}
+	return machine.Proposal{Kind: kind, Data: codec.Append(nil, change{Trim: t, Before: before})}
 }
 
 // Frees implements machine.Freer.
@@ -168,7 +177,7 @@ func (m *Machine) Apply(e record.Entry) {
 		return
 	}
 	if stream := string(e.Record.Name()); stream != "" {
-		m.set(stream, decode[record.Trim](e))
+		m.set(stream, decode[change](e).after(m.trims[stream], e.Offset))
 		m.pending.Applied(stream, e.Offset)
 		return
 	}
@@ -183,6 +192,19 @@ func (m *Machine) Apply(e record.Entry) {
 		m.set(stream, record.Trim{})
 	}
 	m.room.ForgetProposals() // It counts afresh, without them.
+}
+
+// after returns a stream's trim once the change at an offset is applied. A repeated trim is not trusted,
+// since a recovery may have left out the deletion that it came from, and its events must then stay.
+func (c change) after(old record.Trim, at record.Offset) record.Trim {
+	switch {
+	case c.Trim.At == at:
+		return c.Trim
+	case c.Before <= old.Before:
+		return old
+	}
+	old.Tenant = c.Trim.Tenant
+	return old.Then(c.Before, at, 0)
 }
 
 func decode[T any](e record.Entry) (value T) {

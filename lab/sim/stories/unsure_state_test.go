@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -50,4 +51,49 @@ func TestARevisionTakesNoUnsureValueForTheOneThatItNames(t *testing.T) {
 	s.Writer(0).Crash()
 	next := s.client.Write(put("aware", read.Revision)).Must().Response.Offset + 1
 	s.expect(own < read.Revision && read.Revision < next, "the revisions were %d, %d and %d", own, read.Revision, next)
+}
+
+// The trim asks for less than the deletion before it, and so its record repeats the deletion's start.
+func TestAnUnsureTrimDoesNotApplyTheRefusedDeletionBeforeIt(t *testing.T) {
+	s := begin(t, sim.Config{PackRecords: 3})
+	first := s.client.Append(orders, "trimmed").Must().Response.Offset + 1
+	last := s.client.Append(orders, "kept").Must().Response.Offset + 1
+	survivor, _ := s.deposeWith(
+		&api.Write{Name: orders, IfNext: &last, Command: &api.Command{Operation: api.OpDeleteStream}},
+		&api.Write{Name: orders, Command: &api.Command{Operation: api.OpTrimStream, Args: binary.AppendUvarint(nil, first)}})
+	s.rebuildFrom(survivor)
+
+	s.Run(time.Minute) // A purge would be over.
+	page := s.Dial(s.Writer(0)).Send(&api.Request{Scan: &api.Scan{Filter: sim.Stream(orders)}}).Wait()
+	s.expectList(payloads(page.Entries), "kept")
+}
+
+// recoverWithRefusedDeletion leaves orders with one committed event, and then an unsure deletion that had a condition.
+func (s *story) recoverWithRefusedDeletion() {
+	last := s.client.Append(orders, "everywhere").Must().Response.Offset + 1
+	survivor, _ := s.deposeWith(&api.Write{Name: orders, IfNext: &last, Command: &api.Command{Operation: api.OpDeleteStream}})
+	s.rebuildFrom(survivor)
+}
+
+func TestAStreamWhoseDeletionWasRefusedIsListedAfterARecovery(t *testing.T) {
+	s := begin(t, sim.Config{PackRecords: 3})
+	s.recoverWithRefusedDeletion()
+	args, _ := (&api.ListStreamsRequest{Limit: 10}).MarshalVT()
+	lookup := &api.Lookup{Filter: &api.Filter{}, Command: &api.Command{Operation: api.OpListStreams, Args: args}}
+	var page api.ListStreamsResponse
+	answer := s.Dial(s.Writer(0)).Send(&api.Request{Lookup: lookup}).Wait()
+	err := page.UnmarshalVT(answer.Result)
+	s.expect(err == nil && len(page.Streams) == 1 && page.Streams[0].Stream == orders, "the list is %v, in %v", page.Streams, answer)
+}
+
+// A restore leaves out every event that is below such a floor.
+func TestABackupTakesNoFloorFromADeletionThatWasRefused(t *testing.T) {
+	s := begin(t, sim.Config{PackRecords: 3})
+	s.recoverWithRefusedDeletion()
+	scan := &api.Scan{Filter: &api.Filter{Kind: api.Filter_SHARD}, IncludeUnsure: true, SkipTrimmed: true, KnowsHeaders: true}
+	page := s.Dial(s.Writer(0)).Send(&api.Request{Scan: scan}).Wait()
+	s.expect(len(page.Entries) == 2, "the page should have the event and the deletion: %v", page)
+	for _, floor := range page.Floors {
+		s.expect(floor.Offset == 0, "the backup is told that events are gone: %v", floor)
+	}
 }

@@ -27,13 +27,15 @@ func appendOnce(events ...string) *api.Write {
 }
 
 // deposeWith cuts the writer off, and has it number a write that the others close its epoch without.
-func (s *story) deposeWith(w *api.Write) (deposed *sim.Node, stranded *sim.Op) {
+func (s *story) deposeWith(writes ...*api.Write) (deposed *sim.Node, stranded *sim.Op) {
 	deposed, epoch := s.Writer(0), s.Epoch(0)
 	s.Run(50 * time.Millisecond)
 	caller := s.NewGatewayOf(deposed)
 	caller.Timeout = time.Minute
 	s.Isolate(deposed)
-	stranded = caller.Write(w)
+	for _, w := range writes {
+		stranded = caller.Write(w)
+	}
 	s.untilClosed(epoch)
 	return deposed, stranded
 }
