@@ -128,6 +128,8 @@ func isRemoved(m *api.MemberStatus) bool { return m == nil }
 type LossOptions struct {
 	// KeepTokens has no effect, since only Recover revokes tokens. See RecoverOptions.
 	KeepTokens bool
+	// LockTTL is as in RecoverOptions.
+	LockTTL time.Duration
 }
 
 // AcceptLoss gives up losses that Status has listed, so that their shards can go on,
@@ -135,7 +137,12 @@ type LossOptions struct {
 // any more is not given up, and the call then ends with ErrOutcomeUnknown. It takes
 // a quorum of the epoch store: see Recover. New positions
 // go on from this machine's time of day, so it fails with ErrInvalid if most nodes contradict that.
-func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, _ LossOptions) error {
+func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, o LossOptions) error {
+	if len(losses) > 0 {
+		if err := outwaitLocks(ctx, o.LockTTL); err != nil {
+			return err
+		}
+	}
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return err

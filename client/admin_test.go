@@ -74,7 +74,7 @@ func TestAChangeThatTheClusterWillNotMakeIsAnError(t *testing.T) {
 
 	brief, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 	defer cancel()
-	wantError(t, c.AcceptLoss(brief, []*api.Loss{{From: 0, To: 1}}, client.LossOptions{}), client.ErrOutcomeUnknown) // It isn't lost.
+	wantError(t, c.AcceptLoss(brief, []*api.Loss{{From: 0, To: 1}}, client.LossOptions{LockTTL: -1}), client.ErrOutcomeUnknown) // It isn't lost.
 }
 
 func TestAddressesAreChecked(t *testing.T) {

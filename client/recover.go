@@ -25,6 +25,9 @@ type RecoverOptions struct {
 	// It saves handing out new tokens, and is off because a revoked one could work again: set it only
 	// after checking the list. The gain wasn't measured (journal/rebuilding-the-epoch-store.md).
 	KeepTokens bool
+	// LockTTL is the longest TTL of any lock or group member. The call waits that long first, since the lost
+	// records may have granted a lock, whose holder stops only then. Zero means DefaultTTL, and a negative one no wait.
+	LockTTL time.Duration
 }
 
 // A Recovery is a history that Recover has begun.
@@ -41,6 +44,38 @@ type Recovery struct {
 // If it can see that the order is a mistake, it changes nothing and fails with ErrConflict. It takes a
 // node's certificate where there are tokens. It checks this machine's clock as AcceptLoss does.
 func (c *Client) Recover(ctx context.Context, o RecoverOptions) (Recovery, error) {
+	// A survivor that restarts during the wait may have renewed a lock until then, and forgotten that it was committed.
+	var waitedWith []*api.Order_Party
+	for {
+		recovery, err := c.recoverIf(ctx, o, func(survivors []*api.Order_Party) bool {
+			same := slices.EqualFunc(survivors, waitedWith, func(a, b *api.Order_Party) bool { return a.Boot == b.Boot })
+			waitedWith = survivors
+			return same
+		})
+		if !errors.Is(err, errLocksMayBeHeld) {
+			return recovery, err
+		}
+		if err := outwaitLocks(ctx, o.LockTTL); err != nil {
+			return Recovery{}, err
+		}
+	}
+}
+
+var errLocksMayBeHeld = errors.New("a lock that is about to be lost may still be held")
+
+// outwaitLocks returns once every holder has stopped whose lock can no longer be renewed, if its TTL is at most ttl.
+func outwaitLocks(ctx context.Context, ttl time.Duration) error {
+	ttl = cmp.Or(ttl, DefaultTTL)
+	select {
+	case <-time.After(ttl + ttl/1000): // Clocks differ in rate.
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("nothing was changed, since %w for %v: %w", errLocksMayBeHeld, ttl, ctx.Err())
+	}
+}
+
+// recoverIf gives the order if hasWaited agrees, and otherwise fails with errLocksMayBeHeld.
+func (c *Client) recoverIf(ctx context.Context, o RecoverOptions, hasWaited func([]*api.Order_Party) bool) (Recovery, error) {
 	deadline := c.deadline(ctx)
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
@@ -55,6 +90,9 @@ func (c *Client) Recover(ctx context.Context, o RecoverOptions) (Recovery, error
 			return Recovery{}, err
 		}
 		order, newest, err := planRecovery(status, o)
+		if err == nil && !hasWaited(order.Nodes) {
+			return Recovery{}, errLocksMayBeHeld
+		}
 		if err == nil {
 			err = c.order(ctx, deadline, newest.Address, &api.Admin{Recover: order, KeepTokens: o.KeepTokens, UnixSeconds: now.Unix()})
 		}

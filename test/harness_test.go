@@ -101,7 +101,7 @@ func (s shell) start(args ...string) *process {
 	s.t.Helper()
 	p := &process{t: s.t, lines: make(chan string, 1<<16)}
 	p.cmd = exec.CommandContext(deadline(s.t), clustertest.Binary(s.t), args...)
-	p.cmd.Env = append(os.Environ(), "TIDELINE_JSON=true", "TIDELINE_TIMEOUT="+patience.String(), "TIDELINE_ADDR="+strings.Join(s.addrs, ","))
+	p.cmd.Env = append(os.Environ(), "TIDELINE_JSON=true", "TIDELINE_LOCK_TTL=0", "TIDELINE_TIMEOUT="+patience.String(), "TIDELINE_ADDR="+strings.Join(s.addrs, ","))
 	p.cmd.Stderr = &p.stderr
 	stdout, err := p.cmd.StdoutPipe()
 	check(s.t, err)

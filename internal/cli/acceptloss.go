@@ -15,6 +15,7 @@ import (
 
 func newAcceptLossCommand() *cobra.Command {
 	var yes bool
+	var lockTTL time.Duration
 	cmd := clientCommand(&cobra.Command{
 		Use:   "accept-loss",
 		Short: "Give up records of which every copy is gone",
@@ -28,11 +29,15 @@ It takes a quorum of the epoch store. If that is gone for good, see 'tideline re
 New offsets go on from this machine's time of day. The command refuses if the
 clocks of most nodes differ from that.
 
+The lost records may have granted a lock. So that its holder has stopped before another
+gets it, the command first waits for --lock-ttl. Raise that if any lock has a longer TTL.
+
 Without --yes it only lists what would be given up.`,
 		Example: `  tideline accept-loss
   tideline accept-loss --yes`,
 		Args: arguments(0, 0),
-	}, func(ctx context.Context, in invocation) error { return acceptLoss(ctx, in, yes) })
+	}, func(ctx context.Context, in invocation) error { return acceptLoss(ctx, in, yes, lockTTL) })
+	addLockTTLFlag(cmd, &lockTTL)
 	// Lets shards that lost every copy of some records go on. Off, since acknowledged writes may be
 	// given up for good: give it once no lost disk can come back. The gain wasn't measured
 	// (journal/rebuilding-the-epoch-store.md).
@@ -54,7 +59,7 @@ func statusAfterElection(ctx context.Context, c *client.Client) (client.Status, 
 	}
 }
 
-func acceptLoss(ctx context.Context, in invocation, yes bool) error {
+func acceptLoss(ctx context.Context, in invocation, yes bool, lockTTL time.Duration) error {
 	status, err := statusAfterElection(ctx, in.client)
 	if err != nil {
 		return err
@@ -90,7 +95,10 @@ func acceptLoss(ctx context.Context, in invocation, yes bool) error {
 	case !yes:
 		return errors.New("nothing was changed: add --yes to give these records up for good")
 	}
-	if err := in.client.AcceptLoss(ctx, losses, client.LossOptions{}); err != nil {
+	if lockTTL, err = announceLockWait(in, lockTTL); err != nil {
+		return err
+	}
+	if err := in.client.AcceptLoss(ctx, losses, client.LossOptions{LockTTL: lockTTL}); err != nil {
 		return err
 	}
 	in.out.note("The cluster has given these up. Look at `tideline status` again, since one loss can hide another.")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,6 +35,9 @@ Records that the disks have are kept, but those not known to be committed take
 time of day, and the command refuses if most nodes' clocks differ from that. If a clock may
 have been wrong, now or in an earlier recovery, give the highest token in use as --above.
 
+The lost disks may have granted a lock. So that its holder has stopped before another gets
+it, the command first waits for --lock-ttl. Raise that if any lock has a longer TTL.
+
 The map may lack a revocation, so every token is revoked. To keep them, check
 'tideline token list --unconfirmed' and add --keep-tokens.
 In a cluster with tokens, it takes --certs.
@@ -44,6 +48,7 @@ If voters have lost only their Raft logs, leave --lost out, and keep them runnin
 	}, func(ctx context.Context, in invocation) error { return runRecover(ctx, in, options) })
 	cmd.Flags().StringSliceVar(&options.Lost, "lost", nil, "give up the disks of the members at `NODE,...`")
 	addAboveFlag(cmd, &options.Above)
+	addLockTTLFlag(cmd, &options.LockTTL)
 	// For what this gains and when to use it, see client.RecoverOptions.KeepTokens.
 	cmd.Flags().BoolVar(&options.KeepTokens, "keep-tokens", false, "keep the tokens, though one may have been revoked")
 	withoutEnv(cmd, "lost", "keep-tokens")
@@ -61,7 +66,26 @@ func addAboveFlag(cmd *cobra.Command, above *uint64) {
 	}
 }
 
-func runRecover(ctx context.Context, in invocation, options client.RecoverOptions) error {
+func addLockTTLFlag(cmd *cobra.Command, ttl *time.Duration) {
+	cmd.Flags().DurationVar(ttl, "lock-ttl", client.DefaultTTL, "first wait this long, for the holders of lost locks to stop")
+}
+
+// announceLockWait says what --lock-ttl is about to cost, and returns it as the client takes it.
+func announceLockWait(in invocation, ttl time.Duration) (time.Duration, error) {
+	switch {
+	case ttl < 0 || ttl > api.MaxTTL:
+		return 0, usagef("--lock-ttl must be from 0 to %v", api.MaxTTL)
+	case ttl == 0:
+		return -1, nil
+	}
+	in.out.note("Nothing is given up for %v, so that the holders of any lost locks have stopped (--lock-ttl).", ttl)
+	return ttl, nil
+}
+
+func runRecover(ctx context.Context, in invocation, options client.RecoverOptions) (err error) {
+	if options.LockTTL, err = announceLockWait(in, options.LockTTL); err != nil {
+		return err
+	}
 	recovery, err := in.client.Recover(ctx, options)
 	if err != nil {
 		return err
