@@ -13,7 +13,7 @@ import (
 func eventThenDeletion(fields record.Fields, unsureFrom record.Offset) *Remains {
 	entries := []record.Entry{
 		{Epoch: 1, Offset: 0, Record: record.Parts{Kind: record.Event, Name: "orders", Data: []byte("paid")}.Encode()},
-		{Epoch: 1, Offset: 1, Record: record.Parts{Kind: record.Deleted, Name: "orders", Fields: fields, Data: codec.Append(nil, record.Trim{Before: 2, At: 1})}.Encode()},
+		{Epoch: 1, Offset: 1, Record: record.Parts{Kind: record.Deleted, Name: "orders", Fields: fields, Data: codec.Append(nil, []any{record.Trim{Before: 2, At: 1}, 2})}.Encode()},
 	}
 	log := piece{record.Range{To: 2}, func(take func([]record.Entry) error) error { return take(entries) }}
 	info := new(shardmap.Shard)
