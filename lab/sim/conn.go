@@ -94,6 +94,11 @@ func (conn *Conn) Credit(id uint64, bytes uint32) {
 	conn.link.request(&api.Request{Id: id, Credit: bytes})
 }
 
+// DropParts ends some parts of the subscription with this id. They are numbered from 1.
+func (conn *Conn) DropParts(id uint64, numbers ...uint32) {
+	conn.link.request(&api.Request{Id: id, DropParts: numbers})
+}
+
 // Stall holds up what is sent on the connection, in both directions, until Resume.
 func (conn *Conn) Stall() { conn.stalled = true }
 

@@ -113,6 +113,8 @@ func (p *Part) Cancel() {
 	}
 	if p.sub != nil {
 		p.sub.Cancel()
+		// The client gives credit back only for what it gets, so the other parts would lack that of an unsent batch for good.
+		p.bundle.Credit(p.sub.batchBytes)
 	}
 	p.onEnd()
 	p.sub, p.onEnd = nil, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -88,4 +89,47 @@ func TestAPrefixFollowsEachShardOnceThroughManyFailovers(t *testing.T) {
 		served += n.Status().Subscriptions
 	}
 	s.expect(served == shards, "the nodes follow %d shards for it", served)
+}
+
+// A shard that leaves a subscription may have a batch that was charged to the shared credit, and not yet sent.
+// The client can't give that credit back, so the node must, or the shards that stay are starved for good.
+func TestAShardThatLeavesAPrefixTakesNoCreditWithIt(t *testing.T) {
+	const shards, credit = 32, 2000
+	s := begin(t, sim.Config{Nodes: 3, Shards: shards})
+	subscribe := &api.Subscribe{Filter: &api.Filter{Kind: api.Filter_STREAMS}, Credit: credit}
+	var streams []string
+	for shard := range record.ShardID(shards) {
+		if s.Writer(shard) == s.Nodes[0] {
+			subscribe.Parts, streams = append(subscribe.Parts, &api.Subscribe_Part{Shard: uint32(shard)}), append(streams, s.NameIn(shard))
+		}
+	}
+	conn, writer := s.Dial(s.Nodes[0]), s.NewClient()
+	call := conn.Send(&api.Request{Subscribe: subscribe})
+	s.Run(time.Second)
+	received := func() (events, cost int) {
+		for _, answer := range call.Answers {
+			for _, e := range answer.Entries {
+				events, cost = events+1, cost+e.Cost()
+			}
+		}
+		return events, cost
+	}
+
+	staying, leaving := streams[len(streams)-1], streams[:len(streams)-1]
+	for i, stream := range leaving {
+		writer.Append(stream, writer.Unique()) // This one is delivered at once,
+		s.Run(timing.ShortestBatchGap / 3)
+		writer.Append(stream, writer.Unique()).Must() // and this one waits for the next batch.
+		conn.DropParts(call.Answers[0].Id, uint32(i+1))
+	}
+	s.Run(time.Second)
+	events, _ := received()
+	s.expect(events < 2*len(leaving), "no shard left with an event unsent")
+
+	for range credit / 32 {
+		writer.Append(staying, writer.Unique()).Must()
+	}
+	s.Run(time.Second)
+	_, cost := received()
+	s.expect(cost >= credit, "the node stopped after %d bytes, of a credit of %d", cost, credit)
 }
