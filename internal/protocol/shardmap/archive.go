@@ -153,7 +153,11 @@ func (m *Map) noteArchiving(r ArchiveReport) {
 		case step.Stage != nil:
 			a.Staged = &StagedVolume{*step.Stage, r.Node}
 		case step.Accept != nil:
-			s.takeVolume(*step.Accept)
+			// If the uploader has left, the reader may be the same machine with a new disk, and
+			// a directory that no other node sees. The records are then uploaded again.
+			if m.index(a.Staged.By) >= 0 {
+				s.takeVolume(*step.Accept)
+			}
 			a.Staged, a.NextChange, a.Failing = nil, a.NextChange+1, 0
 		case step.Reject != nil:
 			a.Staged, a.NextChange, a.Failing, a.Rejections = nil, a.NextChange+1, a.Failing+1, a.Rejections+1

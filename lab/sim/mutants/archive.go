@@ -11,6 +11,9 @@ var ofArchive = []Mutant{
 	{"A1c", "one node's word is enough to cut the archive off", []Edit{
 		{"server/archive/upload.go", "if found {", "if found && false {"},
 	}},
+	{"A1d", "a machine with a new disk may accept its own upload", []Edit{
+		{"protocol/shardmap/archive.go", "m.index(a.Staged.By) >= 0", "true"},
+	}},
 	{"A2a", "disks evict what is not archived", []Edit{
 		{"protocol/history/upload.go", "info.Archived().To, info.Saved)", "info.Saved)"},
 		{"protocol/history/upload.go", "if end > span.From {", "if end = span.To; end > span.From {"},

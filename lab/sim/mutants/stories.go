@@ -29,6 +29,7 @@ var Stories = map[string]Test{
 	"A1a": story("TestNodesWithADirectoryEachEvictNothing"),
 	"A1b": story("TestNodesWithADirectoryEachEvictNothing"),
 	"A1c": story("TestANodeThatSeesAnotherBucketNeitherStopsNorEmptiesTheArchive"),
+	"A1d": story("TestANodeWithANewDiskDoesNotAcceptItsOwnUpload"),
 	"A2b": story("TestNothingIsEvictedUnlessEveryNodeIsToldTo"),
 	"A2c": story("TestRecordsThatEveryDiskHasLostAreRepairedFromTheArchive"),
 	"A2d": story("TestNothingIsEvictedThatTheBucketHasLost"),

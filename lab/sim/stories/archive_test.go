@@ -157,6 +157,34 @@ func TestNodesWithADirectoryEachEvictNothing(t *testing.T) {
 	s.end(events...)
 }
 
+// A new disk makes a new member, but the machine keeps its directory, which nobody else may see.
+func TestANodeWithANewDiskDoesNotAcceptItsOwnUpload(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	for _, n := range s.Nodes {
+		n.Bucket = s.NewBucket()
+	}
+	s.restartEach()
+	events := s.saveMany(30)
+	s.until(func() bool { return s.Map().Shards[0].Archive.Staged != nil })
+	before := s.Map().Shards[0].Archive
+	uploader, _ := s.Map().Member(before.Staged.By)
+	for _, n := range s.Nodes {
+		if n.Bucket.Down = n.Addr != uploader.Addr; !n.Bucket.Down {
+			n.Crash()
+			n.Wipe()
+			n.Start()
+		}
+	}
+	s.until(func() bool { return s.Map().Shards[0].Archive.NextChange > before.NextChange })
+	s.expect(s.archived() == 0, "%d records count as archived", s.archived())
+	for _, n := range s.Nodes {
+		n.Bucket.Down = false
+		n.ShareBucket()
+	}
+	s.untilEvicted()
+	s.end(events...)
+}
+
 func TestANodeThatSeesAnotherBucketNeitherStopsNorEmptiesTheArchive(t *testing.T) {
 	for odd := range 3 {
 		s := newStory(t, archiving(0))
