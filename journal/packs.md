@@ -80,7 +80,7 @@ The cold read's profile is flat. A client asks for 256 KiB at a time and waits a
 
 A run with ten million streams and 4 GB was stopped after two minutes, with 2.8 GB packed: 23 MB/s on a quiet machine. We don't know why it was so slow, and it is [a known issue](bugs/an-unpacked-log-is-searched-file-by-file.md). No larger size was run.
 
-`BenchmarkOpenPacks` has a day's count of packs, without their files. Loading the manifest took 0.2 s and 70 MB, and for four days 0.8 s and 170 MB. So a start still grows, by the pack, and a month of that load on one disk would need the list to be paged. Saving a day's takes 0.6 s, and is held to 1% of the time.
+`BenchmarkOpenPacks` has a day's count of packs, without their files. Loading the manifest took 0.2 s and 70 MB, and for four days 0.8 s and 170 MB. So a start still grows, by the pack, and a month of that load on one disk would need the list to be paged. Saving a day's takes 0.6 s, and is held to 1% of the time, [not counting stalls](bugs/one-slow-save-held-up-deletion.md).
 
 `BenchmarkPacking` gave 0.47 core on the busy machine. We then reused the packer's memory and handed each table straight to the indexer, and did not measure those apart. The janitor at first checked every packed file for each two that it deleted, which was 58% of a migration's CPU.
 

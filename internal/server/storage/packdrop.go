@@ -17,6 +17,9 @@ const (
 	saveRest, hurriedSaveRest = 100, 4
 	// It rests for at least leastSaveTicks.
 	leastSaveTicks = 2
+	// A save that takes longer than a tenth of a tick and slowestSavePerPack has stalled. The rest of its time doesn't
+	// count, or a disk that hung for ten seconds would keep removed events for a quarter of an hour.
+	slowestSavePerPack = 5 * time.Microsecond
 )
 
 // drop gives up the packs that have only records below their shards' floors, and the tables that have only such packs.
@@ -83,6 +86,16 @@ func (p *packs) size() (all uint64) {
 	return all + uint64(p.doomedBytes)
 }
 
+// count returns the number of packs.
+func (p *packs) count() (all int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.shards {
+		all += len(s.infos)
+	}
+	return all
+}
+
 func (s *shardPacks) tableBytes() (size int64) {
 	for _, t := range s.tables {
 		size += t.size
@@ -99,7 +112,7 @@ func (p *packs) runKeeper() {
 	for p.failure() == nil {
 		began := time.Now()
 		doomed := p.saveIfChanged()
-		took := time.Since(began)
+		took := min(time.Since(began), p.tick/10+time.Duration(p.count())*slowestSavePerPack)
 		p.deleteFiles(doomed)
 		rested := func() bool {
 			usage := p.space.usage()

@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -89,4 +91,19 @@ func TestPassingFaultsOfPacksCostNoRecordAndNoRightAnswer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneSlowSaveOfTheManifestDoesNotHoldUpDeletionForLong(t *testing.T) {
+	var stallNext atomic.Bool
+	m, _ := packedLog(t, 2, 100, injecting(func(op errorfs.Op) error {
+		if strings.Contains(op.Path, manifestName) && stallNext.Swap(false) {
+			time.Sleep(patience / saveRest * 3 / 2)
+		}
+		return nil
+	}))
+	stallNext.Store(true)
+	m.store.Drop([]disk.Floor{{Epoch: 9}})
+	m.eventually("a save has stalled", func() bool { return !stallNext.Load() })
+	m.store.Drop(slices.Repeat([]disk.Floor{{Epoch: 9}}, disktest.Shards))
+	m.eventually("every pack has gone", func() bool { return len(m.files("packs/000000", "")) == 0 })
 }
