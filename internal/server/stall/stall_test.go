@@ -15,13 +15,16 @@ func (l lines) Write(b []byte) (int, error) { l <- string(b); return len(b), nil
 func TestAWatchTellsWorkFromAWait(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	logged, born := make(lines, 10), time.Now()
+	logged := make(lines, 10)
 	log := NewLog(slog.New(slog.NewTextHandler(logged, &slog.HandlerOptions{Level: slog.LevelDebug})))
 	w := log.Watch("a thread", 0)
+	// Each span has the length that it was meant to. If the host paused this process, a real clock would rightly blame that.
+	var now time.Duration
 	span := func(slept time.Duration, f func()) {
-		w.Begin(time.Since(born))
+		w.Begin(now)
 		f()
-		w.End(time.Since(born), slept, func() []any { return []any{"doing", "this"} })
+		now += 5 * Shortest
+		w.End(now, slept, func() []any { return []any{"doing", "this"} })
 	}
 	wait := func() { time.Sleep(5 * Shortest) }
 
