@@ -34,3 +34,5 @@ The price is that after a power cut, older events stay in the bucket when they e
 ## Checks
 
 `lab/model/eras` has 7.6 million states with two restarts and four eras, and six flaws that each lose an object. Mutants A3b, A4a to A4d and A5a to A5c each fail a story.
+
+On real processes, with a directory and with SeaweedFS, a copy was started as it was, at new addresses, and through `recover`. Each appended 8 MB, deleted the stream and cut the retention to a second. The original was stopped, paused, or appending on another network meanwhile, and then read all its 20,000 or 24,000 events. After the last claim, the directory was the size of those events. A copy that can reach its running original already refused to start.
