@@ -33,3 +33,22 @@ func TestFlagsThatNameNoArchiveAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartedClusterHoldsItsArchiveUntilItIsClaimed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Args: []string{"--archive", "file://" + t.TempDir()}})
+	untilClaimSays := func(want string, flags ...string) {
+		eventually(t, "a claim says "+want, func() bool {
+			args := append([]string{"archive", "claim", "--addr", strings.Join(c.Addrs(), ",")}, flags...)
+			output, _ := exec.CommandContext(deadline(t), clustertest.Binary(t), args...).CombinedOutput()
+			return strings.Contains(string(output), want)
+		})
+	}
+	untilClaimSays("nothing to claim", "--yes")
+	localcluster.Kill(c.Nodes()...)
+	for _, n := range c.Nodes() {
+		check(t, n.Start())
+	}
+	untilClaimSays("still held")
+	untilClaimSays("nothing to claim", "--yes")
+}
