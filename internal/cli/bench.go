@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/input"
@@ -54,6 +55,12 @@ workloads/README.md describes the files and the report.`,
 	}
 	f, c := cmd.Flags(), &b.config
 	f.SortFlags = false
+	f.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		if name == "clients" {
+			name = "api"
+		}
+		return pflag.NormalizedName(name)
+	})
 	f.Float64Var(&c.Scale, "scale", 1, "multiply the rates, registrations, watchers and machines")
 	b.verdict.add(cmd)
 	// grpc checks the way in that other languages take. It is not the default, since Harborline's load
@@ -61,7 +68,7 @@ workloads/README.md describes the files and the report.`,
 	// gateway or to pipelines (journal/pipelines.md).
 	// thin leaves the Go client's cost and waits out of the figures, and so can't vouch for it. Use it to
 	// measure the nodes (journal/thin-clients-and-the-floor.md).
-	f.StringVar(&b.api, "api", "go", "how the clients reach the cluster, `go|grpc|thin`: by the Go client, the public gRPC service, or thin clients that measure only the nodes")
+	f.StringVar(&b.api, "api", "go", "how the clients reach the cluster, `go|grpc|thin`: by the Go client, the public gRPC service, or thin clients that measure only the nodes; also --clients")
 	f.StringVar(&b.addr, "addr", "", "use the running cluster at `HOST:PORT,...`")
 	b.credentials.add(cmd)
 	// Puts TLS and tokens under the load and the faults. Off, as it is for a node: turn it on to judge
@@ -88,7 +95,7 @@ workloads/README.md describes the files and the report.`,
 	// These two give a cluster and the floor the same load. Off, since they leave the faults out: use them to
 	// compare the two on the same machines (journal/ten-times-harborline.md).
 	f.BoolVar(&b.calm, "calm", false, "leave out the events, and all else that the floor can't serve")
-	f.BoolVar(&c.Floor, "floor", false, "the nodes at --addr are the floor's; implies --calm and --api thin")
+	f.BoolVar(&c.Floor, "floor", false, "play against the floor, a server that does the least possible; implies --calm and --api thin")
 	cmd.MarkFlagsRequiredTogether("part", "start", "records")
 	cmd.MarkFlagsMutuallyExclusive("addr", "secure")
 	withoutEnv(cmd, "addr", "data", "part", "start", "records")
@@ -103,8 +110,8 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 		return usagef("--scale must be positive")
 	}
 	c.GRPC, c.Thin = b.api == "grpc", b.api == "thin" || c.Floor
-	if c.Floor && (c.GRPC || b.addr == "") {
-		return usagef("--floor needs --addr, and can't serve --api grpc")
+	if c.Floor && c.GRPC {
+		return usagef("--floor can't serve --api grpc")
 	}
 	if c.Balancer && (c.Thin || c.Secure || b.addr != "") {
 		return usagef("--balancer needs the bench's own cluster without --secure, and --api go or grpc")

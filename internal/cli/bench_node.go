@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/lab/bench/faults"
+	"github.com/harborline/tideline/lab/floor"
 )
 
 // newBenchNodeCommand returns the serve that the bench runs when it has network
@@ -21,5 +22,15 @@ func newBenchThrottleCommand() *cobra.Command {
 		Hidden: true,
 		Args:   arguments(0, 0),
 		RunE:   func(cmd *cobra.Command, _ []string) error { return faults.Throttle(cmd.InOrStdin()) },
+	}
+}
+
+func newBenchFloorCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:                floor.Command,
+		Short:              "Be one of the floor's nodes",
+		Hidden:             true,
+		DisableFlagParsing: true,
+		RunE:               func(cmd *cobra.Command, args []string) error { return floor.Run(cmd.Context(), args) },
 	}
 }

@@ -87,7 +87,7 @@ as TIDELINE_MAX_BYTES, and so on. A flag beats a variable. Durations are like
 	group("Tenants", newNamespaceCommand(), newTopCommand())
 	group("Security", newCertsCommand(), newTokenCommand())
 	group("Backups", newBackupCommand(), newRestoreCommand())
-	root.AddCommand(newVersionCommand(), newBenchNodeCommand(), newBenchThrottleCommand(), newBenchWorkerCommand(), newSuperviseCommand())
+	root.AddCommand(newVersionCommand(), newBenchNodeCommand(), newBenchFloorCommand(), newBenchThrottleCommand(), newBenchWorkerCommand(), newSuperviseCommand())
 	flags.Govern(root)
 	completeArguments(root)
 	return root

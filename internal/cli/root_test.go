@@ -36,6 +36,7 @@ func TestBadUsageExits2AndSaysWhatIsWrong(t *testing.T) {
 		"register s i --endpoint a:1 --check=":  "give a URL",
 		"kv delete config/*":                    "pattern",
 		"consume g -- cat":                      `"streams" not set`,
+		"bench w.json --floor --clients grpc":   "--api grpc",
 		"discover":                              "SERVICE or --prefix",
 		"node":                                  "drain, remove or balance",
 		"node drian a:1":                        "drian",

@@ -47,7 +47,7 @@ type Config struct {
 	Binary string
 	// NodeBinary is another program for the nodes, such as an earlier release.
 	NodeBinary string
-	// Floor says that NodeBinary is the floor, which can't be read back.
+	// Floor says that the nodes are the floor's, which can't be read back.
 	Floor bool
 	// Workers is how many processes play the clients. 0 is as many as they need.
 	Workers int

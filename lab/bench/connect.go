@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/tideline/lab/bench/history"
 	"github.com/harborline/tideline/lab/bench/load"
 	"github.com/harborline/tideline/lab/bench/workload"
+	"github.com/harborline/tideline/lab/floor"
 )
 
 // connect starts the cluster if need be, and fits the plan to it.
@@ -75,10 +76,14 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("node_cores: %w", err)
 	}
+	command := "serve"
+	if r.Floor {
+		command = floor.Command
+	}
 	r.injector, err = faults.Start(ctx, faults.Config{
 		Cluster: localcluster.Config{
 			Binary: cmp.Or(r.NodeBinary, r.Binary), Args: append(args, r.NodeArgs...), Dir: r.Dir, Port: r.Port, Secure: r.Secure,
-			Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(), CPUs: cpus,
+			Command: command, Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(), CPUs: cpus,
 		},
 		Events:       w.Events,
 		Zones:        w.Zones,

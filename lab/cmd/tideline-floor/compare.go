@@ -14,8 +14,8 @@ import (
 
 type comparison struct {
 	// These are programs. against may be empty.
-	floor, tideline, against string
-	goClients                bool
+	tideline, against string
+	goClients         bool
 
 	runs, workers int
 	nodeCores     int // Below 0, the workload's own count stands.
@@ -40,7 +40,7 @@ type result struct {
 }
 
 func (c *comparison) sides() []*side {
-	floor := &side{name: "floor", config: bench.Config{NodeBinary: c.floor, Floor: true, Thin: true}}
+	floor := &side{name: "floor", config: bench.Config{Floor: true, Thin: true}}
 	thin := &side{name: "tideline", config: bench.Config{Thin: true}, base: floor}
 	sides := []*side{floor, thin}
 	if c.against != "" {

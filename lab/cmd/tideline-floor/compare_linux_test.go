@@ -12,14 +12,7 @@ import (
 	"github.com/harborline/tideline/lab/bench/report"
 )
 
-// TestMain lets the test program stand in for the floor's nodes.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "serve" {
-		main()
-		return
-	}
-	clustertest.Main(m)
-}
+func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // compareOn returns the table. The checker has held the floor and the real nodes to the promises.
 func compareOn(t *testing.T, traffic string) string {
@@ -28,12 +21,8 @@ func compareOn(t *testing.T, traffic string) string {
 	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	self, err := os.Executable()
-	if err != nil {
-		t.Fatal(err)
-	}
 	var table strings.Builder
-	c := comparison{floor: self, tideline: clustertest.Binary(t), runs: 1, scale: 1, longest: time.Hour, out: &table, progress: t.Output()}
+	c := comparison{tideline: clustertest.Binary(t), runs: 1, scale: 1, longest: time.Hour, out: &table, progress: t.Output()}
 	if err := c.run(t.Context(), path); err != nil {
 		t.Fatal(err, table.String())
 	}

@@ -12,6 +12,8 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+
+	"github.com/harborline/tideline/lab/floor"
 )
 
 func main() {
@@ -20,14 +22,14 @@ func main() {
 	defer stop()
 	run, args := compare, os.Args[1:]
 	if len(args) > 0 && args[0] == "serve" {
-		run, args = serve, args[1:]
+		run, args = floor.Run, args[1:]
 	}
 	if err := run(ctx, args); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func compare(ctx context.Context, args []string) (err error) {
+func compare(ctx context.Context, args []string) error {
 	c := comparison{out: os.Stdout, progress: os.Stderr}
 	flags := flag.NewFlagSet("tideline-floor [flags] WORKLOAD.json...", flag.ExitOnError)
 	flags.StringVar(&c.tideline, "tideline", "bin/tideline", "the program for the nodes and the clients")
@@ -42,9 +44,6 @@ func compare(ctx context.Context, args []string) (err error) {
 	if flags.NArg() == 0 || c.runs < 1 || c.scale <= 0 || c.longest <= 0 {
 		flags.Usage()
 		os.Exit(2)
-	}
-	if c.floor, err = os.Executable(); err != nil {
-		return err
 	}
 	for _, path := range flags.Args() {
 		if err := c.run(ctx, path); err != nil {

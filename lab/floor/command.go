@@ -1,4 +1,4 @@
-package main
+package floor
 
 import (
 	"cmp"
@@ -12,15 +12,16 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
-
-	"github.com/harborline/tideline/lab/floor"
 )
 
 // gcPercent makes collections rare, since each must wait for the sync that is under way.
 const gcPercent = 2000
 
-// serve takes the flags that package localcluster gives to `tideline serve`.
-func serve(ctx context.Context, args []string) (err error) {
+// Command is the hidden subcommand of tideline that calls Run.
+const Command = "bench-floor"
+
+// Run makes this process one of the floor's nodes. It takes the flags that package localcluster gives to `tideline serve`.
+func Run(ctx context.Context, args []string) (err error) {
 	flags := flag.NewFlagSet("serve", flag.ExitOnError)
 	dir := flags.String("data", "", "the directory for the log")
 	addr := flags.String("listen", "", "the address to listen on")
@@ -33,7 +34,7 @@ func serve(ctx context.Context, args []string) (err error) {
 	}
 	_ = flags.Parse(args) // It exits if they are wrong.
 
-	config := floor.Config{Addrs: strings.Split(*join, ","), Shards: *shards}
+	config := Config{Addrs: strings.Split(*join, ","), Shards: *shards}
 	if config.Index = slices.Index(config.Addrs, cmp.Or(*advertise, *addr)); config.Index < 0 {
 		return fmt.Errorf("--join %q lacks this node's address, %q", *join, cmp.Or(*advertise, *addr))
 	}
@@ -45,11 +46,11 @@ func serve(ctx context.Context, args []string) (err error) {
 		return err
 	}
 	defer log.Close()
-	config.Log = floor.FileLog(log)
+	config.Log = FileLog(log)
 	if config.Listener, err = net.Listen("tcp", *addr); err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(floor.Procs)
+	runtime.GOMAXPROCS(Procs)
 	debug.SetGCPercent(gcPercent)
-	return floor.Serve(ctx, config)
+	return Serve(ctx, config)
 }
