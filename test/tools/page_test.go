@@ -66,9 +66,9 @@ func TestPageFollowsAFailover(t *testing.T) {
 
 	writer.Kill()
 	ack := c.append("orders", "after the failover")
-	c.register(client.Instance{Service: "payments/ledger", Name: "a"})
+	c.register(client.Instance{Service: "payments/ledger", Name: "no-endpoint"})
 	await(t, page.text("#tail"), "after the failover")
-	await(t, page.text("#services"), "payments/ledger")
+	await(t, page.text("#services"), "payments/ledger", "no-endpoint")
 	await(t, page.text("#problems"), writer.Addr)
 	await(t, page.text("#shard"), fmt.Sprintf("Epoch %d", ack.Epoch))
 }

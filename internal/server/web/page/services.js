@@ -20,7 +20,7 @@ function draw(shards, trouble) {
   $("#services-note").textContent = trouble || `${count(services.size)} with ${count(instances.length)} instances`;
   $("#services").replaceChildren(...[...services.keys()].sort().slice(0, maxRows).map(name => {
     const live = services.get(name);
-    const endpoints = live.slice(0, maxEndpoints).map(r => r.endpoint + (r.draining ? " (draining)" : "") + (r.unheard ? " (unheard)" : ""));
+    const endpoints = live.slice(0, maxEndpoints).map(r => (r.endpoint || r.instance) + (r.draining ? " (draining)" : "") + (r.unheard ? " (unheard)" : ""));
     return el("tr", "", el("td", "", name), el("td", "n", count(live.length)), el("td", "rest quiet", endpoints.join(", ")));
   }));
 }

@@ -69,7 +69,7 @@ function showPicked() {
   const epochs = shard.epochs.filter(({replicas}) => replicas.length).toReversed().map(({epoch, start, replicas: [writer, ...followers], reason}) =>
     el("p", "",
       el("b", "", `Epoch ${epoch}`), el("span", "quiet", ` from ${count(start)}${reason && `: ${reason}`}`), el("br", ""),
-      dot(writer), writer, el("span", "quiet", " followed by "), ...followers.map(dot)));
+      dot(writer), writer, el("span", "quiet", followers.length ? " followed by " : ""), ...followers.map(dot)));
   $("#shard").replaceChildren(el("p", "quiet", "Homes ", ...shard.homes.map(dot)), ...epochs);
 }
 

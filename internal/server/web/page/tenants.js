@@ -12,11 +12,11 @@ class Table {
     Object.assign(this, {id, tone, whenEmpty});
   }
 
-  // show takes rows of a name, the value to plot and sort by, and the other cells.
+  // show takes rows of a name, the value to plot and sort by, whether that is unknown, and the other cells.
   show(time, all) {
     const rows = all.toSorted((a, b) => b.value - a.value).slice(0, maxRows);
-    this.points = new Map(rows.map(({name, value}) =>
-      [name, [...this.points.get(name) ?? [], {time, value}].filter(p => p.time > time - keptMs)]));
+    this.points = new Map(rows.map(({name, value, unknown}) =>
+      [name, [...this.points.get(name) ?? [], {time, value, unknown}].filter(p => !p.unknown && p.time > time - keptMs)]));
     const canvases = rows.map(() => el("canvas", "spark"));
     $(this.id).replaceChildren(...rows.map(({name, cells}, i) =>
       el("tr", "", Object.assign(el("td", "name", name), {title: name}), ...cells, el("td", "rest", canvases[i]))));
@@ -54,9 +54,9 @@ function namespaceRow(n, time, answering) {
   const old = before?.answering === answering && before.namespaces.find(other => other.prefix === n.prefix);
   const rate = total => (old ? Math.max(n[total] - old[total], 0) * 1000 / (time - before.time) : 0);
   const refused = rate("refused_for_quota") + rate("refused_for_rate");
-  return {name: `${n.prefix}*`, value: rate("appended_events"), cells: [
+  return {name: `${n.prefix}*`, value: rate("appended_events"), unknown: !old, cells: [
     figure(n.forever ? "for ever" : duration(n.retention_ms)), figure(bytes(Number(n.used_bytes)) + (n.partial ? "+" : "")), quota(n),
-    figure(count(rate("appended_events"))), figure(Number(n.rate) ? count(n.rate) : "–"), figure(count(refused), refused ? "warn" : ""),
+    figure(old ? count(rate("appended_events")) : "–"), figure(Number(n.rate) ? count(n.rate) : "–"), figure(count(refused), refused ? "warn" : ""),
   ]};
 }
 
