@@ -44,4 +44,9 @@ func TestGoExampleRepeatsNoStepWhenTheFirstAreTrimmed(t *testing.T) {
 	if steps := regexp.MustCompile(`(?m)^\w+`).FindAllString(output, -1); !slices.Equal(steps, []string{"tested", "done"}) {
 		t.Errorf("the caller got:\n%s", output)
 	}
+
+	// With no event left, the stream is still not new.
+	_, err := c.client.TrimStream(t.Context(), "executions/18", c.append("executions/18", "done at another worker").Cursor())
+	check(t, err)
+	await(t, start(t, "curl", "-sSN", "-X", "POST", listen+"/executions/18").output, "aged out")
 }

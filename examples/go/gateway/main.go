@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -51,6 +52,12 @@ func (g gateway) execute(w http.ResponseWriter, r *http.Request) {
 // stream writes an execution's events, from its first, until it is done.
 func (g gateway) stream(ctx context.Context, id string, w http.ResponseWriter) error {
 	name := "executions/" + id
+	// The cluster remembers a stream's last cursor for longer than its events.
+	if end, err := g.tideline.ReadLast(ctx, name, 1, 0); err != nil {
+		return err
+	} else if end.Last != "" && len(end.Events) == 0 {
+		return errors.New("it has run before, and its events have aged out")
+	}
 	past, err := g.tideline.Read(ctx, name, client.ReadOptions{})
 	if err != nil {
 		return err

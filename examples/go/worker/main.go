@@ -83,12 +83,14 @@ func (w worker) run(ctx context.Context, stream string) error {
 	if err != nil {
 		return err
 	}
-	var last client.Cursor
+	last := past.Last
+	if last != "" && len(past.Events) == 0 {
+		return errors.New("it has run before, and its events have aged out")
+	}
 	for _, e := range past.Events {
 		// Go by the last step's name and not by a count: retention may have removed the first.
 		name, _, _ := strings.Cut(string(e.Data), " ")
 		steps = steps[slices.Index(steps, name)+1:]
-		last = e.Cursor()
 	}
 	for _, step := range steps {
 		time.Sleep(w.step)
