@@ -83,9 +83,18 @@ func TestCallsFollowTheRegistry(t *testing.T) {
 	expiringLease.Abandon()
 	awaitCallsTo(t, conn, staying, draining)
 
+	subset := client.Subset{Key: "caller", Size: 1}
+	narrow, err := grpc.NewClient("tideline:///payments/api", grpc.WithResolvers(resolver.NewSubset(c, subset)), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	check(t, err)
+	defer narrow.Close()
+	share, err := c.Discover(t.Context(), "payments/api", client.DiscoverOptions{Subset: subset})
+	check(t, err)
+	awaitCallsTo(t, narrow, share.Instances[0].Endpoint)
+
 	_, err = drainingLease.Update(t.Context(), draining, nil, true)
 	check(t, err)
 	awaitCallsTo(t, conn, staying)
+	awaitCallsTo(t, narrow, staying)
 
 	localcluster.Kill(cluster.Nodes()...)
 	awaitCallsTo(t, conn, staying)

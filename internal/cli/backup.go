@@ -29,10 +29,12 @@ func newBackupCommand() *cobra.Command {
 	cmd := clientCommand(&cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy a running cluster's events and saved cursors to a file",
-		Long: `Copy the retained events, saved cursors and groups to a compressed, checksummed file,
-while the cluster goes on working. It holds every event that was acknowledged
-before the command began. FILE appears only once it is complete and synced. If
-events are removed before they can be copied, as by --max-bytes, or are lost and
+		Long: `Copy the retained events, saved cursors, values, groups, fences and namespaces to a
+compressed, checksummed file, while the cluster goes on working. It holds every event
+that was acknowledged before the command began. FILE appears only once it is complete
+and synced.
+
+If events are removed before they can be copied, as by --max-bytes, or are lost and
 nobody has accepted that, the command fails, and leaves the rest in FILE.incomplete,
 which can be restored too. It holds up retention while it runs, so that events
 don't age out meanwhile.
@@ -129,7 +131,7 @@ func printContents(out *output, file string, c *backup.Contents) error {
 	return out.result(map[string]any{
 		"type": "backup", "file": file, "cluster": cluster, "began": began, "shards": c.Shards,
 		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "losses": c.Losses, "overtaken_shards": c.Overtaken, "unsure_events": c.Unsure,
-	}, "%s holds %d events (%s) and %d saved cursors, from the %d shards of cluster %s at %s",
+	}, "%s holds %d events (%s) and %d saved cursors or values, from the %d shards of cluster %s at %s",
 		file, c.Events, humanize.IBytes(c.Bytes), len(c.Cursors), c.Shards, cluster, began)
 }
 

@@ -61,7 +61,8 @@ func makeCerts(out *output, dir string, nodes []string, life time.Duration) erro
 	if err := out.table(rows); err != nil {
 		return err
 	}
-	out.note("\nStart each node with --certs and its directory. If the cluster is new, make its first token:\n\n"+
-		"  tideline token create root --admin '*' --certs %s --addr HOST:PORT", rows[1][1])
+	out.note("\nStart each node with --certs and its directory. If the cluster is new, found it and make its first token:\n\n"+
+		"  tideline init --certs %[1]s --addr HOST:PORT,...\n"+
+		"  tideline token create root --admin '*' --certs %[1]s --addr HOST:PORT", rows[1][1])
 	return nil
 }

@@ -144,5 +144,5 @@ func (r *restoreCommand) restore(ctx context.Context, in invocation, name string
 		"type": "restored", "cluster": cluster, "floor": done.Floor, "events": done.Events, "cursors": done.Cursors, "fences": done.Fences,
 		"overtaken_cursors": append([]string{}, done.OvertakenCursors...), "trimmed_shards": done.TrimmedShards,
 		"repeating": append([]string{}, done.Repeating...),
-	}, "Restored %d events and %d saved cursors into cluster %s", done.Events, done.Cursors, cluster)
+	}, "Restored %d events and %d saved cursors or values into cluster %s", done.Events, done.Cursors, cluster)
 }
