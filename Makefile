@@ -17,6 +17,7 @@ compile:
 	go list -export -deps -test ./... >/dev/null
 	go list -export -deps -test -tags slow,tools ./... >/dev/null
 	CGO_ENABLED=1 go list -export -deps -test -race $(RACED) >/dev/null
+	CGO_ENABLED=1 go list -export -deps ./examples/go/... >/dev/null
 	$(TOOL) -n grpcurl >/dev/null
 
 # test-slow runs the tests that take long or need root, or those in PACKAGES whose names match TESTS.

@@ -157,6 +157,7 @@ func container(t *testing.T) func(pid string) {
 		t.Logf("the supervisor may not be starved: %v", err)
 		return func(string) {}
 	}
+	t.TempDir() // The test's directories are then removed after this wait. A starved worker may make its file very late.
 	t.Cleanup(func() {
 		for end := time.Now().Add(patience); os.Remove(dir) != nil && time.Now().Before(end); {
 			time.Sleep(100 * time.Millisecond) // Until the workers have gone.
