@@ -3,7 +3,6 @@ package test
 import (
 	"fmt"
 	"slices"
-	"syscall"
 	"testing"
 
 	"github.com/harborline/tideline/client"
@@ -39,10 +38,10 @@ func TestARestoreIntoAnotherNumberOfShards(t *testing.T) {
 			}
 		}
 	}
-	member := source.start(append(consume, fussy...)...)
+	member, leave := source.startMember(append(consume, fussy...)...)
 	untilEach(t, member, "first")
 	eventually(t, "the poison is parked", func() bool { return source.run("groups", "workers")[0].Parked == 1 })
-	member.signal(syscall.SIGTERM).finish(0)
+	leave()
 	source.run("group", "create", "latecomers", "--streams", "orders/", "--from", "now")
 	for i := range streams {
 		check(t, errOf(old.Append(deadline(t), name(i), []byte("second"))))

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 
 	"github.com/harborline/tideline/api"
@@ -20,9 +19,9 @@ func fillToSalvage(t *testing.T, c cluster) (expectRestored func(cluster)) {
 	check(t, errOf(c.ownClient().SaveCursor(deadline(t), "reader", client.Cursor(acks[41].Cursor))))
 	check(t, errOf(c.ownClient().SaveCursor(deadline(t), "overtaken", client.Cursor(acks[3].Cursor))))
 	appendToEachShard(t, c.ownClient(), "first")
-	member := c.start(consume...)
+	member, leave := c.startMember(consume...)
 	expectFromEachShard(t, member, "first")
-	member.signal(syscall.SIGTERM).finish(0)
+	leave()
 	c.Node(1).Kill()
 	check(t, c.Node(1).Start())
 	check(t, c.WaitRepaired(deadline(t)))
