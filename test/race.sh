@@ -13,8 +13,13 @@ go build -race -o "$TIDELINE_TEST_BINARY" ./cmd/tideline
 # Tests end nodes with SIGKILL and delete their logs, so neither an exit code nor a
 # log can be relied on to tell of a race. Each process writes its reports to a file here.
 export GORACE="log_path=$work/race atexit_sleep_ms=0"
+
+# Under the detector, even an idle cluster takes much of a core. With a package and a test for each core,
+# as is Go's default, the clusters starve each other, so each lives longer, and a slower machine misses the tests' deadlines.
+cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+at_once=$((cores < 4 ? 2 : cores / 2))
 status=0
-go test -race -count=1 "$@" || status=$?
+go test -race -count=1 -p "$at_once" -parallel "$at_once" "$@" || status=$?
 
 shopt -s nullglob
 reports=("$work"/race.*)
