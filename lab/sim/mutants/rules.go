@@ -470,6 +470,9 @@ var All = append([]Mutant{
 	{"23f", "a node leaves an epoch store that works for a recovery's history", []Edit{
 		{"protocol/epochstore/history.go", " && s.mayStillWork()", " && false"},
 	}},
+	{"23g", "voters that were given up while they were frozen or cut off pass for a side that works", []Edit{
+		{"protocol/epochstore/history.go", "s.host.Map != nil && !s.outlived", "false"},
+	}},
 	{"24a", "a member is heeded at any address", []Edit{
 		{"protocol/epochstore/move.go", `(addr == "" || addr == from.Addr)`, `(addr == "" || true)`},
 		{"protocol/epochstore/move.go", "a.MapVersion < self.MovedAt", "self.MovedAt < 0"},

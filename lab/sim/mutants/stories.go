@@ -114,6 +114,7 @@ var Stories = map[string]Test{
 	"23d": story("TestNodesThatWereGivenUpWhileTheyRanStopOnlyOnceTheyHaveNoQuorum"),
 	"23e": story("TestARecoveryBesideASoundStoreNeverPassesForIt"),
 	"23f": story("TestNodesWithAQuorumNeverFollowARecovery"),
+	"23g": story("TestVotersThatWereGivenUpInAnOutageDoNotReviveTheirHistory"),
 	"24a": story("TestACopyThatTakesANodesPlaceNeverVotesBesideIt"),
 	"24b": story("TestNodesMoveTogetherOnlyOnceEveryVoterHasAnswered"),
 	"24c": story("TestACopyOfARunningNodeStopsAndDisturbsNobody"),
