@@ -89,7 +89,8 @@ func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
 		return 0
 	}
 	needier := c.Count(func(other *health.Member) bool {
-		troubled := other.State == shardmap.Active && other.WellFor < min(m.WellFor, probation)
+		// The nodes of a zone come back moments apart, and none of them has had trouble since another.
+		troubled := other.State == shardmap.Active && other.WellFor < min(m.WellFor-timing.ShortestProbation, probation)
 		return other != m && (troubled || other.State == shardmap.Draining)
 	})
 	// A member counts as well until its silence has outlasted the timeout, and that must not end so short a wait.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -63,4 +64,22 @@ func TestAMemberWithoutTheFlagKeepsItsZoneButNotTheSpacesRoundIt(t *testing.T) {
 		member, _ := s.Map().Member(n.ID())
 		s.expect(member.Zone == c[1], "with --zone %q it is in %q", c[0], member.Zone)
 	}
+}
+
+// Its nodes are repairing, and clients have yet to reconnect to them.
+func TestAZoneThatReturnsWritesNothingDuringItsProbation(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 6, Zones: 3, Shards: 12})
+	s.trickle()
+	early, late := s.Nodes[0], s.Nodes[3]
+	s.Isolate(early, late)
+	s.Run(8 * time.Second)
+	s.Heal()
+	s.Isolate(late)
+	s.Run(50 * time.Millisecond)
+	s.Heal()
+	s.Run(timing.Probation * 3 / 4)
+	for shard := range record.ShardID(12) {
+		s.expect(s.Writer(shard) != early && s.Writer(shard) != late, "shard %d has moved back already", shard)
+	}
+	s.Settle()
 }
