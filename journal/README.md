@@ -88,6 +88,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Tenants are seen through the status, which a token that only monitors may read](seeing-tenants.md)
 - [gRPC streams against framed TCP, for the Go client](sessions-over-framed-tcp.md)
 - [One loop, which shares its applying by fork and join](several-loops.md)
+- [A node that is short of CPU works in larger batches](short-of-cpu.md)
 - [Shortening rule 8's waits](shortening-rule-8.md)
 - [The simulator](simulator.md)
 - [Socket threads around a protocol thread](socket-threads.md)

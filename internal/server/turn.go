@@ -12,6 +12,9 @@ const (
 	// After turnSlice, a turn defers what clients have sent. So it soon ends with a Flush, which
 	// sends heartbeats, and the next one begins with what peers and the disk have said meanwhile.
 	turnSlice = time.Millisecond
+	// But clients get as long as all other work has taken since they were last served, up to longestShare. That work
+	// takes many milliseconds when the CPU is short, and a fixed slice would leave appends a small part of the time.
+	longestShare = 10 * time.Millisecond
 	// Appends are so cheap that a turn looks at the clock only once for appendsPerLook of them.
 	appendsPerLook = 16
 )
@@ -23,6 +26,8 @@ type turnInputs struct {
 	// urgent is room for what overtakes deferred.
 	urgent     []input
 	prefetches prefetch.Queue
+	// deferredAt is when the last turn stopped serving clients.
+	deferredAt time.Duration
 
 	spent [classes]struct {
 		inputs int
@@ -35,11 +40,11 @@ type turnInputs struct {
 func (t *turnInputs) handle(b *inbox, began time.Duration, one func(*input)) (at time.Duration) {
 	clear(t.spent[:])
 	at = began
+	waitingSince := began
 	each := func(inputs []input) (rest []input) {
 		for i := range inputs {
 			c := inputs[i].class
-			// A few always go, or busy peers could starve the clients.
-			if c >= firstDeferrable && at-began >= turnSlice && t.spentOnClients() >= turnSlice/2 {
+			if c >= firstDeferrable && at-began >= turnSlice && t.spentOnClients() >= min((at-waitingSince)/2, longestShare) {
 				return inputs[i:]
 			}
 			if c == appends && t.spent[c].inputs%appendsPerPrefetch == 0 {
@@ -57,6 +62,7 @@ func (t *turnInputs) handle(b *inbox, began time.Duration, one func(*input)) (at
 		return nil
 	}
 	if len(t.deferred) > 0 {
+		waitingSince = t.deferredAt
 		t.urgent = b.takeBefore(firstDeferrable, t.urgent[:0])
 		each(t.urgent)
 		b.more = true // The bell may have been rung for another class.
@@ -66,6 +72,7 @@ func (t *turnInputs) handle(b *inbox, began time.Duration, one func(*input)) (at
 		t.deferred = t.batch
 	}
 	t.deferred = each(t.deferred)
+	t.deferredAt = at
 	return at
 }
 

@@ -32,6 +32,14 @@ const (
 	// rounds. An append waits for four turns on its way, and for only two rounds. So a crowd's
 	// rounds are then always crowdGap apart (journal/socket-threads.md).
 	turnsPerRound = 2
+
+	// A node is short of CPU if the protocol thread has waited for one for over starvedFrom of the last
+	// starvedMemory or so. A crowd's rounds and turns then move apart, to mostStretch times as far at starvedFully.
+	// Larger batches cost less, and requests lose less by that than by queueing. See journal/short-of-cpu.md.
+	starvedFrom   = 0.2
+	starvedFully  = 0.4
+	starvedMemory = time.Second
+	mostStretch   = 4
 )
 
 // A load is what has been read. clients counts the ordinary connections that have
@@ -53,10 +61,15 @@ func (l *load) countClient(c *Conn, window uint64) {
 type pace struct {
 	// gap is the time between rounds, or 0 while they are not paced.
 	gap atomic.Int64
-	// window counts the windows. This one began at began, and has had the load that follows.
+	// This window began at began, and has had the load that follows. Its number goes by the clock, since windows
+	// end late when the CPU is short. If they were counted, a crowd would then pass for clients that wait for each answer.
 	window                      atomic.Uint64
 	began                       time.Duration
 	frames, clients, occasional atomic.Int64
+	// waited is how long the protocol thread has neither run nor meant to sleep in this window,
+	// and starved the recent share of such time.
+	waited  time.Duration
+	starved float64
 }
 
 func (p *pace) add(l load) {
@@ -74,10 +87,23 @@ func (p *pace) update(now time.Duration, helped bool) (elapsed time.Duration) {
 	windows := float64(elapsed) / float64(countWindow)
 	clients, occasional := float64(p.clients.Swap(0)), float64(p.occasional.Swap(0))
 	crowded := clients/windows >= crowdClients && occasional >= occasionalShare*clients
-	p.gap.Store(int64(gapFor(float64(p.frames.Swap(0))/windows, crowded, helped)))
-	p.window.Add(1)
+	// One long pause says little about the CPU, so it counts for no more than a few windows.
+	weight := float64(min(elapsed, quietWindows*countWindow)) / float64(starvedMemory)
+	p.starved += weight * (min(float64(p.waited)/float64(elapsed), 1) - p.starved)
+	p.waited = 0
+	gap := gapFor(float64(p.frames.Swap(0))/windows, crowded, helped)
+	if crowded && helped {
+		gap = time.Duration(float64(gap) * stretchFor(p.starved))
+	}
+	p.gap.Store(int64(gap))
+	p.window.Store(uint64(now / countWindow))
 	p.began = now
 	return elapsed
+}
+
+// stretchFor returns how many times as far apart rounds are, given the share of the time spent waiting for a CPU.
+func stretchFor(starved float64) float64 {
+	return 1 + (mostStretch-1)*min(max(starved-starvedFrom, 0)/(starvedFully-starvedFrom), 1)
 }
 
 // turnGap returns the time between the protocol thread's rounds.

@@ -28,3 +28,43 @@ func TestOnlyClientsThatSendNowAndThenAreACrowd(t *testing.T) {
 		}
 	}
 }
+
+// playCrowd has each client send every 60 ms, in windows of the given length, and returns the gap between rounds.
+func playCrowd(p *pace, length, window, waited time.Duration) time.Duration {
+	conns, frame := make([]Conn, 600), 0
+	for range length / window {
+		var read load
+		for ; read.frames < 10*window.Milliseconds(); read.frames, frame = read.frames+1, frame+1 {
+			read.countClient(&conns[frame%len(conns)], p.window.Load())
+		}
+		p.add(read)
+		p.waited = waited
+		p.update(p.began+window, true)
+	}
+	return time.Duration(p.gap.Load())
+}
+
+func TestACrowdIsStillOneWhenWindowsEndLate(t *testing.T) {
+	if gap := playCrowd(new(pace), time.Second, 2*countWindow, 0); gap != crowdGap {
+		t.Errorf("rounds are %v apart, want %v", gap, crowdGap)
+	}
+}
+
+func TestRoundsMoveApartWhileTheCPUIsShort(t *testing.T) {
+	const window = countWindow + time.Millisecond
+	p := new(pace)
+	for _, step := range []struct {
+		name                         string
+		length, window, waited, want time.Duration
+	}{
+		{"with the usual waits", 5 * time.Second, window, window / 10, crowdGap},
+		{"after one pause", time.Second, time.Second, time.Second, crowdGap},
+		{"when starved", 5 * time.Second, window, window / 2, mostStretch * crowdGap},
+		{"afterwards", 2 * time.Second, window, window / 10, crowdGap},
+	} {
+		playCrowd(p, step.length, step.window, step.waited)
+		if gap := playCrowd(p, window, window, 0); gap != step.want {
+			t.Errorf("%s, rounds are %v apart, want %v", step.name, gap, step.want)
+		}
+	}
+}

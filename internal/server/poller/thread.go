@@ -57,13 +57,19 @@ func newThread(p *Poller) (t *thread, err error) {
 // run runs a thread's rounds until the poller is closed. Each reports whether it had time for all its work.
 func (t *thread) run(name string, round func(*thread) (done bool)) {
 	p := t.poller
-	watch := p.config.Stalls.Watch(name, p.now())
+	began := p.now()
+	watch := p.config.Stalls.Watch(name, began)
 	for !p.closed.Load() {
 		t.spent = spent{}
 		done := round(t)
 		now := p.now()
 		watch.End(now, t.spent.sleeping, t.describeRound)
-		p.countRound(t, watch.Begin(now), done)
+		ran := watch.Begin(now)
+		if t == p.protocol {
+			p.pace.waited += max(now-began-t.spent.sleeping-ran, 0)
+		}
+		p.countRound(t, ran, done)
+		began = now
 	}
 }
 

@@ -19,6 +19,8 @@ type Watch struct {
 	baseline           readings
 	baselineAt         time.Duration
 	samples            [2]metrics.Sample
+	// lastRan is how long the last span ran that stayed on one thread.
+	lastRan time.Duration
 }
 
 // readings are totals since the thread or the process began.
@@ -52,9 +54,11 @@ func (w *Watch) Begin(now time.Duration) (ran time.Duration) {
 		w.baseline.queued = threadQueued(w.thread)
 	}
 	if w.thread != thread {
-		return w.length // Neither thread's clock has it all.
+		// Neither thread's clock has it all. The span's length would count waits for a CPU as work.
+		return min(w.lastRan, w.length)
 	}
-	return w.ran - before
+	w.lastRan = w.ran - before
+	return w.lastRan
 }
 
 // End ends a span, of which the thread meant to sleep for at most slept. If the rest is a
