@@ -182,10 +182,8 @@ func (m *Machine) Apply(e record.Entry) {
 		return
 	}
 	floors := decode[record.Floors](e)
-	for _, f := range slices.Concat(floors, m.forgotten) {
-		if floors.Of([]byte(f.Prefix)) < m.forgotten.Of([]byte(f.Prefix)) {
-			return // Its writer had an older map than an earlier one.
-		}
+	if !floors.Reach(m.forgotten) {
+		return // Its writer had an older map than an earlier one.
 	}
 	m.forgotten = floors
 	for _, stream := range slices.Collect(m.below(m.forgotten)) {
