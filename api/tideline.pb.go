@@ -1757,6 +1757,7 @@ type WatchRequest struct {
 	Pages bool `protobuf:"varint,140,opt,name=pages,proto3" json:"pages,omitempty"`
 	// With service: watch only this subset. Each change to it brings a new SNAPSHOT, in place of the
 	// changes themselves, and after is ignored. A caller that is slow skips to the latest.
+	// For when to set it, see DiscoverRequest.
 	Subset        *Subset `protobuf:"bytes,141,opt,name=subset,proto3" json:"subset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2822,8 +2823,11 @@ type DiscoverRequest struct {
 	AllowPartial bool `protobuf:"varint,5,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	// List every unheard instance too. Otherwise some are listed only while over half of
 	// their service is unheard, so that a fault in the way to the cluster empties no list.
+	// It is off because calls would go to the dead: set it to inspect the registry (journal/unheard-leases.md).
 	IncludeUnheard bool `protobuf:"varint,60,opt,name=include_unheard,json=includeUnheard,proto3" json:"include_unheard,omitempty"`
 	// With service: only this subset, of the instances that have meta. Not with include_unheard or since.
+	// It spares you the whole list, and is off because it spreads callers less evenly: set it for a
+	// service with thousands of instances (journal/large-services.md).
 	Subset *Subset `protobuf:"bytes,141,opt,name=subset,proto3" json:"subset,omitempty"`
 	// With service: the cursor of the list that you hold. The answer then has only_changes, unless they
 	// are over 2 MiB or no longer retained. It implies include_unheard, so ask for the first list with that.
@@ -5945,10 +5949,12 @@ type SetNamespaceRequest struct {
 	//
 	//	*SetNamespaceRequest_RetentionMs
 	//	*SetNamespaceRequest_Forever
-	Retention  isSetNamespaceRequest_Retention `protobuf_oneof:"retention"`
-	QuotaBytes *uint64                         `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
-	Rate       *uint64                         `protobuf:"varint,5,opt,name=rate,proto3,oneof" json:"rate,omitempty"`
-	WhenFull   WhenFull                        `protobuf:"varint,6,opt,name=when_full,json=whenFull,proto3,enum=tideline.v1.WhenFull" json:"when_full,omitempty"`
+	Retention isSetNamespaceRequest_Retention `protobuf_oneof:"retention"`
+	// These keep one tenant from taking all the room or throughput. They are off because they refuse appends,
+	// or with TRIM drop events early: set them where tenants share a cluster (journal/namespaces.md).
+	QuotaBytes *uint64  `protobuf:"varint,4,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
+	Rate       *uint64  `protobuf:"varint,5,opt,name=rate,proto3,oneof" json:"rate,omitempty"`
+	WhenFull   WhenFull `protobuf:"varint,6,opt,name=when_full,json=whenFull,proto3,enum=tideline.v1.WhenFull" json:"when_full,omitempty"`
 	// Gives its streams back to the enclosing namespace. Set nothing else but confirm.
 	Remove bool `protobuf:"varint,7,opt,name=remove,proto3" json:"remove,omitempty"`
 	// Without this, a change that would drop events sooner is FAILED_PRECONDITION.

@@ -18,7 +18,10 @@ type RecoverOptions struct {
 	// Lost has the addresses of the members whose disks are gone for good. Every other member must be running.
 	Lost []string
 	// Above, if set, is a number that every new offset and incarnation exceeds. They go on from this machine's
-	// time of day in any case. Give the highest fencing token that is in use if a clock may have been wrong.
+	// time of day in any case.
+	//
+	// It keeps a fencing token from being given out twice. It is unset because only the operator knows the
+	// highest in use: give that if a clock may have been wrong (journal/recovering-by-command.md).
 	Above uint64
 	// KeepTokens spares the tokens. All are revoked otherwise, since the lost disks alone may have known that one was.
 	//

@@ -55,6 +55,7 @@ If voters have lost only their Raft logs, leave --lost out, and keep them runnin
 	return cmd
 }
 
+// addAboveFlag adds --above. For what it gains and when to use it, see client.RecoverOptions.
 func addAboveFlag(cmd *cobra.Command, above *uint64) {
 	cmd.Flags().Uint64Var(above, "above", 0, "have every new offset and fencing token exceed `N`")
 	withoutEnv(cmd, "above")
