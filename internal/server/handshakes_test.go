@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server/certs"
 )
 
@@ -87,14 +88,29 @@ func TestAHolderThatWaitsForAHandshakeKeepsItsLease(t *testing.T) {
 func TestADeadHoldersLockPassesOnThoughStrangersKeepHandshakesWaiting(t *testing.T) {
 	connect, starve := starvable(t)
 	c, lock := connect(), client.Instance{Service: "s", Name: "a", TTL: 3 * time.Second}
-	_, err := c.RegisterOnce(t.Context(), lock, true)
+	registered, err := c.RegisterOnce(t.Context(), lock, true)
 	check(t, err)
 	starve(time.Hour)
 	go connect().Discover(t.Context(), "s", client.DiscoverOptions{}) // The crowd computes, and this caller waits.
-	time.Sleep(lock.TTL + 2*time.Second)
-	list, err := c.Discover(t.Context(), "s", client.DiscoverOptions{IncludeUnheard: true})
-	if check(t, err); len(list.Instances) != 1 || !list.Instances[0].Unheard {
-		t.Fatalf("2 s after its TTL, the lease has expired or is not marked: %+v", list)
+
+	// The mark may come later after a pause, a slow commit or a change of writer. Appends show each of those.
+	due, began := lock.TTL+2*time.Second, time.Now()
+	for calmSince, last, epoch := began, began, registered.Epoch; ; time.Sleep(20 * time.Millisecond) {
+		asked := time.Now()
+		list, err := c.Discover(t.Context(), "s", client.DiscoverOptions{IncludeUnheard: true})
+		if check(t, err); len(list.Instances) != 1 {
+			t.Fatalf("after %v the lease has expired: %+v", time.Since(began), list)
+		}
+		if list.Instances[0].Unheard && asked.Sub(began) >= due {
+			break
+		}
+		ack, err := c.Append(t.Context(), "probe", nil)
+		if check(t, err); ack.Epoch != epoch || time.Since(last) > timing.LongestGap/2 {
+			calmSince = time.Now()
+		}
+		if last, epoch = time.Now(), ack.Epoch; asked.Sub(calmSince) >= due || asked.Sub(began) > time.Minute {
+			t.Fatalf("after %v, of which the last %v were calm, the lease is not marked: %+v", asked.Sub(began), asked.Sub(calmSince), list)
+		}
 	}
 	_, err = c.RegisterOnce(t.Context(), lock, true)
 	check(t, err)
