@@ -28,7 +28,7 @@ The list that counts is in `internal/sim/mutants`. These are the entries as we f
 | campaign-stagger | `TestVotersStandOneAfterAnother` | Both remaining voters stand at once (12 to 14 campaigns in 5 elections, against 5). |
 | slow-election | `TestAnElectionOnSlowDisksIsNotCutShort` | On slow disks, voters stand again before a vote can be synced (no leader in 30 s, against 2 to 4 s). |
 | election-doubles | `TestAFastCandidateWaitsForASlowVoter` | A candidate with a fast disk never waits long enough for a voter with a slow one (no leader in 30 s, against 2.7 to 3.6 s). |
-| election-follows-sync | `TestAnElectionOnSlowDisksIsNotCutShort` | Elections on slow disks take about three times as long (7 to 12 s, against 2 to 4). |
+| election-follows-sync | `TestAnElectionOnSlowDisksIsNotCutShort` | Elections on slow disks take about three times as long (4.5 to 5.5 s, against 1.6 to 2.2). |
 | brisk-election | `TestAVoterDoesNotWaitOutATermInWhichNobodyStands` | After spoilt elections, a voter waits for seconds though no disk is slow. |
 | replace-voter-after | `TestAVoterKeepsItsVoteThroughAShortPause` | A voter loses its vote to a pause of one second. |
 | wait-for-raft | `TestANodeDoesNotAskForMapsThatRaftIsBringing` | Nodes ask for whole maps that Raft is about to bring (1 to 9 questions for 20 maps, against 0). |

@@ -161,7 +161,7 @@ var healthHeuristics = []Heuristic{
 
 	// Sparing a cluster that has little room.
 	{"budget", "so many nodes are relieved that the rest can't carry the work",
-		story("TestOnlyTheSlowestOfTwoSlowNodesIsRelieved"), []Edit{
+		story("TestOnlyTheSlowestOfTwoVerySlowNodesIsRelieved"), []Edit{
 			{"protocol/health/health.go", "idle > v.Budget() &&", "false &&"},
 		}},
 	{"slow-keeps-its-place", "two nodes that are about as slow take turns at losing their shards",

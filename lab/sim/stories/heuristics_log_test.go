@@ -75,8 +75,11 @@ func TestABusyWatchGetsItsEventsInBatches(t *testing.T) {
 func TestAQuietWatchResumesJustBeforeItsNextProgressMark(t *testing.T) {
 	s := begin(t, sim.Config{Retention: time.Second})
 	watcher := s.NewClient()
-	watch := watcher.Watch(sim.Stream("quiet"))
-	s.Every(50*time.Millisecond, func() { s.client.Append(orders, s.client.Unique()) })
+	// A node can tell that one stream or service has been quiet. For a prefix in a busy registry it needs the records.
+	stream, watch := watcher.Watch(sim.Stream("quiet")), watcher.Watch(&api.Filter{Kind: api.Filter_PREFIX, Name: "quiet/"})
+	s.Every(50*time.Millisecond, func() {
+		s.client.Write(&api.Write{Name: "busy", Register: &api.Instance{Service: "busy", Instance: "one", TtlMs: 10_000}})
+	})
 	s.untilTrimmed()
 	for range 3 {
 		cursor := watch.Cursor()
@@ -85,7 +88,7 @@ func TestAQuietWatchResumesJustBeforeItsNextProgressMark(t *testing.T) {
 		watcher.Disconnect()
 		s.Run(time.Second)
 	}
-	atMost(s, "resyncs", watch.Resyncs, 0)
+	atMost(s, "resyncs", stream.Resyncs+watch.Resyncs, 0)
 }
 
 func TestRepairReachesItsRateThoughTicksAreCoarse(t *testing.T) {

@@ -95,9 +95,12 @@ func TestAPlannedHandoverPushesNoRoutes(t *testing.T) {
 	home.Start()
 	s.until(func() bool { return slices.Contains(s.Replicas(0), home) })
 	conns := s.listen(home, 9)
-	s.until(func() bool { return s.Writer(0) == home })
-	for _, conn := range conns {
-		conn.Pushed = nil
+	for home.Map().Shards[0].Open().Writer().Node != home.ID() { // It enters the epoch before the store has recorded it.
+		for _, conn := range conns {
+			conn.Pushed = nil
+		}
+		s.Run(time.Millisecond)
+		s.expect(s.Now() < sim.Patience, "the shard has not gone home")
 	}
 	s.Run(200 * time.Millisecond)
 	atMost(s, "pushes", pushes(conns), 0)

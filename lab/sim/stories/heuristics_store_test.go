@@ -33,7 +33,7 @@ func TestVotersStandOneAfterAnother(t *testing.T) {
 }
 
 func TestAnElectionOnSlowDisksIsNotCutShort(t *testing.T) {
-	const elections, slowestSync = 5, 2 * time.Second
+	const elections, slowestSync = 10, 2 * time.Second
 	s := begin(t, sim.Config{})
 	var leaderless time.Duration
 	for range elections {
@@ -44,9 +44,9 @@ func TestAnElectionOnSlowDisksIsNotCutShort(t *testing.T) {
 		leaderless += s.Now() - crashed
 		s.slowDisks(0)
 		leader.Start()
-		s.Settle()
+		s.SettleAfterProbation()
 	}
-	atMost(s, "mean time without a leader", leaderless/elections, 3*slowestSync)
+	atMost(s, "mean time without a leader", leaderless/elections, slowestSync*7/4)
 }
 
 func TestAFastCandidateWaitsForASlowVoter(t *testing.T) {

@@ -100,14 +100,23 @@ func TestNoShardKeepsTwoSlowDisks(t *testing.T) {
 	s.expect(longestWait() < 10*time.Millisecond, "appends still wait for a slow disk")
 }
 
-// The others have room for one node's work, but not plenty for two.
 func TestOnlyTheSlowestOfTwoSlowNodesIsRelieved(t *testing.T) {
+	expectOnlyTheSlowestRelieved(t, 20*time.Millisecond, 55*time.Millisecond)
+}
+
+// A node that is only 20 ms late may pass for well once it is idle, and get its shards back without the budget.
+func TestOnlyTheSlowestOfTwoVerySlowNodesIsRelieved(t *testing.T) {
+	expectOnlyTheSlowestRelieved(t, 45*time.Millisecond, 120*time.Millisecond)
+}
+
+// expectOnlyTheSlowestRelieved delays two nodes. The others have room for one node's work, but not plenty for two.
+func expectOnlyTheSlowestRelieved(t *testing.T, delay, longerDelay time.Duration) {
 	const busy = 0.3
 	s := beginCrowd(t, sim.Config{Nodes: 5, Shards: five.Shards, FiniteCPU: true}, busy*5/sim.AppendCost.Seconds(), 0, direct)
 	slow, slowest := s.Nodes[0], s.Nodes[1]
-	s.delay(20*time.Millisecond, from(slow))
+	s.delay(delay, from(slow))
 	s.untilRelieved(slow)
-	s.delay(55*time.Millisecond, from(slowest))
+	s.delay(longerDelay, from(slowest))
 	s.Run(15 * time.Second)
 	s.expect(len(s.writtenBy(slowest)) == 0, "the slowest node still writes")
 	s.expect(len(s.writtenBy(slow)) > 0, "two nodes are without writers")
