@@ -20,14 +20,15 @@ func TestASplitterThatKeepsItsBufferGathersWithoutAllocating(t *testing.T) {
 		taken++
 		return nil
 	}
-	allocations := testing.AllocsPerRun(1, func() {
+	const runs = 100 // The runtime's own allocations count too, and must round down to none.
+	allocations := testing.AllocsPerRun(runs, func() {
 		for piece := range slices.Chunk(stream, 7) {
 			if err := s.Feed(piece, 1<<20, take); err != nil {
 				t.Fatal(err)
 			}
 		}
 	})
-	if allocations > 0 || taken != 2*len(payloads) {
+	if allocations > 0 || taken != (runs+1)*len(payloads) {
 		t.Errorf("%d frames took %v allocations", taken, allocations)
 	}
 }

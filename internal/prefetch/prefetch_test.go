@@ -26,7 +26,7 @@ func TestAQueueFollowsChainsLevelByLevelWithoutAllocating(t *testing.T) {
 	a := &link{name: "aaa", log: &log, next: &link{name: "aaa", log: &log, next: shared}}
 	b := &link{name: "bbb", log: &log, next: &link{name: "bbb", log: &log, next: shared}}
 	var q Queue
-	allocations := testing.AllocsPerRun(3, func() {
+	allocations := testing.AllocsPerRun(100, func() {
 		log = log[:0]
 		Visit(&q, a, (*link).follow, 1)
 		Visit(&q, b, (*link).follow, 1)

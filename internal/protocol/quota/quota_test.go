@@ -116,7 +116,7 @@ func meterWith(namespaces int) (*Meter, []*api.Write) {
 
 func TestAnAppendAllocatesNothing(t *testing.T) {
 	m, writes := meterWith(10)
-	if allocations := testing.AllocsPerRun(3, func() {
+	if allocations := testing.AllocsPerRun(100, func() {
 		for _, w := range writes {
 			m.Take(w)
 		}

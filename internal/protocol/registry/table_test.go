@@ -27,7 +27,7 @@ func TestAPrefixLookUpCostsOnlyWhatItFinds(t *testing.T) {
 	for _, service := range []string{"b/1", "b/3"} {
 		want = append(want, watch.Whole(table.Snapshot(record.Filter{Class: record.Service, Name: service}))...)
 	}
-	allocations := testing.AllocsPerRun(1, func() { got = watch.Whole(table.Snapshot(record.Filter{Class: record.Prefix, Name: "b/"})) })
+	allocations := testing.AllocsPerRun(100, func() { got = watch.Whole(table.Snapshot(record.Filter{Class: record.Prefix, Name: "b/"})) })
 	if len(got) != 2 || !reflect.DeepEqual(got, want) || allocations > 4 {
 		t.Errorf("got %q with %v allocations, want %q", got, allocations, want)
 	}
