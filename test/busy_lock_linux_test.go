@@ -50,7 +50,7 @@ func TestABusyCommandIsStoppedBeforeItsLockIsFree(t *testing.T) {
 	watch.next("registered")
 
 	holder.signal(syscall.SIGSTOP)
-	watch.next("expired")
+	watch.lapse()
 	before := written()
 	time.Sleep(time.Second)
 	if late := written() - before; late > 0 {

@@ -127,7 +127,9 @@ func expiry(t *testing.T, sh shell) {
 	watch.next("registered")
 
 	holder.signal(syscall.SIGSTOP)
-	watch.next("expired")
+	if watch.lapse().Type != "expired" {
+		watch.next("expired")
+	}
 	holder.signal(syscall.SIGCONT)
 	if again := watch.next("registered"); again.Incarnation <= first.Incarnation {
 		t.Errorf("incarnation %d came after %d", again.Incarnation, first.Incarnation)

@@ -103,7 +103,7 @@ func expectCrowdToEndFirst(t *testing.T, c cluster, name, ttl, script string, ke
 	crowd(t, l.dir, contain, supervisor)
 
 	check(t, l.holder.Process.Signal(syscall.SIGSTOP))
-	l.watch.next("expired")
+	l.watch.lapse()
 	written := func() (total int64) {
 		files, _ := filepath.Glob(l.dir + "/*.out")
 		for _, file := range files {

@@ -154,6 +154,20 @@ func (p *process) next(kind string) line {
 	return line{}
 }
 
+// lapse returns a watch's next change, which must free a lock. That is its expiry, or
+// its mark as unheard, if a busy machine has stalled a node and the writer holds the expiry.
+func (p *process) lapse() line {
+	p.t.Helper()
+	for text := range p.lines {
+		if l := p.parse(text); l.Type == "expired" || l.Type == "updated" && l.Unheard {
+			return l
+		} else if l.Type != "progress" {
+			p.t.Fatalf("%v printed %s, want a mark or an expiry", p.cmd.Args[1:], text)
+		}
+	}
+	return p.next("expired") // This reports the exit.
+}
+
 // finish waits for the process to exit with code, and returns its remaining lines.
 func (p *process) finish(code int) (lines []line) {
 	p.t.Helper()

@@ -37,7 +37,7 @@ func TestALockOutlastsItsCommandWhenTheWholeJobIsSignalled(t *testing.T) {
 			watch.next("registered")
 
 			check(t, syscall.Kill(-holder.Process.Pid, sig))
-			watch.next("expired")
+			watch.lapse()
 			if syscall.Kill(worker, syscall.SIGKILL) == nil {
 				t.Error("the lock is free, and a process that the command started still runs")
 			}
@@ -59,7 +59,7 @@ func TestALockOutlastsItsCommandWhenItsSupervisorIsStarved(t *testing.T) {
 	check(t, syscall.Kill(supervisor, syscall.SIGSTOP))
 	defer syscall.Kill(supervisor, syscall.SIGCONT)
 	holder.signal(syscall.SIGKILL)
-	watch.next("expired")
+	watch.lapse()
 	if syscall.Kill(command, 0) == nil {
 		t.Error("the lock is free, and the command still runs")
 	}

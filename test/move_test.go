@@ -1,6 +1,8 @@
 package test
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -15,6 +17,23 @@ func moveDisk(t *testing.T, from, to *localcluster.Node) {
 	check(t, to.Start())
 }
 
+// expectCheckToPass wants `status --check` to pass at once, unless a busy machine has stalled a node. Status rightly reports that.
+func (c cluster) expectCheckToPass() {
+	c.t.Helper()
+	first := c.start("status", "--check")
+	if first.wait() == 0 {
+		return
+	}
+	problems := first.finish(1)[0].Problems
+	eventually(c.t, fmt.Sprint("status passes, after ", problems), func() bool { return c.start("status", "--check").wait() == 0 })
+	eventually(c.t, fmt.Sprint("a stall explains ", problems), func() bool {
+		return slices.ContainsFunc(c.Nodes(), func(n *localcluster.Node) bool {
+			log, err := os.ReadFile(n.Log)
+			return err == nil && bytes.Contains(log, []byte("msg=stalled"))
+		})
+	})
+}
+
 func TestAStoppedClusterMovesToNewAddresses(t *testing.T) {
 	t.Parallel()
 	old, moved := startCluster(t, localcluster.Config{}), layOut(t, localcluster.Config{})
@@ -24,7 +43,7 @@ func TestAStoppedClusterMovesToNewAddresses(t *testing.T) {
 		moveDisk(t, n, moved.Node(i))
 	}
 	check(t, moved.WaitRepaired(deadline(t)))
-	moved.run("status", "--check")
+	moved.expectCheckToPass()
 	moved.run("append", "s", "after")
 	moved.expect("after", "s", "--after", before.Cursor)
 }

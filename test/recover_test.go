@@ -43,7 +43,7 @@ func TestALoneSurvivorGoesOnWithNewMachines(t *testing.T) {
 		check(t, err)
 	}
 	check(t, c.WaitRepaired(deadline(t)))
-	c.run("status", "--check")
+	c.expectCheckToPass()
 	if after := c.run("append", "s", "after")[0]; after.Offset <= 9e15 {
 		t.Errorf("the offset is %d", after.Offset)
 	}

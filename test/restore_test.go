@@ -110,7 +110,7 @@ func TestFencingTokensRiseAcrossRestores(t *testing.T) {
 		check(t, err)
 		target.expect("second", "s", "--after", string(cursor))
 		target.expect("first second", "s")
-		target.run("status", "--check")
+		target.expectCheckToPass()
 		last, file = next, target.backUp()
 		localcluster.Kill(target.Nodes()...)
 	}

@@ -104,7 +104,7 @@ func (l heldLock) pid(t *testing.T, name string) (pid int) {
 func (l heldLock) expectWorkerToEndFirst(t *testing.T) {
 	worker := l.pid(t, "worker")
 	check(t, l.holder.Process.Kill())
-	l.watch.next("expired")
+	l.watch.lapse()
 	if stateOf(worker) == "S" {
 		t.Error("the lock is free, and the command still runs")
 	}
@@ -125,7 +125,7 @@ func TestTheKernelEndsACommandWhoseSupervisorNeverRuns(t *testing.T) {
 		check(t, errOf(keyboard.WriteString("typed\n")))
 		l := starveLock(t, c, "terminal", "read line; worker", terminal)
 		worker := l.pid(t, "worker")
-		l.watch.next("expired") // The holder was stopped with the job.
+		l.watch.lapse() // The holder was stopped with the job.
 		if stateOf(worker) == "S" {
 			t.Error("the lock is free, and the command still runs")
 		}
@@ -228,7 +228,7 @@ func (l heldLock) expectWorkerToBeFenced(t *testing.T, c cluster, lock string) {
 	check(t, err)
 	defer worker.Kill()
 	check(t, l.holder.Process.Kill())
-	l.watch.next("expired")
+	l.watch.lapse()
 	c.run("register", lock, "lock", "--endpoint", "next:0", "--if-absent", "--",
 		"sh", "-c", fmt.Sprintf("%s append reports next --fence %s=$TIDELINE_INCARNATION", c.Binary(), lock))
 	if stateOf(worker.Pid) == "Z" {

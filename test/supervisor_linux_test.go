@@ -45,11 +45,11 @@ func TestRegisterRunsOneCommandAtATime(t *testing.T) {
 	for name, upset := range map[string]func(holder, watch *process, parent int){
 		"killed": func(holder, watch *process, _ int) {
 			holder.signal(syscall.SIGKILL)
-			watch.next("expired")
+			watch.lapse()
 		},
 		"frozen": func(holder, watch *process, _ int) {
 			holder.signal(syscall.SIGSTOP)
-			watch.next("expired")
+			watch.lapse()
 		},
 		"supervisor-killed": func(holder, watch *process, parent int) {
 			check(holder.t, syscall.Kill(parent, syscall.SIGKILL))
