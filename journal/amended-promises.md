@@ -163,3 +163,10 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** If compaction has passed the cursor, the watch gives an explicit resync before anything later, and a registry watch then an exact snapshot. (B, G) *Check:* P3a, P3d with a short retention.
 - **New:** If a record after the cursor that it would have delivered is gone, the watch gives an explicit resync before anything later, and a registry watch then an exact snapshot. (B, G) *Check:* P3a, P3d with a short retention.
 - **Why:** a watcher of events that has missed nothing needs no resync ([removing records](removing-records.md)).
+
+## Exceptions that were noted after failing runs
+
+These lines stand as they were, so the runs count as breaches. Only the pages have changed, to say what an independent check measured.
+
+- **89:** in a storm of restarts and partitions, five nodes took 155 appends in 10 s at a rate of 10. The line allows 150.
+- **27:** with `--pack-after 2s` under load, trimmed events left the disks after 44 to 58 s, where the page gave 24. The line's two hours are for the default.
