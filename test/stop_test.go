@@ -34,9 +34,40 @@ func TestANodeThatServesRenewManyStopsPromptly(t *testing.T) {
 		})
 	}
 	eventually(t, "the calls have begun", func() bool { return calls.Load() == 8 })
+	c.expectPromptStop(0)
+}
+
+func TestANodeStopsPromptlyWhileAMemberOfAGroupIsLeaving(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	service := api.NewTidelineClient(dialGRPC(t, c.Node(0)))
+	batches, err := service.Consume(t.Context(), &api.ConsumeRequest{Group: "invoicer", Streams: new("orders/"), TtlMs: 600_000})
+	check(t, err)
+	first, err := batches.Recv()
+	check(t, err)
+
+	// Without its peers the node can't finish the leave, so that is under way when its turns end.
+	c.Node(1).Pause()
+	c.Node(2).Pause()
+	ctx, giveUp := context.WithCancel(t.Context())
+	var caller sync.WaitGroup
+	defer caller.Wait()
+	defer giveUp()
+	caller.Go(func() {
+		_, _ = service.Acknowledge(ctx, &api.AcknowledgeRequest{Member: first.Member, Leave: true}) // Any end will do.
+	})
+	for err == nil { // The leave begins by ending this call.
+		_, err = batches.Recv()
+	}
+	c.expectPromptStop(0)
+}
+
+// expectPromptStop fails if a node's exit waits for a call's default timeout of 30 s.
+func (c cluster) expectPromptStop(node int) {
+	c.t.Helper()
 	began := time.Now()
-	check(t, c.Node(0).Stop(deadline(t)))
+	check(c.t, c.Node(node).Stop(deadline(c.t)))
 	if took := time.Since(began); took > 20*time.Second {
-		t.Errorf("the node exited %v after SIGTERM", took)
+		c.t.Errorf("the node exited %v after SIGTERM", took)
 	}
 }

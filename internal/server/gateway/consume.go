@@ -137,7 +137,9 @@ func (m *member) take(ctx context.Context, id uint64, maxEvents int) (*client.Ba
 }
 
 // leave is for a caller that is known to have stopped work. It doesn't wait for the call, which may be stuck in sending.
-func (m *member) leave(why error) {
+// The channel is closed once the leave has ended. That can take the client's whole timeout, so a
+// handler must also wait for its own context, or it would outlast its deadline and hold up the node's exit.
+func (m *member) leave(why error) <-chan struct{} {
 	m.end(why)
 	m.mu.Lock()
 	for _, b := range m.batches {
@@ -145,7 +147,12 @@ func (m *member) leave(why error) {
 	}
 	m.batches = nil
 	m.mu.Unlock()
-	_ = m.Leave(context.Background()) // If that fails, the lease expires.
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_ = m.Leave(context.Background()) // If that fails, the lease expires.
+	}()
+	return ended
 }
 
 // finish ends the call. Unless the member is leaving, its caller may still be at work, and so its lease must run out.
@@ -163,15 +170,19 @@ func (m *member) finish(why error) error {
 
 // Acknowledge implements api.TidelineServer.
 func (g *Gateway) Acknowledge(ctx context.Context, r *api.AcknowledgeRequest) (*api.AcknowledgeResponse, error) {
-	return callAs(ctx, g, func(_ context.Context, t *tenant) (*api.AcknowledgeResponse, error) {
+	return callAs(ctx, g, func(ctx context.Context, t *tenant) (*api.AcknowledgeResponse, error) {
 		found, _ := t.members.Load(r.Member)
 		m, _ := found.(*member)
 		if m == nil || !m.acknowledge(r) {
 			return nil, errNoMember
 		}
 		if r.Leave {
-			m.leave(errLeft)
-			return new(api.AcknowledgeResponse), nil
+			select {
+			case <-m.leave(errLeft):
+				return new(api.AcknowledgeResponse), nil
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
 		}
 		lease := m.LeaseStatus()
 		if lease.State == client.Ended {
