@@ -12,4 +12,6 @@ A shard that had changed a slow follower also waited out that probation before i
 
 A verdict that lapses for a moment [no longer brings replicas back](../failing-over-at-peak.md#harm-that-we-found-on-the-way), which nearly halves the changes. The 15 s for which a link counts as full remain.
 
+At f918ee69, `TestOnlyTheSlowestOfTwoSlowNodesIsRelieved` fails with `-seed 1` and `-seed 2`. In the second, both slow nodes passed for well after 4 s, and the slowest had its shards back when the story ended.
+
 **Test.** `TestABusyClusterSoonSettlesWithTwoSlowNodes`, a slow story, is expected to fail. It wants no change after 15 s, which is what the stories of an idle cluster allow.

@@ -34,6 +34,8 @@ This is Harborline's churn at scale 0.05 with few appends, on five nodes and 32 
 
 **So "no later than before" is not shown.** The new build was later in all six pairs, by 1 s or less in four, and we didn't find why. In the last two, expiry was already late before the kill, which fits a crowd at the start of the load. Six more pairs without a fault showed that once in each build, for 12 s.
 
+[Eight later pairs](../measurements/the-last-long-runs.md#expired-with-a-node-dead), with one client for both builds, did not repeat this.
+
 No run broke a promise or lost a live lease. The new build listed no dead instance as heard for over 26 ms beyond its TTL. One more run, with TLS and tokens, gave 41.9 s.
 
 ## Not covered
