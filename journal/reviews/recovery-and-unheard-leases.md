@@ -13,7 +13,7 @@ It had the code open, and ran three to six real nodes on three cores of a busy m
 | A group counts up to two gaps in each shard for one recovery. Its members get one resync. | Real nodes | Left. |
 | `TestNodesWithAQuorumNeverFollowARecovery` can't stage itself under some other seeds than the default. | 5 seeds of 20 | Left. |
 
-Nobody else has reviewed these fixes.
+[A later review](recovery-races-and-eras.md) went over these fixes, and fixed the lock too.
 
 ## What held
 

@@ -78,6 +78,7 @@ func TestAQuietWatchResumesJustBeforeItsNextProgressMark(t *testing.T) {
 	// A node can tell that one stream or service has been quiet. For a prefix in a busy registry it needs the records.
 	stream, watch := watcher.Watch(sim.Stream("quiet")), watcher.Watch(&api.Filter{Kind: api.Filter_PREFIX, Name: "quiet/"})
 	s.Every(50*time.Millisecond, func() {
+		s.client.Append(orders, s.client.Unique())
 		s.client.Write(&api.Write{Name: "busy", Register: &api.Instance{Service: "busy", Instance: "one", TtlMs: 10_000}})
 	})
 	s.untilTrimmed()
