@@ -87,6 +87,11 @@ func (s *Store) leaveTimeToVote(now time.Duration, term uint64, voters []shardma
 		s.campaignAt, s.patientUntil = now+s.jittered(min(s.electionTime, timing.BriskElection)), now+s.jittered(s.electionTime)
 		s.electionTerm, s.electionTime = term, min(2*s.electionTime, timing.LongestElection)
 	}
+	// An election that was won had time enough, even if its winner gives way. Two such voters
+	// depose each other every GiveWayFor, and a longer wait would keep the third from ever standing.
+	if s.raft.BasicStatus().Lead != raft.None {
+		s.electionTime = timing.CampaignRetry
+	}
 	if since := s.log.savingSince; since != 0 {
 		s.patientUntil = max(s.patientUntil, now+min(2*(now-since), timing.LongestElection))
 	}

@@ -100,6 +100,10 @@ var healthHeuristics = []Heuristic{
 		story("TestAnElectionIsNotLeftToAVoterThatGivesWay"), []Edit{
 			{"protocol/epochstore/campaign.go", "if abandoned ||", "if abandoned && false ||"},
 		}},
+	{"won-election", "two voters that give way depose each other, and the third never stands",
+		story("TestAVoterStandsBetweenTwoThatWinAndGiveWay"), []Edit{
+			{"protocol/epochstore/campaign.go", "s.raft.BasicStatus().Lead != raft.None", "false"},
+		}},
 	{"deaf-doubts-itself", "a node whose reading stalls for a moment accuses all the others, and is deposed",
 		story("TestAWriterThatHearsNobodyForAMomentKeepsItsShard"), []Edit{
 			{"protocol/detector/detector.go", "if d.deaf() {", "if false {"},

@@ -120,3 +120,26 @@ func TestALeaderIsSoonElectedAfterManySpoiltElections(t *testing.T) {
 	s.until(func() bool { return s.Leader() != nil })
 	atMost(s, "time without a leader", s.Now()-began, time.Second)
 }
+
+// Nodes may judge a limping voter differently. Here two give way to a third, which takes one of them
+// for well and so leaves it time to win. Those two win in turn, and neither leads.
+func TestAVoterStandsBetweenTwoThatWinAndGiveWay(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	leader := s.Leader()
+	others := slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == leader })
+	well, misjudged := others[0], others[1]
+	s.Drop(func(m sim.Message) bool {
+		if m.From == misjudged && m.To == well && m.Heartbeat != nil {
+			m.Heartbeat = new(*m.Heartbeat)
+			m.Heartbeat.Health.Full = false
+		}
+		return false
+	})
+	firstTries := s.Drop(all(from(well), raftOfType(raftpb.MsgPreVote)))
+	leader.FillDisk()
+	misjudged.FillDisk()
+	s.Run(2 * time.Second)
+	s.expect(s.Leader() == nil, "%v leads", s.Leader())
+	firstTries.Discard()
+	s.RunUntil(3*time.Second, func() bool { return s.Leader() == well })
+}
