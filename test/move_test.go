@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harborline/tideline/internal/localcluster"
@@ -25,6 +26,9 @@ func (c cluster) expectCheckToPass() {
 		return
 	}
 	problems := first.finish(1)[0].Problems
+	if strings.Contains(fmt.Sprint(problems), "accept-loss") {
+		c.t.Fatalf("status reports a loss, which no stall explains: %v", problems)
+	}
 	eventually(c.t, fmt.Sprint("status passes, after ", problems), func() bool { return c.start("status", "--check").wait() == 0 })
 	eventually(c.t, fmt.Sprint("a stall explains ", problems), func() bool {
 		return slices.ContainsFunc(c.Nodes(), func(n *localcluster.Node) bool {

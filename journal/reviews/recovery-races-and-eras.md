@@ -48,6 +48,10 @@ One narrow case was found by reading, and left. A survivor whose map lacks a lat
 It read each change to an existing test since 2d3205d8.
 
 - `TestAQuietWatchResumesJustBeforeItsNextProgressMark` had lost the appends beside its quiet stream. They are back.
-- The tests of a group's progress in a restore now excuse repeats after a change of epoch, and that of a dead holder's lock counts from the last pause. The promises have both exceptions. In 16 calm runs neither was used, so those tests are then as strict as before.
+- The tests of a group's progress in a restore now excuse repeats after a change of epoch, and that of a dead holder's lock counts from the last pause. The promises have both exceptions. In 16 calm runs neither was used, so those tests are then as strict as before. A mark that was 0.3 s late failed the second in 3 runs of 3.
+- The Go client's test of members that come and go excuses repeats in the same way, for one shard.
+- `expectCheckToPass` lets status pass later if any node has ever logged a stall, whatever the problem was. That excuse was at hand in 1 call of 28, and will be more often on a busy machine. It no longer covers a reported loss. Other passing problems can still hide behind it.
 
 In the outside checker, nothing that P1 to P5 asked of the earlier load was dropped. Three checks of progress are weaker, as promises 36, 40 and 41 now are. A lock that is taken from a live holder during an unplanned fault is only a warning, if a whole TTL had passed. So is the late expiry of a lease that was marked on time. And a dead instance may be listed without `expiry_held` if it is marked. In runs with trims, a needless resync of a whole shard's watcher goes unnoticed.
+
+Its new rule for a group's repeats was widened twice after failing runs, and the guarantees gained a sentence: a join during any change of writer may repeat events. Delivery is at least once, so no answer was wrong, but those runs failed the rule as it was first written. Its new schedule for groups also got more holders after a failure, since eight are no crowd.
