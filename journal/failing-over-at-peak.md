@@ -91,4 +91,4 @@ These ran side by side with b18acb5, on five cores of a loaded machine. Waits ar
 | `limping.json` at scale 0.02, one run | 72, **70, 99, 164** | 118, 32, 47, 125 |
 | its calm p99, and its changes of epoch | **22; 768** | 14; 605 |
 
-So `noisy.json` and `limping.json` are not shown to be as good as at b18acb5. They need a quiet machine.
+So `noisy.json` and `limping.json` are not shown to be as good as at b18acb5. [Later runs](short-of-cpu.md#the-reaction-against-the-fault) showed that they are, and traced the sweep's cell.

@@ -10,6 +10,6 @@ The rest is not traced. In the four cells with stalls, the cluster changed epoch
 
 **What was tried.** [Earlier work](../reacting.md#in-the-simulator) made false alarms rarer and cheaper. In a trial, a node whose Raft sync had taken over 10 ms asked a peer for the newer map at once. That cell then passed, with 290 ms. But `3n-0z-load50-stall60s-slowdisk` still failed on two of three sets of seeds, and the trial changes how the epoch store's maps spread, so it was not kept. Nothing was tried for the other cells, or for the crash.
 
-With [detection by the stream](../detecting-by-the-stream.md#what-it-costs-elsewhere), 3 cells failed. [One is left](../failing-over-at-peak.md#what-it-costs-elsewhere): when a second node stalls while one is frozen, the stand-in for both is swamped. On [a starved host](../measurements/failover-on-a-starved-host.md), waits are now longer than at b18acb5.
+With [detection by the stream](../detecting-by-the-stream.md#what-it-costs-elsewhere), 3 cells failed. [One is left](../short-of-cpu.md#the-reaction-against-the-fault): when a second node stalls while one is frozen, the stand-in for both is swamped. On [a starved host](../short-of-cpu.md), calm waits are longer than at b18acb5, and false alarms more frequent.
 
 **Test.** `TestReactingToStallsMakesNoWaitMuchLonger`, a slow test that is expected to fail. It plays one cell of the sweep, on one set of seeds after another until one fails. Two of the first four sets do. The crash needs a simulated hour, so only `make sim-noisy` shows it.

@@ -37,4 +37,4 @@ The same file cut to 75 s, with the SIGKILL at 66 s and no SIGTERM. Nodes packed
 | changes of epoch when calm | 0, 27, 21 | 20, 19, 23 |
 | server cores | 10.0, 10.4, 10.6 | 10.6, 11.2, 11.5 |
 
-So on a quiet machine a silent node costs 0.5 to 0.7 times what it did, and on a starved one far more.
+So on a quiet machine a silent node costs 0.5 to 0.7 times what it did, and on a starved one far more. [The causes](../short-of-cpu.md) were found later.
