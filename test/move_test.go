@@ -30,7 +30,13 @@ func (c cluster) expectCheckToPass() {
 		c.t.Fatalf("status reports a loss, which no stall explains: %v", problems)
 	}
 	eventually(c.t, fmt.Sprint("status passes, after ", problems), func() bool { return c.start("status", "--check").wait() == 0 })
-	eventually(c.t, fmt.Sprint("a stall explains ", problems), func() bool {
+	c.expectStall(problems)
+}
+
+// expectStall fails unless a node has logged a stall, which alone can excuse the symptom.
+func (c cluster) expectStall(symptom any) {
+	c.t.Helper()
+	eventually(c.t, fmt.Sprint("a stall explains ", symptom), func() bool {
 		return slices.ContainsFunc(c.Nodes(), func(n *localcluster.Node) bool {
 			log, err := os.ReadFile(n.Log)
 			return err == nil && bytes.Contains(log, []byte("msg=stalled"))

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/overview"
 )
 
 // appendToEveryShard appends an event to a stream in each shard, and returns those streams.
@@ -40,6 +41,23 @@ func (c cluster) busyMember(voter bool) *localcluster.Node {
 	}
 	c.t.Fatalf("no member of that kind is a replica: %v", status)
 	return nil
+}
+
+// vouch runs that command at a moment when the running nodes hear each other. While one is stalled, it must refuse.
+func (c cluster) vouch(flags ...string) (p *process) {
+	operator := c.ownClient()
+	eventually(c.t, "the running nodes hear each other", func() bool {
+		if status, err := operator.Status(deadline(c.t)); err != nil || len(overview.CutOff(status)) > 0 {
+			return false
+		}
+		p = c.start(append([]string{"vouch"}, flags...)...)
+		refused := p.wait() == 1 && strings.Contains(p.stderr.String(), "nothing was changed: some running nodes can't reach each other")
+		if refused {
+			c.expectStall(&p.stderr)
+		}
+		return !refused
+	})
+	return p
 }
 
 func TestOneCommandEndsTheWaitAfterAPowerCut(t *testing.T) {
@@ -74,8 +92,8 @@ func TestOneCommandEndsTheWaitAfterAPowerCut(t *testing.T) {
 			if all := strings.Join(problems, " "); test.voter && strings.Contains(all, "node remove") {
 				t.Errorf("status advises a removal without a leader: %s", all)
 			}
-			c.start("vouch").fails("acknowledged writes can vanish")
-			if lines := c.run("vouch", "--yes"); len(lines) != test.nodes-1 || lines[0].Type != "vouched" {
+			c.vouch().fails("acknowledged writes can vanish")
+			if lines := c.vouch("--yes").finish(0); len(lines) != test.nodes-1 || lines[0].Type != "vouched" {
 				t.Errorf("vouch printed %+v", lines)
 			}
 			for _, stream := range c.appendToEveryShard("after") {
