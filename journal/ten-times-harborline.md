@@ -1,6 +1,6 @@
 # Ten times Harborline
 
-`workloads/tenfold.json` has 15,000 clients, 600,000 leases, 200,000 watchers and 1.5 million appends a second. It has never been run whole. This entry has the limits that it met, the parts that were run, and the two questions that are left.
+`workloads/tenfold.json` has 15,000 clients, 600,000 leases, 200,000 watchers and 1.5 million appends a second. It has never been run whole. This entry has the limits that it met, the parts that were run, and two questions that needed separate machines.
 
 ## Limits
 
@@ -42,3 +42,5 @@ One machine can't answer these, since its clients and nodes share cores, and loo
 2. **Does capacity grow with the nodes?** The aim is that 18 carry 2.5 times what 6 do, through the loss of a node and of a zone. It takes `workloads/scale/pipelined.json`, whose 400 clients stand in for 15,000.
 
 The floor must run on the same machines, to tell their network's limit from ours. `lab/machines/rehearse.sh` plays all the steps in network namespaces. It passed at 7,500 appends a second, with longest waits of 165 ms for a node and 122 ms for a zone.
+
+[The answers](measurements/separate-machines.md) are no to the first, and yes to the second. The largest multiples of Harborline that ran with no violation are 4.8 for the log alone (3 with slack), and 1 for the log and the registry together. The largest registry had 100,000 leases, which is 1.7 times as many.
