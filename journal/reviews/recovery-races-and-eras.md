@@ -43,6 +43,8 @@ One narrow case was found by reading, and left. A survivor whose map lacks a lat
 | rough.json at scale 0.15 | All 2,250,002 appends were acknowledged, with no violation and no live lease lost. An earlier run was cut short by the review's own time limit. |
 | failover.json at scale 0.2, about twice what those cores take | No violation and no live lease lost. Under half of the appends were sent, and there were 313 changes of epoch between the faults. No older build was run beside it. |
 
+Two later changes were only read: the wait before a follower is replaced while most voters are silent, and the pace of elections after one that was won. Both only move timers. With the second, one more run of five nodes under the race detector had 428,099 events and 12 faults, and found nothing.
+
 ## Changed tests
 
 It read each change to an existing test since 2d3205d8.
@@ -51,6 +53,7 @@ It read each change to an existing test since 2d3205d8.
 - The tests of a group's progress in a restore now excuse repeats after a change of epoch, and that of a dead holder's lock counts from the last pause. The promises have both exceptions. In 16 calm runs neither was used, so those tests are then as strict as before. A mark that was 0.3 s late failed the second in 3 runs of 3.
 - The Go client's test of members that come and go excuses repeats in the same way, for one shard.
 - `expectCheckToPass` lets status pass later if any node has ever logged a stall, whatever the problem was. That excuse was at hand in 1 call of 28, and will be more often on a busy machine. It no longer covers a reported loss. Other passing problems can still hide behind it.
+- The test of `vouch` now waits until status shows no node cut off, so a brief false report of that would pass.
 
 In the outside checker, nothing that P1 to P5 asked of the earlier load was dropped. Three checks of progress are weaker, as promises 36, 40 and 41 now are. A lock that is taken from a live holder during an unplanned fault is only a warning, if a whole TTL had passed. So is the late expiry of a lease that was marked on time. And a dead instance may be listed without `expiry_held` if it is marked. In runs with trims, a needless resync of a whole shard's watcher goes unnoticed.
 
