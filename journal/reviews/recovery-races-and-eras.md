@@ -43,7 +43,7 @@ One narrow case was found by reading, and left. A survivor whose map lacks a lat
 | rough.json at scale 0.15 | All 2,250,002 appends were acknowledged, with no violation and no live lease lost. An earlier run was cut short by the review's own time limit. |
 | failover.json at scale 0.2, about twice what those cores take | No violation and no live lease lost. Under half of the appends were sent, and there were 313 changes of epoch between the faults. No older build was run beside it. |
 
-Two later changes were only read: the wait before a follower is replaced while most voters are silent, and the pace of elections after one that was won. Both only move timers. With the second, one more run of five nodes under the race detector had 428,099 events and 12 faults, and found nothing.
+A later change, to the pace of elections after one that was won, only moves a timer. With it, one more run of five nodes under the race detector had 428,099 events and 12 faults, and found nothing.
 
 ## Changed tests
 
