@@ -6627,6 +6627,7 @@ type BackupPart_Page struct {
 	// If not 0, every copy is gone of some records just below this offset.
 	LostUntil uint64 `protobuf:"varint,4,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
 	// No operator has accepted that loss. The records may come back, and the backup is not complete.
+	// It is also set with overtaken, where nothing is lost, for programs that don't know that field.
 	LossUnaccepted bool `protobuf:"varint,5,opt,name=loss_unaccepted,json=lossUnaccepted,proto3" json:"loss_unaccepted,omitempty"`
 	// Where the shard's log ended when the page was read, or 0. Records that are not events count too.
 	End uint64 `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`

@@ -108,7 +108,7 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 	if page.LostUntil != 0 {
 		c.Losses++
 	}
-	if page.LossUnaccepted {
+	if page.LossUnaccepted && !page.Overtaken {
 		c.Unaccepted++
 	}
 	for _, e := range page.Events {

@@ -22,7 +22,7 @@ const (
 	formatLine = formatName + "1\n"
 	// unsureLine keeps a backup's unsure events from a reader that would ignore their marks.
 	unsureLine = formatName + "2\n"
-	// headersLine does the same for headers, values, namespaces, the entries of state machines, and cursors of all shards.
+	// headersLine does the same for headers, values, namespaces, floors, the entries of state machines, and cursors of all shards.
 	headersLine = formatName + "3\n"
 )
 
@@ -63,7 +63,7 @@ func Write(w io.Writer, next func() (*api.BackupPart, error), progress func(*Con
 // SetVersion mends the first line of a file that Write has made, if its contents need a later version.
 func SetVersion(w io.WriterAt, contents *Contents) error {
 	line := formatLine
-	if contents.hasHeaders || len(contents.States)+len(contents.Namespaces) > 0 || slices.ContainsFunc(contents.Cursors, isNewKind) {
+	if contents.hasHeaders || len(contents.States)+len(contents.Namespaces)+len(contents.floors) > 0 || slices.ContainsFunc(contents.Cursors, isNewKind) {
 		line = headersLine
 	} else if contents.Unsure > 0 {
 		line = unsureLine

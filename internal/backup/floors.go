@@ -58,7 +58,8 @@ func (t *taking) noteRemoved(part *api.BackupPart_Page, page client.Page, end ui
 			continue
 		}
 		if offset < namespaces.Of(name) && !t.trims(namespaces[namespaces.Index(name)].Prefix) {
-			part.Overtaken = true
+			// The command of b18acb5 doesn't know Overtaken, and would let this backup replace a complete one.
+			part.Overtaken, part.LossUnaccepted = true, true
 		}
 		if t.copied.mayHave(f.Name) && !noted[f.Name] {
 			part.Floors, noted[f.Name] = append(part.Floors, f), true
