@@ -3,6 +3,7 @@ package system
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/nats-io/nats.go/jetstream"
 	"go.etcd.io/etcd/client/v3/concurrency"
@@ -28,6 +29,10 @@ type Coordinator interface {
 }
 
 const groupName = "workers"
+
+// natsPullExpiry has a member pull again within the warm-up if its first pull got nothing. With the default
+// of 30 s, some new consumers delivered nothing for a whole run, which counted against NATS.
+const natsPullExpiry = jetstream.PullExpiry(time.Second)
 
 func (c tidelineClient) Consume(ctx context.Context, _ int, got func([]byte)) error {
 	member, err := c.conn.Join(ctx, groupName, "", client.ConsumeOptions{})
@@ -63,7 +68,7 @@ func (c *natsClient) Consume(ctx context.Context, member int, got func([]byte)) 
 		consuming, err := consumer.Consume(func(m jetstream.Msg) {
 			got(m.Data())
 			_ = m.Ack() // It would come again.
-		})
+		}, natsPullExpiry)
 		if err == nil {
 			context.AfterFunc(ctx, consuming.Stop)
 		}
