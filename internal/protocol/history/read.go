@@ -46,6 +46,9 @@ func (s *Shard) readStubs(q record.Query, wanted func() bool, done func(record.P
 // readOn takes the next step of a read. barren says that the last one found nothing.
 func (s *Shard) readOn(q record.Query, page record.Page, barren bool, wanted func() bool, done func(record.Page, error)) {
 	fail := func(err error) {
+		if errors.Is(err, ErrUnavailable) && s.stopsShortOfStub(q, page) {
+			page = record.Page{Next: q.Start()} // Another try may show that the reader has missed nothing.
+		}
 		if page.Next != q.Start() {
 			err = nil
 		}

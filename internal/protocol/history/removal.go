@@ -93,6 +93,8 @@ func (s *Shard) endAtStub(q record.Query, page record.Page) (record.Page, error)
 	switch {
 	case q.Range.From < q.Range.To && q.Range.To < s.Info().Floors().Of([]byte(q.Filter.Name)):
 		return record.Page{Next: q.Start()}, s.trimmed(q, 0) // The stub for its events may lie beyond the range.
+	case s.stopsShortOfStub(q, page):
+		return record.Page{Next: q.Start()}, s.trimmed(q, 0)
 	case i < 0:
 		return page, nil
 	case i == 0:
@@ -106,6 +108,13 @@ func (s *Shard) endAtStub(q record.Query, page record.Page) (record.Page, error)
 		page.Next++
 	}
 	return page, nil
+}
+
+// stopsShortOfStub reports whether a forward read of one stream has found nothing, and stopped below the floor. It may have
+// passed over expired events, since only the last of them leaves a stub, so its page must not be given to the reader.
+func (s *Shard) stopsShortOfStub(q record.Query, page record.Page) bool {
+	return q.Filter.Class == record.Stream && !q.Backward && len(page.Entries) == 0 &&
+		q.Start() < page.Next && page.Next < s.Info().Floors().Of([]byte(q.Filter.Name))
 }
 
 // trimmed returns the error for a read whose records are gone below an offset, at the least.
