@@ -30,10 +30,13 @@ func (m *machine) awaitPacks() {
 	l := m.store.records
 	l.floors.CompareAndSwap(nil, new([]disk.Floor))
 	m.eventually("all is packed", func() bool {
-		// A file that a power cut has left without records goes only with a later one.
-		settled := !slices.ContainsFunc(l.catalog.list(), func(f *file) bool {
-			return l.catalog.anySpan(f, func(record.ShardID, entry) bool { return true })
-		})
+		// Reads go by the shards' lists, which keep a file's spans for a moment after the file has given them up.
+		settled := true
+		l.catalog.mu.Lock()
+		for _, list := range l.catalog.shards {
+			settled = settled && list.entries.len() == 0
+		}
+		l.catalog.mu.Unlock()
 		l.packs.work.Lock()
 		defer l.packs.work.Unlock()
 		for _, shard := range l.packs.shardIDs() {
