@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -15,6 +16,7 @@ import (
 )
 
 const (
+	eventStreamType = "text/event-stream"
 	// sendTimeout ends the watch of a caller that has stopped reading. It can resume.
 	sendTimeout = time.Minute
 	// lastSendTimeout takes its place once the call has been ended, as to make room for another.
@@ -39,7 +41,12 @@ func (rs *routes) serveEvents(w http.ResponseWriter, r *request, kind *calls.Cal
 	_ = events.control.SetWriteDeadline(time.Time{}) // The first event may be long in coming.
 	err := r.pass.Stream(r.ctx, rs.service, kind, message, events.send)
 	if !events.begun {
-		return err // The headers have waited for the first event, so a bad request gets its own status.
+		// The headers have waited for the first event, so a bad request gets its own status. But an EventSource
+		// never reconnects after one, so a node that is only stopping would end its watch for good.
+		if status.Code(err) != codes.Unavailable || r.Header.Get("Accept") != eventStreamType {
+			return err
+		}
+		events.setHeaders()
 	}
 	events.interrupting.Wait()
 	_ = events.control.SetWriteDeadline(time.Now().Add(sendTimeout))
@@ -59,11 +66,15 @@ type eventStream struct {
 	interrupting sync.WaitGroup
 }
 
-func (s *eventStream) begin(ctx context.Context) {
-	s.begun = true
-	s.w.Header().Set("Content-Type", "text/event-stream")
+func (s *eventStream) setHeaders() {
+	s.w.Header().Set("Content-Type", eventStreamType)
 	s.w.Header().Set("Cache-Control", "no-store")
 	s.w.Header().Set("X-Accel-Buffering", "no") // Or nginx would hold events back.
+}
+
+func (s *eventStream) begin(ctx context.Context) {
+	s.begun = true
+	s.setHeaders()
 	s.interrupting.Add(1)
 	context.AfterFunc(ctx, func() {
 		defer s.interrupting.Done()

@@ -182,6 +182,23 @@ func TestWatchResumesFromLastEventID(t *testing.T) {
 	}
 }
 
+func TestAStoppingNodeLetsAnEventSourceReconnect(t *testing.T) {
+	for _, c := range []struct {
+		accept string
+		err    codes.Code
+		code   int
+	}{
+		{"text/event-stream", codes.Unavailable, 200},
+		{"text/event-stream", codes.InvalidArgument, 400},
+		{"*/*", codes.Unavailable, 503},
+	} {
+		h := serve(t, nil, func(grpc.ServerStream) error { return status.Error(c.err, "no") })
+		if code, body := do(h, "GET /v1/watch?stream=a", "", "Accept", c.accept); code != c.code || strings.HasPrefix(body, "event: failure\n") != (code == 200) {
+			t.Errorf("%+v gave %d %s", c, code, body)
+		}
+	}
+}
+
 func TestATimesZoneNeedsNoEscapingInAQuery(t *testing.T) {
 	var request api.ReadRequest
 	h := serve(t, nil, func(stream grpc.ServerStream) error {
