@@ -4,7 +4,12 @@ Other work kept the machine's 32 cores at a load average of 100 to 670, so these
 
 | run | commit | result |
 | --- | --- | --- |
-| 35,000 new seeds from 7000001 | [several](#seeds) | Four failed, for three bugs. Two are fixed, and one that only delays is open. |
+| 50,000 new seeds from 7000001 | [several](#seeds) | Seven failed, for six causes. Four are fixed, and two only delay. |
+| `make model`, in three processes | e2716167 | 78 searches were safe, and the 87 that should find a violation did. `lab/model` is the same at dc95598a. |
+| `make sweep` | f918ee69 | 38 of 39 cells passed. `5n-3z-load50-stall60s-frozen` is [known to fail](../bugs/reacting-lengthens-waits.md): its longest wait was 2,292 ms, against the control's 1,434. |
+| `make chaos FOR=30m`, from seed 303156695 | 1bd0c778 | 23 of 24 seeds passed. [One lost 33 live leases](#chaos). None broke P1 to P5. |
+| `make audit`, with its default seed | 1bd0c778 | Every promise was kept, in both runs. |
+| `make fuzz`, 10 s each at low priority | 1bd0c778 | All 29 fuzzers passed. |
 | `make heuristics` | e2716167 | 160 of 164 were caught. [The other four](#heuristics) have new tests. |
 | An hour's [soak](#the-soak) with executions | 2d3205d8 | No violation in 28 million observations. |
 
@@ -15,16 +20,32 @@ Other work kept the machine's 32 cores at a load average of 100 to 670, so these
 | 7000001 to 7025000 | 2d3205d8 | 7006395, 7018259, 7024020 |
 | to 7030000 | f918ee69 | none |
 | to 7035000 | fb88b98a | 7033424 |
+| to 7040000 | e00d18b9 | 7036625 |
+| to 7045000 | 47ba97bb | 7044713 |
+| to 7050000 | cf838e08, with the fix of dc95598a | 7049624 |
+
+The last 45,000 together reached every rare branch, as did the first 5,000. Each of the last four rows found something new, so more seeds would probably find more.
 
 | seed | cause | now |
 | --- | --- | --- |
 | 7006395, 7018259 | [A shard left a watch of a prefix with some of its credit](../bugs/shard-left-a-prefix-with-its-credit.md), and the watch stopped for good. | Fixed. |
 | 7024020 | [A machine with a new disk accepted its own upload](../bugs/new-disk-accepted-its-own-upload.md), from a directory that no other node saw. | Fixed. |
 | 7033424 | [Packet loss is remembered too long](../bugs/packet-loss-is-remembered-too-long.md), so shards went home late. | Open. |
+| 7036625 | [Two limping voters won elections in turn](../bugs/voters-that-give-way-took-turns.md), and nobody led for 5 s. | Fixed. |
+| 7044713 | [A read that stopped early passed over expired events](../bugs/short-page-passed-expired-events.md), which is a wrong answer. | Fixed. |
+| 7049624 | An expiry was held in a cluster that the checker takes for calm. | The seed still fails. |
+
+In that last seed, a node was stopped cleanly 0.2 s after the founding, and came back 1.4 s later. The roll counts the time before the founding as an absence. So it had heard that node for under a second between two long absences, which [holds expiry](../../docs/guarantees.md#leases-without-a-linger) for 1.3 s. The checker excuses nothing for a clean stop. The roll should probably count neither kind of absence there. We changed neither, and it has no test.
 
 A seed plays differently after any change of timing, so each fix was also applied alone to the commit at which its seeds failed. They then passed.
 
 On this busy machine one process with 16 workers got 3 to 4 cores, and 16 processes with one worker each got 8. So after the first 5,000, the seeds ran in batches of 100.
+
+## Chaos
+
+Seed 303156705 called over gRPC. It cut no rack, so its nodes had `--away-after=1s`. A shard was down for 5 s, and got a new writer just as all clients were cut off from all nodes for 4.6 s. That writer held the leases for a mass silence. The five losses that the report lists had a TTL of 4 s, and came 6.2 to 6.3 s after the takeover. That fits half a TTL, the hold's limit of 1 s, and a grace of 3 s.
+
+The guarantees let holders lose their leases if they are cut off for longer than `--away-after`, and its default is five minutes. So this schedule asks for more than is promised. But the callers had had their network back for 1.6 s, in which a node was also stopped, and we did not trace why they had not renewed by then. The seed was not run again, and the test is unchanged.
 
 ## Heuristics
 
