@@ -168,5 +168,5 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 
 These lines stand as they were, so the runs count as breaches. Only the pages have changed, to say what an independent check measured.
 
-- **89:** in a storm of restarts and partitions, five nodes took 155 appends in 10 s at a rate of 10. The line allows 150.
-- **27:** with `--pack-after 2s` under load, trimmed events left the disks after 44 to 58 s, where the page gave 24. The line's two hours are for the default.
+- **89:** in a storm of restarts and partitions, five nodes took 155 appends in 10 s at a rate of 10. The line allows 150. That is now [an open bug](bugs/faults-let-more-than-the-rate-through.md), and no exception.
+- **27:** with `--pack-after 2s` under load, trimmed events left the disks after 44 to 58 s, where the page gave 24. The line's two hours are for the default. [The cause is not found](measurements/slow-purge-under-load.md).

@@ -25,7 +25,7 @@ Two pages still called fixed bugs open, and six superseded entries were not mark
 
 Its Go examples finished an execution through a worker's death on today's nodes, both as binaries of that release and rebuilt on today's module. Its Python consumer and its `tideline` command worked too. No flag, metric, HTTP path or `make` target is gone, nor any JSON key of `status`, `append`, `read`, `discover` or `version`.
 
-The changelog lacked three things: `AppendOptions` can't be compared, `TidelineClient` has more methods, and the old `backup` failed on a cluster that used the new features. We didn't find which feature causes that.
+The changelog lacked three things: `AppendOptions` can't be compared, `TidelineClient` has more methods, and the old `backup` failed on a cluster that used the new features. [Groups and fences cause that](../bugs/older-backup-passed-for-complete.md).
 
 ## A fresh clone
 

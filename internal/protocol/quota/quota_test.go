@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -135,5 +136,33 @@ func BenchmarkTake(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// Node 1 has the whole rate, and then no longer reaches the leader, while node 2 begins to take appends.
+func TestAWriterThatCannotReachTheLeaderGivesUpItsShare(t *testing.T) {
+	if knownbug.Expect(t, "faults-let-more-than-the-rate-through", `appends were taken`) {
+		return
+	}
+	const rate, seconds, cutAt = 10, 60, 5 * time.Second
+	m := mapWith(shardmap.Namespace{Retention: time.Hour, Rate: rate})
+	var l Ledger
+	meters, taken := make([]Meter, 2), 0
+	for now := time.Millisecond; now < seconds*time.Second; now += 20 * time.Millisecond {
+		for i := range meters {
+			w := &meters[i]
+			w.Follow(m, now)
+			w.Refill(now)
+			if (i == 0 || now > cutAt) && w.Take(&api.Write{Name: "a", Events: [][]byte{nil}}) == Admitted {
+				taken++
+			}
+			if report := w.Sweep(now, m, nil); report != nil && (i == 1 || now < cutAt) {
+				l.Hear(now, shardmap.NodeID(i+1), report)
+			}
+		}
+		l.Answer(now, m, func(to shardmap.NodeID, totals *peer.UseTotals) { meters[to-1].Hear(now, totals, m, nil) })
+	}
+	if taken > rate*(seconds+len(m.Members)) {
+		t.Errorf("%d appends were taken in %d s", taken, seconds)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -329,4 +330,19 @@ func TestAShardTakesNoGroupBeyondTheLimit(t *testing.T) {
 		s.expect((lag.FullShards > 0) == (count > api.MaxGroups), "the lag of group %d is %v", count, lag)
 	}
 	s.round("a", 100*time.Millisecond)
+}
+
+func TestAJoinDuringAFailoverRepeatsNothing(t *testing.T) {
+	if knownbug.Expect(t, "join-in-a-failover-repeats-events", `events were handled \d+ times`) {
+		return
+	}
+	s := beginGroup(t, sim.Config{}, 0, 1)
+	s.everyHandler(takes(time.Second))
+	s.appendToAll("a")
+	s.join()
+	s.untilHandled(2*time.Second, "a", jobStreams)
+	s.Writer(0).Crash()
+	s.round("b", 5*time.Second)
+	_, times := s.handlers("a")
+	s.expect(times == jobStreams, "%d events were handled %d times", jobStreams, times)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -168,4 +169,23 @@ func TestShorteningARetentionChangesNothingUnlessItIsConfirmed(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.expectList(s.client.Read("busy/0"))
 	s.end("older")
+}
+
+func TestARestartGrantsNoMoreOfARate(t *testing.T) {
+	if knownbug.Expect(t, "faults-let-more-than-the-rate-through", `appends were taken`) {
+		return
+	}
+	const rate, restarts, nodes = 10, 5, 5
+	s := begin(t, sim.Config{Nodes: nodes, Shards: 8})
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", Rate: new(uint64(rate))})
+	p := s.press(200, 32, clientcore.ErrOverRate)
+	s.Run(2 * time.Second)
+	before, began := p.stored, s.Now()
+	for range restarts {
+		s.crashEveryNode()
+		s.startEveryNode()
+		s.Run(2 * time.Second)
+	}
+	seconds := (s.Now() - began).Seconds()
+	s.expect(float64(p.stored-before) <= rate*(seconds+nodes), "%d appends were taken in %.1f s", p.stored-before, seconds)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
+	"github.com/harborline/tideline/lab/sim/memdisk"
 )
 
 // withoutHeads is for the stories about what happens once nothing at all is left of old records, not even stubs.
@@ -240,4 +241,15 @@ func TestAReadThatEndsBeforeAStreamsStubIsNotTakenForEmpty(t *testing.T) {
 	s.saveMany(3)
 	s.untilTrimmed()
 	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: new(uint64(0)), To: new(uint64(2))}), clientcore.ErrTrimmed)
+}
+
+func TestADeletionLeavesTheDisksWithinTwelveTimesPackAfter(t *testing.T) {
+	s := begin(t, sim.Config{Retention: 24 * time.Hour})
+	s.save("secret")
+	s.client.Delete(orders, nil).Must()
+	began := s.Now()
+	s.RunUntil(10*time.Minute, func() bool {
+		return !slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return n.Disk.HasEvent(0, orders, 1) })
+	})
+	s.expect(s.Now()-began <= 12*memdisk.PacksWithin, "the event left the disks after %v", s.Now()-began)
 }
