@@ -1,0 +1,29 @@
+# Rare failures of the tests that run real processes
+
+The tests under `test/` were looped on six shared cores for 100 minutes, on several commits. The aim was 20 runs of each form, and the cores gave far fewer.
+Plain repetition found little. Most came from an uncommitted change to `localcluster`, which froze each node about once a second for 30 to 280 ms, and in the last runs sometimes for 1.3 s.
+
+| form | runs (failed) | with stalls (failed) |
+| --- | --- | --- |
+| `./test` | 3 (1) | 8 (4) |
+| `./test`, race | 5 (0) | |
+| `./test`, slow | 9 (2) | 2 (0) |
+| `test/faults`, all forms | 15 (0) | 10 (0) |
+| `test/released`, all forms | 15 (0) | 5 (0) |
+| tools | 9 (1) | 8 (1) |
+| packages | 8 (1) | 2 (0) |
+
+Two more runs, one of them under the race detector, were abandoned with failures during the overload below. No test was skipped.
+
+| failure | cause | fix |
+| --- | --- | --- |
+| A browser behind nginx got no more events. | Probably [a 503 from a stopping node](../bugs/event-source-ends-at-a-stopping-node.md). | In the product. |
+| A lock's watch got a mark before the expiry. | A stall makes the writer hold expiries. | The tests check at the mark, when the lock is free. |
+| `status --check` failed, or `vouch` refused. | Both report a stalled node. | The tests allow that only if a node has logged a stall. |
+| A restored group repeated an event. | Its member had left during a failover, which may repeat events. | After a failover, another member handles the repeats before the backup. |
+| A volume that was mounted again passed for proved. | Another test's mount namespace was alive then, and would keep a copy of the mount. | The test waits for the loop device's release. |
+| A directory was not empty at clean-up. | Probably a starved worker made its file late. | It is removed after the workers' end. |
+| A put to SeaweedFS timed out. | Two servers shared sockets in `/tmp`. | Each has its own gRPC ports. |
+| Many tests ran out of time. | Five suites ran at once, each on about a sixth of its lane's cores. | None. `make race` now runs half as many tests at once, for headroom. |
+
+Under that overload `TestCommands` also lost a lease of 3 s, so a host that is starved as badly would still fail CI. The conformance suite draws its load at random, and can't be replayed.
