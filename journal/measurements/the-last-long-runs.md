@@ -35,7 +35,7 @@ The last 45,000 together reached every rare branch, as did the first 5,000. Each
 | 7044713 | [A read that stopped early passed over expired events](../bugs/short-page-passed-expired-events.md), which is a wrong answer. | Fixed. |
 | 7049624 | An expiry was held in a cluster that the checker takes for calm. | The seed still fails. |
 
-In that last seed, a node was stopped cleanly 0.2 s after the founding, and came back 1.4 s later. The roll counts the time before the founding as an absence. So it had heard that node for under a second between two long absences, which [holds expiry](../../docs/guarantees.md#leases-without-a-linger) for 1.3 s. The checker excuses nothing for a clean stop. The roll should probably count neither kind of absence there. We changed neither, and it has no test.
+In that last seed, a node was stopped cleanly 0.2 s after the founding, and came back 1.4 s later. The roll counts the time before the founding as an absence. So it had heard that node for under a second between two long absences, which [holds expiry](../../docs/guarantees.md#leases-without-a-linger) for 1.3 s. The checker excuses nothing for a clean stop. The roll should probably count neither kind of absence there. It is [an open bug](../bugs/clean-stop-after-founding-holds-expiry.md).
 
 A seed plays differently after any change of timing, so each fix was also applied alone to the commit at which its seeds failed. They then passed.
 
