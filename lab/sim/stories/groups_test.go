@@ -346,3 +346,20 @@ func TestAJoinDuringAFailoverRepeatsNothing(t *testing.T) {
 	_, times := s.handlers("a")
 	s.expect(times == jobStreams, "%d events were handled %d times", jobStreams, times)
 }
+
+func TestANewcomersStreamsDoNotWaitForADeadMemberAfterAFailover(t *testing.T) {
+	if knownbug.Expect(t, "newcomer-waits-for-a-dead-member", `of the living members' \d+ streams`) {
+		return
+	}
+	s := beginGroup(t, sim.Config{}, 0, 2)
+	s.join()
+	s.Run(100 * time.Millisecond)
+	dead := s.members[0]
+	living := jobStreams - streamsOf(dead, s.round("a", time.Second))
+	dead.Kill()
+	s.Writer(0).Crash()
+	s.appendToAll("b")
+	s.Run(dead.TTL / 2)
+	handled, _ := s.handlers("b")
+	s.expect(len(handled) >= living, "only %d of the living members' %d streams went on", len(handled), living)
+}
