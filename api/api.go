@@ -25,8 +25,10 @@ const (
 	FirstClusterVersion ClusterVersion = 1
 	// ClusterVersionHeaders gives events a time and headers.
 	ClusterVersionHeaders ClusterVersion = 2
+	// ClusterVersionCertain has the records and commands that keep a guess or a late request from destroying data.
+	ClusterVersionCertain ClusterVersion = 3
 	// NewestClusterVersion is the newest that this release knows, at which it founds a cluster.
-	NewestClusterVersion = ClusterVersionHeaders
+	NewestClusterVersion = ClusterVersionCertain
 )
 
 // Limits on what a client may send.
