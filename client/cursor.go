@@ -40,6 +40,9 @@ func cursorAt(cluster, history uint64, from place.Source, shard uint32, next uin
 
 // locate parses a cursor that must be this cluster's.
 func (c Cluster) locate(cursor Cursor) (place.Place, error) {
+	if err := place.CheckLength(string(cursor), c.Shards); err != nil {
+		return place.Place{}, err
+	}
 	p, err := place.Parse(string(cursor))
 	if err == nil && p.Cluster != c.ID {
 		err = fmt.Errorf("%w: it is from cluster %016x, and this is %016x; start again without it", ErrBadCursor, p.Cluster, c.ID)

@@ -36,3 +36,19 @@ func TestAPartialListingsCursorAsksForTheMissingSnapshots(t *testing.T) {
 		t.Errorf("got %v, %v, want %v", next, err, want)
 	}
 }
+
+// A node parses its callers' cursors in this way, and a parsed one takes many times its length.
+func TestACursorIsParsedOnlyIfTheClusterCouldHaveOneSoLong(t *testing.T) {
+	cluster := Cluster{ID: 7, Shards: 2000}
+	longest := place.Place{Cluster: 7, Next: make([]uint64, cluster.Shards)}
+	for i := range longest.Next {
+		longest.Set(i, uint64(i+1), place.NotBegun-1)
+	}
+	if shards, err := cluster.LocateAll(Cursor(longest.String())); len(shards) != cluster.Shards {
+		t.Errorf("the longest cursor gave %d shards, %v", len(shards), err)
+	}
+	huge := place.Place{Cluster: 7, Next: make([]uint64, 1_000_000)}
+	if shards, err := cluster.LocateAll(Cursor(huge.String())); !errors.Is(err, ErrBadCursor) || !strings.Contains(err.Error(), "too long") {
+		t.Errorf("a cursor of a million shards gave %d, %v", len(shards), err)
+	}
+}

@@ -134,6 +134,16 @@ func (p Place) String() string {
 
 var errGarbled = fmt.Errorf("%w: it is garbled or cut short; pass it exactly as it was given", ErrBad)
 
+// CheckLength fails if a cursor is far longer than any of so many shards. Parsing it would take many times its length.
+func CheckLength(cursor string, shards int) error {
+	// The slack lets most cursors of larger clusters be parsed, so that the error can name their cluster.
+	const mostBytesPerShard, slack = 8 + binary.MaxVarintLen64 + binary.MaxVarintLen16, 4 << 10
+	if whole, _, _ := strings.Cut(cursor, stepMark); encoding.DecodedLen(len(whole)) > shards*mostBytesPerShard+slack {
+		return fmt.Errorf("%w: it is too long for a cluster of %d shards; start again without it", ErrBad, shards)
+	}
+	return nil
+}
+
 // Parse returns what a cursor means.
 func Parse(cursor string) (Place, error) {
 	whole, steps, stepped := strings.Cut(cursor, stepMark)

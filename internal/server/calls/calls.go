@@ -57,6 +57,13 @@ func Of(method string) *Call {
 	return unlisted
 }
 
+// MightAllow is false if the rights cover no request of this call, whatever it names. Such a request needn't be decoded.
+func (c *Call) MightAllow(rights *access.Rights) bool {
+	overAll := func(prefixes []string) []string { return make([]string, min(len(prefixes), 1)) }
+	widened := access.Rights{Read: overAll(rights.Read), Write: overAll(rights.Write), Admin: overAll(rights.Admin), Monitor: rights.Monitor}
+	return c.Allow(&widened, c.NewRequest()) == nil
+}
+
 // message is satisfied by a pointer to the generated struct T.
 type message[T any] interface {
 	*T

@@ -25,6 +25,8 @@ const (
 	callOverhead = 4 << 10
 	// messageHeaderBytes come before each message, and say whether it is compressed, and its length.
 	messageHeaderBytes = 5
+	// maxStockRequestBytes bounds a request to gRPC's own services, health and reflection. Those have only a name.
+	maxStockRequestBytes = 1 << 10
 )
 
 // codec is protobuf without reflection, for messages that have generated code for it.
@@ -100,7 +102,7 @@ func (c codec) marshal(v any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.NewBuffer(buf, pool)}, err
 }
 
-// undecodedMark is the one field of a request that had too many to decode. gRPC gives any
+// undecodedMark is the one field of a request that was too large to decode. gRPC gives any
 // error of a codec the code INTERNAL, which would leave a write's outcome unknown, so
 // the codec only marks the request, and checkDecoded refuses it.
 var undecodedMark = protowire.AppendVarint(protowire.AppendTag(nil, protowire.MaxValidNumber, protowire.VarintType), 1)
@@ -109,17 +111,30 @@ var undecodedMark = protowire.AppendVarint(protowire.AppendTag(nil, protowire.Ma
 var ErrTooManyFields = status.Errorf(codes.InvalidArgument, "%v: the limit is %d, and a batch may have %d events",
 	api.ErrTooManyFields, api.MaxRequestFields, api.MaxBatchEvents)
 
+var errLargeStockRequest = status.Errorf(codes.InvalidArgument, "a request for health or reflection may have %d bytes", maxStockRequestBytes)
+
 func checkDecoded(request any) error {
-	if bytes.Equal(request.(proto.Message).ProtoReflect().GetUnknown(), undecodedMark) {
+	if !bytes.Equal(request.(proto.Message).ProtoReflect().GetUnknown(), undecodedMark) {
+		return nil
+	}
+	if _, ours := request.(generatedMessage); ours {
 		return ErrTooManyFields
 	}
-	return nil
+	return errLargeStockRequest
 }
 
 func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
+	request := v.(proto.Message)
+	m, ours := v.(generatedMessage)
+	if !ours && data.Len() > maxStockRequestBytes {
+		request.ProtoReflect().SetUnknown(undecodedMark)
+		return nil
+	}
+	if !ours {
+		return c.CodecV2.Unmarshal(data, v)
+	}
 	buf := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buf.Free()
-	request := v.(proto.Message)
 	err := api.CheckFields(buf.ReadOnlyData(), request, api.MaxRequestFields)
 	if errors.Is(err, api.ErrTooManyFields) {
 		request.ProtoReflect().SetUnknown(undecodedMark)
@@ -127,10 +142,6 @@ func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
 	}
 	if err != nil {
 		return err
-	}
-	m, ok := v.(generatedMessage)
-	if !ok {
-		return c.CodecV2.Unmarshal(data, v)
 	}
 	if err := m.UnmarshalVT(buf.ReadOnlyData()); err != nil {
 		return fmt.Errorf("malformed %T: %w", v, err)

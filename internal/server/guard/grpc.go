@@ -1,8 +1,10 @@
 package guard
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"time"
@@ -140,10 +142,10 @@ func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 	c.arrived()
 	answerPlainly(ctx)
 	defer c.hold.Close() // Before the answer leaves, so that the caller's next call finds the room.
-	if c.pass == nil {
-		answer, err = handle(ctx, request)
-	} else {
+	if c.pass != nil {
 		answer, err = c.serveUnary(ctx, request, handle)
+	} else if err = checkDecoded(request); err == nil {
+		answer, err = handle(ctx, request)
 	}
 	if err != nil {
 		return nil, toWire(ctx, err)
@@ -172,7 +174,11 @@ func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.St
 		defer release()
 	}
 	return toWire(stream.Context(), c.serveStream(stream.Context(), func(ctx context.Context, out *outlet) error {
-		s := &checkedStream{ServerStream: stream, ctx: ctx, call: c, public: public, out: out}
+		reader, ok := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
+		if !ok {
+			return status.Error(codes.Unimplemented, "this node was built with a version of gRPC whose streams it can't read")
+		}
+		s := &checkedStream{ServerStream: stream, reader: reader, ctx: ctx, call: c, public: public, out: out}
 		if pipeline {
 			return handle(service, newPipelineStream(s))
 		}
@@ -195,6 +201,7 @@ func toWire(ctx context.Context, err error) error {
 
 type checkedStream struct {
 	grpc.ServerStream
+	reader messageReader
 	ctx    context.Context
 	call   *call
 	public bool
@@ -204,15 +211,21 @@ type checkedStream struct {
 func (s *checkedStream) Context() context.Context { return s.ctx }
 
 func (s *checkedStream) RecvMsg(request any) error {
-	if err := s.ServerStream.RecvMsg(request); err != nil || s.public {
+	if s.public {
+		return cmp.Or(s.ServerStream.RecvMsg(request), checkDecoded(request))
+	}
+	if err := s.receive(request); err == io.EOF {
+		return status.Error(codes.InvalidArgument, "the call has no request")
+	} else if err != nil {
 		return err
 	}
-	s.call.arrived()
+	defer s.call.arrived()
 	release, err := s.call.admitRequest(request)
-	if err == nil {
-		context.AfterFunc(s.ctx, release)
+	if err != nil {
+		return err
 	}
-	return err
+	context.AfterFunc(s.ctx, release)
+	return s.awaitEnd()
 }
 
 func (s *checkedStream) SendMsg(answer any) error {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
@@ -168,6 +169,60 @@ func TestAPipelinesMessagesAndRequestsAreCharged(t *testing.T) {
 func TestANodeThatCannotCheckTokensYetIsUnavailable(t *testing.T) {
 	_, err := New(false, Limits{}).Bearer("Bearer any")
 	if status.Code(err) != codes.Unavailable {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestALargeHealthRequestIsRefused(t *testing.T) {
+	g := New(false, Limits{})
+	conn := serve(t, g)()
+	padded := new(healthpb.HealthCheckRequest)
+	padded.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 9, protowire.BytesType), make([]byte, megabyte)))
+	for name, c := range map[string]struct {
+		request *healthpb.HealthCheckRequest
+		want    codes.Code
+	}{
+		"a plain request":  {new(healthpb.HealthCheckRequest), codes.OK},
+		"a long name":      {&healthpb.HealthCheckRequest{Service: strings.Repeat("s", megabyte)}, codes.InvalidArgument},
+		"an unknown field": {padded, codes.InvalidArgument},
+	} {
+		for _, compressor := range []string{"identity", "gzip"} {
+			_, err := healthpb.NewHealthClient(conn).Check(t.Context(), c.request, grpc.UseCompressor(compressor))
+			if status.Code(err) != c.want {
+				t.Errorf("a check with %s and %s gave %.200v", name, compressor, err)
+			}
+			watch, err := healthpb.NewHealthClient(conn).Watch(t.Context(), c.request, grpc.UseCompressor(compressor))
+			if err == nil {
+				_, err = watch.Recv()
+			}
+			if status.Code(err) != c.want {
+				t.Errorf("a watch with %s and %s gave %.200v", name, compressor, err)
+			}
+		}
+	}
+}
+
+// It is a kilobyte on the wire, and gRPC would keep it decoded until the caller ended its side of the call.
+func TestACompressedRequestIsChargedThoughItsCallerNeverEndsIt(t *testing.T) {
+	g := New(true, Limits{})
+	g.anyone.bytes.useLimit = megabyte
+	ctx, cancel := context.WithTimeout(t.Context(), RequestTimeout/2)
+	defer cancel()
+	both := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	watch, err := serve(t, g)().NewStream(ctx, both, api.Tideline_Watch_FullMethodName, grpc.UseCompressor("gzip"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	watch.SendMsg(&api.WatchRequest{After: strings.Repeat("x", 2*megabyte)})
+	if err := watch.RecvMsg(new(api.Event)); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWatchTakesOneRequest(t *testing.T) {
+	watch := send(t, serve(t, New(true, Limits{}))(), api.Tideline_Watch_FullMethodName, new(api.WatchRequest))
+	watch.SendMsg(new(api.WatchRequest))
+	if err := watch.RecvMsg(new(api.Event)); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("got %v", err)
 	}
 }

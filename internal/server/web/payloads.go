@@ -12,7 +12,7 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/types/known/structpb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/harborline/tideline/api"
 )
@@ -49,6 +49,9 @@ func (r *request) decodeRawAppend(request *api.AppendRequest) error {
 }
 
 func isAppendRequest(body []byte) bool {
+	if bytes.Count(body, []byte(",")) > api.MaxRequestFields {
+		return false // An event is not charged for its elements, so it must not be decoded into many.
+	}
 	request := new(api.AppendRequest)
 	return protojson.Unmarshal(body, request) == nil && len(request.Events) > 0
 }
@@ -91,24 +94,28 @@ func findField(object []byte, key string) (start, end int, value json.RawMessage
 	return 0, 0, nil
 }
 
-// eventsOf turns a JSON string, or a list of them, into a list in base64.
+// eventsOf turns a JSON string, or a list of them, into a list in base64. It goes one element at
+// a time, since any other JSON would take up to a hundred times its size once it was decoded.
 func eventsOf(text json.RawMessage) ([]byte, error) {
-	// Unlike encoding/json, this refuses what isn't Unicode, and doesn't replace it.
-	value := new(structpb.Value)
-	if err := protojson.Unmarshal(text, value); err != nil {
-		return nil, fmt.Errorf(`"text": %w`, err)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	if text[0] == '[' {
+		_, _ = decoder.Token() // It is that bracket.
 	}
-	values := []*structpb.Value{value}
-	if list := value.GetListValue(); list != nil {
-		values = list.Values
-	}
-	events := make([][]byte, len(values))
-	for i, v := range values {
-		s, ok := v.Kind.(*structpb.Value_StringValue)
-		if !ok {
+	events := [][]byte{}
+	for decoder.More() {
+		var element json.RawMessage
+		if err := decoder.Decode(&element); err != nil || element[0] != '"' {
 			return nil, errors.New(`"text" takes a string or a list of strings: to append JSON, post it to /v1/append?stream=NAME`)
 		}
-		events[i] = []byte(s.StringValue)
+		if len(events) == api.MaxBatchEvents {
+			return nil, fmt.Errorf(`"text" has too many events: send 1 to %d at a time`, api.MaxBatchEvents)
+		}
+		// Unlike encoding/json, this refuses what isn't Unicode, and doesn't replace it.
+		event := new(wrapperspb.StringValue)
+		if err := protojson.Unmarshal(element, event); err != nil {
+			return nil, fmt.Errorf(`"text": %w`, err)
+		}
+		events = append(events, []byte(event.Value))
 	}
 	return json.Marshal(events)
 }

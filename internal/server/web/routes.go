@@ -49,15 +49,22 @@ func newRoutes(service api.TidelineServer) *routes {
 	rs := &routes{service: service, byPath: map[string]map[string]handler{}}
 	rs.add("GET /v1/prometheus", rs.servePrometheus)
 	for _, kind := range calls.All {
-		switch {
-		case kind.Route == "":
-		case kind.Unary != nil:
-			rs.add(kind.Route, func(w http.ResponseWriter, r *request) error { return rs.serveUnary(w, r, kind) })
-		default:
-			rs.add(kind.Route, func(w http.ResponseWriter, r *request) error { return rs.serveEvents(w, r, kind) })
+		if kind.Route != "" {
+			rs.add(kind.Route, func(w http.ResponseWriter, r *request) error { return rs.serveCall(w, r, kind) })
 		}
 	}
 	return rs
+}
+
+func (rs *routes) serveCall(w http.ResponseWriter, r *request, kind *calls.Call) error {
+	switch {
+	case len(r.body) > 0 && !kind.MightAllow(&r.pass.Rights):
+		return status.Errorf(codes.PermissionDenied, "the token lacks the right to %s, over any name", kind.Route)
+	case kind.Unary != nil:
+		return rs.serveUnary(w, r, kind)
+	default:
+		return rs.serveEvents(w, r, kind)
+	}
 }
 
 func (rs *routes) add(route string, h handler) {
