@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -40,6 +41,7 @@ type suite struct {
 func conformCommand(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("conform", flag.ExitOnError)
 	binary := flags.String("binary", "bin/tideline", "the tideline command")
+	older := flags.String("upgrade-from", "", "a released tideline command, which the nodes run at first")
 	flags.Parse(args)
 	self, err := os.Executable()
 	if err != nil {
@@ -64,7 +66,7 @@ func conformCommand(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	runErr := errors.Join(runSuite(ctx, rec, *binary, dir, drivers), rec.close())
+	runErr := errors.Join(runSuite(ctx, rec, *binary, *older, dir, drivers), rec.close())
 	ops, err := readRecord(path)
 	if err = errors.Join(runErr, err, judgeClients(ops)); err != nil {
 		return err
@@ -82,9 +84,13 @@ func judgeClients(ops []op) error {
 	return err
 }
 
-func runSuite(ctx context.Context, rec *recorder, binary, dir string, drivers map[string][]string) (err error) {
+func runSuite(ctx context.Context, rec *recorder, binary, older, dir string, drivers map[string][]string) (err error) {
+	installed := filepath.Join(dir, "tideline")
+	if err := install(cmp.Or(older, binary), installed); err != nil {
+		return err
+	}
 	nodes, err := injection.Start(ctx, injection.Config{
-		Cluster: localcluster.Config{Binary: binary, Dir: dir, Shards: 16, Secure: true},
+		Cluster: localcluster.Config{Binary: installed, Dir: dir, Shards: 16, Secure: true},
 		Events:  nodeFaults,
 	})
 	if err != nil {
@@ -130,7 +136,11 @@ func runSuite(ctx context.Context, rec *recorder, binary, dir string, drivers ma
 
 	readers := s.startClients()
 	defer readers.stop()
-	err = s.injectFaults(ctx)
+	if older == "" {
+		err = s.injectFaults(ctx)
+	} else {
+		err = s.upgradeTo(ctx, binary)
+	}
 	stopLoad()
 	s.work.Wait()
 	_, readErr := s.readBack()
@@ -142,11 +152,8 @@ func (s *suite) injectFaults(ctx context.Context) error {
 		return fmt.Errorf("before any fault: %w", err)
 	}
 	for _, fault := range nodeFaults {
-		for i := range s.nodes.Cluster().Nodes() {
-			fault.Node = workload.NodeAt(i)
-			if err := s.during(ctx, fault, s.awaitWork); err != nil {
-				return err
-			}
+		if err := s.strikeEach(ctx, fault); err != nil {
+			return err
 		}
 	}
 	log.Printf("%6.1fs  lose answers", s.now().Seconds())
@@ -174,6 +181,17 @@ func (s *suite) injectFaults(ctx context.Context) error {
 		})
 	}
 	return s.awaitWork(ctx)
+}
+
+// strikeEach has each node suffer a fault in turn, until every client has worked beside it.
+func (s *suite) strikeEach(ctx context.Context, fault workload.Event) error {
+	for i := range s.nodes.Cluster().Nodes() {
+		fault.Node = workload.NodeAt(i)
+		if err := s.during(ctx, fault, s.awaitWork); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // during keeps a fault in force for as long as meanwhile takes, and then waits for the repair.

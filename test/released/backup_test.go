@@ -15,12 +15,8 @@ import (
 func TestAReleasedBackupRestores(t *testing.T) {
 	t.Parallel()
 	forEachFixture(t, []string{"backup"}, func(t *testing.T, dir string, m Manifest) {
-		c := clustertest.Start(t, localcluster.Config{Shards: Shards})
-		ctx, restored := deadline(t), connect(t, c, "")
-		restore := exec.CommandContext(ctx, c.Binary(), "restore", filepath.Join(dir, BackupFile), "--addr", strings.Join(c.Addrs(), ","), "--timeout", patience.String())
-		if output, err := restore.CombinedOutput(); err != nil {
-			t.Fatalf("restore: %v\n%s", err, output)
-		}
+		restored := restore(t, filepath.Join(dir, BackupFile))
+		ctx := deadline(t)
 
 		for stream, want := range m.State.Streams {
 			got, err := ReadStream(ctx, restored, stream, "")
@@ -45,6 +41,16 @@ func TestAReleasedBackupRestores(t *testing.T) {
 			expectSame(t, "a watch from "+cursor.SavedAs, withoutPositions(take(t, watcher, len(want))), want)
 		}
 	})
+}
+
+// restore returns a client of a new cluster, into which the command has restored a source.
+func restore(t *testing.T, source ...string) *client.Client {
+	c := clustertest.Start(t, localcluster.Config{Shards: Shards})
+	args := append([]string{"restore", "--addr", strings.Join(c.Addrs(), ","), "--timeout", patience.String()}, source...)
+	if output, err := exec.CommandContext(deadline(t), c.Binary(), args...).CombinedOutput(); err != nil {
+		t.Fatalf("restore: %v\n%s", err, output)
+	}
+	return connect(t, c, "")
 }
 
 func withoutPositions(records []Record) (bare []Record) {

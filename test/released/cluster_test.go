@@ -269,10 +269,13 @@ func (u upgraded) expectError(doing string, err, want error) {
 }
 
 func (u upgraded) upgradeFinishes() {
-	t, ctx := u.t, deadline(u.t)
+	t, ctx, from := u.t, deadline(u.t), api.ClusterVersionHeaders
+	if strings.Contains(t.Name(), "b18acb5") {
+		from = api.FirstClusterVersion
+	}
 	status, err := u.root.Status(ctx)
 	check(t, err)
-	if version := status.Nodes[0].ClusterVersion; version != uint32(api.FirstClusterVersion) {
+	if version := status.Nodes[0].ClusterVersion; version != uint32(from) {
 		t.Errorf("the old cluster is at version %d", version)
 	}
 	if version, err := u.root.FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {

@@ -141,15 +141,20 @@ func ReadState(ctx context.Context, c *client.Client) (s State, err error) {
 	for _, in := range listing.Instances {
 		s.Instances = append(s.Instances, instanceOf(in))
 	}
-	tokens, err := c.Tokens(ctx)
-	if err != nil {
+	if s.Tokens, err = ReadTokens(ctx, c); err != nil {
 		return s, err
-	}
-	for _, t := range tokens {
-		s.Tokens = append(s.Tokens, Token{t.Name, uint64(t.Serial), t.Read, t.Write, t.Admin})
 	}
 	s.SavedCursors, err = c.SavedCursors(ctx)
 	return s, err
+}
+
+// ReadTokens lists the tokens.
+func ReadTokens(ctx context.Context, c *client.Client) (all []Token, _ error) {
+	tokens, err := c.Tokens(ctx)
+	for _, t := range tokens {
+		all = append(all, Token{t.Name, uint64(t.Serial), t.Read, t.Write, t.Admin})
+	}
+	return all, err
 }
 
 // ReadStream reads a stream from a cursor to its end.

@@ -104,11 +104,7 @@ func TestPackages(t *testing.T) {
 
 	t.Run("conformance", func(t *testing.T) {
 		t.Parallel()
-		args := []string{"run", "./lab/audit", "conform", "-binary", clustertest.Binary(t)}
-		for _, l := range languages {
-			args = append(args, fmt.Sprintf("%s=env -C '%s' %sdriver%s", l.name, dirs[l.name], l.run, l.extension))
-		}
-		t.Log(run(t, "go", args...))
+		conform(t, dirs)
 	})
 	// These take turns, so that they don't starve the cluster of the conformance suite.
 	t.Run("others", func(t *testing.T) {
@@ -129,6 +125,15 @@ func TestPackages(t *testing.T) {
 		})
 		t.Run("go", func(t *testing.T) { checkGoModule(t, repo) })
 	})
+}
+
+// conform runs the conformance suite with the packages that are installed in dirs.
+func conform(t *testing.T, dirs map[string]string, args ...string) {
+	args = append([]string{"run", "./lab/audit", "conform", "-binary", clustertest.Binary(t)}, args...)
+	for _, l := range languages {
+		args = append(args, fmt.Sprintf("%s=env -C '%s' %sdriver%s", l.name, dirs[l.name], l.run, l.extension))
+	}
+	t.Log(run(t, "go", args...))
 }
 
 // checkWorkers has the worker of each language take over from the last, which stops cleanly.

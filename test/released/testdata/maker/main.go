@@ -27,6 +27,9 @@ const retention = 50 * 365 * 24 * time.Hour
 
 var ctx = context.Background()
 
+// makeArchived is nil in the tree of a version that has no archive.
+var makeArchived func(config localcluster.Config, out string)
+
 type maker struct {
 	*localcluster.Cluster
 	released.Manifest
@@ -37,7 +40,7 @@ type maker struct {
 func main() {
 	binary := flag.String("binary", "", "the old tideline program")
 	dir := flag.String("dir", "", "where the cluster keeps its files")
-	kind := flag.String("kind", "", "stopped, killed, rebuilt or backup")
+	kind := flag.String("kind", "", "stopped, killed, rebuilt, backup or archived")
 	port := flag.Int("port", 0, "the first node's port")
 	out := flag.String("out", "", "the zip file to write")
 	flag.Parse()
@@ -45,6 +48,10 @@ func main() {
 	log.SetFlags(log.Lshortfile)
 
 	config := localcluster.Config{Binary: *binary, Dir: *dir, Port: *port, Shards: released.Shards, Retention: retention, Secure: true}
+	if *kind == "archived" {
+		makeArchived(config, *out)
+		return
+	}
 	m := &maker{Cluster: must(localcluster.Start(ctx, config))}
 	defer m.Close()
 	m.Port = *port

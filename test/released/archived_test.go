@@ -1,0 +1,135 @@
+package released
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
+)
+
+func TestAReleasedClusterOpensWithItsPacksAndArchive(t *testing.T) {
+	t.Parallel()
+	forEachArchived(t, func(t *testing.T, dir string, m Manifest, a Archived) {
+		awaitPorts(t, m.Port)
+		c := clustertest.Start(t, localcluster.Config{Dir: dir, Port: m.Port, Secure: true, Args: []string{"--archive", archiveIn(dir)}})
+		u := upgraded{Cluster: c, Manifest: m, t: t, root: connect(t, c, m.Tokens["root"])}
+		expectAll := func() {
+			t.Helper()
+			expectContents(t, readContents(t, u.root), a.OnDisks)
+			tokens, err := ReadTokens(deadline(t), u.root)
+			check(t, err)
+			expectSame(t, "tokens", tokens, m.State.Tokens)
+		}
+		expectAll()
+		u.upgradeFinishes()
+		for _, n := range c.Nodes() {
+			check(t, c.WaitRepaired(deadline(t)))
+			n.Kill()
+			expectAll()
+			check(t, os.RemoveAll(n.Dir))
+			check(t, c.Boot(deadline(t)))
+		}
+		check(t, c.WaitRepaired(deadline(t)))
+		expectAll()
+
+		ctx := deadline(t)
+		_, err := connect(t, c, m.Tokens["monitor"]).Namespaces(ctx, "")
+		check(t, err)
+		_, err = connect(t, c, m.Tokens["reader"]).Read(ctx, "orders/1", client.ReadOptions{})
+		check(t, err)
+		_, err = connect(t, c, m.Revoked).Read(ctx, "orders/1", client.ReadOptions{})
+		u.expectError("reading with a revoked token", err, client.ErrDenied)
+		_, err = u.root.AppendWith(ctx, "billing/fenced", client.AppendOptions{Fence: client.Fence{Lock: "billing/leader", Token: 1}}, nil)
+		u.expectError("appending with an old fencing token", err, client.ErrFenced)
+		expectTheGroupToGet(t, u.root, a.OnDisks.Unhandled)
+		for _, s := range a.OnDisks.Streams {
+			_, err := u.root.AppendIf(ctx, s.Name, s.Last, []byte("new"))
+			check(t, err)
+		}
+	})
+}
+
+func TestAReleasedArchiveAndItsBackupRestoreAlike(t *testing.T) {
+	t.Parallel()
+	forEachArchived(t, func(t *testing.T, dir string, _ Manifest, a Archived) {
+		for name, source := range map[string][]string{
+			"backup":  {filepath.Join(dir, BackupFile)},
+			"archive": {"--from-archive", archiveIn(dir), "--era", fmt.Sprintf("%016x", a.Era)},
+		} {
+			t.Run(name, func(t *testing.T) {
+				restored := restore(t, source...)
+				expectContents(t, renumbered(readContents(t, restored)), renumbered(a.Saved))
+				expectTheGroupToGet(t, restored, a.Saved.Unhandled)
+			})
+		}
+	})
+}
+
+func forEachArchived(t *testing.T, test func(t *testing.T, dir string, m Manifest, a Archived)) {
+	forEachFixture(t, []string{"archived"}, func(t *testing.T, dir string, m Manifest) {
+		text, err := os.ReadFile(filepath.Join(dir, ArchivedFile))
+		check(t, err)
+		var a Archived
+		check(t, json.Unmarshal(text, &a))
+		test(t, dir, m, a)
+	})
+}
+
+func archiveIn(dir string) string { return "file://" + filepath.Join(dir, ArchiveDir) }
+
+func readContents(t *testing.T, c *client.Client) Contents {
+	t.Helper()
+	contents, err := ReadContents(deadline(t), c)
+	check(t, err)
+	return contents
+}
+
+func expectContents(t *testing.T, got, want Contents) {
+	t.Helper()
+	expectSame(t, "streams", got.Streams, want.Streams)
+	expectSame(t, "the list of streams", got.Listed, want.Listed)
+	expectSame(t, "values", got.Values, want.Values)
+	expectSame(t, "fences", got.Fences, want.Fences)
+	expectSame(t, "groups", got.Groups, want.Groups)
+	expectSame(t, "namespaces", got.Namespaces, want.Namespaces)
+}
+
+// renumbered clears, in place, what depends on positions. A restore gives new ones.
+func renumbered(c Contents) Contents {
+	for i, s := range c.Streams {
+		c.Streams[i] = Stream{Name: s.Name, Events: s.Events}
+		for j := range s.Events {
+			s.Events[j].Offset = 0
+		}
+	}
+	for i := range c.Values {
+		c.Values[i].Revision = 0
+	}
+	return c
+}
+
+// expectTheGroupToGet acknowledges as many different events as it wants. A failover may repeat one.
+func expectTheGroupToGet(t *testing.T, c *client.Client, want []string) {
+	t.Helper()
+	ctx := deadline(t)
+	member, err := c.Join(ctx, Group, GroupStreams, client.ConsumeOptions{})
+	check(t, err)
+	defer member.Abandon()
+	var got []string
+	for len(got) < len(want) {
+		batch, err := member.Next(ctx, 1)
+		check(t, err)
+		if data := string(batch.Events[0].Data); !slices.Contains(got, data) {
+			got = append(got, data)
+		}
+		batch.Ack()
+	}
+	slices.Sort(got)
+	expectSame(t, "the group's events", got, want)
+}
