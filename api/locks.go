@@ -1,5 +1,7 @@
 package api
 
+import "strings"
+
 const queueSuffix = "#lock"
 
 // LockValueKey is the item of a contender's metadata that has its value.
@@ -10,3 +12,8 @@ func QueueOf(lock string) string { return lock + queueSuffix }
 
 // CheckLockName explains what is wrong with the name of a lock.
 func CheckLockName(name string) error { return checkStem("lock", name, queueSuffix) }
+
+// TakesTurns reports whether a service is a lock's queue or a group's members, where one instance's end lets another begin.
+func TakesTurns(service string) bool {
+	return strings.HasSuffix(service, queueSuffix) || strings.HasSuffix(service, membersSuffix)
+}

@@ -11,6 +11,8 @@ import (
 const (
 	// MaxNamespaces bounds the map, which has a floor for each namespace in each shard. The default counts as one.
 	MaxNamespaces = 256
+	// RememberedNamespaceChanges is how many of the latest changes the map knows by id.
+	RememberedNamespaceChanges = 32
 	// Forever is the retention of events that never age out.
 	Forever time.Duration = math.MaxInt64
 )

@@ -903,9 +903,13 @@ type Write struct {
 	Revision *uint64 `protobuf:"varint,20,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	// With register: this incarnation, if the name is live. 0 takes only a free name.
 	Replaces *uint64 `protobuf:"varint,21,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
-	// With register, update or cursor: any incarnation or revision up to this next of the
-	// shard, or one of this producer's own. Otherwise the answer is OVERTAKEN.
+	// With register, update or cursor: any revision up to this next of the shard, or one of this
+	// producer's own. Otherwise the answer is OVERTAKEN. So it is for the deletion of a stream, the
+	// removal of a fence or a change to a group, unless the writer knows that nothing later has changed that.
 	MaxRevision *uint64 `protobuf:"varint,22,opt,name=max_revision,json=maxRevision,proto3,oneof" json:"max_revision,omitempty"`
+	// max_revision is from a gateway's caller, who shares the producer with others. So the
+	// producer's own writes count too, and the answer is CONFLICT in place of OVERTAKEN.
+	Relayed bool `protobuf:"varint,73,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// Like max_revision, but the answer is RETRY, which holds up the producer's later writes.
 	Seen *uint64 `protobuf:"varint,72,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	// With events or cursor: FENCED if the stream or the cursor has taken a later token of this lock.
@@ -1101,6 +1105,13 @@ func (x *Write) GetMaxRevision() uint64 {
 		return *x.MaxRevision
 	}
 	return 0
+}
+
+func (x *Write) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
 }
 
 func (x *Write) GetSeen() uint64 {
@@ -4776,7 +4787,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xb1\b\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xcb\b\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -4803,7 +4814,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\tkey_known\x18\x1a \x01(\x04H\x03R\bkeyKnown\x88\x01\x01\x12\x1f\n" +
 	"\brevision\x18\x14 \x01(\x04H\x04R\brevision\x88\x01\x01\x12\x1f\n" +
 	"\breplaces\x18\x15 \x01(\x04H\x05R\breplaces\x88\x01\x01\x12&\n" +
-	"\fmax_revision\x18\x16 \x01(\x04H\x06R\vmaxRevision\x88\x01\x01\x12\x17\n" +
+	"\fmax_revision\x18\x16 \x01(\x04H\x06R\vmaxRevision\x88\x01\x01\x12\x18\n" +
+	"\arelayed\x18I \x01(\bR\arelayed\x12\x17\n" +
 	"\x04seen\x18H \x01(\x04H\aR\x04seen\x88\x01\x01\x12(\n" +
 	"\x05fence\x18\x17 \x01(\v2\x12.tideline.v1.FenceR\x05fence\x12;\n" +
 	"\ffence_change\x18\x18 \x01(\v2\x18.tideline.v1.FenceChangeR\vfenceChange\x12\x19\n" +

@@ -39,6 +39,12 @@
 // moves forwards. A Register with neither replaces nor a key replaces any incarnation, so
 // one that is late can end your next one's lease.
 //
+// SEEN. A call with the field seen changes nothing that was written after you learned that number, so it is
+// harmless however late it arrives. Begin with 0. If the name may have been written since, the code is
+// FAILED_PRECONDITION, and the Conflict has a newer seen: call again with that at once, and with a new idempotency
+// key if you use one. It is a place in the name's shard, so it is good for no other name. It goes with any other
+// condition, and is what tells one absence of a key from the next, since the revision of both is 0.
+//
 // FENCES. The holder of a lock can be paused, and write after the next holder has. So give
 // Append or SaveCursor the lock's fencing token, which is the registration's incarnation.
 // The stream or the cursor keeps the latest token of each lock, and refuses an earlier one
@@ -454,7 +460,9 @@ type Conflict struct {
 	// The saved cursor or the value, if it is text of at most 4 KiB.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Set alone, if the write was fenced: the latest token of its lock.
-	FencingToken  uint64 `protobuf:"varint,5,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	FencingToken uint64 `protobuf:"varint,5,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	// What to give as seen, if you still want the write. See SEEN above.
+	Seen          uint64 `protobuf:"varint,6,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,14 +532,23 @@ func (x *Conflict) GetFencingToken() uint64 {
 	return 0
 }
 
+func (x *Conflict) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
 type FenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Guards:
 	//
 	//	*FenceRequest_Stream
 	//	*FenceRequest_CursorName
-	Guards        isFenceRequest_Guards `protobuf_oneof:"guards"`
-	Fence         *FencingToken         `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Guards isFenceRequest_Guards `protobuf_oneof:"guards"`
+	Fence  *FencingToken         `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// For RemoveFence: see SEEN above.
+	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +613,13 @@ func (x *FenceRequest) GetFence() *FencingToken {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *FenceRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
 }
 
 type isFenceRequest_Guards interface {
@@ -1682,7 +1706,9 @@ type DeleteStreamRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// As in AppendRequest. With it, a call that is repeated or late can't delete newer events.
-	IfLast        *string `protobuf:"bytes,2,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
+	IfLast *string `protobuf:"bytes,2,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
+	// See SEEN above.
+	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1729,6 +1755,13 @@ func (x *DeleteStreamRequest) GetIfLast() string {
 		return *x.IfLast
 	}
 	return ""
+}
+
+func (x *DeleteStreamRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
 }
 
 type WatchRequest struct {
@@ -2376,7 +2409,9 @@ type RegisterRequest struct {
 	// With a key: a mark from before its first call.
 	Mark []byte `protobuf:"bytes,20,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The only live incarnation that this call may replace, or 0 for none. See REVISIONS above.
-	Replaces      *uint64 `protobuf:"varint,21,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
+	Replaces *uint64 `protobuf:"varint,21,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
+	// See SEEN above.
+	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2446,6 +2481,13 @@ func (x *RegisterRequest) GetReplaces() uint64 {
 	return 0
 }
 
+func (x *RegisterRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
+}
+
 type RegisterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Renew, Update and Deregister need this.
@@ -2504,7 +2546,9 @@ type DrainInstanceRequest struct {
 	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Instance string                 `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
 	// Leave it to the holder again.
-	Undo          bool `protobuf:"varint,3,opt,name=undo,proto3" json:"undo,omitempty"`
+	Undo bool `protobuf:"varint,3,opt,name=undo,proto3" json:"undo,omitempty"`
+	// See SEEN above.
+	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2560,10 +2604,20 @@ func (x *DrainInstanceRequest) GetUndo() bool {
 	return false
 }
 
+func (x *DrainInstanceRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
+}
+
 type EvictInstanceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Instance      string                 `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Instance string                 `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The one to end. Unset is whichever is live when the call arrives, unless that holds a lock, waits for
+	// one or is a group's member. The call is then FAILED_PRECONDITION, and its Conflict has the incarnation.
+	Incarnation   *uint64 `protobuf:"varint,3,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2610,6 +2664,13 @@ func (x *EvictInstanceRequest) GetInstance() string {
 		return x.Instance
 	}
 	return ""
+}
+
+func (x *EvictInstanceRequest) GetIncarnation() uint64 {
+	if x != nil && x.Incarnation != nil {
+		return *x.Incarnation
+	}
+	return 0
 }
 
 type LeaseRequest struct {
@@ -3066,7 +3127,9 @@ type SaveCursorRequest struct {
 	// The revision that it replaces, or 0 for none. Unset, the cursor only moves forwards.
 	Revision *uint64 `protobuf:"varint,20,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	// See FENCES above.
-	Fence         *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
+	// See SEEN above.
+	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3127,6 +3190,13 @@ func (x *SaveCursorRequest) GetFence() *FencingToken {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *SaveCursorRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
 }
 
 type LoadCursorRequest struct {
@@ -4292,7 +4362,9 @@ type Group struct {
 	// "oldest", "now", a time in RFC 3339, or a duration ago such as "2h". ResetGroup needs it, and otherwise empty is "oldest".
 	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	// An event that has failed so often is set aside, and its stream goes on. With 0 it is retried for ever.
-	ParkAfter     uint32 `protobuf:"varint,4,opt,name=park_after,json=parkAfter,proto3" json:"park_after,omitempty"`
+	ParkAfter uint32 `protobuf:"varint,4,opt,name=park_after,json=parkAfter,proto3" json:"park_after,omitempty"`
+	// For UpdateGroup, ResetGroup and DeleteGroup: see SEEN above.
+	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4351,6 +4423,13 @@ func (x *Group) GetFrom() string {
 func (x *Group) GetParkAfter() uint32 {
 	if x != nil {
 		return x.ParkAfter
+	}
+	return 0
+}
+
+func (x *Group) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
 	}
 	return 0
 }
@@ -5433,8 +5512,10 @@ type PutRequest struct {
 	//	*PutRequest_Text
 	Data isPutRequest_Data `protobuf_oneof:"data"`
 	// The revision that it replaces, or 0 for none. Unset replaces any.
-	Revision      *uint64       `protobuf:"varint,4,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
-	Fence         *FencingToken `protobuf:"bytes,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	Revision *uint64       `protobuf:"varint,4,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	Fence    *FencingToken `protobuf:"bytes,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	// See SEEN above.
+	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5515,6 +5596,13 @@ func (x *PutRequest) GetFence() *FencingToken {
 	return nil
 }
 
+func (x *PutRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
+}
+
 type isPutRequest_Data interface {
 	isPutRequest_Data()
 }
@@ -5532,10 +5620,12 @@ func (*PutRequest_Value) isPutRequest_Data() {}
 func (*PutRequest_Text) isPutRequest_Data() {}
 
 type DeleteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Revision      *uint64                `protobuf:"varint,2,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
-	Fence         *FencingToken          `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Revision *uint64                `protobuf:"varint,2,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	Fence    *FencingToken          `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// See SEEN above.
+	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5589,6 +5679,13 @@ func (x *DeleteRequest) GetFence() *FencingToken {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *DeleteRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
 }
 
 type GetRequest struct {
@@ -5957,8 +6054,10 @@ type SetNamespaceRequest struct {
 	WhenFull   WhenFull `protobuf:"varint,6,opt,name=when_full,json=whenFull,proto3,enum=tideline.v1.WhenFull" json:"when_full,omitempty"`
 	// Gives its streams back to the enclosing namespace. Set nothing else but confirm.
 	Remove bool `protobuf:"varint,7,opt,name=remove,proto3" json:"remove,omitempty"`
-	// Without this, a change that would drop events sooner is FAILED_PRECONDITION.
-	Confirm       bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// Without this and revision, a change that would drop events sooner is FAILED_PRECONDITION.
+	Confirm bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// That of all namespaces, from Namespaces or a Conflict. If any has changed since, the call is FAILED_PRECONDITION.
+	Revision      *uint64 `protobuf:"varint,9,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6058,6 +6157,13 @@ func (x *SetNamespaceRequest) GetConfirm() bool {
 		return x.Confirm
 	}
 	return false
+}
+
+func (x *SetNamespaceRequest) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
 }
 
 type isSetNamespaceRequest_Retention interface {
@@ -6160,7 +6266,9 @@ func (x *NamespacesRequest) GetPrefix() string {
 type NamespacesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order of prefix.
-	Namespaces    []*Namespace `protobuf:"bytes,1,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
+	Namespaces []*Namespace `protobuf:"bytes,1,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
+	// For SetNamespace. It rises with every change to any namespace.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6200,6 +6308,13 @@ func (x *NamespacesResponse) GetNamespaces() []*Namespace {
 		return x.Namespaces
 	}
 	return nil
+}
+
+func (x *NamespacesResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // The cluster's archive, as one node sees it.
@@ -6984,19 +7099,22 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\b_if_last\"8\n" +
 	"\fFencingToken\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"\xc4\x01\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"\xd8\x01\n" +
 	"\bConflict\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12=\n" +
 	"\fregistration\x18\x03 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12#\n" +
-	"\rfencing_token\x18\x05 \x01(\x04R\ffencingToken\"\x86\x01\n" +
+	"\rfencing_token\x18\x05 \x01(\x04R\ffencingToken\x12\x12\n" +
+	"\x04seen\x18\x06 \x01(\x04R\x04seen\"\xa8\x01\n" +
 	"\fFenceRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12!\n" +
 	"\vcursor_name\x18\x02 \x01(\tH\x00R\n" +
 	"cursorName\x12/\n" +
-	"\x05fence\x18\x03 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fenceB\b\n" +
-	"\x06guards\"+\n" +
+	"\x05fence\x18\x03 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\b\n" +
+	"\x06guardsB\a\n" +
+	"\x05_seen\"+\n" +
 	"\x11ListFencesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"G\n" +
 	"\x12ListFencesResponse\x121\n" +
@@ -7072,12 +7190,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"C\n" +
 	"\x11TrimStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\tR\x06before\"W\n" +
+	"\x06before\x18\x02 \x01(\tR\x06before\"y\n" +
 	"\x13DeleteStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1c\n" +
-	"\aif_last\x18\x02 \x01(\tH\x00R\x06ifLast\x88\x01\x01B\n" +
+	"\aif_last\x18\x02 \x01(\tH\x00R\x06ifLast\x88\x01\x01\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\n" +
 	"\n" +
-	"\b_if_last\"\xcc\x02\n" +
+	"\b_if_lastB\a\n" +
+	"\x05_seen\"\xcc\x02\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
@@ -7157,24 +7277,30 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_linger_ms\"\xd8\x01\n" +
+	"_linger_ms\"\xfa\x01\n" +
 	"\x0fRegisterRequest\x12=\n" +
 	"\fregistration\x18\x01 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x12\x1b\n" +
 	"\tif_absent\x18\x02 \x01(\bR\bifAbsent\x12'\n" +
 	"\x0fidempotency_key\x18F \x01(\tR\x0eidempotencyKey\x12\x12\n" +
 	"\x04mark\x18\x14 \x01(\fR\x04mark\x12\x1f\n" +
-	"\breplaces\x18\x15 \x01(\x04H\x00R\breplaces\x88\x01\x01B\v\n" +
-	"\t_replaces\"f\n" +
+	"\breplaces\x18\x15 \x01(\x04H\x00R\breplaces\x88\x01\x01\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\v\n" +
+	"\t_replacesB\a\n" +
+	"\x05_seen\"f\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +
-	"\x05write\x18\x02 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"`\n" +
+	"\x05write\x18\x02 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\x82\x01\n" +
 	"\x14DrainInstanceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x12\n" +
-	"\x04undo\x18\x03 \x01(\bR\x04undo\"L\n" +
+	"\x04undo\x18\x03 \x01(\bR\x04undo\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x00R\x04seen\x88\x01\x01B\a\n" +
+	"\x05_seen\"\x83\x01\n" +
 	"\x14EvictInstanceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
-	"\binstance\x18\x02 \x01(\tR\binstance\"f\n" +
+	"\binstance\x18\x02 \x01(\tR\binstance\x12%\n" +
+	"\vincarnation\x18\x03 \x01(\x04H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
+	"\f_incarnation\"f\n" +
 	"\fLeaseRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -7208,13 +7334,15 @@ const file_api_tideline_proto_rawDesc = "" +
 	"expiryHeld\x12,\n" +
 	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x12\"\n" +
 	"\fonly_changes\x18\x8e\x01 \x01(\bR\vonlyChanges\x12\x19\n" +
-	"\aremoved\x18\x8f\x01 \x03(\tR\aremoved\"\x9e\x01\n" +
+	"\aremoved\x18\x8f\x01 \x03(\tR\aremoved\"\xc0\x01\n" +
 	"\x11SaveCursorRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1f\n" +
 	"\brevision\x18\x14 \x01(\x04H\x00R\brevision\x88\x01\x01\x12/\n" +
-	"\x05fence\x18\x15 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fenceB\v\n" +
-	"\t_revision\"'\n" +
+	"\x05fence\x18\x15 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\v\n" +
+	"\t_revisionB\a\n" +
+	"\x05_seen\"'\n" +
 	"\x11LoadCursorRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"H\n" +
 	"\x12LoadCursorResponse\x12\x16\n" +
@@ -7359,15 +7487,17 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x1a\x1d\n" +
 	"\x03End\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\x04R\x06eventsB\x06\n" +
-	"\x04part\"{\n" +
+	"\x04part\"\x9d\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
 	"\astreams\x18\x02 \x01(\tH\x00R\astreams\x88\x01\x01\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
-	"park_after\x18\x04 \x01(\rR\tparkAfterB\n" +
+	"park_after\x18\x04 \x01(\rR\tparkAfter\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\n" +
 	"\n" +
-	"\b_streams\"\x0e\n" +
+	"\b_streamsB\a\n" +
+	"\x05_seen\"\x0e\n" +
 	"\fGroupChanged\"\xdb\x01\n" +
 	"\x0eConsumeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
@@ -7455,21 +7585,25 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05queue\x18\x01 \x03(\v2\x1d.tideline.v1.LockQueue.HolderR\x05queue\x1a4\n" +
 	"\x06Holder\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xb3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xd5\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x12\x14\n" +
 	"\x04text\x18\x03 \x01(\tH\x00R\x04text\x12\x1f\n" +
 	"\brevision\x18\x04 \x01(\x04H\x01R\brevision\x88\x01\x01\x12/\n" +
-	"\x05fence\x18\x05 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fenceB\x06\n" +
+	"\x05fence\x18\x05 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x02R\x04seen\x88\x01\x01B\x06\n" +
 	"\x04dataB\v\n" +
-	"\t_revision\"\x80\x01\n" +
+	"\t_revisionB\a\n" +
+	"\x05_seen\"\xa2\x01\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x00R\brevision\x88\x01\x01\x12/\n" +
-	"\x05fence\x18\x03 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fenceB\v\n" +
-	"\t_revision\"\x1e\n" +
+	"\x05fence\x18\x03 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\v\n" +
+	"\t_revisionB\a\n" +
+	"\x05_seen\"\x1e\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"+\n" +
@@ -7500,7 +7634,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x11refused_for_quota\x18\v \x01(\x04R\x0frefusedForQuota\x12(\n" +
 	"\x10refused_for_rate\x18\f \x01(\x04R\x0erefusedForRate\x12\x1d\n" +
 	"\n" +
-	"as_founded\x18\r \x01(\bR\tasFounded\"\xb9\x02\n" +
+	"as_founded\x18\r \x01(\bR\tasFounded\"\xe7\x02\n" +
 	"\x13SetNamespaceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12#\n" +
 	"\fretention_ms\x18\x02 \x01(\x04H\x00R\vretentionMs\x12\x1a\n" +
@@ -7510,17 +7644,20 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04rate\x18\x05 \x01(\x04H\x02R\x04rate\x88\x01\x01\x122\n" +
 	"\twhen_full\x18\x06 \x01(\x0e2\x15.tideline.v1.WhenFullR\bwhenFull\x12\x16\n" +
 	"\x06remove\x18\a \x01(\bR\x06remove\x12\x18\n" +
-	"\aconfirm\x18\b \x01(\bR\aconfirmB\v\n" +
+	"\aconfirm\x18\b \x01(\bR\aconfirm\x12\x1f\n" +
+	"\brevision\x18\t \x01(\x04H\x03R\brevision\x88\x01\x01B\v\n" +
 	"\tretentionB\x0e\n" +
 	"\f_quota_bytesB\a\n" +
-	"\x05_rate\"\x12\n" +
+	"\x05_rateB\v\n" +
+	"\t_revision\"\x12\n" +
 	"\x10NamespaceChanged\"+\n" +
 	"\x11NamespacesRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"L\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"h\n" +
 	"\x12NamespacesResponse\x126\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\v2\x16.tideline.v1.NamespaceR\n" +
-	"namespaces\"\x8e\x02\n" +
+	"namespaces\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x8e\x02\n" +
 	"\rArchiveStatus\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05packs\x18\x02 \x01(\x04R\x05packs\x12\x19\n" +
@@ -7887,6 +8024,8 @@ func file_api_tideline_proto_init() {
 	file_api_tideline_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[23].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[27].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[32].OneofWrappers = []any{
 		(*DiscoverRequest_Service)(nil),
 		(*DiscoverRequest_Prefix)(nil),

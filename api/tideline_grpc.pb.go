@@ -39,6 +39,12 @@
 // moves forwards. A Register with neither replaces nor a key replaces any incarnation, so
 // one that is late can end your next one's lease.
 //
+// SEEN. A call with the field seen changes nothing that was written after you learned that number, so it is
+// harmless however late it arrives. Begin with 0. If the name may have been written since, the code is
+// FAILED_PRECONDITION, and the Conflict has a newer seen: call again with that at once, and with a new idempotency
+// key if you use one. It is a place in the name's shard, so it is good for no other name. It goes with any other
+// condition, and is what tells one absence of a key from the next, since the revision of both is 0.
+//
 // FENCES. The holder of a lock can be paused, and write after the next holder has. So give
 // Append or SaveCursor the lock's fencing token, which is the registration's incarnation.
 // The stream or the cursor keeps the latest token of each lock, and refuses an earlier one
@@ -221,7 +227,7 @@ type TidelineClient interface {
 	Deregister(ctx context.Context, in *LeaseRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// DrainInstance keeps an instance draining until that is undone, or its incarnation ends.
 	DrainInstance(ctx context.Context, in *DrainInstanceRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// EvictInstance ends whichever incarnation an instance has. A holder that still runs may register again.
+	// EvictInstance ends another's incarnation. A holder that still runs may register again.
 	EvictInstance(ctx context.Context, in *EvictInstanceRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Discover lists live instances. It leaves out the unheard: see DiscoverRequest.
 	Discover(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (*DiscoverResponse, error)
@@ -242,7 +248,7 @@ type TidelineClient interface {
 	// Mark returns a mark for calls with idempotency keys. It serves for any number of
 	// keys that are first sent in the next 20 seconds. Every token may ask.
 	Mark(ctx context.Context, in *MarkRequest, opts ...grpc.CallOption) (*MarkResponse, error)
-	// SetNamespace creates, changes or removes a namespace. It takes an admin of all names, and is safe to repeat.
+	// SetNamespace creates, changes or removes a namespace. It takes an admin of all names.
 	SetNamespace(ctx context.Context, in *SetNamespaceRequest, opts ...grpc.CallOption) (*NamespaceChanged, error)
 	// Namespaces lists them, with their use. It takes the right to read the prefix, or to monitor.
 	Namespaces(ctx context.Context, in *NamespacesRequest, opts ...grpc.CallOption) (*NamespacesResponse, error)
@@ -851,7 +857,7 @@ type TidelineServer interface {
 	Deregister(context.Context, *LeaseRequest) (*WriteResponse, error)
 	// DrainInstance keeps an instance draining until that is undone, or its incarnation ends.
 	DrainInstance(context.Context, *DrainInstanceRequest) (*WriteResponse, error)
-	// EvictInstance ends whichever incarnation an instance has. A holder that still runs may register again.
+	// EvictInstance ends another's incarnation. A holder that still runs may register again.
 	EvictInstance(context.Context, *EvictInstanceRequest) (*WriteResponse, error)
 	// Discover lists live instances. It leaves out the unheard: see DiscoverRequest.
 	Discover(context.Context, *DiscoverRequest) (*DiscoverResponse, error)
@@ -872,7 +878,7 @@ type TidelineServer interface {
 	// Mark returns a mark for calls with idempotency keys. It serves for any number of
 	// keys that are first sent in the next 20 seconds. Every token may ask.
 	Mark(context.Context, *MarkRequest) (*MarkResponse, error)
-	// SetNamespace creates, changes or removes a namespace. It takes an admin of all names, and is safe to repeat.
+	// SetNamespace creates, changes or removes a namespace. It takes an admin of all names.
 	SetNamespace(context.Context, *SetNamespaceRequest) (*NamespaceChanged, error)
 	// Namespaces lists them, with their use. It takes the right to read the prefix, or to monitor.
 	Namespaces(context.Context, *NamespacesRequest) (*NamespacesResponse, error)

@@ -20,7 +20,10 @@ func (c *Client) Command(ctx context.Context, operation, name string, args []byt
 		return Ack{}, refused(err)
 	}
 	w := &api.Write{Name: name, Command: &api.Command{Operation: operation, Args: bytes.Clone(args)}}
-	return c.ack(c.write(ctx, w, c.now(), deadline), 1)
+	if operation != api.OpCreateGroup { // It replaces nothing.
+		clientcore.Replacing(w)
+	}
+	return c.ack(c.replace(ctx, w, c.now(), deadline), 1)
 }
 
 // Query is Command for a look-up. It is linearizable.

@@ -1,7 +1,11 @@
 package client
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"strings"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
@@ -18,7 +22,9 @@ type ConflictError struct {
 	Cursor   Cursor
 	// FencingToken is set alone, with ErrFenced. It is the latest that has been taken.
 	FencingToken uint64
-	cause        error
+	// Seen is how far the shard had got. Callers over gRPC and HTTP name it in their next try.
+	Seen  uint64
+	cause error
 }
 
 func (e *ConflictError) Error() string { return e.cause.Error() }
@@ -37,11 +43,24 @@ func withConflict(r clientcore.Result, code api.Code) error {
 		conflict.FencingToken = answer.Incarnation
 	} else {
 		conflict.Revision, conflict.Incarnation, conflict.Cursor = answer.Revision, answer.Incarnation, Cursor(answer.Cursor)
+		conflict.Seen = answer.Next
 	}
 	if in := new(api.Instance); len(answer.Instance) > 0 && in.UnmarshalVT(answer.Instance) == nil {
 		conflict.Instance = new(instanceOf(in))
 	}
 	return &clientcore.Error{Outcome: failure.Outcome, Cause: conflict, Detail: failure.Detail}
+}
+
+// replace is write for one that replaces or destroys, for which a gateway's caller may have said what it had seen.
+func (c *Client) replace(ctx context.Context, w *api.Write, called, deadline time.Duration) clientcore.Result {
+	relayed := clientcore.Relay(ctx, w).Relayed
+	r := c.write(ctx, w, called, deadline)
+	if failure, ok := errors.AsType[*clientcore.Error](r.Err); ok && relayed && r.Response.GetCode() == api.Code_CONFLICT {
+		advice := fmt.Sprintf("the name may have been written since: if you still want this, give seen as %d", r.Response.Next)
+		failure.Detail = strings.TrimPrefix(failure.Detail+"; "+advice, "; ")
+		r.Err = withConflict(r, api.Code_CONFLICT)
+	}
+	return r
 }
 
 // replaceAck is ack for a write to an instance or a saved cursor. present says that it leaves one there.

@@ -25,7 +25,7 @@ func (c *Client) Consume(ctx context.Context, group, streams string, o ConsumeOp
 // ConsumeBatches is Consume for a caller that takes batches from the Member itself. serve is called each time that
 // it has joined. It must finish its batches, and return the error of Next.
 func (c *Client) ConsumeBatches(ctx context.Context, group, streams string, o ConsumeOptions, serve func(context.Context, *Member) error) error {
-	g, err := c.ensureGroup(ctx, Group{group, streams, o.ParkAfter}, o.Start)
+	g, err := c.groupToJoin(ctx, group, streams, o)
 	for joined := false; ctx.Err() == nil; {
 		if err != nil && !(joined && passing(err)) {
 			return err

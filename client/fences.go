@@ -74,6 +74,7 @@ func (c *Client) RaiseFence(ctx context.Context, f KeptFence) (Ack, error) {
 
 // RemoveFence gives a fence's room back, after which any token is taken again. Nothing else
 // removes one. It is refused with ErrFenced if the fence stands at a later token than f's.
+// A call that fails never removes a fence that is raised or used after it has returned.
 func (c *Client) RemoveFence(ctx context.Context, f KeptFence) (Ack, error) {
 	return c.changeFence(ctx, f, true)
 }
@@ -87,8 +88,11 @@ func (c *Client) changeFence(ctx context.Context, f KeptFence, remove bool) (Ack
 	if err != nil {
 		return Ack{}, refused(err)
 	}
+	if remove {
+		clientcore.Replacing(w)
+	}
 	w.Restoring = access.IsForRestore(ctx)
-	return c.ack(c.write(ctx, w, c.now(), deadline), 1)
+	return c.ack(c.replace(ctx, w, c.now(), deadline), 1)
 }
 
 // Fences returns the fences of the streams and saved cursors under a prefix, in order

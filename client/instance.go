@@ -34,7 +34,8 @@ func (c *Client) EvictInstance(ctx context.Context, service, instance string) (A
 	return c.Deregister(ctx, service, instance, in.Incarnation)
 }
 
-func (c *Client) findIncarnation(ctx context.Context, service, instance string) (Instance, error) {
+// FindInstance returns one instance, even if it is unheard, or is refused with ErrNoLease.
+func (c *Client) FindInstance(ctx context.Context, service, instance string) (Instance, error) {
 	listing, err := c.Discover(ctx, service, DiscoverOptions{IncludeUnheard: true})
 	if err != nil {
 		return Instance{}, err
@@ -43,10 +44,18 @@ func (c *Client) findIncarnation(ctx context.Context, service, instance string) 
 	if i < 0 {
 		return Instance{}, refused(fmt.Errorf("%w: %s has no instance %q", ErrNoLease, service, instance))
 	}
+	return listing.Instances[i], nil
+}
+
+func (c *Client) findIncarnation(ctx context.Context, service, instance string) (Instance, error) {
+	in, err := c.FindInstance(ctx, service, instance)
+	if err != nil {
+		return Instance{}, err
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.session.KnowsHeaders() { // Such nodes would take a drain for an update that clears the endpoint.
 		return Instance{}, refused(invalid("the nodes run an older release: upgrade them first"))
 	}
-	return Instance{Service: service, Name: instance, Incarnation: listing.Instances[i].Incarnation}, nil
+	return Instance{Service: service, Name: instance, Incarnation: in.Incarnation}, nil
 }

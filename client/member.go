@@ -58,11 +58,20 @@ type Member struct {
 // Join makes a member of a group, which it creates if need be. It is for those who want batches, or to do
 // their own scheduling: most should use Consume. ctx covers only the joining.
 func (c *Client) Join(ctx context.Context, group, streams string, o ConsumeOptions) (*Member, error) {
-	g, err := c.ensureGroup(ctx, Group{group, streams, o.ParkAfter}, o.Start)
+	g, err := c.groupToJoin(ctx, group, streams, o)
 	if err != nil {
 		return nil, err
 	}
 	return c.join(ctx, g, o)
+}
+
+// groupToJoin finds or creates a group, unless the member would be refused for its options.
+func (c *Client) groupToJoin(ctx context.Context, group, streams string, o ConsumeOptions) (*api.GroupDefinition, error) {
+	_, err := Instance{Service: api.MembersOf(group), Name: uniqueName(o.Name), TTL: o.TTL, Linger: &o.Linger}.encode()
+	if err = cmp.Or(checkGroupName(group), err); err != nil {
+		return nil, err
+	}
+	return c.ensureGroup(ctx, Group{group, streams, o.ParkAfter}, o.Start)
 }
 
 func (c *Client) join(ctx context.Context, g *api.GroupDefinition, o ConsumeOptions) (*Member, error) {

@@ -73,7 +73,7 @@ func (c *Client) ChangeNamespace(ctx context.Context, r *api.SetNamespaceRequest
 	}
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
-	change, why := &api.NamespaceChange{Id: rand.Uint64(), Request: r}, "no node answered"
+	change, why := &api.NamespaceChange{Id: rand.Uint64(), Request: r, Revision: r.Revision}, "no node answered"
 	for try := 0; ctx.Err() == nil; try++ {
 		nodes := c.nodes()
 		result := c.askOne(ctx, deadline, nodes[try%len(nodes)], &api.Admin{SetNamespace: change})
@@ -83,8 +83,12 @@ func (c *Client) ChangeNamespace(ctx context.Context, r *api.SetNamespaceRequest
 			change = proto.CloneOf(change)
 			change.Request.Confirm = true
 			continue
-		case err == nil, errors.Is(err, ErrClosed), errors.Is(err, ErrDenied), errors.Is(err, ErrInvalid), errors.Is(err, ErrConflict):
+		case errors.Is(err, ErrConflict):
+			return &ConflictError{Revision: change.GetRevision(), cause: err}
+		case err == nil, errors.Is(err, ErrClosed), errors.Is(err, ErrDenied), errors.Is(err, ErrInvalid):
 			return err
+		case answer.GetCode() == api.Code_OVERTAKEN && r.Revision != nil && answer.Revision > *r.Revision:
+			return namespacesChanged(*r.Revision, answer.Revision, try > 0)
 		case answer.GetCode() == api.Code_OVERTAKEN && (change.Revision == nil || answer.Revision > *change.Revision):
 			change = &api.NamespaceChange{Id: change.Id, Request: r, Revision: &answer.Revision}
 			try-- // That node answers.
@@ -103,6 +107,16 @@ func (c *Client) ChangeNamespace(ctx context.Context, r *api.SetNamespaceRequest
 	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: why}
 }
 
+// namespacesChanged is the error of a change that named one revision, and has met a later one that doesn't have it.
+func namespacesChanged(named, found uint64, triedBefore bool) error {
+	err := &clientcore.Error{Outcome: ErrRefused, Cause: &ConflictError{Revision: found, cause: ErrConflict}}
+	if triedBefore && found-named > api.RememberedNamespaceChanges {
+		err.Outcome = ErrOutcomeUnknown
+	}
+	err.Detail = fmt.Sprintf("the namespaces have changed: look at them again, and name revision %d", found)
+	return err
+}
+
 // isUnused reports whether a prefix has neither a namespace nor a stream, so that no change there can drop events.
 func (c *Client) isUnused(ctx context.Context, prefix string) bool {
 	page, err := c.ListStreams(ctx, prefix, "", 1)
@@ -118,6 +132,12 @@ const countPatience = 2 * time.Second
 
 // Namespaces returns those whose prefix starts with this one, in order, with their use. It takes the right to read that prefix.
 func (c *Client) Namespaces(ctx context.Context, prefix string) ([]*api.Namespace, error) {
+	list, err := c.ListNamespaces(ctx, prefix)
+	return list.GetNamespaces(), err
+}
+
+// ListNamespaces is Namespaces, with the answer of the gRPC service. That has the revision for ChangeNamespace.
+func (c *Client) ListNamespaces(ctx context.Context, prefix string) (*api.NamespacesResponse, error) {
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return nil, err
@@ -125,9 +145,10 @@ func (c *Client) Namespaces(ctx context.Context, prefix string) ([]*api.Namespac
 	for patientUntil := min(c.now()+countPatience, deadline-adminTimeout); ; {
 		results, err := c.ask(ctx, deadline, c.nodes(), &api.Admin{ListNamespaces: &prefix})
 		var tables []*api.NamespaceTable
+		var revision uint64
 		for _, r := range results {
 			if table := r.Response.GetNamespaces(); table != nil {
-				tables = append(tables, table)
+				tables, revision = append(tables, table), max(revision, table.Revision)
 			} else if err == nil || errors.Is(r.Err, ErrDenied) {
 				err = r.Err
 			}
@@ -135,7 +156,7 @@ func (c *Client) Namespaces(ctx context.Context, prefix string) ([]*api.Namespac
 		namespaces, whole := api.SumNamespaces(tables)
 		switch {
 		case len(tables) > 0 && (whole || c.now() >= patientUntil):
-			return namespaces, nil
+			return &api.NamespacesResponse{Namespaces: namespaces, Revision: revision}, nil
 		case len(tables) == 0 && (ctx.Err() != nil || c.now()+adminInterval >= deadline || errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed) || errors.Is(err, ErrInvalid)):
 			return nil, fmt.Errorf("no node told its namespaces: %w", cmp.Or(err, context.DeadlineExceeded))
 		}

@@ -166,7 +166,8 @@ func (c *Client) register(ctx context.Context, in Instance, o RegisterOptions) c
 		}
 		if w.Register, w.IfAbsent = in, o.IfAbsent; o.Replaces != nil {
 			w.Replaces = new(*o.Replaces)
-		} else if !o.IfAbsent {
+		}
+		if !o.IfAbsent {
 			clientcore.Replacing(w)
 		}
 	})
@@ -213,7 +214,7 @@ func (c *Client) change(ctx context.Context, in Instance, key string, mark *Mark
 		return clientcore.Result{Err: unsent(key, err)}
 	}
 	operation(w, encoded)
-	return c.write(ctx, w, called, deadline)
+	return c.replace(ctx, w, called, deadline)
 }
 
 // registryAck acknowledges a change to a service, with a cursor that can resume a

@@ -55,11 +55,12 @@ func (c *Client) store(ctx context.Context, what, name string, data []byte, pres
 	w := &api.Write{Name: name, Cursor: append([]byte{}, data...), EmptyValue: present && len(data) == 0, Fence: fence}
 	if o.IfRevision != nil {
 		w.Revision = new(*o.IfRevision)
-	} else if !o.OnlyForwards {
+	}
+	if w.GetRevision() == 0 && (o.IfRevision != nil || !o.OnlyForwards) { // Every absence has revision 0, so that names none.
 		clientcore.Replacing(w)
 	}
 	w.Restoring = access.IsForRestore(ctx)
-	return c.replaceAck(c.write(ctx, w, c.now(), deadline), present)
+	return c.replaceAck(c.replace(ctx, w, c.now(), deadline), present)
 }
 
 // LoadCursor returns the cursor last saved under a name, or the empty cursor. It is

@@ -90,11 +90,15 @@ func (c *Client) TrimStream(ctx context.Context, stream string, before Cursor) (
 
 // DeleteStream removes all of a stream's events, as TrimStream does, and its name then counts as new. Watchers and
 // groups get a StreamDeleted event. Unless ifLast is nil, it is a condition as for AppendIf. The stream's fences stay.
+// A call that fails never deletes an event that is appended after it has returned.
 func (c *Client) DeleteStream(ctx context.Context, stream string, ifLast *Cursor) (Ack, error) {
 	return c.changeStream(ctx, stream, *cmp.Or(ifLast, new(Cursor)), func(offset uint64) *api.Write {
 		w := &api.Write{Command: &api.Command{Operation: api.OpDeleteStream}}
 		if ifLast != nil {
 			w.IfNext = &offset
+		}
+		if offset == 0 { // That is the head of every absence.
+			clientcore.Replacing(w)
 		}
 		return w
 	})
@@ -115,7 +119,7 @@ func (c *Client) changeStream(ctx context.Context, stream string, cursor Cursor,
 	}
 	w := build(offset)
 	w.Name = stream
-	return c.ack(c.write(ctx, w, c.now(), deadline), 1)
+	return c.ack(c.replace(ctx, w, c.now(), deadline), 1)
 }
 
 // offsetIn returns the offset of a stream's cursor for a write to go by, or 0 for the empty cursor.

@@ -30,9 +30,9 @@ func conflictOf(t *testing.T, err error, advice string) *api.Conflict {
 type reply struct {
 	Code, Message, Cursor, Revision, Incarnation, Offset, Mark string
 	Conflict                                                   *struct {
-		Revision, Incarnation, Cursor string
-		FencingToken                  string `json:"fencing_token"`
-		Registration                  struct{ Endpoint string }
+		Revision, Incarnation, Cursor, Seen string
+		FencingToken                        string `json:"fencing_token"`
+		Registration                        struct{ Endpoint string }
 	}
 }
 

@@ -111,7 +111,7 @@ func newDeleteCommand() *cobra.Command {
 		Args:    arguments(0, 1),
 	}, d.run)
 	cmd.Flags().StringVar(&d.prefix, "prefix", "", "delete every stream whose name starts with `P`")
-	// Keeps a late or repeated call from deleting newer events. Unset, since it needs a read first: give it if the
+	// Keeps a repeated call from deleting newer events. Unset, since it needs a read first: give it if the
 	// name may be used again (journal/removing-records.md).
 	cmd.Flags().StringVar(&d.ifLast, "if-last", "", "only if `CURSOR` is that of the stream's last event")
 	// Deletes many streams at once. Off, since a slip in the prefix can't be undone: give it after

@@ -2,7 +2,7 @@ package clientcore
 
 import "github.com/harborline/tideline/api"
 
-// A registration, an update or a saved cursor that its caller has given up may still arrive, and
+// A write that replaces or destroys, and that its caller has given up, may still arrive, and
 // must not undo the caller's next one. So each attempt has, as max_revision, how far the session has
 // seen the shard's log. Whatever is written after the call has ended lies beyond that.
 //

@@ -234,7 +234,7 @@ func (w *write) prepare() {
 	if !w.doubtful() && q.producer == nil {
 		b.Known = q.shard.known
 	}
-	if b.MaxRevision != nil {
+	if b.MaxRevision != nil && !b.Relayed {
 		b.MaxRevision = new(q.shard.known)
 	}
 	if b.KeyKnown != nil {
@@ -303,6 +303,8 @@ func (w *write) judge(r *api.Response, now time.Duration) {
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		q.s.hedges.earn(w.body.Cost())
 		w.finish(r, nil)
+	case r.Code == api.Code_OVERTAKEN && w.body.Relayed: // Its writer is of a release that doesn't know that field.
+		w.judge(&api.Response{Code: api.Code_CONFLICT, Next: r.Next}, now)
 	case r.Code == api.Code_OVERTAKEN:
 		w.startAgain(r)
 	case r.Code == api.Code_KEY_OUTDATED && w.mayTrustAbsence():

@@ -79,8 +79,10 @@ func (op *Op) requireDone() {
 // Write starts any write. Unless w says what it replaces, it is sent as the Go client would
 // send it or, through a gateway, as a gRPC caller's would be. The session numbers it.
 func (cl *Client) Write(w *api.Write) *Op {
-	says := w.Revision != nil || w.Replaces != nil || w.IfAbsent
-	if !says && (w.Register != nil || (!cl.gateway && (w.Update != nil || w.Cursor != nil))) {
+	says := w.Revision != nil || w.IfAbsent
+	creates := w.Cursor != nil && w.Revision != nil && *w.Revision == 0
+	destroys := w.FenceChange.GetRemove() || w.Command.GetOperation() == api.OpDeleteStream && w.GetIfNext() == 0
+	if creates || destroys || !says && (w.Register != nil || (!cl.gateway && (w.Update != nil || w.Cursor != nil))) {
 		clientcore.Replacing(w)
 	}
 	return cl.WriteAsIs(w)

@@ -30,11 +30,11 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     async def texts(self):
         return [event.data.decode() for event in (await self.client.read_last(self.name, 5)).events]
 
-    async def create(self, key, value):
-        """Creating a key is not repeated if its answer is lost, which on a slow machine can happen without a fault."""
-        while not await self.client.get(key):
+    async def store(self, key, value, fence=None):
+        """The outcome of a put is unknown if its answer is lost, which a slow machine alone can cause."""
+        while not (found := await self.client.get(key)) or found.value != value.encode():
             with contextlib.suppress(UnknownOutcomeError):
-                await self.client.put(key, value)
+                await self.client.put(key, value, fence=fence)
 
     async def test_an_append_keeps_its_bytes_headers_and_condition(self):
         buffer = bytearray(b"one")
@@ -121,9 +121,9 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((snapshot.type, len(snapshot.instances)), (Event.SNAPSHOT, 40))
 
     async def test_a_value_may_be_empty_and_is_fenced(self):
-        await self.create(self.name, "")
+        await self.store(self.name, "")
         self.assertEqual([value.value for value in await self.client.values(self.name)], [b""])
-        await self.client.put(self.name, "new", fence=api.FencingToken(lock="l", token=2))
+        await self.store(self.name, "new", api.FencingToken(lock="l", token=2))
         with self.assertRaises((ConflictError, UnknownOutcomeError)) as caught:
             await self.client.put(self.name, "old", fence=api.FencingToken(lock="l", token=1))
         self.assertIsInstance(caught.exception.__cause__ or caught.exception, ConflictError)

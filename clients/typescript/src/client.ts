@@ -1,6 +1,7 @@
 import { type CallOptions, Cluster } from "./cluster.js";
 import { type ClientOptions, configure } from "./config.js";
 import type { Request, Response } from "./connection.js";
+import { ConflictError } from "./errors.js";
 import { AppendRequest } from "./generated/tideline.js";
 import type * as api from "./generated/tideline.js";
 import { consume, type ConsumeOptions, type Handler } from "./group.js";
@@ -118,9 +119,18 @@ export class Tideline implements AsyncDisposable {
     await this.#cluster.call("trimStream", { stream, before }, { ...options, inDoubt: "repeat" });
   }
 
-  /** Removes all of a stream's events. Without `ifLast`, a call of unknown outcome may delete later events too. */
+  /** Removes all of a stream's events. A call that fails deletes none that is appended after it has ended. */
   async deleteStream(stream: string, { ifLast, signal }: CallOptions & { ifLast?: string } = {}): Promise<void> {
-    await this.#cluster.call("deleteStream", { stream, ifLast }, { signal, inDoubt: ifLast ? "repeat" : "fail" });
+    const policy = { signal, deadline: this.#cluster.deadline(), inDoubt: ifLast ? "repeat" : "fail" } as const;
+    for (let seen = ifLast === undefined ? 0n : undefined; ;) {
+      try {
+        await this.#cluster.call("deleteStream", { stream, ifLast, seen }, policy);
+        return;
+      } catch (error) {
+        if (ifLast !== undefined || !(error instanceof ConflictError && error.found)) throw error;
+        seen = error.found.seen;
+      }
+    }
   }
 
   /**

@@ -38,11 +38,12 @@ export async function register(
   const { signal, ifAbsent } = options;
   const registration = Registration.create({ ...options, service, instance, ttlMs: options.ttlMs || DEFAULT_TTL });
   const policy = { signal, deadline: cluster.deadline(), inDoubt: "repeat" } as const;
+  let seen: bigint | undefined;
   // The request names the incarnation that it replaces, so it can't end a later one if it arrives late.
   for (let replaces = ifAbsent ? undefined : 0n; ;) {
     const sent = now();
     try {
-      const request = { registration, ifAbsent, replaces, idempotencyKey: crypto.randomUUID() };
+      const request = { registration, ifAbsent, replaces, seen, idempotencyKey: crypto.randomUUID() };
       const { incarnation, write } = await cluster.call("register", request, policy);
       return new Lease(
         cluster,
@@ -55,6 +56,7 @@ export async function register(
       if (!(answer instanceof ConflictError)) throw error;
       if (ifAbsent) throw answer; // A conflict speaks for every try with the key.
       replaces = answer.found?.incarnation ?? 0n;
+      if (answer.found?.seen) seen = answer.found.seen; // Nor can it then undo a later update.
     }
   }
 }

@@ -1,5 +1,5 @@
 import type { CallOptions, Cluster } from "./cluster.js";
-import { ConflictError, hasCode, lastAnswer } from "./errors.js";
+import { ConflictError, hasCode } from "./errors.js";
 import type { FencingToken, Value } from "./generated/tideline.js";
 
 export interface PutOptions extends CallOptions {
@@ -26,7 +26,8 @@ export async function get(
  * Gives a key a value, or deletes it, and returns its new revision.
  *
  * Every try names the revision that it replaces. So of several tries one at most takes effect, and a late one can't
- * undo a later write. Only revision 0 comes round again, so a try that may have created the key is not repeated.
+ * undo a later write. Revision 0 comes round again, so a try with that also says what it has seen.
+ * A conflict after a try whose answer was lost leaves the outcome unknown: an equal value may be another's.
  */
 export async function store(
   cluster: Cluster,
@@ -38,22 +39,19 @@ export async function store(
   const policy = { signal, deadline: cluster.deadline() };
   // A token that may not read learns the revision from a conflict.
   let revision = ifRevision ?? (await get(cluster, key, policy).catch(unlessForbidden))?.revision ?? 0n;
-  for (;;) {
+  for (let latest = 0n; ;) {
+    const request = { key, revision, fence, seen: revision ? undefined : latest };
     try {
       const write = value
-        ? cluster.call("put", { key, value, revision, fence }, { ...policy, inDoubt: revision ? "repeat" : "fail" })
-        : cluster.call("delete", { key, revision, fence }, { ...policy, inDoubt: "repeat" });
+        ? cluster.call("put", { ...request, value }, { ...policy, inDoubt: revision ? "repeat" : "fail" })
+        : cluster.call("delete", request, { ...policy, inDoubt: "repeat" });
       return (await write).revision;
     } catch (error) {
-      const answer = lastAnswer(error);
-      const found = answer instanceof ConflictError ? answer.found : undefined;
-      if (ifRevision !== undefined || !found || found.fencingToken) throw error;
+      const found = error instanceof ConflictError ? error.found : undefined;
+      if (!found || found.fencingToken) throw error;
+      if (ifRevision !== undefined && (ifRevision || found.revision)) throw error;
       revision = found.revision;
-      if (answer === error) continue;
-      // The conflict may be with a try of this call whose answer was lost. If the key is as wanted, it is all the same.
-      const present = await get(cluster, key, policy).catch(() => Promise.reject(error as Error));
-      if (value ? present?.value.equals(value) : !present) return present?.revision ?? 0n;
-      throw error;
+      latest = found.seen;
     }
   }
 }

@@ -14,9 +14,11 @@ const unique = () => `node/${crypto.randomUUID()}`;
 const texts = (page) => page.events.map((event) => event.data.toString());
 const refused = (code) => ({ name: "RefusedError", code });
 
-/** Creating a key is not repeated if its answer is lost, which on a slow machine can happen without any fault. */
-async function create(key, value) {
-  while (!(await client.get(key))) await client.put(key, value).catch((error) => assert.equal(error.code, "UNKNOWN"));
+/** The outcome of a put is unknown if its answer is lost, which on a slow machine can happen without any fault. */
+async function store(key, value, options) {
+  while ((await client.get(key))?.value.toString() !== value) {
+    await client.put(key, value, options).catch((error) => assert.equal(error.code, "UNKNOWN"));
+  }
 }
 
 async function until(iterator, wanted) {
@@ -174,9 +176,9 @@ test("more watches than a connection takes hold up no call", async () => {
 
 test("a value may be empty, and is fenced", async () => {
   const key = unique();
-  await create(key, "");
+  await store(key, "");
   assert.deepEqual((await client.values(key))[0].value, Buffer.alloc(0));
-  await client.put(key, "new", { fence: { lock: "l", token: 2n } });
+  await store(key, "new", { fence: { lock: "l", token: 2n } });
   await assert.rejects(
     client.put(key, "old", { fence: { lock: "l", token: 1n } }),
     (error) => (error.cause ?? error) instanceof ConflictError,

@@ -127,13 +127,12 @@ func (m *Machine) Propose(w machine.Write) machine.Proposal {
 	return machine.Proposal{Kind: record.CursorSaved, Data: w.Cursor}
 }
 
-// mayReplace applies the rule that the write has chosen. A producer's own
-// writes are numbered in order, so none of them can have overtaken this one.
+// mayReplace applies the rule that the write has chosen.
 func mayReplace(w machine.Write, old cursor) api.Code {
 	switch bound, bounded := w.Bound(); {
 	case w.Revision != nil && *w.Revision != old.shownRevision():
 		return api.Code_CONFLICT
-	case bounded && old.revision > bound && old.producer != w.Producer:
+	case bounded && old.revision > bound && !w.Follows(old.producer):
 		return api.Code_OVERTAKEN
 	case w.Revision == nil && !bounded && !movesForwards(old.data, w.Cursor):
 		return api.Code_CONFLICT

@@ -31,6 +31,8 @@ const (
 	KeyNew KeyStatus = iota
 	// KeyRepeated: a pending or committed write has the key, and the same contents.
 	KeyRepeated
+	// KeyRefused: the same, but that write was refused.
+	KeyRefused
 	// KeyReused: a pending or committed write has the key, and other contents.
 	KeyReused
 	// KeyWithoutRoom: no write has the key, and the tenant can't have any more.
@@ -43,11 +45,13 @@ const (
 // If all of the first write's events are among those lost, the key is new again. A write without events is a registration.
 func (w *Writer) CheckKey(key record.Key, dates KeyDates, tenant access.Tenant, events int, lost record.Ranges) KeyStatus {
 	table := &w.keys
-	first, found := w.pendingKeys[key.ID()]
+	pending, found := w.pendingKeys[key.ID()]
+	first, refused := pending.key, pending.refused
 	if !found {
 		// A pending tick is applied before this write, so what it drops is already gone.
 		var outcome Outcome
 		first, outcome, found = table.find(key, w.tickPending, w.Seed)
+		refused = outcome.Refusal != 0
 		if stored := outcome.stored(events); first == key && stored.From < stored.To {
 			found = lost.Reach(stored.From) < stored.To
 		}
@@ -59,6 +63,9 @@ func (w *Writer) CheckKey(key record.Key, dates KeyDates, tenant access.Tenant, 
 	switch {
 	case found && first == key:
 		w.Count(coverage.KeyRepeated)
+		if refused {
+			return KeyRefused
+		}
 		return KeyRepeated
 	case found:
 		w.Count(coverage.KeyReused)

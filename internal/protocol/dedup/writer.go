@@ -16,10 +16,15 @@ type Writer struct {
 	prefetches prefetch.Queue
 	// pendingKeys has the idempotency keys of pending writes, and tickPending says
 	// that a record.KeyTick is pending.
-	pendingKeys map[record.KeyID]record.Key
+	pendingKeys map[record.KeyID]pendingKey
 	tickPending bool
 	// fromReserve counts the registrations since the last tick whose keys had no other room.
 	fromReserve fairshare.Account
+}
+
+type pendingKey struct {
+	key     record.Key
+	refused bool
 }
 
 type pendingWrite struct {
@@ -42,7 +47,7 @@ func (p *pendingWrite) end(o Outcome) {
 
 // NewWriter begins an epoch that this node writes.
 func (t *Table) NewWriter() *Writer {
-	return &Writer{Table: t, active: activeProducers{sweptAt: t.Now()}, pendingKeys: map[record.KeyID]record.Key{}}
+	return &Writer{Table: t, active: activeProducers{sweptAt: t.Now()}, pendingKeys: map[record.KeyID]pendingKey{}}
 }
 
 // Numbered notes a write of so many bytes, whose first record is at offset.
@@ -54,7 +59,7 @@ func (w *Writer) Numbered(first record.Record, offset record.Offset, bytes int, 
 	}
 	if first.HasKey() {
 		key := first.Key()
-		w.pendingKeys[key.ID()] = key
+		w.pendingKeys[key.ID()] = pendingKey{key, first.Kind() == record.Refused}
 	}
 	w.pending.Push(p)
 }

@@ -81,6 +81,10 @@ func (w Write) Bound() (revision uint64, ok bool) {
 	return max(w.GetMaxRevision(), w.GetSeen()), w.MaxRevision != nil || w.Seen != nil
 }
 
+// Follows reports whether a producer's writes so far were all made before this one. Its own producer's were,
+// since they are numbered in order. But a gateway numbers a call when it arrives, however late that is.
+func (w Write) Follows(producer uint64) bool { return producer == w.Producer && !w.Relayed }
+
 // A Proposal is the record that the writer is about to append, or the reason that it refuses to.
 type Proposal struct {
 	// Kind is record.Command, unless the machine has kinds of its own.

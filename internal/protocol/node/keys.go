@@ -126,6 +126,9 @@ func (s *shard) checkKey(w *write) verdict {
 	}
 	switch s.Dedup().CheckKey(*w.key, dedup.KeyDates{Mark: w.KeyMark, Known: w.KeyKnown}, w.session.tenant, len(w.Events), s.Info().Lost) {
 	case dedup.KeyRepeated:
+		w.repeatsStored = true
+		return verdict{refusal: dedup.Repeated}
+	case dedup.KeyRefused:
 		return verdict{refusal: dedup.Repeated}
 	case dedup.KeyReused:
 		return refuse(api.Code_KEY_REUSED)

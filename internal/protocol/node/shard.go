@@ -51,6 +51,8 @@ type shard struct {
 
 	// heads has those of the streams that take conditional appends. They follow the state, and go when it is replaced.
 	heads map[string]*head
+	// targets has the names that the writer of this epoch follows. See overtaking.go.
+	targets map[string]*target
 	// unsearched says how far the searches before accepted losses had got when they paused.
 	unsearched map[searchBeforeLoss]record.Offset
 
@@ -92,6 +94,7 @@ func (s *shard) Changed() {
 	}
 	s.forgetProposals()
 	if s.registry.Leases == nil && s.Serving() {
+		s.targets = nil // Another writer may have changed them.
 		s.takeUpLeases()
 	}
 	s.leadMachines()

@@ -25,7 +25,12 @@ type write struct {
 	machine machine.Machine
 	// key is its idempotency key, or nil.
 	key *record.Key
+	// repeatsStored says that an earlier write with that key is stored, or about to be.
+	repeatsStored bool
 }
+
+// isAcknowledged reports whether the caller is told of success, once w is committed with this refusal or with none.
+func (w *write) isAcknowledged(refusal byte) bool { return refusal == 0 || w.repeatsStored }
 
 func (w *write) attempt() dedup.Attempt {
 	origin := record.Origin{Producer: w.Producer, Sequence: w.Sequence, Floor: w.Floor}
@@ -82,7 +87,10 @@ func (s *shard) newWrite(session *Session, r *api.Request, arrived time.Duration
 
 // propose has a write's machine judge it.
 func (s *shard) propose(w *write) (machine.Proposal, verdict) {
-	proposal := w.op.Propose(w.machine, w.Write)
+	proposal := machine.Refuse(api.Code_OVERTAKEN)
+	if !s.isOvertaken(w) {
+		proposal = w.op.Propose(w.machine, w.Write)
+	}
 	if proposal.Refusal == api.Code_OK && proposal.Kind == record.Event {
 		panic(w.op.Name + " has proposed a record without a kind")
 	}
@@ -93,6 +101,9 @@ func (s *shard) propose(w *write) (machine.Proposal, verdict) {
 	if w.MaxRevision == nil { // It has seen in place of that.
 		return proposal, verdict{code: api.Code_RETRY, message: "the name has just been written", then: sayNext}
 	}
+	if w.Relayed {
+		return proposal, refuse(api.Code_CONFLICT)
+	}
 	return proposal, refuse(api.Code_OVERTAKEN)
 }
 
@@ -101,6 +112,9 @@ func (s *shard) number(w *write, proposal machine.Proposal, refusal byte, answer
 	first := record.Parts{Kind: proposal.Kind, Name: w.Name, Origin: w.attempt().Origin, Data: proposal.Data}
 	if w.Fence != nil {
 		first.Fields, refusal = s.takeFence(w, refusal)
+	}
+	if len(s.targets) > 0 && w.isAcknowledged(refusal) {
+		s.touchTarget(w)
 	}
 	if refusal == 0 && first.Kind == record.Command {
 		first.Fields = first.Fields.With(record.TagMachine, []byte(w.op.Machine.Name))
@@ -128,10 +142,10 @@ func (s *shard) number(w *write, proposal machine.Proposal, refusal byte, answer
 	}
 }
 
-// takeFence moves the fence of a write that takes effect. So does a repeat with a later token: its
+// takeFence moves the fence of a write that takes effect. So does its repeat with a later token: its
 // caller is told that the write is stored, and relies on earlier holders being shut out from then on.
 func (s *shard) takeFence(w *write, refusal byte) (record.Fields, byte) {
-	if refusal != 0 && refusal != dedup.Repeated {
+	if !w.isAcknowledged(refusal) {
 		return nil, refusal
 	}
 	switch code := s.fences.Check(w.Write); code {

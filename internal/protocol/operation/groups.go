@@ -34,7 +34,7 @@ var groupRows = slices.Concat([]*Operation{
 
 func definesGroup(name, command string) *Operation {
 	return &Operation{Name: name, Is: Command(command), Machine: groups.Definitions, Since: groupsSince, Check: groups.CheckDefinition, CheckShards: groups.CheckStart,
-		About: "group", Right: access.Write, Reads: groups.StreamsDefined, Priority: Changes, MaxArgs: 1 << 20}
+		About: "group", Right: access.Write, Reads: groups.StreamsDefined, Priority: Changes, MaxArgs: 1 << 20, Unrevised: true}
 }
 
 func unparks(name, command string) *Operation {

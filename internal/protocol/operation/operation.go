@@ -49,6 +49,9 @@ type Operation struct {
 	Cost int
 	// Takes has the options that a write of this kind may have.
 	Takes Options
+	// Unrevised says that it replaces or destroys something of which its machine keeps no revision.
+	// The node then turns it away if it is late: see node/overtaking.go.
+	Unrevised bool
 	// Restores says that a restore makes this write for all tenants. It is then more than
 	// one share, so an admin of the cluster is not charged for it.
 	Restores bool

@@ -31,7 +31,7 @@ var table = append([]*Operation{
 	{Name: "trim a stream", Is: Command(api.OpTrimStream), Machine: streams.Definition, Since: api.ClusterVersionHeaders,
 		About: "stream", Right: access.Admin, Priority: Changes, Check: streams.CheckTrim},
 	{Name: "delete a stream", Is: Command(api.OpDeleteStream), Machine: streams.Definition, Since: api.ClusterVersionHeaders,
-		About: "stream", Right: access.Admin, Priority: Changes},
+		About: "stream", Right: access.Admin, Priority: Changes, Unrevised: true},
 
 	{Name: "register", Is: write(func(w *api.Write) bool { return w.Register != nil }), Machine: registry.Definition,
 		About: "service", Right: access.Write, Priority: Changes, Takes: Key | Replaces, Check: registry.CheckChange},
@@ -54,6 +54,6 @@ var table = append([]*Operation{
 	{Name: "list cursors", Is: lookup(api.Filter_CURSORS), Machine: cursors.Definition, About: WholeShard, Right: access.Read, Priority: Reads},
 
 	{Name: "change a fence", Is: write(func(w *api.Write) bool { return w.FenceChange != nil }), Machine: fences.Definition,
-		About: "stream or cursor", Right: access.Write, Priority: Changes, Takes: Fence, Restores: true, Check: fences.CheckChange},
+		About: "stream or cursor", Right: access.Write, Priority: Changes, Takes: Fence, Unrevised: true, Restores: true, Check: fences.CheckChange},
 	{Name: "list fences", Is: lookup(api.Filter_FENCES), Machine: fences.Definition, About: Prefix, Right: access.Read, Priority: Reads, Cost: Walk},
 }, groupRows...)

@@ -38,8 +38,8 @@ func (l *Leases) mayReplace(w machine.Write) api.Code {
 		case old == nil:
 		case w.Replaces != nil && *w.Replaces != old.Incarnation:
 			return api.Code_CONFLICT
-		// A producer's own writes are numbered in order, so none of them can have overtaken this one.
-		case bounded && !w.IfAbsent && old.Incarnation > bound && old.Holder != w.Producer:
+		// Only the registration is known to be the holder's. Anyone may have made an update.
+		case bounded && !w.IfAbsent && old.Revision > bound && !(w.Follows(old.Holder) && old.Revision == old.Incarnation):
 			return api.Code_OVERTAKEN
 		}
 		return api.Code_OK
@@ -50,7 +50,8 @@ func (l *Leases) mayReplace(w machine.Write) api.Code {
 		return code
 	case w.Revision != nil && *w.Revision != old.Revision:
 		return api.Code_CONFLICT
-	case bounded && old.Revision > max(bound, old.Incarnation):
+	// A gateway looks up the incarnation for a drain, so its caller may not have seen it.
+	case bounded && old.Revision > max(bound, old.Incarnation), w.Relayed && old.Incarnation > bound:
 		return api.Code_OVERTAKEN
 	case w.Revision == nil && !bounded && old.Revision != old.Incarnation:
 		return api.Code_CONFLICT

@@ -10,7 +10,7 @@ import (
 )
 
 // rememberedChanges is how many changes of namespaces the map knows by id.
-const rememberedChanges = 32
+const rememberedChanges = api.RememberedNamespaceChanges
 
 // A Namespace has the settings of the streams whose names start with Prefix. The longest prefix wins.
 type Namespace struct {

@@ -158,7 +158,7 @@ var fullReason = fmt.Sprintf("a shard remembers %d MiB of trimmed and deleted st
 
 // Explain implements machine.Explainer.
 func (m *Machine) Explain(w *api.Write) machine.Explanation {
-	conditional := w.IfNext != nil
+	conditional := w.IfNext != nil || w.Relayed
 	return func(refusal *api.Response, _ bool) {
 		if refusal.Code == api.Code_STATE_FULL {
 			refusal.Message = fullReason

@@ -88,7 +88,7 @@ func fromAck(a client.Ack) *api.WriteResponse {
 const maxDetailBytes = 4 << 10
 
 func fromConflict(e *client.ConflictError) *api.Conflict {
-	conflict := &api.Conflict{Revision: e.Revision, Incarnation: e.Incarnation, FencingToken: e.FencingToken}
+	conflict := &api.Conflict{Revision: e.Revision, Incarnation: e.Incarnation, FencingToken: e.FencingToken, Seen: e.Seen}
 	if len(e.Cursor) <= maxDetailBytes && utf8.ValidString(string(e.Cursor)) {
 		conflict.Cursor = string(e.Cursor)
 	}

@@ -70,7 +70,7 @@ func (g *Gateway) UpdateGroup(ctx context.Context, r *api.Group) (*api.GroupChan
 		if r.Streams != nil || r.From != "" {
 			return badRequest("only park_after can be changed: reset the group, or make another")
 		}
-		return c.SetParkAfter(ctx, r.Group, int(r.ParkAfter))
+		return c.SetParkAfter(clientcore.WithSeen(ctx, r.Seen), r.Group, int(r.ParkAfter))
 	})
 }
 
@@ -80,13 +80,15 @@ func (g *Gateway) ResetGroup(ctx context.Context, r *api.Group) (*api.GroupChang
 		if r.From == "" || r.Streams != nil || r.ParkAfter != 0 {
 			return badRequest("a reset takes group and from, and nothing else")
 		}
-		return c.ResetGroup(ctx, r.Group, start)
+		return c.ResetGroup(clientcore.WithSeen(ctx, r.Seen), r.Group, start)
 	})
 }
 
 // DeleteGroup implements api.TidelineServer.
 func (g *Gateway) DeleteGroup(ctx context.Context, r *api.Group) (*api.GroupChanged, error) {
-	return g.changeGroup(ctx, "", func(ctx context.Context, c *client.Client, _ client.Start) error { return c.DeleteGroup(ctx, r.Group) })
+	return g.changeGroup(ctx, "", func(ctx context.Context, c *client.Client, _ client.Start) error {
+		return c.DeleteGroup(clientcore.WithSeen(ctx, r.Seen), r.Group)
+	})
 }
 
 // Parked implements api.TidelineServer.

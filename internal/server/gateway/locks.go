@@ -6,6 +6,9 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/server/guard"
@@ -19,25 +22,34 @@ const minTicketBytes = 16
 
 // Lock implements api.TidelineServer. The gateway keeps nothing between calls, so each may go to another node.
 func (g *Gateway) Lock(ctx context.Context, r *api.LockRequest) (*api.LockResponse, error) {
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LockResponse, error) {
-		ttl := cmp.Or(duration(r.TtlMs), client.DefaultTTL)
-		waiting, cancel := context.WithTimeout(ctx, min(ttl/3, longestLockWait))
-		defer cancel()
-		place, err := queueOrRenew(ctx, c, r, ttl)
-		if err != nil {
-			return nil, err
-		}
-		// This is not bounded by the wait, or a slow answer would tell a holder that it is none.
-		queue, err := c.LockQueue(ctx, r.Lock)
-		if err == nil && (len(queue) == 0 || queue[0].Token != place.Token) {
-			err = c.AwaitTurn(waiting, r.Lock, place.Token)
-			if errors.Is(err, context.DeadlineExceeded) {
-				return place, nil
-			}
-		}
-		place.Held = true
-		return place, err
-	})
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LockResponse, error) { return lock(ctx, c, r) })
+}
+
+func lock(ctx context.Context, c *client.Client, r *api.LockRequest) (*api.LockResponse, error) {
+	ttl := cmp.Or(duration(r.TtlMs), client.DefaultTTL)
+	waiting, cancel := context.WithTimeout(ctx, min(ttl/3, longestLockWait))
+	defer cancel()
+	place, err := queueOrRenew(ctx, c, r, ttl)
+	if err != nil {
+		return nil, err
+	}
+	// This is not bounded by the wait, or a slow answer would tell a holder that it is none.
+	queue, err := c.LockQueue(ctx, r.Lock)
+	if err != nil && r.Token != 0 {
+		// Its caller may be the holder. The place is renewed, so this is no refusal either.
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	if err == nil && (len(queue) == 0 || queue[0].Token != place.Token) {
+		err = c.AwaitTurn(waiting, r.Lock, place.Token)
+	}
+	if errors.Is(err, client.ErrNoLease) {
+		return nil, err
+	}
+	// Whatever else has failed, the place exists, and only a caller who is told of it can give it up.
+	if place.Held = err == nil; !place.Held {
+		<-waiting.Done() // That caller calls again at once.
+	}
+	return place, nil
 }
 
 func queueOrRenew(ctx context.Context, c *client.Client, r *api.LockRequest, ttl time.Duration) (*api.LockResponse, error) {

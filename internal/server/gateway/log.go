@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/feed"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -153,7 +154,7 @@ func (g *Gateway) SaveCursor(ctx context.Context, r *api.SaveCursorRequest) (*ap
 		if err != nil {
 			return client.Ack{}, err
 		}
-		return c.SaveCursorWith(ctx, r.Name, client.Cursor(r.Cursor), client.SaveOptions{IfRevision: r.Revision, OnlyForwards: true, Fence: fence})
+		return c.SaveCursorWith(clientcore.WithSeen(ctx, r.Seen), r.Name, client.Cursor(r.Cursor), client.SaveOptions{IfRevision: r.Revision, OnlyForwards: true, Fence: fence})
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // Register implements api.TidelineServer. The gateway never renews for a caller:
@@ -21,7 +22,7 @@ func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.Re
 			return nil, err
 		}
 		options := client.RegisterOptions{IfAbsent: r.IfAbsent, Replaces: r.Replaces, Mark: mark, Holder: holderOf(r.Registration), IdempotencyKey: r.IdempotencyKey}
-		ack, err := c.RegisterWith(ctx, toInstance(r.Registration), options)
+		ack, err := c.RegisterWith(clientcore.WithSeen(ctx, r.Seen), toInstance(r.Registration), options)
 		if err != nil {
 			return nil, err
 		}

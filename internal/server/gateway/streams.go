@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // ListStreams implements api.TidelineServer.
@@ -29,6 +30,6 @@ func (g *Gateway) TrimStream(ctx context.Context, r *api.TrimStreamRequest) (*ap
 // DeleteStream implements api.TidelineServer.
 func (g *Gateway) DeleteStream(ctx context.Context, r *api.DeleteStreamRequest) (*api.WriteResponse, error) {
 	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
-		return c.DeleteStream(ctx, r.Stream, (*client.Cursor)(r.IfLast))
+		return c.DeleteStream(clientcore.WithSeen(ctx, r.Seen), r.Stream, (*client.Cursor)(r.IfLast))
 	})
 }

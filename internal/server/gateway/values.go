@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // Put implements api.TidelineServer.
@@ -16,7 +17,7 @@ func (g *Gateway) Put(ctx context.Context, r *api.PutRequest) (*api.WriteRespons
 		} else if r.Data == nil {
 			return client.Ack{}, badRequest("give a value or a text, which may be empty")
 		}
-		return c.Put(ctx, r.Key, append(r.GetValue(), r.GetText()...), client.PutOptions{IfRevision: r.Revision, Fence: fence})
+		return c.Put(clientcore.WithSeen(ctx, r.Seen), r.Key, append(r.GetValue(), r.GetText()...), client.PutOptions{IfRevision: r.Revision, Fence: fence})
 	})
 }
 
@@ -27,7 +28,7 @@ func (g *Gateway) Delete(ctx context.Context, r *api.DeleteRequest) (*api.WriteR
 		if err != nil {
 			return client.Ack{}, err
 		}
-		return c.Delete(ctx, r.Key, client.PutOptions{IfRevision: r.Revision, Fence: fence})
+		return c.Delete(clientcore.WithSeen(ctx, r.Seen), r.Key, client.PutOptions{IfRevision: r.Revision, Fence: fence})
 	})
 }
 

@@ -20,8 +20,8 @@ type fenceName struct {
 // repeated is the refusal that stands for a write whose idempotency key an earlier one has.
 const repeated = 0xff
 
-// committed takes the first record of a write, which may be nil.
-func (c *fenced) committed(e *entry, w *api.Write) {
+// committed takes the first record of a write, which may be nil. stored says that a write with its key has taken effect.
+func (c *fenced) committed(e *entry, w *api.Write, stored bool) {
 	if w.GetFence() == nil {
 		return
 	}
@@ -34,8 +34,12 @@ func (c *fenced) committed(e *entry, w *api.Write) {
 		c.failf("P1", "%v is fenced with token %d of lock %s, though only %d was taken", e, token, name.lock, taken)
 	case code == api.Code_OK && w.FenceChange.GetRemove():
 		delete(c.taken, name)
-	case code == api.Code_OK || code == repeated:
+	case code == api.Code_OK || code == repeated && stored:
 		c.taken[name] = max(taken, token)
+	default:
+		if _, moves := e.Record.Fields().Get(record.TagFence); moves {
+			c.failf("P1", "%v is refused, and yet moves the fence of lock %s", e, name.lock)
+		}
 	}
 }
 

@@ -82,6 +82,12 @@ func (c *keys) committed(w *api.Write, e *entry) {
 	delete(c.arrivals, keyNameOf(w))
 }
 
+// isStored reports whether the last decision on w's key was to store the write.
+func (c *keys) isStored(w *api.Write) bool {
+	all := c.decisions[keyNameOf(w)]
+	return len(all) > 0 && all[len(all)-1].code == api.Code_OK
+}
+
 // wasSentInTime reports whether w's dates bind it to an earlier decision, however late it has arrived. A caller's
 // mark does for ever. The client's own date does if the decision was then younger than 7/8 of the lifetime.
 func (c *keys) wasSentInTime(w *api.Write, earlier decision) bool {

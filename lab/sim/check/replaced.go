@@ -74,12 +74,10 @@ func (c *replaced) judge(e *entry, a attempt, old *change) {
 		return
 	}
 	// A client sends attempts only while the call is under way. What came later may be its caller's next call.
-	overwritten := old.entry
-	if w.Register != nil {
-		overwritten = old.registered
-	}
-	if overwritten.proposed > a.sent && overwritten.Record.Origin().Producer != w.Producer {
-		c.failf("P1", "%v was last sent at %v, and replaced %v, which was made at %v", e, a.sent, overwritten, overwritten.proposed)
+	for _, overwritten := range []*entry{old.entry, old.registered} {
+		if overwritten != nil && overwritten.proposed > a.sent && overwritten.Record.Origin().Producer != w.Producer {
+			c.failf("P1", "%v was last sent at %v, and replaced %v, which was made at %v", e, a.sent, overwritten, overwritten.proposed)
+		}
 	}
 }
 

@@ -133,7 +133,7 @@ func (c *saved) committed(e *entry) {
 		}
 	}
 	c.replaced.committed(e, last)
-	c.fenced.committed(e, last.write)
+	c.fenced.committed(e, last.write, hasKey(last.write) && c.keys.isStored(last.write))
 	kind := e.Record.Kind()
 	if kind == record.Event {
 		c.lastEvent[string(e.Record.Name())] = e.Offset

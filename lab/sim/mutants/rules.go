@@ -38,7 +38,7 @@ var All = append([]Mutant{
 		{"clientcore/write.go", "w.uncertain = true", ""},
 	}},
 	{"3d", "a writer overlooks the idempotency keys of pending writes", []Edit{
-		{"protocol/dedup/writer.go", "w.pendingKeys[key.ID()] = key", "_ = key"},
+		{"protocol/dedup/writer.go", "w.pendingKeys[key.ID()] =", "_ ="},
 	}},
 	{"3e", "checkpoints leave out the idempotency keys", []Edit{
 		{"protocol/dedup/table.go", ", Keys: t.keys.save()", ""},
@@ -393,7 +393,7 @@ var All = append([]Mutant{
 		{"protocol/registry/changes.go", "w.Replaces != nil && *w.Replaces != old.Incarnation", "false"},
 	}},
 	{"20e", "a registration replaces one that its client had not seen", []Edit{
-		{"protocol/registry/changes.go", "old.Incarnation > bound &&", "false &&"},
+		{"protocol/registry/changes.go", "old.Revision > bound &&", "false &&"},
 	}},
 	{"20f", "a cursor is saved whatever revision it names", []Edit{
 		{"protocol/cursors/cursors.go", "w.Revision != nil && *w.Revision != old.shownRevision()", "false"},
@@ -423,7 +423,7 @@ var All = append([]Mutant{
 		{"protocol/node/machines.go", "s.fences.Apply(e)", "if e.Record.Kind() != record.Event { s.fences.Apply(e) }"},
 	}},
 	{"21d", "a repeat with a later token leaves the fence where it was", []Edit{
-		{"protocol/node/write.go", "refusal != 0 && refusal != dedup.Repeated", "refusal != 0"},
+		{"protocol/node/write.go", "!w.isAcknowledged(refusal)", "refusal != 0"},
 	}},
 	{"22a", "a node's right to accept tokens never lapses", []Edit{
 		{"protocol/node/authority.go", "return a.asOf + timing.TokenTrust", "return timing.Forever"},

@@ -11,10 +11,10 @@ from google.protobuf.message import Message
 
 from . import _group, _lock, _values, _watch
 from . import tideline_pb2 as api
-from ._cluster import Cluster, closed_error
+from ._cluster import Cluster, InDoubt, closed_error
 from ._config import configure
 from ._connection import SERVICE
-from ._errors import invalid
+from ._errors import ConflictError, invalid
 from ._lease import Lease, register
 from ._waiting import pause
 
@@ -126,9 +126,19 @@ class Tideline:
         await self._cluster.call("TrimStream", request, api.WriteResponse, "repeat")
 
     async def delete_stream(self, stream: str, *, if_last: str | None = None) -> None:
-        """Removes all of a stream's events. Without `if_last`, a call of unknown outcome may delete later ones too."""
-        request = api.DeleteStreamRequest(stream=stream, if_last=if_last)
-        await self._cluster.call("DeleteStream", request, api.WriteResponse, "repeat" if if_last else "fail")
+        """Removes all of a stream's events. A call that fails deletes none that is appended after it has ended."""
+        request = api.DeleteStreamRequest(stream=stream, if_last=if_last, seen=0 if if_last is None else None)
+        deadline = self._cluster.deadline()
+        while True:
+            try:
+                in_doubt: InDoubt = "repeat" if if_last else "fail"
+                await self._cluster.call("DeleteStream", request, api.WriteResponse, in_doubt, deadline)
+            except ConflictError as error:
+                if if_last is not None or not error.found:
+                    raise
+                request.seen = error.found.seen
+            else:
+                return
 
     def watch(
         self,

@@ -31,6 +31,8 @@ async def register(cluster: Cluster, registration: api.Registration, if_absent: 
             if if_absent:
                 raise answer from None  # A conflict speaks for every try with the key.
             request.replaces = answer.found.incarnation if answer.found else 0
+            if answer.found and answer.found.seen:
+                request.seen = answer.found.seen  # Nor can it then undo a later update.
         else:
             registration.incarnation = registration.revision = response.incarnation
             return Lease(cluster, registration, response.write, sent)

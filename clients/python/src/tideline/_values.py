@@ -1,6 +1,6 @@
 from . import tideline_pb2 as api
 from ._cluster import Cluster
-from ._errors import ConflictError, RefusedError, TidelineError, last_answer
+from ._errors import ConflictError, RefusedError
 
 
 async def get(cluster: Cluster, key: str, deadline: float = 0) -> api.Value | None:
@@ -18,26 +18,28 @@ async def store(
     """Gives a key a value, or deletes it, and returns its new revision.
 
     Every try names the revision that it replaces. So of several tries one at most takes effect, and a late one can't
-    undo a later write. Only revision 0 comes round again, so a try that may have created the key is not repeated.
+    undo a later write. Revision 0 comes round again, so a try with that also says what it has seen.
+    A conflict after a try whose answer was lost leaves the outcome unknown: an equal value may be another's.
     """
     deadline = cluster.deadline()
     revision = await _guess_revision(cluster, key, deadline) if if_revision is None else if_revision
+    latest = 0
     while True:
+        seen = None if revision else latest
         try:
             if value is None:
-                deletion = api.DeleteRequest(key=key, revision=revision, fence=fence)
+                deletion = api.DeleteRequest(key=key, revision=revision, fence=fence, seen=seen)
                 return (await cluster.call("Delete", deletion, api.WriteResponse, "repeat", deadline)).revision
-            put = api.PutRequest(key=key, value=value, revision=revision, fence=fence)
+            put = api.PutRequest(key=key, value=value, revision=revision, fence=fence, seen=seen)
             write = await cluster.call("Put", put, api.WriteResponse, "repeat" if revision else "fail", deadline)
             return write.revision
-        except TidelineError as error:
-            answer = last_answer(error)
-            found = answer.found if isinstance(answer, ConflictError) else None
-            if if_revision is not None or not found or found.fencing_token:
+        except ConflictError as error:
+            found = error.found
+            if not found or found.fencing_token:
                 raise
-            if answer is not error:
-                return await _confirm(cluster, key, value, deadline, error)
-            revision = found.revision
+            if if_revision is not None and (if_revision or found.revision):
+                raise
+            revision, latest = found.revision, found.seen
 
 
 async def _guess_revision(cluster: Cluster, key: str, deadline: float) -> int:
@@ -47,15 +49,4 @@ async def _guess_revision(cluster: Cluster, key: str, deadline: float) -> int:
         if error.code != "PERMISSION_DENIED":
             raise
         return 0  # A token that may not read learns the revision from a conflict.
-    return present.revision if present else 0
-
-
-async def _confirm(cluster: Cluster, key: str, value: bytes | None, deadline: float, doubt: TidelineError) -> int:
-    """Follows a conflict that may be with a try whose answer was lost. If the key is as wanted, it is all the same."""
-    try:
-        present = await get(cluster, key, deadline)
-    except RefusedError:
-        raise doubt from None
-    if (present.value if present else None) != value:
-        raise doubt
     return present.revision if present else 0

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/machine"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// A deletion that its caller has given up must not erase what was appended afterwards, so it says how far
+// its client had seen the shard (clientcore/replace.go). But the state has no revision for a stream, a fence
+// or a group, and a stream's last event may be in the archive, or lost.
+//
+// So the writer takes such a name for changed just now, and follows it from then on. The first attempt is
+// overtaken, unless it has seen the whole log. The next has seen that refusal, and is judged exactly.
+//
+// A busy stream changes in every round trip. After a second refusal, other producers' writes to it
+// therefore wait for the third attempt. A call that is merely late makes no further attempt, and holds up nothing.
+
+// maxTargets bounds the names that a shard's writer follows.
+const maxTargets = 4096
+
+// A target is a name that an overtaken write wants to change.
+type target struct {
+	// producer made that write.
+	producer uint64
+	// Nothing has changed the name after revision, and no other producer has after othersRevision.
+	revision, othersRevision uint64
+	// Another refusal before repeatBy begins a pause.
+	repeatBy, pausedUntil time.Duration
+}
+
+// needsTarget reports whether the node must judge what w replaces, since its machine can't.
+func (w *write) needsTarget() bool { return w.op.Unrevised && w.MaxRevision != nil }
+
+// isOvertaken reports whether w's name may have changed since its client last saw the shard.
+func (s *shard) isOvertaken(w *write) bool {
+	if !w.needsTarget() || *w.MaxRevision >= uint64(w.Offset) {
+		return false
+	}
+	t := s.target(w)
+	if t.revision <= *w.MaxRevision || w.Follows(t.producer) && t.othersRevision <= *w.MaxRevision {
+		return false
+	}
+	now := s.node.host.Now()
+	// Whatever callers send, the name is paused for half of the time at most.
+	if now < t.repeatBy && (t.pausedUntil == 0 || now >= t.pausedUntil+timing.LongestYield) {
+		t.pausedUntil = now + timing.LongestYield
+	}
+	t.producer, t.othersRevision, t.repeatBy = w.Producer, t.revision, now+timing.LongestYield
+	return true
+}
+
+// target returns w's, which it begins to follow if need be.
+func (s *shard) target(w *write) *target {
+	if t := s.targets[w.Name]; t != nil {
+		return t
+	}
+	if s.targets == nil {
+		s.targets = map[string]*target{}
+	} else if len(s.targets) >= maxTargets {
+		// Not the oldest: if more calls than fit took turns, each would then be forgotten before its next attempt.
+		for i, name := range slices.Sorted(maps.Keys(s.targets)) {
+			if i%2 == 1 {
+				delete(s.targets, name)
+			}
+		}
+	}
+	s.targets[w.Name] = &target{revision: uint64(w.Offset), othersRevision: uint64(w.Offset)}
+	return s.targets[w.Name]
+}
+
+// touchTarget notes a write that is being numbered, and will be acknowledged.
+func (s *shard) touchTarget(w *write) {
+	switch t := s.targets[w.Name]; {
+	case t == nil:
+	case w.needsTarget():
+		delete(s.targets, w.Name)
+	case len(w.Events) > 0 || w.Fence != nil || w.op.Unrevised:
+		if t.revision = machine.Revision(w.Offset); w.Producer != t.producer {
+			t.othersRevision = t.revision
+		}
+	}
+}
+
+// checkTarget holds back a write that would overtake another yet again. That one's own producer goes on, since it sends in order.
+func (s *shard) checkTarget(w *write) verdict {
+	t := s.targets[w.Name]
+	if t == nil || w.Producer == t.producer || w.needsTarget() || len(w.Events) == 0 && w.Fence == nil || s.node.host.Now() >= t.pausedUntil {
+		return admitted
+	}
+	return turnAway(api.Code_RETRY, "the stream or one of its fences is about to be removed")
+}
