@@ -304,8 +304,10 @@ type GroupRef struct {
 	// In a Subscribe: the member's registration.
 	Incarnation uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// With "group.retry" and "group.discard": only the parked events of this stream, and only this one.
-	Stream        string  `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
-	Offset        *uint64 `protobuf:"varint,5,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
+	Stream string  `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
+	Offset *uint64 `protobuf:"varint,5,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
+	// With the same two: only those at these offsets, which the client has listed. A late request then passes over what was parked since.
+	Listed        []uint64 `protobuf:"varint,20,rep,packed,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *GroupRef) GetOffset() uint64 {
 		return *x.Offset
 	}
 	return 0
+}
+
+func (x *GroupRef) GetListed() []uint64 {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
 }
 
 // The result of "group.parked". That of "group.lag" is one shard's GroupLag.
@@ -620,7 +629,7 @@ const file_api_groups_proto_rawDesc = "" +
 	"\tovertaken\x18\x06 \x03(\rR\tovertaken\x12\x16\n" +
 	"\x06tenant\x18\a \x01(\x04R\x06tenant\"H\n" +
 	"\x10GroupDefinitions\x124\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1c.tideline.v1.GroupDefinitionR\x06groups\"\xa6\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1c.tideline.v1.GroupDefinitionR\x06groups\"\xbe\x01\n" +
 	"\bGroupRef\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -628,7 +637,8 @@ const file_api_groups_proto_rawDesc = "" +
 	"\astreams\x18\x02 \x01(\tR\astreams\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06stream\x18\x04 \x01(\tR\x06stream\x12\x1b\n" +
-	"\x06offset\x18\x05 \x01(\x04H\x00R\x06offset\x88\x01\x01B\t\n" +
+	"\x06offset\x18\x05 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x16\n" +
+	"\x06listed\x18\x14 \x03(\x04R\x06listedB\t\n" +
 	"\a_offset\"@\n" +
 	"\fParkedEvents\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.tideline.v1.ParkedEventR\x06events\"\x83\x02\n" +

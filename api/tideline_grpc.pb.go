@@ -290,7 +290,7 @@ type TidelineClient interface {
 	GetLock(ctx context.Context, in *GetLockRequest, opts ...grpc.CallOption) (*LockQueue, error)
 	WatchLock(ctx context.Context, in *GetLockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LockQueue], error)
 	// Put gives a key a value, which stays until it is replaced or deleted. A saved cursor is a value too.
-	// Without a revision, a Put or Delete that you have given up may still take effect after your next.
+	// Without seen or a revision other than 0, a Put or Delete that you have given up may still take effect after your next.
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Get is linearizable. It is NOT_FOUND if the key has no value.
@@ -920,7 +920,7 @@ type TidelineServer interface {
 	GetLock(context.Context, *GetLockRequest) (*LockQueue, error)
 	WatchLock(*GetLockRequest, grpc.ServerStreamingServer[LockQueue]) error
 	// Put gives a key a value, which stays until it is replaced or deleted. A saved cursor is a value too.
-	// Without a revision, a Put or Delete that you have given up may still take effect after your next.
+	// Without seen or a revision other than 0, a Put or Delete that you have given up may still take effect after your next.
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
 	// Get is linearizable. It is NOT_FOUND if the key has no value.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // ErrNoGroup means that there is no consumer group of that name.
@@ -272,16 +273,19 @@ func (c *Client) unpark(ctx context.Context, operation, group string, f ParkedFi
 	if err != nil {
 		return nil, err
 	}
-	hasSome := map[uint32]bool{}
+	listed := map[uint32][]uint64{}
 	for _, e := range events {
-		hasSome[e.Shard] = true
+		listed[e.Shard] = append(listed[e.Shard], e.Offset)
 	}
 	_, err = eachShard(ctx, c, func(ctx context.Context, shard uint32) (_ struct{}, err error) {
-		if hasSome[shard] {
-			err = c.commandShard(ctx, shard, operation, group, ref)
+		if offsets := listed[shard]; offsets != nil { // Encoded messages merge when they are joined.
+			err = c.commandShard(ctx, shard, operation, group, slices.Concat(ref, marshal(&api.GroupRef{Listed: offsets})))
 		}
 		return struct{}{}, err
 	})
+	if failure, ok := errors.AsType[*clientcore.Error](err); ok && len(listed) > 1 {
+		failure.Outcome = ErrOutcomeUnknown // One shard's refusal says nothing of the others.
+	}
 	return events, err
 }
 

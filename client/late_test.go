@@ -75,6 +75,29 @@ func TestGoSaysWhatItHasSeenWheneverItReplacesOrDestroys(t *testing.T) {
 				return func() bool { return must(other.GroupStatus(ctx, name)).ParkAfter == 0 }
 			}}
 		},
+		"a discard": func(c *client.Client, name string) story {
+			handled := make(chan struct{}, 100)
+			t.Cleanup(consume(ctx, t, other, name, client.ConsumeOptions{ParkAfter: 1}, func(_ context.Context, e client.Event) error {
+				if len(e.Data) > 0 {
+					return errors.New("no such customer")
+				}
+				handled <- struct{}{}
+				return nil
+			}))
+			park := func() (isParked func() bool) {
+				only := client.ParkedFilter{Stream: name, Offset: new(must(other.Append(ctx, name, []byte("bad"), nil)).Offset)}
+				isParked = func() bool { return len(must(other.Parked(ctx, name, only))) == 1 }
+				for !isParked() {
+					<-handled
+				}
+				return isParked
+			}
+			park()
+			return story{func(ctx context.Context) error {
+				_, err := c.DiscardParked(ctx, name, client.ParkedFilter{})
+				return err
+			}, park}
+		},
 	} {
 		t.Run(what, func(t *testing.T) {
 			var stalling atomic.Bool

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -14,7 +15,7 @@ import (
 )
 
 // A lateCall has calls over HTTP, each a route and the fields of its body. NAME stands for a name of its own.
-// The late one is prepared after before, and arrives after later.
+// The late one is prepared after before, and arrives after later. If that is empty, it stands for the repeat of both.
 type lateCall struct {
 	before, late, later string
 	// learns is the field that the late call takes from a conflict. Unless that is seen, it is refused without it.
@@ -36,7 +37,7 @@ var lateCalls = map[string]lateCall{
 	"DeleteStream":  {appendCall, `delete-stream "stream": NAME`, appendCall, "seen"},
 	"Register":      {registerCall, registerCall, drainCall, "seen"},
 	"DrainInstance": {registerCall, drainCall + `, "undo": true`, registerCall, "seen"},
-	"EvictInstance": {registerCall + `, "if_absent": true`, `evict-instance "service": NAME, "instance": "a"`, registerCall, "incarnation"},
+	"EvictInstance": {registerCall + `, "if_absent": true`, `evict-instance "service": NAME, "instance": "a"`, "", "incarnation"},
 	"SaveCursor":    {putCall, `save-cursor "name": NAME`, putCall, "seen"},
 	"RemoveFence":   {"raise" + fenceCall, "remove" + fenceCall, "raise" + fenceCall, "seen"},
 	"Put":           {deleteCall, putCall + `, "revision": 0`, deleteCall, "seen"},
@@ -52,7 +53,7 @@ var lateCalls = map[string]lateCall{
 
 // withoutLateCall says why each of the other writes has no case.
 var withoutLateCall = map[string]string{
-	"Append": "adds", "Lock": "adds", "CreateGroup": "adds", "Consume": "adds", "RetryParked": "adds",
+	"Append": "adds", "Lock": "adds", "RaiseFence": "adds", "CreateGroup": "adds", "Consume": "adds", "RetryParked": "adds",
 	"TrimStream": "names a cursor", "Update": "names a revision", "Acknowledge": "names its batches", "DiscardParked": "can name an offset",
 	"Renew": "names an incarnation", "RenewMany": "names an incarnation", "Deregister": "names an incarnation", "Unlock": "names an incarnation",
 }
@@ -92,7 +93,10 @@ func TestALateCallUndoesNothing(t *testing.T) {
 			}
 			must(story.before)
 			late := prepare()
-			must(story.later)
+			if story.later == "" {
+				must(late)
+			}
+			must(cmp.Or(story.later, story.before))
 			if r := send(late); r.Code != "FAILED_PRECONDITION" && r.Code != "ALREADY_EXISTS" {
 				t.Fatalf("the late call got %+v", r)
 			}

@@ -140,7 +140,8 @@ func (p *Progress) is(ref *api.GroupRef) bool {
 func (p *Progress) picked(ref *api.GroupRef) []Parked {
 	return slices.DeleteFunc(p.ParkedInOrder(), func(parked Parked) bool {
 		key := parked.Key
-		return key.Stream == NoticeStream || ref.Stream != "" && key.Stream != ref.Stream || ref.Offset != nil && uint64(key.Offset) != *ref.Offset
+		return key.Stream == NoticeStream || ref.Stream != "" && key.Stream != ref.Stream || ref.Offset != nil && uint64(key.Offset) != *ref.Offset ||
+			len(ref.Listed) > 0 && !slices.Contains(ref.Listed, uint64(key.Offset))
 	})
 }
 

@@ -73,9 +73,14 @@ func (c *replaced) judge(e *entry, a attempt, old *change) {
 	if code != api.Code_OK || old == nil || (w.MaxRevision == nil && w.Seen == nil) || w.IfAbsent {
 		return
 	}
-	// A client sends attempts only while the call is under way. What came later may be its caller's next call.
-	for _, overwritten := range []*entry{old.entry, old.registered} {
-		if overwritten != nil && overwritten.proposed > a.sent && overwritten.Record.Origin().Producer != w.Producer {
+	c.overwrote(e, a, old.entry, old.registered)
+}
+
+// overwrote checks what e has replaced. A client sends attempts only while the call
+// is under way, so what came later may be its caller's next call.
+func (c *replaced) overwrote(e *entry, a attempt, replaced ...*entry) {
+	for _, overwritten := range replaced {
+		if overwritten != nil && overwritten.proposed > a.sent && overwritten.Record.Origin().Producer != a.write.Producer {
 			c.failf("P1", "%v was last sent at %v, and replaced %v, which was made at %v", e, a.sent, overwritten, overwritten.proposed)
 		}
 	}

@@ -123,7 +123,8 @@ func (c *saved) committed(e *entry) {
 		c.written[key] = e
 		last = c.attempts[key]
 		w := last.write
-		decides := true
+		code, _ := decisionCode(e)
+		decides := code != api.Code_OVERTAKEN // Its client then makes a new write.
 		if hasKey(w) {
 			c.keys.committed(w, e)
 			_, decides = decisionCode(e)
@@ -138,13 +139,22 @@ func (c *saved) committed(e *entry) {
 	if kind == record.Event {
 		c.lastEvent[string(e.Record.Name())] = e.Offset
 	} else if kind == record.Deleted {
-		delete(c.lastEvent, string(e.Record.Name()))
+		c.deleted(e, last)
 	}
 	c.noteTrim(e, last.write)
 	unasked := kind == record.Command && e.Record.Origin().Producer == 0 // Its machine's checker judges it.
 	if !unasked && kind != record.Expired && kind != record.Refused && kind != record.KeyTick && !e.isFlip() {
 		c.spend(e.content())
 	}
+}
+
+// deleted checks that a deletion removes nothing that may have come after its call.
+func (c *saved) deleted(e *entry, a attempt) {
+	stream := string(e.Record.Name())
+	if offset, ok := c.lastEvent[stream]; ok && a.write != nil && a.write.MaxRevision != nil && offset >= c.shards[e.shard].base {
+		c.replaced.overwrote(e, a, c.at(e.shard, offset))
+	}
+	delete(c.lastEvent, stream)
 }
 
 func (c *saved) spend(what content) {
