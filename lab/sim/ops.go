@@ -81,8 +81,7 @@ func (op *Op) requireDone() {
 func (cl *Client) Write(w *api.Write) *Op {
 	says := w.Revision != nil || w.IfAbsent
 	creates := w.Cursor != nil && w.Revision != nil && *w.Revision == 0
-	destroys := w.FenceChange.GetRemove() || w.Command.GetOperation() == api.OpDeleteStream && w.GetIfNext() == 0
-	if creates || destroys || !says && (w.Register != nil || (!cl.gateway && (w.Update != nil || w.Cursor != nil))) {
+	if creates || w.FenceChange.GetRemove() || !says && (w.Register != nil || (!cl.gateway && (w.Update != nil || w.Cursor != nil))) {
 		clientcore.Replacing(w)
 	}
 	return cl.WriteAsIs(w)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -14,7 +15,11 @@ func (cl *Client) Trim(stream string, before uint64) *Op {
 
 // Delete starts the deletion of a stream. ifNext may be nil.
 func (cl *Client) Delete(stream string, ifNext *uint64) *Op {
-	return cl.Write(&api.Write{Name: stream, Command: &api.Command{Operation: api.OpDeleteStream}, IfNext: ifNext})
+	w := &api.Write{Name: stream, Command: &api.Command{Operation: api.OpDeleteStream}, IfNext: ifNext}
+	if w.GetIfNext() == 0 {
+		clientcore.Replacing(w)
+	}
+	return cl.Write(w)
 }
 
 // ListStreams starts a look-up of one page of a shard's streams.

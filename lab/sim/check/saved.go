@@ -152,6 +152,9 @@ func (c *saved) committed(e *entry) {
 func (c *saved) deleted(e *entry, a attempt) {
 	stream := string(e.Record.Name())
 	if offset, ok := c.lastEvent[stream]; ok && a.write != nil && a.write.MaxRevision != nil && offset >= c.shards[e.shard].base {
+		for offset > c.shards[e.shard].base && c.at(e.shard, offset).Record.Origin().Producer == 0 {
+			offset-- // Only a batch's first event names its producer.
+		}
 		c.replaced.overwrote(e, a, c.at(e.shard, offset))
 	}
 	delete(c.lastEvent, stream)

@@ -14,7 +14,7 @@ import (
 )
 
 func deletion() *api.Write {
-	return &api.Write{Name: orders, Command: &api.Command{Operation: api.OpDeleteStream}}
+	return clientcore.Replacing(&api.Write{Name: orders, Command: &api.Command{Operation: api.OpDeleteStream}})
 }
 
 func fenceChange(remove bool) *api.Write {
