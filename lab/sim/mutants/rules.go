@@ -413,6 +413,18 @@ var All = append([]Mutant{
 	{"20k", "a writer goes by proposals that were dropped with their epoch", []Edit{
 		{"protocol/machine/pending.go", "{ p.latest = nil }", "{}"},
 	}},
+	{"20l", "a late deletion removes what its client had not seen", []Edit{
+		{"protocol/node/overtaking.go", "if t.revision <= *w.MaxRevision ||", "if true ||"},
+	}},
+	{"20m", "a writer overlooks the writes to a name that it follows", []Edit{
+		{"protocol/node/write.go", "s.touchTarget(w)", ""},
+	}},
+	{"20n", "a writer trusts what it knew of a name before another wrote the shard", []Edit{
+		{"protocol/node/shard.go", "s.targets = nil", ""},
+	}},
+	{"20o", "a registration undoes an update that its client had not seen", []Edit{
+		{"protocol/registry/changes.go", "old.Revision > bound &&", "old.Incarnation > bound &&"},
+	}},
 	{"21a", "a writer overlooks the fences of pending writes", []Edit{
 		{"protocol/fences/fences.go", "m.pending.Set(k, w.Offset, taken)", ""},
 	}},
@@ -424,6 +436,9 @@ var All = append([]Mutant{
 	}},
 	{"21d", "a repeat with a later token leaves the fence where it was", []Edit{
 		{"protocol/node/write.go", "!w.isAcknowledged(refusal)", "refusal != 0"},
+	}},
+	{"21e", "the repeat of a refused write raises its fence", []Edit{
+		{"protocol/dedup/keys.go", "return KeyRefused", "return KeyRepeated"},
 	}},
 	{"22a", "a node's right to accept tokens never lapses", []Edit{
 		{"protocol/node/authority.go", "return a.asOf + timing.TokenTrust", "return timing.Forever"},
