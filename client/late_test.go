@@ -87,7 +87,7 @@ func TestGoSaysWhatItHasSeenWheneverItReplacesOrDestroys(t *testing.T) {
 			park := func() (isParked func() bool) {
 				only := client.ParkedFilter{Stream: name, Offset: new(must(other.Append(ctx, name, []byte("bad"), nil)).Offset)}
 				isParked = func() bool { return len(must(other.Parked(ctx, name, only))) == 1 }
-				for !isParked() {
+				for <-handled; !isParked(); { // An event may be handled twice.
 					<-handled
 				}
 				return isParked

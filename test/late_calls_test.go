@@ -62,6 +62,7 @@ var withoutLateCall = map[string]string{
 func TestALateCallUndoesNothing(t *testing.T) {
 	t.Parallel()
 	all := startCluster(t, localcluster.Config{})
+	own := all.ownClient()
 	for _, row := range calls.All {
 		name := path.Base(row.Method)
 		if !strings.HasPrefix(row.Route, "POST") || withoutLateCall[name] != "" {
@@ -97,13 +98,35 @@ func TestALateCallUndoesNothing(t *testing.T) {
 				must(late)
 			}
 			must(cmp.Or(story.later, story.before))
+			want := allNamed(t, own, name)
 			if r := send(late); r.Code != "FAILED_PRECONDITION" && r.Code != "ALREADY_EXISTS" {
 				t.Fatalf("the late call got %+v", r)
+			}
+			if got := allNamed(t, own, name); got != want {
+				t.Fatalf("the refusal changed %s to %s", want, got)
 			}
 			// A change of writer costs another try.
 			eventually(t, "a call that is in time succeeds", func() bool { return send(prepare()).Code == "" })
 		})
 	}
+}
+
+// allNamed describes everything that has a name.
+func allNamed(t *testing.T, c *client.Client, name string) (state string) {
+	ctx := deadline(t)
+	add := func(part any, err error) {
+		check(t, err)
+		state += fmt.Sprint(part)
+	}
+	add(c.ListStreams(ctx, name, "", 0))
+	add(c.Values(ctx, name))
+	add(c.Fences(ctx, name))
+	add(c.Groups(ctx, name))
+	listing, err := c.Discover(ctx, name, client.DiscoverOptions{})
+	add(listing.Instances, err)
+	namespaces, err := c.ListNamespaces(ctx, name)
+	add(namespaces.GetRevision(), err)
+	return state
 }
 
 func TestAMemberThatIsRefusedCreatesNoGroup(t *testing.T) {

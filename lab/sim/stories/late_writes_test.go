@@ -72,6 +72,7 @@ func TestALateDeletionIsTurnedAwayByAWriterThatHasBeenAway(t *testing.T) {
 	writer := s.Writer(0)
 	seen := s.client.WriteAsIs(relayedDeletion(0)).Wait().Response.Next
 	writer.Pause()
+	s.client.Append(billing, "elsewhere").Must() // The paused writer must not get the next one.
 	s.save("new")
 	writer.Resume()
 	s.until(func() bool { return s.Writer(0) == writer })
