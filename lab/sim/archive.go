@@ -40,6 +40,10 @@ type BucketFaults struct {
 	Flaky float64
 	// The objects whose names contain Hidden seem to be missing, and those with Garbled are read with a wrong byte.
 	Hidden, Garbled string
+	// NoRanges fails each read of a part of an object.
+	NoRanges bool
+	// The objects whose names contain Locked can't be deleted.
+	Locked string
 }
 
 var errBucketDown = errors.New("the bucket is down")
@@ -81,6 +85,9 @@ func (b *Bucket) Put(name string, contents []byte) error {
 
 // Delete implements archive.Bucket.
 func (b *Bucket) Delete(name string) error {
+	if strikes(b.Locked, name) {
+		return errors.New("the object is locked")
+	}
 	return b.change(func() {
 		delete(b.Objects, name)
 		b.cluster.archiveUnchecked = b.cluster.archiveUnchecked || b == b.cluster.Bucket
@@ -97,6 +104,8 @@ func (b *Bucket) ReadAt(name string, p []byte, at int64) error {
 		return fs.ErrNotExist
 	case at+int64(len(p)) > int64(len(contents)):
 		return io.EOF
+	case b.NoRanges && len(p) < len(contents):
+		return errors.New("the bucket gives only whole objects")
 	}
 	if copy(p, contents[at:]); strikes(b.Garbled, name) {
 		p[len(p)/2] ^= 1

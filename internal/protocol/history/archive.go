@@ -34,8 +34,13 @@ type Archive interface {
 	Mend(of ArchivedShard, damaged shardmap.Volume) (shardmap.Volume, error)
 	// ReadBack checks every byte that the staged volume has added to the bucket.
 	ReadBack(of ArchivedShard) error
-	// Confirm returns how far the bucket still has the packs that end within a range, even if it also fails.
-	Confirm(of ArchivedShard, span record.Range) (record.Offset, error)
+	// Enter comes before each job that writes to the bucket or judges it. It fails if that is the wrong one.
+	Enter(Place) error
+	// MarkSeen leaves word in the bucket that this node sees it, unless it is the wrong one.
+	MarkSeen(Place) error
+	// Confirm reads the first packs that end within a range, whole, from a bucket that all
+	// the witnesses have seen. It returns how far they are sound, even if it also fails.
+	Confirm(of ArchivedShard, span record.Range, witnesses []shardmap.Member) (record.Offset, error)
 	// Collect deletes the objects that no volume will name again, and fails if the bucket lacks one that is named.
 	// If it finds an object that may be an unknown copy's, it returns that and does nothing else.
 	Collect(of ArchivedShard) (found *shardmap.Object, _ error)

@@ -27,6 +27,9 @@ type archiver struct {
 	// waitingSince is when the map took this boot's request to be admitted to the era. held is as in the map at the last look.
 	waitingSince time.Duration
 	held         bool
+	// markAt is when the node next looks for its marker, unless it is marking now.
+	markAt  time.Duration
+	marking bool
 
 	reads, waitingReads           []*archiveRead
 	failedReads, failedJobs       uint64
@@ -73,6 +76,7 @@ func (h *History) SweepArchive(now time.Duration) {
 	if h.Archive != nil {
 		h.expireArchiveReads(now)
 		h.followEras(now)
+		h.markSeen(now)
 		h.startArchiveJobs(now)
 	}
 	// If admissions waited, a quick rolling restart would stop the last keeper, and so end the era.
@@ -227,8 +231,19 @@ func (s *Shard) endArchiveJob(err error) {
 	h.archiver.jobs--
 }
 
-// runArchiveJob gives the error of work to finish, which returns it unless it has dealt with it.
+// runArchiveJob is runAnywhere for work that must not be done in the wrong bucket.
 func (s *Shard) runArchiveJob(of ArchivedShard, work func(Archive, ArchivedShard) error, finish func(error) error) {
+	place := s.all.place()
+	s.runAnywhere(of, func(a Archive, of ArchivedShard) error {
+		if err := a.Enter(place); err != nil {
+			return err
+		}
+		return work(a, of)
+	}, finish)
+}
+
+// runAnywhere gives the error of work to finish, which returns it unless it has dealt with it.
+func (s *Shard) runAnywhere(of ArchivedShard, work func(Archive, ArchivedShard) error, finish func(error) error) {
 	h := s.all
 	s.beginArchiveJob()
 	var err error
@@ -253,7 +268,7 @@ func (s *Shard) volumesToMirror() []shardmap.Volume {
 func (s *Shard) mirror() {
 	of := s.archived()
 	of.Volumes = s.volumesToMirror()
-	s.runArchiveJob(of, Archive.Mirror, func(err error) error {
+	s.runAnywhere(of, Archive.Mirror, func(err error) error {
 		if err = s.noteDamage(err); err == nil {
 			s.archiver.mirrored = of.Volumes
 		}

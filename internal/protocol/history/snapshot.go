@@ -58,9 +58,13 @@ func (s *Shard) afterSnapshot(job func()) {
 				snapshot.Ends[id] = min(end, 1)
 			}
 		}
-		archive, of := s.all.Archive, s.archived()
+		archive, of, place := s.all.Archive, s.archived(), s.all.place()
 		var err error
-		archive.Go(func() { err = archive.SaveSnapshot(of, snapshot, checkpoint) }, func() {
+		archive.Go(func() {
+			if err = archive.Enter(place); err == nil {
+				err = archive.SaveSnapshot(of, snapshot, checkpoint)
+			}
+		}, func() {
 			if s.endArchiveJob(err); err == nil && s.all.keepsEra() {
 				s.archiver.snapshotAt, s.archiver.basis = s.all.Now(), basis
 				job()

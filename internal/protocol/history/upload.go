@@ -149,18 +149,18 @@ func (s *Shard) evictionIsDue(now time.Duration) bool {
 	return span.From < span.To
 }
 
-// evict lets the disks give up the evictable records, once the bucket has shown that it still has their packs.
-// Those were read back hours ago. Since then the bucket may have been emptied, or the nodes given another.
+// evict lets the disks give up the evictable records, as far as it has just read their packs.
+// Those were read back hours ago. Since then they may have been damaged, or the nodes given another bucket.
 func (s *Shard) evict() {
-	span, end := s.evictable(), record.Offset(0)
+	span, end, witnesses := s.evictable(), record.Offset(0), s.all.witnesses()
 	s.runArchiveJob(s.archived(), func(a Archive, of ArchivedShard) (err error) {
-		end, err = a.Confirm(of, span)
+		end, err = a.Confirm(of, span, witnesses)
 		return err
 	}, func(err error) error {
 		if end > span.From {
 			s.takeStep(shardmap.ArchiveStep{Evict: end})
 		}
-		if err = s.noteDamage(err); err != nil {
+		if err = s.noteDamage(err); err != nil || span.From < end && end < span.To {
 			s.archiver.evictAt = 0
 		}
 		return err

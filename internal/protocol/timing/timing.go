@@ -325,6 +325,8 @@ const (
 	LongestArchiveRetry = 10 * time.Second
 	// LongestCollectionGap is the most time between two looks for a shard's garbage in the bucket.
 	LongestCollectionGap = time.Hour
+	// LongestMarkerGap is the most time between two of a node's looks for its own marker in the bucket.
+	LongestMarkerGap = time.Minute
 )
 
 // Copying history between nodes.

@@ -22,12 +22,8 @@ type Snapshot struct {
 	State shardlog.SavedState `cbor:"20,keyasint"`
 }
 
-const (
-	// clustersFolder has an empty object for each node that has saved a snapshot, named CLUSTER-SHARDS-NODE.
-	clustersFolder = "clusters/"
-	// snapshotsKept leaves a shard one to spare, in case the newest is damaged.
-	snapshotsKept = 2
-)
+// snapshotsKept leaves a shard one to spare, in case the newest is damaged.
+const snapshotsKept = 2
 
 // SaveSnapshot implements history.Archive.
 func (a *Archive) SaveSnapshot(of history.ArchivedShard, s history.Snapshot, checkpoint []byte) error {
@@ -39,13 +35,22 @@ func (a *Archive) SaveSnapshot(of history.ArchivedShard, s history.Snapshot, che
 	if err := a.bucket.Put(nameOf(of, o, snapshotKind), contents); err != nil {
 		return err
 	}
-	if err := a.bucket.Put(fmt.Sprintf("%s%d-%x-%x", begunFolder(of.Cluster), of.Shard, o.Era, of.Node), nil); err != nil {
-		return err
+	if _, err := a.downloadSnapshot(of, o); err != nil {
+		return fmt.Errorf("reading back %s: %w", nameOf(of, o, snapshotKind), err)
 	}
-	if shards, err := a.Clusters(); err != nil || shards[of.Cluster] > 0 {
-		return err
+	return a.bucket.Put(fmt.Sprintf("%s%d-%x-%x", begunFolder(of.Cluster), of.Shard, o.Era, of.Node), nil)
+}
+
+func (a *Archive) downloadSnapshot(of history.ArchivedShard, o shardmap.Object) (*Snapshot, error) {
+	contents, err := download(a.bucket, nameOf(of, o, snapshotKind), o)
+	if err != nil {
+		return nil, err
 	}
-	return a.bucket.Put(fmt.Sprintf("%s%016x-%d-%x", clustersFolder, of.Cluster, len(s.Ends), of.Node), nil)
+	s := new(Snapshot)
+	if xxhash.Sum64(contents) != o.Digest || codec.Decode(contents, s) != nil || s.Shard == nil || len(s.Eras.Line) == 0 {
+		return nil, errOtherContents
+	}
+	return s, nil
 }
 
 // begunFolder has an empty object, named SHARD-ERA-NODE, for each shard that a node has saved a snapshot of.
@@ -64,20 +69,6 @@ func (a *Archive) Begun(cluster uint64, eras shardmap.Eras) (map[record.ShardID]
 		}
 	}
 	return begun, err
-}
-
-// Clusters returns the number of shards of each cluster in the bucket, by its id.
-func (a *Archive) Clusters() (map[uint64]int, error) {
-	names, err := a.bucket.List(clustersFolder)
-	clusters := map[uint64]int{}
-	for name := range names {
-		var id uint64
-		var shards int
-		if _, err := fmt.Sscanf(name, "%x-%d-", &id, &shards); err == nil {
-			clusters[id] = shards
-		}
-	}
-	return clusters, err
 }
 
 // newestFirst returns the objects of one kind in a listing.

@@ -130,30 +130,53 @@ func (a *Archive) ReadBack(of history.ArchivedShard) error {
 	return nil
 }
 
-// packsPerConfirm bounds how long a shard's uploads wait for an eviction.
-const packsPerConfirm = 256
+// These bound how long a shard's uploads wait for a job that reads its packs.
+const (
+	packsPerCheck = 256
+	bytesPerCheck = 128 << 20
+)
 
-// Confirm implements history.Archive. It reads each pack's last byte, and no index, since that can be made again.
-func (a *Archive) Confirm(of history.ArchivedShard, span record.Range) (record.Offset, error) {
-	for range packsPerConfirm {
-		v, found := volumeWith(of, span.From)
-		if !found {
-			break
-		}
-		var o shardmap.Object
-		err := a.useIndex(of, v, func(x *index) error {
-			o, found = x.packWith(span.From)
-			return nil
-		})
-		if err != nil || !found || o.Range.To > span.To {
+// Confirm implements history.Archive.
+func (a *Archive) Confirm(of history.ArchivedShard, span record.Range, witnesses []shardmap.Member) (record.Offset, error) {
+	if err := a.checkWitnesses(of.Cluster, witnesses); err != nil {
+		return span.From, err
+	}
+	end, failure := a.checkPacks(of, span)
+	if err := a.checkWitnesses(of.Cluster, witnesses); err != nil { // A mount may have gone meanwhile.
+		return span.From, err
+	}
+	return end, failure
+}
+
+// checkPacks reads the first packs that end within a range, and returns how far they are sound, even if it also fails.
+// It checks no index, since that can be made again.
+func (a *Archive) checkPacks(of history.ArchivedShard, span record.Range) (record.Offset, error) {
+	for packs, size := 0, int64(0); packs < packsPerCheck && size < bytesPerCheck; packs++ {
+		v, o, found, err := a.namedPack(of, span.From)
+		if !found || o.Range.To > span.To {
 			return span.From, err
 		}
-		if err := a.bucket.ReadAt(nameOf(of, o, packKind), make([]byte, 1), o.Size-1); err != nil {
+		if _, err = a.downloadPack(of, o); err == nil {
+			// Readers ask for parts, and a server that gives whole objects may still fail at that.
+			_, err = openPack(of, o, objectReader{a.bucket, nameOf(of, o, packKind)})
+		}
+		if err != nil {
 			return span.From, blame(err, of, v, o, packKind)
 		}
-		span.From = o.Range.To
+		span.From, size = o.Range.To, size+o.Size
 	}
 	return span.From, nil
+}
+
+// namedPack returns the pack from which the cluster reads an offset, and its volume.
+func (a *Archive) namedPack(of history.ArchivedShard, offset record.Offset) (v shardmap.Volume, o shardmap.Object, found bool, err error) {
+	if v, found = volumeWith(of, offset); found {
+		err = a.useIndex(of, v, func(x *index) error {
+			o, found = x.packWith(offset)
+			return nil
+		})
+	}
+	return v, o, found && err == nil, err
 }
 
 // confirmCut fails if a staged volume ends inside another, which this node can read beyond there.

@@ -27,7 +27,7 @@ var ofArchive = []Mutant{
 		{"protocol/history/fetch.go", "c.held.Add(s.Info().Archived())", "c.held"},
 	}},
 	{"A2d", "disks evict what the bucket has lost since it was read back", []Edit{
-		{"server/archive/upload.go", "o.Size-1); err != nil {", "o.Size-1); err != nil && false {"},
+		{"server/archive/upload.go", "return end, failure", "return max(end, span.To), failure"},
 	}},
 	{"A3a", "an object of a change that is under way is deleted", []Edit{
 		{"server/archive/collect.go", "wanted := o.Change >= of.NextChange || ", "wanted := "},

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -281,6 +282,16 @@ func TestARecoveryFromAStaleMapKeepsTheArchive(t *testing.T) {
 
 // The bucket is emptied, or the nodes are given another, long before the next collection would notice.
 func TestNothingIsEvictedThatTheBucketHasLost(t *testing.T) {
+	t.Run("the shard's objects", func(t *testing.T) { evictAfterALoss(t, func(s *story) { s.takeAway("/0/") }) })
+	t.Run("all, which the operator accepts", func(t *testing.T) {
+		evictAfterALoss(t, func(s *story) {
+			s.takeAway("")
+			s.Bucket.Objects[fmt.Sprintf("clusters/%016x-1-0", s.Map().Cluster)] = nil
+		})
+	})
+}
+
+func evictAfterALoss(t *testing.T, lose func(*story)) {
 	config := archiving(time.Minute)
 	config.ArchiveAfter = time.Minute
 	s := begin(t, config)
@@ -293,8 +304,7 @@ func TestNothingIsEvictedThatTheBucketHasLost(t *testing.T) {
 	s.saveMany(10)
 	s.until(func() bool { return s.archived() >= recent })
 	s.Run(time.Second) // The nodes copy the index.
-	s.ArchiveHarmed = true
-	clear(s.Bucket.Objects)
+	lose(s)
 
 	s.Run(2 * time.Minute)
 	s.expectList(s.client.Read("recent"), "kept")

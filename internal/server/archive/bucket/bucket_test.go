@@ -56,7 +56,19 @@ func TestAServersFaultIsNotDamage(t *testing.T) {
 		"denied":    refuse(http.StatusForbidden, "AccessDenied"),
 		"throttled": refuse(http.StatusServiceUnavailable, "SlowDown"),
 		"hung up":   func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"a proxy's 404": http.NotFound,
+		"a proxy's page": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
+			fmt.Fprint(w, "all of a page, whatever the Range")
+		},
+		"another range": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Range", "bytes 10-19/20")
+			w.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
+			w.WriteHeader(http.StatusPartialContent)
+			fmt.Fprint(w, "0123456789")
+		},
 		"broken off": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Range", "bytes 0-9/10")
 			w.Header().Set("Content-Length", "10")
 			w.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
 			w.WriteHeader(http.StatusPartialContent)

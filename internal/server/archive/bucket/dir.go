@@ -18,8 +18,8 @@ const (
 	abandonedAfter = 10 * time.Minute
 )
 
-// A Dir keeps each object in a file. While the directory itself is missing, as a
-// mount may be, it counts as down: nothing is written, and no object is called missing.
+// A Dir keeps each object in a file. While the directory itself is missing, it counts as down: nothing
+// is written, and no object is called missing. Package archive tells a bare mount point by its lack of markers.
 type Dir struct {
 	path string
 	// unsynced is set for a cache, whose syncs would only delay the log's.

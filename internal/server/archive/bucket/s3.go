@@ -83,7 +83,7 @@ func (c *s3Config) open(ctx context.Context) (*s3, error) {
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // One read may ask for dozens of packs at once.
 	// The node and its clients retry by themselves, and should hear of a failure soon.
 	const attempts = 2
-	client, err := minio.NewCore(c.endpoint.Host, &minio.Options{Creds: c.keys, Secure: secure, Region: c.region, Transport: transport, MaxRetries: attempts})
+	client, err := minio.NewCore(c.endpoint.Host, &minio.Options{Creds: c.keys, Secure: secure, Region: c.region, Transport: checkedAnswers{transport}, MaxRetries: attempts})
 	return &s3{c, client, ctx}, err
 }
 
@@ -91,7 +91,7 @@ func (s *s3) request(bytes int) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(s.ctx, requestTimeout+time.Duration(bytes/slowestRate)*time.Second)
 }
 
-// Put sends no hash of the contents. That would double an upload's CPU, and another node reads the object back anyway.
+// Put sends no hash of the contents. That would double an upload's CPU, and every object is read back anyway.
 func (s *s3) Put(name string, contents []byte) error {
 	ctx, cancel := s.request(len(contents))
 	defer cancel()
