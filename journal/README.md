@@ -62,6 +62,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A namespace is a prefix with a floor in each shard, and its writers keep its limits alone](namespaces.md)
 - [Making old epochs cheap](old-epochs.md)
 - [One table of calls, and no gRPC connection in memory](one-front-end.md)
+- [A claim frees nothing while the bucket has another history's objects](other-histories-in-the-archive.md)
 - [Packs and the directory share one sorted file format of our own](pack-format.md)
 - [Packages for TypeScript and Python, and one suite for all clients](packages-for-other-languages.md)
 - [Long history goes into packs, below `disk.History`](packs.md)

@@ -2,6 +2,8 @@
 
 **Problem.** [A copy of a cluster's disks deleted the original's objects.](bugs/copy-shares-the-archive.md) The hard case is an original that is stopped. The copy then sees the same disks and the same bucket as the original would after a power cut, so no rule can tell them apart. Either a restarted cluster needs an operator before it deletes what it inherited, or a drill can destroy the original's history.
 
+[A later decision](other-histories-in-the-archive.md) narrowed what a claim deletes, and a restore now asks after every unclaimed restart.
+
 ## Options
 
 | option | why it is not enough |

@@ -52,3 +52,43 @@ func TestARestartedClusterHoldsItsArchiveUntilItIsClaimed(t *testing.T) {
 	untilClaimSays("still held")
 	untilClaimSays("nothing to claim", "--yes")
 }
+
+// A restart of the whole cluster leaves just what a drill on a copy of its disks would.
+func TestARestoreDoesNotGuessWhetherAnEraIsADrills(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	url := "file://" + dir
+	source := startCluster(t, localcluster.Config{Args: []string{"--archive", url, "--pack-after", "200ms"}})
+	archiveOne := func(event string) (era string) {
+		source.run("append", "orders", event)
+		eventually(t, "the event is in the archive", func() bool {
+			packs, _ := filepath.Glob(filepath.Join(dir, "*/*/*.pack"))
+			for _, pack := range packs {
+				if contents, _ := os.ReadFile(pack); strings.Contains(string(contents), event) {
+					era = strings.Split(filepath.Base(pack), "-")[2]
+				}
+			}
+			return era != ""
+		})
+		return era
+	}
+	first := archiveOne("QZXJ-KVWP")
+	localcluster.Kill(source.Nodes()...)
+	for _, n := range source.Nodes() {
+		check(t, n.Start())
+	}
+	second := archiveOne("7391_0846")
+	source.start("archive", "discard", first, "--archive", url).fails("add --yes")
+	source.start("archive", "discard", second, "--archive", url, "--yes").fails("the cluster's own era")
+	localcluster.Kill(source.Nodes()...)
+
+	target, file := startCluster(t, localcluster.Config{}), filepath.Join(t.TempDir(), "backup")
+	target.start("restore", "--from-archive", url).fails(first)
+	target.start("restore", "--check", "--from-archive", url).fails(second)
+	target.start("backup", file, "--from-archive", url).fails("--era")
+	target.run("restore", "--check", file+".era-"+second)
+	target.run("restore", "--from-archive", url, "--era", first)
+	if events := target.read("orders"); len(events) != 1 {
+		t.Errorf("the first era has the events %v", events)
+	}
+}

@@ -58,7 +58,7 @@ Registrations are not copied. See 'tideline restore --help' for what comes back.
 		if err != nil {
 			return err
 		}
-		return saveParts(in, parts)
+		return source.save(in, parts)
 	})
 	cmd.Flags().StringArrayVar(&dirs, "data", nil, "read the data `DIR` of a stopped node, and ask no cluster; give it for each that is left")
 	withoutEnv(cmd, "data")

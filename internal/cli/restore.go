@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -50,6 +51,7 @@ ordinary events, and drop leaves them out.
 With --from-archive in place of FILE, it restores what a lost cluster had archived. It only
 reads that, so the new cluster may have the same --archive. If objects are missing or
 damaged it refuses, and 'tideline backup --from-archive' saves the rest in a file.
+If the archive may have more than one history, it lists their eras and wants --era.
 
 Registrations don't come back: their holders must register again. Offsets, and so
 fencing tokens, go on from this machine's time of day, and above every offset and fence
@@ -105,7 +107,10 @@ func (r *restoreCommand) fromArchive(ctx context.Context, in invocation) (err er
 	if err != nil {
 		return err
 	}
-	return r.restore(ctx, in, r.archive.url, parts)
+	if r.archive.doubt != nil && !r.check {
+		return fmt.Errorf("nothing was restored, since %w", r.archive.doubt)
+	}
+	return errors.Join(r.restore(ctx, in, r.archive.url, parts), r.archive.doubt)
 }
 
 func (r *restoreCommand) restore(ctx context.Context, in invocation, name string, parts backup.Parts) error {

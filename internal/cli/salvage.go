@@ -21,30 +21,47 @@ import (
 )
 
 // archiveSource is the flags by which backup and restore read a lost cluster's archive.
-type archiveSource struct{ url, cluster, era string }
+type archiveSource struct {
+	url, cluster, era string
+	// doubt is set by parts if it had to guess the era, which is then in guessed.
+	doubt   error
+	guessed shardmap.EraID
+}
 
 func (s *archiveSource) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.url, "from-archive", "", "read the archive of a lost cluster, at the `URL` that was its --archive")
 	cmd.Flags().StringVar(&s.cluster, "cluster", "", "that cluster's `ID`, if the archive has several")
-	cmd.Flags().StringVar(&s.era, "era", "", "the `ID` of its last era, if copies of that cluster have written to the archive")
+	cmd.Flags().StringVar(&s.era, "era", "", "the `ID` of its last era, if the archive leaves its history in doubt")
 	withoutEnv(cmd, "from-archive", "cluster", "era")
 }
 
-// parts leaves out one cluster, since that which is being restored into may use the same archive.
-func (s *archiveSource) parts(ctx context.Context, out *output, except uint64) (backup.Parts, error) {
-	era, err := strconv.ParseUint(cmp.Or(strings.TrimSpace(s.era), "0"), 16, 64)
+func parseEra(what, text string) (shardmap.EraID, error) {
+	era, err := strconv.ParseUint(cmp.Or(strings.TrimSpace(text), "0"), 16, 64)
 	if err != nil {
-		return nil, usagef("--era takes 16 hexadecimal digits, not %q", s.era)
+		return 0, usagef("%s takes 16 hexadecimal digits, not %q", what, text)
 	}
-	location, err := parseArchive("--from-archive", s.url)
+	return shardmap.EraID(era), nil
+}
+
+func openArchive(ctx context.Context, flag, url string) (*archive.Archive, error) {
+	location, err := parseArchive(flag, url)
 	if err != nil {
 		return nil, err
 	}
 	objects, err := location.OpenExisting(ctx)
+	return archive.New(objects, nil, nil), err
+}
+
+// parts leaves out one cluster, since that which is being restored into may use the same archive.
+func (s *archiveSource) parts(ctx context.Context, out *output, except uint64) (backup.Parts, error) {
+	era, err := parseEra("--era", s.era)
 	if err != nil {
 		return nil, err
 	}
-	a := archive.New(objects, nil, nil)
+	a, err := openArchive(ctx, "--from-archive", s.url)
+	if err != nil {
+		return nil, err
+	}
 	clusters, err := a.Clusters()
 	if err != nil {
 		return nil, fmt.Errorf("reading the archive: %w", err)
@@ -54,11 +71,17 @@ func (s *archiveSource) parts(ctx context.Context, out *output, except uint64) (
 	for _, id := range slices.Sorted(maps.Keys(clusters)) {
 		name := fmt.Sprintf("%016x", id)
 		if names = append(names, name); strings.EqualFold(name, s.cluster) || s.cluster == "" && len(clusters) == 1 {
-			remains, err := salvage.FromArchive(a, id, min(clusters[id], api.MaxShards), shardmap.EraID(era))
-			if err == nil && era == 0 && remains.Doubt() != "" {
-				out.note("%s", remains.Doubt())
+			remains, err := salvage.FromArchive(a, id, min(clusters[id], api.MaxShards), era)
+			if err != nil {
+				return nil, err
 			}
-			return untilDone(ctx, remains), err
+			for _, unread := range remains.Unread {
+				out.note("Warning: %v.", unread)
+			}
+			if era == 0 {
+				s.doubt, s.guessed = remains.Doubt(), remains.Era()
+			}
+			return untilDone(ctx, remains), nil
 		}
 	}
 	if len(names) == 0 {
@@ -84,6 +107,15 @@ func saveParts(in invocation, parts backup.Parts) error {
 		part, err, _ := next()
 		return part, err
 	})
+}
+
+// save gives a backup of an era that was guessed a name of its own, so that it neither passes for the real history nor replaces that.
+func (s *archiveSource) save(in invocation, parts backup.Parts) error {
+	if s.doubt == nil {
+		return saveParts(in, parts)
+	}
+	in.args = []string{fmt.Sprintf("%s.era-%016x", in.args[0], s.guessed)}
+	return errors.Join(saveParts(in, parts), s.doubt)
 }
 
 func backUpDirectories(ctx context.Context, in invocation, dirs []string) error {

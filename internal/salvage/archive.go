@@ -3,9 +3,8 @@ package salvage
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -16,19 +15,15 @@ import (
 // FromArchive lists what an archive has of a cluster, up to the end of an era, or of the last if that is 0. Nothing here writes to the bucket.
 func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.EraID) (*Remains, error) {
 	r := &Remains{known: &shardmap.Map{Cluster: cluster, Shards: make([]*shardmap.Shard, shards)}, shards: make([]shardRemains, shards)}
-	folders, err := listFolders(a, cluster, shards)
+	l, err := list(a, cluster, shards)
 	if err != nil {
 		return nil, err
 	}
-	if r.known.Eras, err = chooseEra(folders, era); err != nil {
-		return nil, err
-	}
-	begun, err := a.Begun(cluster, r.known.Eras)
-	if err != nil {
+	if r.known.Eras, err = l.chooseEra(era); err != nil {
 		return nil, err
 	}
 	snapshots := make([]*archive.Snapshot, shards)
-	for id, folder := range folders {
+	for id, folder := range l.folders {
 		of, left := history.ArchivedShard{Cluster: cluster, Shard: record.ShardID(id)}, folder.Remains(r.known.Eras)
 		s := left.Snapshot
 		if s == nil {
@@ -50,31 +45,20 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.Er
 		if s.end = max(s.end, newest.Ends[id]); len(s.pieces) > 0 {
 			s.end = max(s.end, s.pieces[len(s.pieces)-1].To)
 		}
-		if snapshots[id].Ends == nil && (len(s.pieces) > 0 || begun[record.ShardID(id)]) {
-			s.end++ // Without a snapshot, nothing says that the packs have all its state.
+		if err := l.folders[id].CheckSnapshot(r.known.Eras, l.begunBy(record.ShardID(id))); err != nil {
+			// Without its newest snapshot, nothing says that this is all of the shard. So a loss follows all that is known.
+			s.end = max(s.end, r.known.Shards[id].Horizon, r.known.Shards[id].Lost.End()) + 1
+			r.Unread = append(r.Unread, fmt.Errorf("shard %d: %w", id, err))
 		}
 	}
 	return r, nil
 }
 
-func listFolders(a *archive.Archive, cluster uint64, shards int) ([]archive.Folder, error) {
-	const listingsAtOnce = 16
-	var listing errgroup.Group
-	listing.SetLimit(listingsAtOnce)
-	folders := make([]archive.Folder, shards)
-	for id := range folders {
-		listing.Go(func() (err error) {
-			folders[id], err = a.Folder(history.ArchivedShard{Cluster: cluster, Shard: record.ShardID(id)})
-			return err
-		})
-	}
-	return folders, listing.Wait()
-}
-
 // piecesOf takes each offset from the newest pack that has it, since an older one may have events that were purged.
+// If that pack is damaged, the older ones serve, and the snapshot's trims and floors keep those events out.
 func piecesOf(a *archive.Archive, of history.ArchivedShard, packs []shardmap.Object, next record.Offset) (pieces []piece) {
 	slices.SortStableFunc(packs, func(a, b shardmap.Object) int { return cmp.Compare(a.Range.From, b.Range.From) })
-	var open []shardmap.Object
+	all, open := packs, []shardmap.Object(nil)
 	for len(packs) > 0 || len(open) > 0 {
 		if len(open) == 0 {
 			next = max(next, packs[0].Range.From)
@@ -86,10 +70,12 @@ func piecesOf(a *archive.Archive, of history.ArchivedShard, packs []shardmap.Obj
 			continue
 		}
 		o := slices.MaxFunc(open, func(a, b shardmap.Object) int { return cmp.Compare(a.Change, b.Change) })
-		pieces = append(pieces, piece{record.Range{From: next, To: o.Range.To}, func(take func([]record.Entry) error) error {
+		span := record.Range{From: next, To: o.Range.To}
+		pieces = append(pieces, piece{span, func(take func([]record.Entry) error) error {
 			entries, err := a.Entries(of, o)
 			if _, damaged := errors.AsType[*history.ArchiveDamage](err); damaged {
-				return errGone
+				others := slices.DeleteFunc(slices.Clone(all), func(other shardmap.Object) bool { return other == o || !(record.Ranges{span}).Overlaps(other.Range) })
+				return readInstead(piecesOf(a, of, others, span.From), span, take)
 			} else if err != nil {
 				return err
 			}
@@ -98,4 +84,24 @@ func piecesOf(a *archive.Archive, of history.ArchivedShard, packs []shardmap.Obj
 		next = o.Range.To
 	}
 	return pieces
+}
+
+// readInstead gives all that some pieces have of a range, and then fails with errGone if they lack any of it.
+func readInstead(pieces []piece, span record.Range, take func([]record.Entry) error) error {
+	var found record.Ranges
+	for _, p := range pieces {
+		part := record.Ranges{p.Within(span)}
+		err := p.read(func(entries []record.Entry) error {
+			return take(slices.DeleteFunc(slices.Clone(entries), func(e record.Entry) bool { return !part.Has(e.Offset) }))
+		})
+		if err == nil {
+			found = found.Add(p.Range)
+		} else if !errors.Is(err, errGone) {
+			return err
+		}
+	}
+	if len(found.Gaps(span)) > 0 {
+		return errGone
+	}
+	return nil
 }

@@ -20,6 +20,8 @@ import (
 
 // Remains is what is left of a cluster.
 type Remains struct {
+	// Unread says which shards of an archive lack their newest snapshot. Each also counts as a loss.
+	Unread []error
 	// known has only the cluster's id, histories and shards for sure.
 	known      *shardmap.Map
 	namespaces []shardmap.Namespace

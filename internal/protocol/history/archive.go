@@ -41,9 +41,11 @@ type Archive interface {
 	// Confirm reads the first packs that end within a range, whole, from a bucket that all
 	// the witnesses have seen. It returns how far they are sound, even if it also fails.
 	Confirm(of ArchivedShard, span record.Range, witnesses []shardmap.Member) (record.Offset, error)
-	// Collect deletes the objects that no volume will name again, and fails if the bucket lacks one that is named.
-	// If it finds an object that may be an unknown copy's, it returns that and does nothing else.
-	Collect(of ArchivedShard) (found *shardmap.Object, _ error)
+	// Collect deletes the objects that nobody will need again, and looks for damage. It reads the suspect packs whole.
+	Collect(of ArchivedShard, suspects []shardmap.Object) (Collected, error)
+	// Scrub reads the first of the evicted packs that are due between two times, each being
+	// due once in a period. It returns those that are damaged and how far it came, even if it also fails.
+	Scrub(of ArchivedShard, from, to time.Time, period time.Duration) (damaged []shardmap.Object, reached time.Time, _ error)
 	// SaveSnapshot uploads one, with what a restore needs of the shard's checkpoint, which may be nil.
 	SaveSnapshot(of ArchivedShard, s Snapshot, checkpoint []byte) error
 	// Mirror keeps the volumes' indexes, and no others, on this node. It can then tell without the bucket that a stream is not in it.
@@ -58,8 +60,24 @@ type ArchivedShard struct {
 	Shard   record.ShardID
 	// Node is this one.
 	Node shardmap.NodeID
-	// Floor is where the records begin that are still wanted.
-	Floor record.Offset
+	// Floor is where the records begin that are still wanted. All events below Horizon have expired.
+	Floor, Horizon record.Offset
+	History        uint64
+	// Unnoticed is set while an original, of which this may be a copy, may have yet to find its objects.
+	Unnoticed bool
+}
+
+// Collected is what a collection has found.
+type Collected struct {
+	// Found is an object that may be an unknown copy's. Nothing else was done then.
+	Found *shardmap.Object
+	// Others has the eras in which other histories have left objects, unless the archive is held anyway.
+	Others []shardmap.EraID
+	Damage *ArchiveDamage
+	// Suspects has those that are still damaged.
+	Suspects []shardmap.Object
+	// Undeleted is the first failure to delete an object.
+	Undeleted error
 }
 
 // An ArchiveDamage says that the bucket has answered, and that an object is missing or is not as it was written.
@@ -71,7 +89,9 @@ type ArchiveDamage struct {
 	Object shardmap.Object
 	// InIndex is set if the object is an index, which can be made again from the packs.
 	InIndex bool
-	Cause   error
+	// HasSpare is set if the bucket has another pack with its first records, which is sound.
+	HasSpare bool
+	Cause    error
 }
 
 func (e *ArchiveDamage) Error() string { return fmt.Sprintf("object %s: %v", e.Name, e.Cause) }
@@ -84,7 +104,9 @@ type ArchiveConfig struct {
 	Local time.Duration
 	// PackAfter is the longest that the disk waits to pack a record.
 	PackAfter time.Duration
-	// TimeOfDay dates an era.
+	// ScrubPeriod is how often each evicted pack is read.
+	ScrubPeriod time.Duration
+	// TimeOfDay dates an era, and paces the scrub.
 	TimeOfDay func() time.Time
 }
 
@@ -107,7 +129,10 @@ type archiveRead struct {
 }
 
 func (s *Shard) archived() ArchivedShard {
-	return ArchivedShard{Archive: s.Info().Archive, Eras: s.all.Map.Eras, Cluster: s.all.Map.Cluster, Shard: s.ID, Node: s.all.ID(), Floor: s.Info().ArchiveFloor()}
+	return ArchivedShard{
+		Archive: s.Info().Archive, Eras: s.all.Map.Eras, Cluster: s.all.Map.Cluster, Shard: s.ID,
+		Node: s.all.ID(), Floor: s.Info().ArchiveFloor(), Horizon: s.Info().Horizon, History: s.all.Map.History(),
+	}
 }
 
 // readEvicted is readArchive, but a stream that has no evicted records doesn't wait behind the reads of a bucket that hangs.

@@ -27,6 +27,8 @@ type archiver struct {
 	// waitingSince is when the map took this boot's request to be admitted to the era. held is as in the map at the last look.
 	waitingSince time.Duration
 	held         bool
+	// keptSince is when this boot began to keep the era.
+	keptSince time.Duration
 	// markAt is when the node next looks for its marker, unless it is marking now.
 	markAt  time.Duration
 	marking bool
@@ -60,12 +62,17 @@ type shardArchiver struct {
 	damagedSince time.Duration
 	// uncollected is the failure of the last collection.
 	uncollected error
-	// purging is what is being removed from the archive, if anything. hasPurged is set once that has left garbage.
-	purging   *record.Removal
-	hasPurged bool
-	// This node last saved a snapshot at snapshotAt, on some basis.
-	snapshotAt time.Duration
-	basis      snapshotBasis
+	// others is as the last collection found them.
+	others []shardmap.EraID
+	scrub  archiveScrub
+	// purging is what is being removed from the archive, if anything. hasPurged is set once
+	// that has left garbage, and hasGarbage from its end until that is collected.
+	purging               *record.Removal
+	hasPurged, hasGarbage bool
+	// This node last saved a snapshot at snapshotAt, on some basis, when the archived records ended at snapshotEnd.
+	snapshotAt  time.Duration
+	snapshotEnd record.Offset
+	basis       snapshotBasis
 }
 
 // SweepArchive starts the jobs that are due, and tells the map of those that are done.
@@ -150,9 +157,11 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 	case s.collectionIsDue(now):
 		removal := s.Removal() // A restore must know of it before the packs lack those records.
 		s.afterSnapshot(func() {
-			a.purging = cmp.Or(a.purging, removal)
+			a.purging, a.collectAt = cmp.Or(a.purging, removal), s.all.Now()+s.all.collectionPeriod()
 			s.collect()
 		})
+	case a.hasGarbage:
+		s.afterSnapshot(s.collect)
 	// A shard with nothing to upload still has its state, and a restore must learn of a recovery or a new namespace.
 	case s.snapshotIsStale(now) && (mayStage && s.uploadIsDue(now) || s.hasArchived() && s.IsHome() && s.tendsArchive()):
 		s.afterSnapshot(func() {})
@@ -161,7 +170,13 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 	case mayStage && a.purging != nil:
 		s.purge()
 	case s.evictionIsDue(now):
-		s.evict()
+		if s.evictable().To > a.snapshotEnd {
+			s.afterSnapshot(s.evict) // Only a snapshot tells a copy of the cluster that this one has gone on, and needs those packs.
+		} else {
+			s.evict()
+		}
+	case s.scrubIsDue():
+		s.scrubArchive()
 	default:
 		a.failure = nil // Another node has done the job.
 	}
@@ -283,116 +298,6 @@ func (s *Shard) readBack(staged shardmap.Volume) {
 			s.takeStep(shardmap.ArchiveStep{Reject: &staged})
 		} else if err == nil {
 			s.takeStep(shardmap.ArchiveStep{Accept: &staged})
-		}
-		return err
-	})
-}
-
-// hasArchived reports whether the bucket should have anything of the shard. If all its records expired before any upload, that is only a snapshot.
-func (s *Shard) hasArchived() bool {
-	return s.archiver.seen.NextChange > 0 || s.Info().ArchiveFloor() > 0
-}
-
-// collectionIsDue spreads the shards' first collections over a period.
-func (s *Shard) collectionIsDue(now time.Duration) bool {
-	a := &s.archiver
-	if a.collectAt == 0 {
-		a.collectAt = now + s.all.collectionPeriod()*time.Duration(s.ID+1)/time.Duration(len(s.all.shards))
-	}
-	// Whoever has found a problem looks again, or it would report it for ever.
-	return now >= a.collectAt && (s.hasArchived() && s.purgesArchive() && !s.lacksState() || a.uncollected != nil || a.damage != nil)
-}
-
-// collectionPeriod is long enough for the listings to cost less than the uploads.
-func (h *History) collectionPeriod() time.Duration {
-	const uploads = 6
-	return uploads * min(h.PackAfter, timing.LongestCollectionGap/uploads)
-}
-
-// collect doesn't count as a failing job, or keys that may not delete would slow the uploads.
-func (s *Shard) collect() {
-	s.archiver.collectAt = s.all.Now() + s.all.collectionPeriod()
-	var found *shardmap.Object
-	s.runArchiveJob(s.archived(), func(a Archive, of ArchivedShard) (err error) {
-		found, err = a.Collect(of)
-		return err
-	}, func(err error) error {
-		if s.noteCopy(found); err == nil {
-			s.archiver.damage = nil
-		}
-		if s.archiver.uncollected = s.noteDamage(err); s.archiver.uncollected != nil {
-			s.archiver.collectAt = min(s.archiver.collectAt, s.all.Now()+timing.LongestArchiveRetry)
-		}
-		return nil
-	})
-}
-
-// noteCopy tells the map of an object that has stopped a collection, if any, and has that done again.
-func (s *Shard) noteCopy(found *shardmap.Object) {
-	if found != nil {
-		s.takeStep(shardmap.ArchiveStep{Found: found})
-		s.archiver.collectAt = s.all.Now() + timing.ArchiveRetry
-	}
-}
-
-// purge is done again and again, until nothing is left to remove. The old packs are then collected at once.
-func (s *Shard) purge() {
-	a, removal := &s.archiver, s.archiver.purging
-	var purged *shardmap.Volume
-	var found *shardmap.Object
-	collects := a.hasPurged
-	s.runArchiveJob(s.archived(), func(archive Archive, of ArchivedShard) (err error) {
-		if purged, err = archive.Purge(of, removal); purged == nil && collects {
-			found, _ = archive.Collect(of) // The next collection reports any failure.
-		}
-		return err
-	}, func(err error) error {
-		s.noteCopy(found)
-		if err = s.noteDamage(err); err != nil {
-			return err
-		}
-		if a.hasPurged = purged != nil; a.hasPurged {
-			s.all.Count(coverage.ArchivePurged)
-			s.takeStep(shardmap.ArchiveStep{Stage: purged})
-		} else {
-			a.purging = nil
-		}
-		return nil
-	})
-}
-
-// noteDamage remembers an error that is damage, and returns any other.
-func (s *Shard) noteDamage(err error) error {
-	damage, ok := errors.AsType[*ArchiveDamage](err)
-	if !ok {
-		return err
-	}
-	if s.archiver.damage == nil || s.archiver.unmendable {
-		s.archiver.damagedSince = s.all.Now()
-	}
-	s.archiver.damage, s.archiver.unmendable = damage, !damage.InIndex && s.hasEvictedFrom(damage.Object.Range.From)
-	return nil
-}
-
-// damagedVolume returns the volume in which damage was found, unless a later change has replaced it.
-func (s *Shard) damagedVolume() (shardmap.Volume, bool) {
-	if d := s.archiver.damage; d != nil && slices.Contains(s.Info().Archive.Volumes, d.Volume) {
-		return d.Volume, true
-	}
-	return shardmap.Volume{}, false
-}
-
-// mend may cut the archive off at the damage. What followed is then uploaded again from the disks.
-func (s *Shard) mend() {
-	damaged, _ := s.damagedVolume()
-	var mended shardmap.Volume
-	s.runArchiveJob(s.archived(), func(a Archive, of ArchivedShard) (err error) {
-		mended, err = a.Mend(of, damaged)
-		return err
-	}, func(err error) error {
-		if s.archiver.unmendable = err == nil; err == nil && (mended.Index.Range.To == damaged.Index.Range.To || !s.hasEvictedFrom(mended.Index.Range.To)) {
-			s.all.Count(coverage.ArchiveMended)
-			s.takeStep(shardmap.ArchiveStep{Stage: &mended})
 		}
 		return err
 	})

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ func (h *History) ArchiveStatus() *api.ArchiveStatus {
 	}
 	if status.Hold = h.Map.Eras.Hold(); h.keepsEra() {
 		status.Era = uint64(h.Map.Eras.Present())
+	}
+	if others := h.otherHistories(); status.Hold == 0 && len(others) > 0 {
+		status.Hold = uint64(others[0])
 	}
 	var lag time.Duration
 	for _, s := range h.shards {
@@ -42,7 +46,7 @@ func (h *History) ArchiveProblems() []*api.Problem {
 	if h.Archive == nil {
 		return problems
 	}
-	var failing, damaged, uncollected []error
+	var failing, damaged, uncollected, unscrubbed []error
 	rejected, now := 0, h.Now()
 	for _, s := range h.shards {
 		a := &s.archiver
@@ -51,6 +55,9 @@ func (h *History) ArchiveProblems() []*api.Problem {
 		}
 		if a.uncollected != nil {
 			uncollected = append(uncollected, a.uncollected)
+		}
+		if a.scrub.failure != nil && s.scrubsArchive() {
+			unscrubbed = append(unscrubbed, a.scrub.failure)
 		}
 		if a.damage != nil && a.unmendable {
 			damaged = append(damaged, a.damage)
@@ -65,6 +72,8 @@ func (h *History) ArchiveProblems() []*api.Problem {
 		problems = append(problems, api.ProblemArchiveFailing.Newf("an upload to the archive has been due for %.0f s, so its records stay on the disks: the bucket may be slow", stalled.Seconds()))
 	} else if len(uncollected) > 0 {
 		problems = append(problems, api.ProblemArchiveFailing.Newf("what has expired could not be deleted from the archive of %d shards: %v", len(uncollected), uncollected[0]))
+	} else if len(unscrubbed) > 0 {
+		problems = append(problems, api.ProblemArchiveFailing.Newf("the archive of %d shards could not be checked for damage: %v", len(unscrubbed), unscrubbed[0]))
 	}
 	if rejected > 0 {
 		problems = append(problems, api.ProblemArchiveFailing.Newf("what one node uploads to the archive, another can't read back, so the records of %d shards stay on the disks:"+
@@ -82,7 +91,12 @@ func (h *History) ArchiveProblems() []*api.Problem {
 // ArchiveAdvice names a hold. As a problem, it would keep every rolling restart after a power cut waiting for an operator.
 func (h *History) ArchiveAdvice() []string {
 	if h.Archive == nil || !h.Map.Eras.Held {
-		return nil
+		var advice []string
+		for _, era := range h.otherHistories() {
+			advice = append(advice, fmt.Sprintf("the archive has objects of another history of this cluster, which may be the last copy of its events."+
+				" While they are there, older events stay in the bucket when they expire or are removed: see `tideline archive discard %016x --help`", era))
+		}
+		return advice
 	}
 	cause := "the whole cluster has restarted or been recovered, and may be a copy"
 	if slices.ContainsFunc(h.Map.Eras.Copies, func(e shardmap.Era) bool { return !e.Claimed }) {
@@ -90,6 +104,17 @@ func (h *History) ArchiveAdvice() []string {
 	}
 	return []string{"the archive is held, because " + cause + ". Older events stay in the bucket when they expire or are removed:" +
 		" if this is the real cluster, and no copy needs them, run `tideline archive claim`"}
+}
+
+// otherHistories returns the eras of those whose objects hold the archive of a shard that this node tends.
+func (h *History) otherHistories() (eras []shardmap.EraID) {
+	for _, s := range h.shards {
+		if len(s.archiver.others) > 0 && s.purgesArchive() {
+			eras = append(eras, s.archiver.others...)
+		}
+	}
+	slices.Sort(eras)
+	return slices.Compact(eras)
 }
 
 func (h *History) archiveFlagsProblem() string {

@@ -17,12 +17,26 @@ func (h *History) followEras(now time.Duration) {
 	if !slices.Contains(is.Waiting, h.Self()) {
 		a.waitingSince = now
 	}
+	if !h.keepsEra() {
+		a.keptSince = now
+	}
 	if a.held && !is.Held {
 		for _, s := range h.shards {
 			s.archiver.collectAt = now
 		}
 	}
 	a.held = is.Held
+}
+
+// timeToBeNoticed returns how much longer a claim must free nothing. An idle original shows that it runs only by
+// finding the copy's objects, at its next collection. The time of day keeps restarts from prolonging the wait.
+func (h *History) timeToBeNoticed() time.Duration {
+	line := h.Map.Eras.Line
+	if len(line) < 2 {
+		return 0
+	}
+	began := time.Unix(line[len(line)-1].UnixSeconds+1, 0)
+	return h.collectionPeriod()*3/2 - max(h.Now()-h.archiver.keptSince, h.TimeOfDay().Sub(began))
 }
 
 // owesEraReport reports whether this boot must ask to be admitted, begin an era, or admit others.

@@ -66,7 +66,7 @@ func (s *Shard) afterSnapshot(job func()) {
 			}
 		}, func() {
 			if s.endArchiveJob(err); err == nil && s.all.keepsEra() {
-				s.archiver.snapshotAt, s.archiver.basis = s.all.Now(), basis
+				s.archiver.snapshotAt, s.archiver.basis, s.archiver.snapshotEnd = s.all.Now(), basis, snapshot.Shard.Archived().To
 				job()
 			}
 		})

@@ -153,6 +153,7 @@ func (s *Shard) evictionIsDue(now time.Duration) bool {
 // Those were read back hours ago. Since then they may have been damaged, or the nodes given another bucket.
 func (s *Shard) evict() {
 	span, end, witnesses := s.evictable(), record.Offset(0), s.all.witnesses()
+	span.To = min(span.To, s.archiver.snapshotEnd)
 	s.runArchiveJob(s.archived(), func(a Archive, of ArchivedShard) (err error) {
 		end, err = a.Confirm(of, span, witnesses)
 		return err

@@ -152,8 +152,9 @@ func (n *Node) onMap() {
 			PendingBytes: t.PendingBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond,
 		}, n.host, n.detector, n.store, n.newShard)
+		n.archive.ScrubPeriod = n.config.scrubPeriod(n.host.Map.Settings.Retention)
 		n.log.History.ArchiveConfig = n.archive
-		n.host.Disk.ScrubEvery(n.config.scrubPeriod(n.host.Map.Settings.Retention))
+		n.host.Disk.ScrubEvery(n.archive.ScrubPeriod)
 		for _, problem := range ignoredFlags(n.given, n.host.Map) {
 			n.host.Log.Warn(problem)
 		}

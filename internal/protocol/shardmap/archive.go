@@ -1,6 +1,7 @@
 package shardmap
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -211,3 +212,23 @@ func (a Archive) forked(floor, history uint64) Archive {
 	a.NextChange, a.Staged = next, nil
 	return a
 }
+
+// WentOn reports whether the numbers of an era's changes show that some cluster finished one after this
+// had left the era. The first that was skipped shows nothing: it may have been under way when every node stopped.
+func (a Archive) WentOn(changes []uint64) bool {
+	for _, skipped := range a.Foreign {
+		var first record.Offset
+		for _, change := range changes {
+			if at := record.Offset(change); skipped.From < at && at < skipped.To {
+				// Eras that finished no change share a range, and the later ones begin far into it.
+				if first = cmp.Or(first, at); at != first || at-skipped.From < raftMargin {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// MayFollow reports whether a change's number is far enough above another's for its era to have begun after that was made.
+func MayFollow(change, earlier uint64) bool { return change >= earlier+raftMargin }

@@ -11,7 +11,8 @@ import (
 // kept by boots, each of which a running keeper has admitted, and so ends once all of them have stopped.
 //
 // Only a keeper writes to the bucket, and every object's name has its era. A cluster deletes only what it has uploaded
-// in its present era, and since it last found a copy's object, until an operator claims the rest for it.
+// in its present era, and since it last found a copy's object, until an operator claims the rest for it. Even
+// then it deletes none of the rest while the bucket has another history's objects: see archive/others.go.
 //
 // lab/model/eras has a model of these rules. Change that first.
 
@@ -23,7 +24,7 @@ type Era struct {
 	ID EraID `cbor:"1,keyasint"`
 	// UnixSeconds is when it began, if that is known. Only operators go by it.
 	UnixSeconds int64 `cbor:"2,keyasint,omitempty"`
-	// Claimed is set once an operator has said that no other cluster goes on in it.
+	// Claimed is set once an operator has said that this cluster, and no other that goes on in it, is the real one.
 	Claimed bool `cbor:"3,keyasint,omitempty"`
 }
 

@@ -14,7 +14,11 @@
 //	read.go     answers queries, through a cache (cache.go)
 //	streams.go  lists and measures streams, from the indexes alone
 //	purge.go    writes packs again without the records that are removed
-//	collect.go  deletes garbage, and mends volumes
+//	collect.go  deletes garbage, and finds damage
+//	scrub.go    reads the packs that no disk has, to find more
+//	mend.go     makes a damaged volume again
+//	others.go   tells the objects of the cluster's other histories, and discards them for an operator
+//	place.go    tells the cluster's bucket from a wrong one
 //	remains.go  finds what is left of a cluster whose map is lost
 //
 // Package bucket has the two kinds of Bucket.
@@ -143,7 +147,7 @@ func isDamage(err error) bool {
 
 // blame names the object of a volume that an error is about, if it is damage.
 func blame(err error, of history.ArchivedShard, v shardmap.Volume, o shardmap.Object, k kind) error {
-	if !isDamage(err) {
+	if _, blamed := errors.AsType[*history.ArchiveDamage](err); blamed || !isDamage(err) {
 		return err
 	}
 	return &history.ArchiveDamage{Name: nameOf(of, o, k), Volume: v, Object: o, InIndex: k == indexKind, Cause: err}

@@ -1,6 +1,9 @@
 package archive
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"slices"
@@ -8,164 +11,163 @@ import (
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/server/storage/pack"
 )
 
-// isForeign reports whether an object of an earlier era was uploaded after this cluster had left that era.
-func isForeign(of history.ArchivedShard, o shardmap.Object) bool {
-	return of.Foreign.Has(record.Offset(o.Change))
+// A collection is one look at a shard's folder.
+type collection struct {
+	*Archive
+	of     history.ArchivedShard
+	folder Folder
+	// named has the volumes' objects. unknown has the ranges of the volumes whose packs can't be told from garbage.
+	named   map[shardmap.Object]bool
+	unknown record.Ranges
+	damage  []*history.ArchiveDamage
 }
 
-// isHeld reports whether a copy of the cluster may need an object, so that it must stay whatever this one's map says.
-func isHeld(of history.ArchivedShard, o shardmap.Object, k kind) bool {
-	return of.Eras.Held && (o.Era != of.Eras.Present() || k != snapshotKind && o.Change < of.Shared)
-}
-
-// findCopy returns an object of a copy that the map doesn't know, or nil.
-func findCopy(of history.ArchivedShard, names []string) *shardmap.Object {
-	for _, base := range names {
-		o, k, ours := parseName(base)
-		if k == snapshotKind {
-			o.Change = 0 // It is a version of the map.
+// Collect implements history.Archive.
+func (a *Archive) Collect(of history.ArchivedShard, suspects []shardmap.Object) (result history.Collected, err error) {
+	c := collection{Archive: a, of: of, named: map[shardmap.Object]bool{}}
+	if c.folder, err = a.Folder(of); err != nil {
+		return result, err
+	}
+	names := slices.Sorted(maps.Keys(c.folder.sizes))
+	if found := findCopy(of, names); found != nil {
+		return history.Collected{Found: found}, nil
+	}
+	if err := c.findNamed(suspects); err != nil {
+		return result, err
+	}
+	if !of.Eras.Held {
+		if result.Others, err = c.otherHistories(); err != nil {
+			return result, err
 		}
-		if ours && of.Eras.IsNews(o, of.Archive) {
-			return &o
+	}
+	held := of.Eras.Held || of.Unnoticed || len(result.Others) > 0
+	result.Undeleted = c.deleteGarbage(slices.DeleteFunc(names, func(base string) bool {
+		o, k, ours := parseName(base)
+		return !ours || held && mayBeShared(of, o, k)
+	}))
+	for _, d := range c.damage {
+		if slices.Contains(suspects, d.Object) && !slices.Contains(result.Suspects, d.Object) {
+			result.Suspects = append(result.Suspects, d.Object)
+		}
+	}
+	result.Damage, err = c.mostUrgentDamage()
+	return result, err
+}
+
+// note keeps an error that is blamed on an object, and returns any other.
+func (c *collection) note(err error) error {
+	if d, blamed := errors.AsType[*history.ArchiveDamage](err); blamed {
+		c.damage = append(c.damage, d)
+		return nil
+	}
+	return err
+}
+
+// findNamed checks the volumes' objects by their sizes, and reads those that are suspect.
+func (c *collection) findNamed(suspects []shardmap.Object) error {
+	for _, v := range c.of.Volumes {
+		expect := func(o shardmap.Object, k kind) (err error) {
+			c.named[o] = true
+			if size, listed := c.folder.sizes[baseName(o, k)]; !listed {
+				err = fs.ErrNotExist
+			} else if size != o.Size {
+				err = errOtherContents
+			} else if slices.Contains(suspects, o) {
+				_, err = c.downloadPack(c.of, o)
+			}
+			return c.note(blame(err, c.of, v, o, k))
+		}
+		var packs []listedPack
+		err := cmp.Or(expect(v.Index, indexKind), c.useIndex(c.of, v, func(x *index) error {
+			packs = x.packs
+			return nil
+		}))
+		if isDamage(err) {
+			c.unknown, err = c.unknown.Add(v.Index.Range), c.note(blame(err, c.of, v, v.Index, indexKind))
+		}
+		for _, o := range packs {
+			if err == nil && o.Range.To > c.of.Floor {
+				err = expect(o.Object, packKind)
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// Collect implements history.Archive.
-func (a *Archive) Collect(of history.ArchivedShard) (*shardmap.Object, error) {
-	sizes, err := a.bucket.List(folderOf(of))
-	if err != nil {
-		return nil, err
-	}
-	names := slices.Sorted(maps.Keys(sizes))
-	if found := findCopy(of, names); found != nil {
-		return found, nil
-	}
-	// unknown has the ranges of the volumes whose packs can't be told from garbage. damage is the
-	// newest, since the disks may still have those records.
-	named, unknown, damage := map[shardmap.Object]bool{}, record.Ranges{}, error(nil)
-	for _, v := range of.Volumes {
-		expect := func(o shardmap.Object, k kind) {
-			named[o] = true
-			if size, listed := sizes[baseName(o, k)]; !listed {
-				damage = blame(fs.ErrNotExist, of, v, o, k)
-			} else if size != o.Size {
-				damage = blame(errOtherContents, of, v, o, k)
-			}
-		}
-		expect(v.Index, indexKind)
-		err := a.useIndex(of, v, func(x *index) error {
-			for _, o := range x.packs {
-				if o.Range.To > of.Floor {
-					expect(o.Object, packKind)
-				}
-			}
-			return nil
-		})
-		if isDamage(err) {
-			damage, unknown = err, unknown.Add(v.Index.Range)
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	snapshots := inLine(of.Eras, newestFirst(sizes, snapshotKind))
+// deleteGarbage goes on after a failure, and returns the first. Only a bucket that doesn't answer stops it.
+func (c *collection) deleteGarbage(names []string) (failure error) {
+	of, snapshots := c.of, inLine(c.of.Eras, newestFirst(c.folder.sizes, snapshotKind))
 	for _, base := range names {
-		o, k, ours := parseName(base)
-		// Mending may need a foreign pack, if that has replaced one of this cluster's.
-		wanted := o.Change >= of.NextChange || o.Range.To > of.Floor && (named[o] || unknown.Overlaps(o.Range) || damage != nil && isForeign(of, o))
+		o, k, _ := parseName(base)
+		wanted := o.Change >= of.NextChange || o.Range.To > of.Floor && (c.named[o] || c.unknown.Overlaps(o.Range))
+		var err error
 		if k == snapshotKind {
 			wanted = slices.Index(snapshots, o) < snapshotsKept
+		} else if k == packKind && !wanted {
+			wanted, err = c.mayBeLastCopy(o)
 		}
-		if wanted = wanted && of.Eras.InLine(o.Era) || isHeld(of, o, k); ours && !wanted {
-			if err := a.bucket.Delete(folderOf(of) + base); err != nil {
-				return nil, err
+		if err == nil && !wanted {
+			if !of.Eras.InLine(o.Era) {
+				panic("archive: about to delete another history's object " + base)
 			}
+			err = c.bucket.Delete(folderOf(of) + base)
 		}
-	}
-	return nil, damage
-}
-
-// A salvage looks for sound packs with a damaged volume's records. Every pack of this cluster has only committed
-// records, whether or not its upload was accepted, so any will do.
-type salvage struct {
-	*Archive
-	of history.ArchivedShard
-	// index is the volume's, if that can be read.
-	index *index
-	// listed has the packs of that index. candidates has those first, and then the rest, from the newest.
-	listed, candidates []shardmap.Object
-}
-
-func (a *Archive) newSalvage(of history.ArchivedShard, v shardmap.Volume) (*salvage, error) {
-	s := &salvage{Archive: a, of: of}
-	if x, err := a.loadIndex(of, v); err == nil {
-		s.index = x
-		for _, p := range x.packs {
-			s.listed = append(s.listed, p.Object)
-		}
-	} else if !isDamage(err) {
-		return nil, err
-	}
-	sizes, err := a.bucket.List(folderOf(of))
-	// Another history has the same records only in the volumes from before the two parted.
-	differs := func(o shardmap.Object) bool {
-		return !of.Eras.InLine(o.Era) || isForeign(of, o) && o.Change < v.Index.Change || o.Change >= of.NextChange
-	}
-	s.candidates = slices.Concat(s.listed, slices.DeleteFunc(newestFirst(sizes, packKind), differs))
-	return s, err
-}
-
-func (s *salvage) packWith(offset record.Offset) (p checkedPack, found bool, err error) {
-	for _, o := range s.candidates {
-		if has(o.Range, offset) {
-			if p, err = s.downloadPack(s.of, o); !isDamage(err) {
-				return p, err == nil, err
-			}
-		}
-	}
-	return p, false, nil
-}
-
-// Mend implements history.Archive.
-func (a *Archive) Mend(of history.ArchivedShard, damaged shardmap.Volume) (shardmap.Volume, error) {
-	s, err := a.newSalvage(of, damaged)
-	if err != nil {
-		return shardmap.Volume{}, err
-	}
-	var packs []listedPack
-	var tables pack.Directory
-	var missing record.Ranges
-	whole := damaged.Index.Range
-	span := record.Range{From: whole.From, To: max(whole.From, of.Floor)}
-	for span.To < whole.To {
-		p, found, err := s.packWith(span.To)
-		if found && !slices.Contains(s.listed, p.Object) {
-			// Another node may be about to delete it as garbage, so the volume needs a copy of its own.
-			p.Object = newObject(of, p.Range.Within(record.Range{From: span.To, To: whole.To}), p.Digest, len(p.contents))
-			err = a.bucket.Put(nameOf(of, p.Object, packKind), p.contents)
-		}
-		if err != nil {
-			return shardmap.Volume{}, err
-		}
-		if found {
-			tables = append(tables, p.table)
-		} else if i := slices.IndexFunc(s.listed, func(o shardmap.Object) bool { return has(o.Range, span.To) }); i >= 0 && span.To < of.Evicted {
-			// It stays listed, since it may be put back. The records after it can then be uploaded again.
-			p.Object, missing = s.listed[i], missing.Add(s.listed[i].Range)
-		} else {
+		if failure = cmp.Or(failure, err); errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
-		packs, span.To = append(packs, listedPack{Object: p.Object}), min(p.Range.To, whole.To)
 	}
-	if len(missing) > 0 {
-		tables = append(tables, s.index.table.Without(missing.Gaps(whole)))
+	return failure
+}
+
+// mayBeLastCopy reads the packs that have replaced one, and reports whether any is damaged.
+// Its records that no volume has are on the disks, which keep them until one does.
+func (c *collection) mayBeLastCopy(old shardmap.Object) (bool, error) {
+	for next := max(old.Range.From, c.of.Floor); next < old.Range.To; {
+		p, found, err := c.downloadNamed(next)
+		if !found {
+			return err != nil, c.note(err)
+		}
+		next = p.Range.To
 	}
-	if len(packs) == 0 {
-		return shardmap.Volume{Index: newObject(of, span, 0, 0)}, nil
+	return false, nil
+}
+
+func (c *collection) downloadNamed(offset record.Offset) (p checkedPack, found bool, _ error) {
+	v, o, found, err := c.namedPack(c.of, offset)
+	if !found {
+		return p, false, blame(err, c.of, v, v.Index, indexKind)
 	}
-	return a.putIndex(of, span, packs, tables)
+	p, err = c.downloadPack(c.of, o)
+	return p, err == nil, blame(err, c.of, v, o, packKind)
+}
+
+// mostUrgentDamage returns the newest, if the disks may still have those
+// records. Otherwise it prefers a pack for which the bucket has a sound spare.
+func (c *collection) mostUrgentDamage() (*history.ArchiveDamage, error) {
+	if len(c.damage) == 0 {
+		return nil, nil
+	}
+	slices.SortStableFunc(c.damage, func(a, b *history.ArchiveDamage) int { return cmp.Compare(a.Object.Range.From, b.Object.Range.From) })
+	newest := c.damage[len(c.damage)-1]
+	if max(newest.Object.Range.From, c.of.Floor) >= c.of.Evicted {
+		return newest, nil
+	}
+	unnamed := c.folder
+	unnamed.packs = slices.DeleteFunc(slices.Clone(unnamed.packs), func(o shardmap.Object) bool { return c.named[o] })
+	for _, d := range slices.Backward(c.damage) {
+		if d.InIndex {
+			continue
+		}
+		search := salvage{Archive: c.Archive, of: c.of, candidates: unnamed.sparesFor(c.of, d.Volume, []shardmap.Object{d.Object})}
+		if _, found, err := search.packWith(max(d.Object.Range.From, c.of.Floor)); found || err != nil {
+			d.HasSpare = found
+			return d, err
+		}
+	}
+	return newest, nil
 }

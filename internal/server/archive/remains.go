@@ -1,12 +1,11 @@
 package archive
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -22,32 +21,46 @@ type Remains struct {
 
 // A Folder is the listing of a shard's objects, which may be those of several copies of a cluster.
 type Folder struct {
-	// Snapshots has each era's newest that is sound.
+	// Snapshots has each era's newest that is sound. unread names a newer one that is not.
 	Snapshots      map[shardmap.EraID]*Snapshot
+	unread         map[shardmap.EraID]string
+	sizes          map[string]int64
 	packs, indexes []shardmap.Object
 }
 
-// Folder lists a shard's.
+// Folder lists a shard's. It reads no snapshot of the present era, if of has one, since the map is newer.
 func (a *Archive) Folder(of history.ArchivedShard) (Folder, error) {
 	sizes, err := a.bucket.List(folderOf(of))
 	if err != nil {
 		return Folder{}, err
 	}
-	f := Folder{map[shardmap.EraID]*Snapshot{}, newestFirst(sizes, packKind), newestFirst(sizes, indexKind)}
+	f := Folder{map[shardmap.EraID]*Snapshot{}, map[shardmap.EraID]string{}, sizes, newestFirst(sizes, packKind), newestFirst(sizes, indexKind)}
+	newest := map[shardmap.EraID]shardmap.Object{}
 	for _, o := range newestFirst(sizes, snapshotKind) {
-		if f.Snapshots[o.Era] != nil {
+		if f.Snapshots[o.Era] != nil || o.Era == of.Eras.Present() {
 			continue
 		}
-		s := new(Snapshot)
-		contents, err := download(a.bucket, nameOf(of, o, snapshotKind), o)
-		if err != nil && !isDamage(err) {
+		first := cmp.Or(newest[o.Era], o)
+		newest[o.Era] = first
+		if s, err := a.downloadSnapshot(of, o); isDamage(err) {
+			f.unread[o.Era] = nameOf(of, first, snapshotKind)
+		} else if err != nil {
 			return f, err
-		}
-		if err == nil && xxhash.Sum64(contents) == o.Digest && codec.Decode(contents, s) == nil && s.Shard != nil && len(s.Eras.Line) > 0 {
-			f.Snapshots[o.Era] = s
+		} else if f.Snapshots[o.Era] = s; o.Change == first.Change && o.Range == first.Range {
+			delete(f.unread, o.Era)
 		}
 	}
 	return f, nil
+}
+
+// Eras returns those that have any object in the folder, in order.
+func (f Folder) Eras() []shardmap.EraID {
+	eras := slices.AppendSeq(slices.Collect(maps.Keys(f.Snapshots)), maps.Keys(f.unread))
+	for _, o := range slices.Concat(f.packs, f.indexes) {
+		eras = append(eras, o.Era)
+	}
+	slices.Sort(eras)
+	return slices.Compact(eras)
 }
 
 // Remains returns what a line of eras has left.
@@ -61,6 +74,30 @@ func (f Folder) Remains(eras shardmap.Eras) (r Remains) {
 	return r
 }
 
+// CheckSnapshot fails if a line has had a newer one than that of its Remains. begun has the eras in which the shard has saved any.
+func (f Folder) CheckSnapshot(eras shardmap.Eras, begun []shardmap.EraID) error {
+	begun = append(f.Eras(), begun...)
+	for _, era := range slices.Backward(eras.Line) {
+		switch {
+		case f.unread[era.ID] != "":
+			return fmt.Errorf("object %s can't be read", f.unread[era.ID])
+		case f.Snapshots[era.ID] != nil:
+			return nil
+		case slices.Contains(begun, era.ID):
+			return fmt.Errorf("the snapshots of era %016x are missing", era.ID)
+		}
+	}
+	return nil
+}
+
+// MayFollow reports whether, by the numbers of their packs, an era may have begun after all of a line's uploads.
+func (f Folder) MayFollow(era shardmap.EraID, line shardmap.Eras) bool {
+	before := f.Remains(line).Packs
+	return len(before) == 0 || !slices.ContainsFunc(f.packs, func(o shardmap.Object) bool {
+		return o.Era == era && !shardmap.MayFollow(o.Change, before[0].Change)
+	})
+}
+
 func (f Folder) lastSnapshot(eras shardmap.Eras) *Snapshot {
 	for _, era := range slices.Backward(eras.Line) {
 		if s := f.Snapshots[era.ID]; s != nil {
@@ -68,26 +105,6 @@ func (f Folder) lastSnapshot(eras shardmap.Eras) *Snapshot {
 		}
 	}
 	return nil
-}
-
-// WentOn reports whether some cluster finished a change in an era after a line had left it.
-// The packs of one change show nothing, since it may have been under way when every node stopped.
-func (f Folder) WentOn(era shardmap.EraID, line shardmap.Eras) bool {
-	left := f.lastSnapshot(line)
-	if left == nil {
-		return false
-	}
-	changes := map[uint64]bool{}
-	if s := f.Snapshots[era]; s != nil {
-		changes[s.Shard.Archive.NextChange] = true
-	}
-	for _, o := range f.packs {
-		if o.Era == era {
-			changes[o.Change] = true
-		}
-	}
-	maps.DeleteFunc(changes, func(change uint64, _ bool) bool { return !left.Shard.Archive.Foreign.Has(record.Offset(change)) })
-	return len(changes) > 1
 }
 
 // Entries returns all the records of one of those packs. It fails with a history.ArchiveDamage if it never can.

@@ -57,15 +57,20 @@ func (a *Archive) downloadSnapshot(of history.ArchivedShard, o shardmap.Object) 
 // It is outside the shards' folders, so that a restore can tell one that is lost from one that never was.
 func begunFolder(cluster uint64) string { return fmt.Sprintf("%016x/shards/", cluster) }
 
-// Begun returns the shards of a cluster that have had a snapshot in a line of eras. No shard uploads a pack before that.
-func (a *Archive) Begun(cluster uint64, eras shardmap.Eras) (map[record.ShardID]bool, error) {
+// A Beginning says that a shard has had a snapshot in an era. No shard uploads a pack before that.
+type Beginning struct {
+	Name  string
+	Shard record.ShardID
+	Era   shardmap.EraID
+}
+
+// Begun returns those of a cluster.
+func (a *Archive) Begun(cluster uint64) (begun []Beginning, _ error) {
 	names, err := a.bucket.List(begunFolder(cluster))
-	begun := map[record.ShardID]bool{}
-	for name := range names {
-		var id record.ShardID
-		var era shardmap.EraID
-		if _, err := fmt.Sscanf(name, "%d-%x-", &id, &era); err == nil && eras.InLine(era) {
-			begun[id] = true
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		b := Beginning{Name: begunFolder(cluster) + name}
+		if _, err := fmt.Sscanf(name, "%d-%x-", &b.Shard, &b.Era); err == nil {
+			begun = append(begun, b)
 		}
 	}
 	return begun, err

@@ -1,15 +1,17 @@
 // Package eras models a cluster and a copy of its disks that share an archive: shardmap/eras.go and archive/collect.go.
 // Neither may delete or overwrite an object that the other names. The one exception is a cluster that has
-// run on since its disks were copied, and has yet to find the copy's objects: nothing tells it of the copy.
+// run on since its disks were copied, or has claimed the archive, while that has no object of the other's: nothing tells it of the other.
 //
 // The model takes these for granted:
 //   - Boots and eras are drawn at random, and never repeat. A copy has the disks, but not the processes' memory.
 //   - A job goes by its cluster's newest map. An older one calls fewer objects garbage, which the simulator checks.
 //   - A listing and the deletions that follow it come at one moment.
+//   - A cluster can tell what the other has uploaded since they parted. The simulator checks how it does.
 package eras
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/harborline/tideline/lab/model"
 )
@@ -31,6 +33,8 @@ func (s set) has(i uint8) bool { return s&only(i) != 0 }
 type object struct {
 	era, change uint8
 	exists      bool
+	// foreign has the cluster that didn't upload it, once there are two.
+	foreign set
 }
 
 type cluster struct {
@@ -41,7 +45,7 @@ type cluster struct {
 	held                    bool
 	// keepers has the nodes whose present boots the map has admitted to the era.
 	keepers set
-	// unaware is set while the cluster is in the era in which it was copied, and has found no copy since.
+	// unaware is set while the cluster is in the era in which it was copied or has claimed the archive, and has found no copy since.
 	unaware bool
 }
 
@@ -94,12 +98,24 @@ func (c config) next(s state, steps *model.Steps[state]) {
 			}
 		}
 		if t := s; is.held && is.keepers != 0 {
-			if t.clusters[i].held = false; c.flaw != claimedBesideACopy {
-				t.clusters[original], t.clusters[duplicate] = t.clusters[i], cluster{}
-			}
-			steps.Add(t, "an operator claims the archive for %s, as the only one", names[i])
+			t.clusters[i].held, t.clusters[i].unaware = false, true
+			steps.Add(t, "an operator claims the archive for %s", names[i])
+		}
+		if !is.held && is.keepers != 0 && s.clusters[1-i].exists {
+			steps.Add(s.leaving(i), "an operator destroys %s, and discards its objects", names[1-i])
 		}
 	}
+}
+
+// leaving returns the state in which only one cluster is left.
+func (s state) leaving(i int) state {
+	s.clusters[original], s.clusters[duplicate] = s.clusters[i], cluster{}
+	for at, o := range s.bucket {
+		if s.bucket[at].foreign = 0; o.foreign.has(uint8(i)) {
+			s.bucket[at] = object{}
+		}
+	}
+	return s
 }
 
 func (c config) changeKeepers(s state, i int, steps *model.Steps[state]) {
@@ -130,9 +146,12 @@ func (c config) upload(s state, i int, steps *model.Steps[state]) {
 		return
 	}
 	m := &s.clusters[i]
-	added := object{m.era, m.nextChange, true}
+	added := object{m.era, m.nextChange, true, 0}
+	if s.clusters[1-i].exists {
+		added.foreign = only(uint8(1 - i))
+	}
 	for o, old := range s.bucket {
-		sameName := old == added || c.flaw == namesLackTheEra && old.exists && old.change == added.change
+		sameName := old.exists && old.change == added.change && (old.era == added.era || c.flaw == namesLackTheEra)
 		s.harmed = s.harmed || sameName && s.clusters[1-i].named.has(uint8(o))
 	}
 	s.bucket[s.uploads], m.named = added, m.named|only(s.uploads)
@@ -151,12 +170,14 @@ func (c config) collect(s state, i int, steps *model.Steps[state]) {
 			return
 		}
 	}
+	seesOther := slices.ContainsFunc(s.bucket[:], func(o object) bool { return o.foreign.has(uint8(i)) })
 	for at := range s.uploads {
 		o := &s.bucket[at]
 		ours := o.era == m.era || c.flaw == holdsOnlyByNumber
-		if o.exists && !m.named.has(at) && (!m.held || ours && o.change >= m.shared) {
-			o.exists = false
-			s.harmed = s.harmed || other.named.has(at) && !(m.unaware && m.known.has(o.era))
+		held := m.held || seesOther && c.flaw != aClaimCoversOthers && (c.flaw != othersHoldOnlyTheirOwn || o.foreign != 0)
+		if o.exists && !m.named.has(at) && (!held || ours && o.change >= m.shared) {
+			s.harmed = s.harmed || other.named.has(at) && (seesOther || !m.unaware)
+			*o = object{}
 		}
 	}
 	steps.Add(s, "%s deletes its garbage", names[i])

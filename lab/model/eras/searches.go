@@ -13,8 +13,8 @@ const (
 	strangersAreGarbage
 	findingHoldsNothing
 	holdsOnlyByNumber
-	// claimedBesideACopy is an operator's mistake: a claim says that no other cluster needs the archive.
-	claimedBesideACopy
+	aClaimCoversOthers
+	othersHoldOnlyTheirOwn
 )
 
 // Searches has those of the real rules, and then one for each flaw, within the bounds of the first.
@@ -27,7 +27,8 @@ var Searches = []model.Search{
 	search("flaw/strangers-are-garbage", strangersAreGarbage),
 	search("flaw/finding-holds-nothing", findingHoldsNothing),
 	search("flaw/holds-only-by-number", holdsOnlyByNumber),
-	search("beyond/claimed-beside-a-copy", claimedBesideACopy),
+	search("flaw/a-claim-covers-others", aClaimCoversOthers),
+	search("flaw/others-hold-only-their-own", othersHoldOnlyTheirOwn),
 }
 
 func search(name string, f flaw) model.Search {

@@ -33,7 +33,19 @@ var ofArchive = []Mutant{
 		{"server/archive/collect.go", "wanted := o.Change >= of.NextChange || ", "wanted := "},
 	}},
 	{"A3b", "a recovery deletes what the history that it gave up had archived", []Edit{
-		{"server/archive/collect.go", "return of.Eras.Held && (", "return of.Eras.Held && !isForeign(of, o) && ("},
+		{"server/archive/collect.go", "held && mayBeShared(", "held && !isForeign(of, o) && mayBeShared("},
+	}},
+	{"A3c", "a pack is deleted though what replaced it is damaged", []Edit{
+		{"server/archive/collect.go", "k == packKind && !wanted", "false"},
+	}},
+	{"A4e", "a claim deletes what another history needs", []Edit{
+		{"server/archive/collect.go", " || len(result.Others) > 0", ""},
+	}},
+	{"A4f", "another history's only upload is taken for one that was broken off", []Edit{
+		{"server/archive/others.go", "isOther = !spare;", "isOther = !spare && false;"},
+	}},
+	{"A2e", "disks evict to a bucket that some members don't see", []Edit{
+		{"protocol/history/upload.go", "s.all.witnesses()", "s.all.witnesses()[:0]"},
 	}},
 	{"A4a", "a boot writes to the archive without being admitted to the era", []Edit{
 		{"protocol/history/eras.go", "return slices.Contains(h.Map.Eras.Keepers, h.Self())", "return len(h.Map.Eras.Keepers) > 0"},
@@ -42,18 +54,18 @@ var ofArchive = []Mutant{
 		{"protocol/shardmap/eras.go", "a.forked(0, 0) })\n\t\t\tm.holdArchive()", "a.forked(0, 0) })"},
 	}},
 	{"A4c", "a cluster that has found a copy deletes what they share", []Edit{
-		{"server/archive/collect.go", " || k != snapshotKind && o.Change < of.Shared", ""},
+		{"server/archive/others.go", " || k != snapshotKind && o.Change < of.Shared", ""},
 	}},
 	{"A4d", "an unknown copy's objects are garbage", []Edit{
 		{"server/archive/collect.go", "found != nil {", "found != nil && false {"},
 	}},
 	{"A5a", "mending takes a copy's packs", []Edit{
-		{"server/archive/collect.go", "return !of.Eras.InLine(o.Era) || ", "return "},
+		{"server/archive/mend.go", "case !of.Eras.InLine(o.Era):", "case false:"},
 	}},
 	{"A5b", "a restore takes a copy's packs", []Edit{
 		{"server/archive/remains.go", "inLine(eras, f.packs)", "slices.Clone(f.packs)"},
 	}},
 	{"A5c", "a restore takes a copy for a restart, though the original went on", []Edit{
-		{"server/archive/remains.go", "return len(changes) > 1", "return false"},
+		{"server/archive/others.go", "return of.WentOn(changes)", "return of.WentOn(nil)"},
 	}},
 }

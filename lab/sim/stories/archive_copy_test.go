@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/salvage"
 	"github.com/harborline/tideline/internal/server/archive"
+	"github.com/harborline/tideline/lab/sim"
 )
 
 // The simulator is deterministic, so a second cluster that plays the same seed is an exact copy, on a network of its own.
@@ -42,9 +43,10 @@ type fork struct {
 	events          []string
 }
 
-func newFork(t *testing.T) (f fork) {
+func newFork(t *testing.T) fork { return newForkOf(t, archiving(time.Millisecond)) }
+
+func newForkOf(t *testing.T, config sim.Config) (f fork) {
 	t.Parallel()
-	config := archiving(time.Millisecond)
 	config.Seed, config.Tuning.Remember = *seed, withoutHeads.Remember
 	f.original, f.drill = newStory(t, config), newStory(t, config)
 	for _, s := range []*story{f.original, f.drill} {
@@ -144,7 +146,9 @@ func TestNothingThatACopyDoesHarmsTheOriginalsArchive(t *testing.T) {
 				hasCopy := func() bool { return strings.Contains(fmt.Sprint(s.Bucket.Names(".snapshot")), era) }
 				s.expect(hasCopy(), "the original has deleted the copy's objects unasked")
 				s.claimArchive()
-				s.expect(!hasCopy(), "the copy's objects have outlived a claim")
+				s.expect(hasCopy(), "a claim has deleted the copy's objects")
+				s.discardOthers()
+				s.expect(!hasCopy(), "the copy's objects have outlived their discard")
 				restored, _ := s.salvageArchive()
 				s.expectList(restored, f.events...)
 				s.end(f.events...)

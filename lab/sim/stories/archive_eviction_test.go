@@ -2,12 +2,14 @@ package stories
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/lab/sim"
 )
 
 // flipBit damages an object for good.
@@ -99,4 +101,23 @@ func TestNothingIsEvictedToABucketThatGivesOnlyWholeObjects(t *testing.T) {
 	s.Run(time.Minute)
 	s.untilSaid("only whole objects")
 	s.expect(slices.Equal(s.client.Read("large"), []string{string(noise)}), "the event can't be read")
+}
+
+func TestDamageToAnOnlyCopyShowsWithoutARead(t *testing.T) {
+	config := archiving(time.Millisecond)
+	config.Tuning.ScrubPeriod = 20 * time.Second
+	s := begin(t, config)
+	s.archiveMany(1)
+	s.untilEvicted()
+	name := s.Bucket.Names(".pack")[0]
+	sound := s.Bucket.Objects[name]
+	s.flipBit(name)
+	s.untilSaid(name)
+	s.archiveMany(2) // Its volume is merged with others.
+	for range 10 {
+		s.Run(time.Second)
+		s.expect(slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return strings.Contains(fmt.Sprint(n.Status().Problems), name) }), "the damage is forgotten")
+	}
+	s.Bucket.Objects[name] = sound
+	s.AwaitCleanStatus()
 }

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -111,4 +112,48 @@ func TestARestoreNoticesThatANewShardsFolderIsMissing(t *testing.T) {
 	s.Bucket.Hidden = "/1/"
 	_, contents := s.salvageArchive()
 	s.expect(contents.Unaccepted > 0, "a restore would take %d events for all", contents.Events)
+}
+
+func TestARestoreNoticesThatTheNewestSnapshotIsDamaged(t *testing.T) {
+	config := archiving(0)
+	config.ArchiveAfter = 5 * time.Second
+	s := begin(t, config)
+	events := s.archiveMany(1)
+	old := s.Bucket.Names(".snapshot")
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "ledger/", Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 1 << 36}, Confirm: true})
+	events = append(events, s.archiveMany(1)...)
+	for _, name := range s.Bucket.Names(".snapshot") {
+		if !slices.Contains(old, name) {
+			s.flipBit(name)
+		}
+	}
+	restored, contents := s.salvageArchive()
+	s.expect(slices.Equal(restored, events) && contents.Unaccepted > 0, "a restore would have %v, and %d losses", restored, contents.Unaccepted)
+}
+
+func TestARestoreNoticesAnEraWithoutASoundSnapshot(t *testing.T) {
+	for name, harm := range map[string]func(*story, string){"damaged": (*story).flipBit, "missing": func(s *story, name string) { s.takeAway(name) }} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, archiving(0))
+			events := s.archiveMany(1)
+			s.crashEveryNode()
+			s.startEveryNode()
+			events = append(events, s.archiveMany(1)...)
+			for _, name := range s.Bucket.Names(".snapshot") {
+				if strings.Contains(name, fmt.Sprintf("-%016x-", s.Map().Eras.Present())) {
+					harm(s, name)
+				}
+			}
+			restored, contents := s.salvageArchive()
+			s.expect(slices.Equal(restored, events) && contents.Unaccepted > 0, "a restore would have %v, and %d losses", restored, contents.Unaccepted)
+		})
+	}
+}
+
+func TestARestoreTakesAnOlderPackForADamagedOne(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	events, purged := s.purgeWhileHeld()
+	s.flipBit(purged)
+	restored, contents := s.salvageArchive()
+	s.expect(slices.Equal(restored, events) && contents.Losses == 0, "a restore would have %v, and %d losses", restored, contents.Losses)
 }

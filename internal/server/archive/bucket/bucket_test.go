@@ -52,10 +52,10 @@ func TestAServersFaultIsNotDamage(t *testing.T) {
 		}
 	}
 	for name, answer := range map[string]http.HandlerFunc{
-		"no bucket": refuse(http.StatusNotFound, "NoSuchBucket"),
-		"denied":    refuse(http.StatusForbidden, "AccessDenied"),
-		"throttled": refuse(http.StatusServiceUnavailable, "SlowDown"),
-		"hung up":   func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"no bucket":     refuse(http.StatusNotFound, "NoSuchBucket"),
+		"denied":        refuse(http.StatusForbidden, "AccessDenied"),
+		"throttled":     refuse(http.StatusServiceUnavailable, "SlowDown"),
+		"hung up":       func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
 		"a proxy's 404": http.NotFound,
 		"a proxy's page": func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")

@@ -1,0 +1,11 @@
+# One 404 from a proxy halved a restore
+
+**Fixed.** A 404 without an S3 error counts as an outage. Nor is [a listed snapshot that can't be read](restore-drops-era-with-damaged-snapshot.md) taken for absent.
+
+**How it showed.** A review of the design had a proxy answer one request so. The restore exited 0 with 100 of 200 events.
+
+**Cause.** minio-go makes up `NoSuchKey` for any 404.
+
+**Cost.** On a server that sends its own 404s without a body, a read of a missing object fails as an outage.
+
+**Tests.** `TestAServersFaultIsNotDamage`.

@@ -1,0 +1,11 @@
+# A restore left out an era that had no sound snapshot
+
+**Fixed.** Any object shows its era. One that no sound snapshot knows counts as a loss, and its packs follow the last known era's if their numbers allow. So `restore` refuses, and `backup --from-archive` saves them.
+
+**How it showed.** An independent test of the archive flipped a bit in the only snapshot since a restart of all nodes. The restore exited 0 with 100 of 200 events.
+
+**Cause.** Eras were known only by their sound snapshots.
+
+**Cost.** None.
+
+**Tests.** `TestARestoreNoticesAnEraWithoutASoundSnapshot`.

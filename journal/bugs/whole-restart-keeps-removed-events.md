@@ -1,0 +1,9 @@
+# After a restart of all nodes, removed events stay in the archive
+
+**Open.** Rank 311: After a restart of all nodes, older events that are deleted or expire stay in the bucket until `tideline archive claim`. No reader sees them.
+
+**How it shows.** Status gives the advice, and ArchiveHeld fires. Saved data comes before erasure.
+
+**Why it stays.** [No rule can tell the two cases apart](../other-histories-in-the-archive.md#what-no-rule-can-do).
+
+**Test.** `TestDeletedEventsLeaveTheArchiveAfterAWholeRestart` is expected to fail.
