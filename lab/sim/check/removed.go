@@ -203,3 +203,9 @@ func (r *removals) hasRemoved() bool {
 	_, highest := r.floors.Under("")
 	return max(highest, r.purged) > 0
 }
+
+// IsRemoved reports whether a committed event may be gone for a reader of its stream, or a restore.
+func (c *Checker) IsRemoved(shard record.ShardID, offset record.Offset) bool {
+	e := c.ledger.at(shard, offset)
+	return c.ledger.shards[shard].mayLack(&api.Filter{Kind: api.Filter_STREAM, Name: string(e.Record.Name())}, e)
+}

@@ -36,7 +36,7 @@ func (s *story) calmBucket() {
 	}
 }
 
-// requireArchiving waits for all that is committed now to be archived.
+// requireArchiving waits for all that is committed now to be archived, and then tries to restore it.
 func (s *story) requireArchiving() {
 	for shard := range record.ShardID(s.config.Shards) {
 		committed := record.Offset(len(s.Log(shard)))
@@ -47,4 +47,5 @@ func (s *story) requireArchiving() {
 			return nil
 		})
 	}
+	s.CheckSalvage()
 }

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/salvage"
+	"github.com/harborline/tideline/internal/server/archive"
+)
+
+// CheckSalvage checks rule A5 on a copy of the bucket, as it is and then with more and more lasting damage.
+// A restore of any era has only committed events. One of the present era has all that are archived, or refuses.
+func (c *Cluster) CheckSalvage() {
+	if c.checker.Waived() || len(c.Bucket.Objects) == 0 {
+		return
+	}
+	const harms = 3
+	b, random := &Bucket{Objects: maps.Clone(c.Bucket.Objects)}, rand.New(rand.NewPCG(c.config.Seed, 0))
+	var harmed []string
+	for {
+		for _, era := range c.newest.Eras.Line {
+			if err := c.checkSalvage(b, era.ID); err != nil {
+				c.Failf("A5: with the damaged objects %v, a restore of era %016x %v", harmed, era.ID, err)
+			}
+		}
+		names := slices.DeleteFunc(b.Names(""), func(name string) bool { return len(b.Objects[name]) == 0 })
+		if len(harmed) == harms || len(names) == 0 {
+			return
+		}
+		name := names[random.IntN(len(names))]
+		contents := slices.Clone(b.Objects[name])
+		contents[random.IntN(len(contents))] ^= 1
+		// Only one goes missing, since nothing shows an upload all of whose objects are gone.
+		if b.Objects[name], harmed = contents, append(harmed, name); len(harmed) == 1 && random.IntN(2) == 0 {
+			delete(b.Objects, name)
+		}
+	}
+}
+
+func (c *Cluster) checkSalvage(b *Bucket, era shardmap.EraID) error {
+	remains, err := salvage.FromArchive(archive.New(b, nil, nil), c.newest.Cluster, len(c.newest.Shards), era)
+	if err != nil {
+		return nil
+	}
+	refused, restored := false, make([]record.Ranges, len(c.newest.Shards))
+	for part, err := range remains.Parts() {
+		page := part.GetPage()
+		refused = refused || err != nil || page.GetLossUnaccepted()
+		log := c.Log(record.ShardID(page.GetShard()))
+		for _, e := range page.GetEvents() {
+			offset := record.Offset(e.Offset)
+			if at := int(offset - log[0].Offset); at >= len(log) || !bytes.Equal(e.Data, log[at].Record.Data()) || offset < restored[page.Shard].End() {
+				return fmt.Errorf("has another event at offset %d of shard %d than was committed, or has it out of order", offset, page.Shard)
+			}
+			restored[page.Shard] = restored[page.Shard].Add(record.Range{From: offset, To: offset + 1})
+		}
+	}
+	if refused || era != c.newest.Eras.Present() {
+		return nil
+	}
+	for id, s := range c.newest.Shards {
+		for _, e := range c.Log(record.ShardID(id)) {
+			if e.Record.Kind() == record.Event && e.Offset < s.Archived().To && e.Offset >= s.Horizon && !restored[id].Has(e.Offset) && !c.checker.IsRemoved(record.ShardID(id), e.Offset) {
+				return fmt.Errorf("lacks offset %d of shard %d, and reports no loss", e.Offset, id)
+			}
+		}
+	}
+	return nil
+}
