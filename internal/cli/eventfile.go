@@ -7,6 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
+
+	"github.com/harborline/tideline/internal/durable"
 )
 
 // An eventFile is a regular file to which a named watch writes. A sync is its acknowledgement.
@@ -15,6 +17,8 @@ type eventFile struct {
 	file outputFile
 	// midLine is set while the file ends in half a line from an earlier run.
 	midLine bool
+	// named is set once the file's name is on the disk.
+	named bool
 }
 
 // An outputFile is the part of an os.File that an eventFile needs.
@@ -30,7 +34,7 @@ type outputFile interface {
 func asEventFile(w io.Writer) *eventFile {
 	if file, ok := w.(outputFile); ok {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			return &eventFile{file, endsMidLine(file, info.Size())}
+			return &eventFile{file: file, midLine: endsMidLine(file, info.Size())}
 		}
 	}
 	return nil
@@ -41,7 +45,16 @@ func (f *eventFile) consume(_ context.Context, batch []byte) error {
 	if _, err := f.Write(batch); err != nil {
 		return err
 	}
-	return f.file.Sync()
+	if err := f.file.Sync(); err != nil || f.named {
+		return err
+	}
+	if path, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", f.file.Fd())); err == nil { // Only Linux tells.
+		if err := durable.SyncName(path); err != nil {
+			return err
+		}
+	}
+	f.named = true
+	return nil
 }
 
 // Write takes whole lines, and writes all of them or none.

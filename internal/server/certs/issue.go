@@ -27,6 +27,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/harborline/tideline/internal/durable"
 	"github.com/harborline/tideline/internal/input"
 )
 
@@ -137,5 +138,8 @@ func writeFile(path string, data []byte, mode fs.FileMode) error {
 	if err := errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(f.Name(), path)
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return durable.SyncName(path)
 }

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/harborline/tideline/internal/durable"
 )
 
 const (
@@ -28,7 +30,7 @@ type Dir struct {
 
 // OpenDir makes the directory if it can. If it can't, each use says why.
 func OpenDir(path string) *Dir {
-	_ = os.MkdirAll(path, 0o700)
+	_ = errors.Join(os.MkdirAll(path, 0o700), durable.SyncName(path))
 	return &Dir{path: path}
 }
 

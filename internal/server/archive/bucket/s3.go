@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -24,6 +25,8 @@ const (
 	keyVariable      = "AWS_ACCESS_KEY_ID"
 	secretVariable   = "AWS_SECRET_ACCESS_KEY"
 )
+
+const defaultRegion = "us-east-1"
 
 // A request may take requestTimeout, and as long again as its bytes need at slowestRate a second.
 const (
@@ -59,8 +62,11 @@ func parseS3(u *url.URL, getenv func(string) string) (*s3Config, error) {
 	if err != nil || e.Scheme != "http" && e.Scheme != "https" || e.Host == "" || e.User != nil || strings.Trim(e.Path, "/") != "" {
 		return nil, fmt.Errorf("name the bucket's server in %s or with ?endpoint=, like https://s3.eu-west-1.amazonaws.com", endpointVariable)
 	}
+	if own := s3utils.GetRegionFromURL(*e); own != "" && c.region != "" && own != c.region {
+		return nil, fmt.Errorf("the endpoint is in the region %s, not %s: name the endpoint of the bucket's region, and give that with ?region=", own, c.region)
+	}
 	// Without a region, minio-go would ask the server for it before the first request.
-	c.endpoint, c.region = e, cmp.Or(c.region, s3utils.GetRegionFromURL(*e), "us-east-1")
+	c.endpoint, c.region = e, cmp.Or(c.region, s3utils.GetRegionFromURL(*e), defaultRegion)
 	if getenv(keyVariable) == "" || getenv(secretVariable) == "" {
 		return nil, fmt.Errorf("set %s and %s to the bucket's keys", keyVariable, secretVariable)
 	}
@@ -75,16 +81,39 @@ type s3 struct {
 }
 
 func (c *s3Config) open(ctx context.Context) (*s3, error) {
-	secure := c.endpoint.Scheme == "https"
-	transport, err := minio.DefaultTransport(secure)
+	transport, err := minio.DefaultTransport(c.endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // One read may ask for dozens of packs at once.
+	return c.openWith(ctx, transport)
+}
+
+func (c *s3Config) openWith(ctx context.Context, transport http.RoundTripper) (*s3, error) {
 	// The node and its clients retry by themselves, and should hear of a failure soon.
 	const attempts = 2
-	client, err := minio.NewCore(c.endpoint.Host, &minio.Options{Creds: c.keys, Secure: secure, Region: c.region, Transport: checkedAnswers{transport}, MaxRetries: attempts})
-	return &s3{c, client, ctx}, err
+	client, err := minio.NewCore(c.endpoint.Host, &minio.Options{
+		Creds: c.keys, Secure: c.endpoint.Scheme == "https", Region: c.region, MaxRetries: attempts,
+		Transport: oneRegion{checkedAnswers{transport}, c.region},
+	})
+	if err != nil {
+		return nil, err
+	}
+	client.SetS3EnableDualstack(strings.Contains(c.endpoint.Host, ".dualstack."))
+	return &s3{c, client, ctx}, nil
+}
+
+// oneRegion is a transport that sends nothing to another of AWS's regions. minio-go takes us-east-1 for any that it doesn't know.
+type oneRegion struct {
+	http.RoundTripper
+	region string
+}
+
+func (t oneRegion) RoundTrip(request *http.Request) (*http.Response, error) {
+	if host := request.URL.Hostname(); t.region != defaultRegion && strings.HasSuffix(host, "."+defaultRegion+".amazonaws.com") {
+		return nil, fmt.Errorf("this release doesn't know the region %s, and would send its requests to %s", t.region, host)
+	}
+	return t.RoundTripper.RoundTrip(request)
 }
 
 func (s *s3) request(bytes int) (context.Context, context.CancelFunc) {
