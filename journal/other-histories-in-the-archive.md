@@ -26,6 +26,10 @@ Two rules make sure that a live original shows. It saves a snapshot before it ev
 
 - **That an original which runs always shows.** A story with an idle one lost its packs: it had finished no change, and had yet to look for copies. Hence the wait.
 
+## Checks
+
+`lab/model/eras` now lets either cluster claim, and has 16.4 million states with two restarts and four eras. It was changed after the code, and takes the signs of another history for granted.
+
 ## What no rule can do
 
 A copy of a stopped cluster has the same disks and the same bucket as that cluster after a power cut. Whatever the one deletes, the other does. So either [removed events wait for a claim](bugs/whole-restart-keeps-removed-events.md), or a drill loses data, and [a false claim](bugs/claim-on-a-copy-of-a-stopped-cluster.md) can't be told from a true one. The same holds for [a clone of running machines](bugs/clone-of-running-machines-deletes-objects.md) and a cluster that was paused.

@@ -6,6 +6,6 @@
 
 **Cause.** `Collect` returned at the first error, and dropped the damage that it had found.
 
-**Cost.** With keys that may not delete, each collection tries every object that is garbage.
+**Cost.** With keys that may not delete, each collection tries every object that is garbage. So the wait between tries grows, and status may name the failure for up to an hour after its cause has gone.
 
 **Tests.** `TestOneObjectThatCannotBeDeletedKeepsNoOther`.

@@ -60,8 +60,9 @@ type shardArchiver struct {
 	damage       *ArchiveDamage
 	unmendable   bool
 	damagedSince time.Duration
-	// uncollected is the failure of the last collection.
-	uncollected error
+	// uncollected is the failure of the last collection. Some delete has failed in each since undeletedSince, unless that is 0.
+	uncollected    error
+	undeletedSince time.Duration
 	// others is as the last collection found them.
 	others []shardmap.EraID
 	scrub  archiveScrub

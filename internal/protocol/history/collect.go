@@ -48,7 +48,11 @@ func (s *Shard) collect() {
 		result, err = archive.Collect(of, suspects)
 		return err
 	}, func(err error) error {
-		if a.uncollected = cmp.Or(err, result.Undeleted); a.uncollected != nil {
+		if a.uncollected = cmp.Or(err, result.Undeleted); result.Undeleted != nil {
+			// The wait grows, since each try reads again the packs that have replaced the garbage.
+			a.undeletedSince = cmp.Or(a.undeletedSince, s.all.Now())
+			s.collectWithin(max(s.all.Now()-a.undeletedSince, timing.LongestArchiveRetry))
+		} else if a.undeletedSince = 0; err != nil {
 			s.collectWithin(timing.LongestArchiveRetry)
 		}
 		if err == nil {

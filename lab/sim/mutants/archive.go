@@ -17,6 +17,7 @@ var ofArchive = []Mutant{
 	{"A2a", "disks evict what is not archived", []Edit{
 		{"protocol/history/upload.go", "info.Archived().To, info.Saved)", "info.Saved)"},
 		{"protocol/history/upload.go", "if end > span.From {", "if end = span.To; end > span.From {"},
+		{"protocol/history/upload.go", "span.To = min(span.To, s.archiver.snapshotEnd)", ""},
 		{"protocol/shardmap/archive.go", "min(s.Archived().To, s.Saved)", "s.Saved"},
 	}},
 	{"A2b", "disks evict though a member has no --local", []Edit{
