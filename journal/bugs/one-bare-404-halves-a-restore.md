@@ -8,4 +8,4 @@
 
 **Cost.** On a server that sends its own 404s without a body, a read of a missing object fails as an outage.
 
-**Tests.** `TestAServersFaultIsNotDamage`.
+**Tests.** `TestAServersFaultIsNotDamage`. The case that showed it is now refused for its unclaimed restart alone, so it was also run with `--era`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestARestoreNoticesAnEraWithoutASoundSnapshot`.
+**Tests.** `TestARestoreNoticesAnEraWithoutASoundSnapshot`. The case that showed it is now refused for its unclaimed restart alone, so it was also run with `--era`.
