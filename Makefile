@@ -3,7 +3,7 @@ TOOL := go tool -modfile=tools/go.mod
 # Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
 export CGO_ENABLED := 0
 
-.PHONY: audit build compile test test-slow test-tools test-packages bench-packages demo chaos measure floor floor-capacity nosync race fuzz sim sim-long sim-flap sim-noisy sim-cuts sweep sim-mutants heuristics model lint lint-scripts lint-packages generate
+.PHONY: audit build compile test test-slow test-tools test-open test-packages bench-packages demo chaos measure floor floor-capacity nosync race fuzz sim sim-long sim-flap sim-noisy sim-cuts sweep sim-mutants heuristics model lint lint-scripts lint-packages generate
 
 build:
 	go build -o bin/tideline ./cmd/tideline
@@ -30,6 +30,10 @@ test-slow:
 # test-tools needs the outside programs that .ci/run installs.
 test-tools:
 	go test -tags tools -count=1 -timeout 20m -skip TestPackages ./test/tools
+
+# test-open runs the scripts of the open BUGS, and wants each to fail. It needs root, and the programs of .ci/packages.yml.
+test-open:
+	@test/open/run.sh '$(BUGS)'
 
 # test-packages builds, lints and installs the TypeScript and Python packages in a copy of the repository, and runs the
 # conformance suite with them. bench-packages times their appends. Both need the programs of .ci/packages.yml.
@@ -149,8 +153,8 @@ lint:
 
 # lint-scripts needs ruff and shellcheck, which .ci/run installs.
 lint-scripts:
-	ruff check --no-cache --config clients/python/pyproject.toml clients/python examples/python
-	ruff format --no-cache --config clients/python/pyproject.toml --diff clients/python examples/python
+	ruff check --no-cache --config clients/python/pyproject.toml clients/python examples/python test/open
+	ruff format --no-cache --config clients/python/pyproject.toml --diff clients/python examples/python test/open
 	shellcheck .ci/run $$(git ls-files '*.sh')
 
 # lint-packages needs mypy, and the code that building the packages generates. test-packages runs it.

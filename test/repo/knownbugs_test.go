@@ -1,7 +1,10 @@
 package repo
 
 import (
+	"io/fs"
+	"path"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/harborline/tideline/lab/journal"
@@ -14,6 +17,10 @@ func markedBugs(t *testing.T) map[string]bool {
 		for _, match := range mark.FindAllStringSubmatch(readText(t, name), -1) {
 			marked[match[1]] = true
 		}
+	}
+	scripts, _ := fs.Glob(repository, "test/open/testdata/*/*-*.py") // The pattern is well formed.
+	for _, script := range scripts {
+		marked[strings.TrimSuffix(path.Base(script), ".py")] = true
 	}
 	return marked
 }
