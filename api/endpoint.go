@@ -11,7 +11,7 @@ import (
 	"unicode"
 )
 
-// CheckEndpoint refuses an endpoint that nobody could call. One that is neither HOST:PORT nor a URL
+// CheckEndpoint refuses an endpoint that nobody could call. One that is no address, HOST:PORT or URL
 // passes, since its callers may know what it means, and so does port 0, which locks use.
 func CheckEndpoint(endpoint string) error {
 	if strings.ContainsFunc(endpoint, unicode.IsControl) || endpoint != strings.TrimSpace(endpoint) {
@@ -22,9 +22,9 @@ func CheckEndpoint(endpoint string) error {
 		host, port, err = u.Hostname(), u.Port(), nil
 	}
 	if err != nil {
-		return nil
+		host = strings.Trim(endpoint, "[]")
 	}
-	if ip, err := netip.ParseAddr(host); host == "" || err == nil && ip.Unmap().IsUnspecified() {
+	if ip, _ := netip.ParseAddr(host); host == "" && err == nil || ip.Unmap().WithZone("").IsUnspecified() {
 		return fmt.Errorf("the endpoint %.255q is an address to listen on: give the host at which callers reach the instance", endpoint)
 	}
 	if _, err := strconv.ParseUint(port, 10, 16); errors.Is(err, strconv.ErrRange) {

@@ -8,7 +8,7 @@ func TestOnlyAnEndpointThatNobodyCouldCallIsRefused(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	for _, bad := range []string{":8080", "0.0.0.0:80", "[::]:80", "http://0.0.0.0/", "http://:80", "db:80\r", " db:80", "db:65536"} {
+	for _, bad := range []string{":8080", "0.0.0.0", "::", "[::]", "[::%eth0]:80", "0.0.0.0:80", "[::]:80", "http://0.0.0.0/", "http://:80", "db:80\r", " db:80", "db:65536"} {
 		if CheckEndpoint(bad) == nil {
 			t.Errorf("%q was taken", bad)
 		}

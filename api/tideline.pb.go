@@ -455,7 +455,8 @@ type Conflict struct {
 	// Of the instance or the saved cursor, or 0 if that is absent.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The instance's live incarnation.
-	Incarnation  uint64        `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Over gRPC, only if it has at most 4 KiB.
 	Registration *Registration `protobuf:"bytes,3,opt,name=registration,proto3" json:"registration,omitempty"`
 	// The saved cursor or the value, if it is text of at most 4 KiB.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`

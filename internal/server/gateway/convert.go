@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/feed"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 // Functions named "to" make the client's types, and "from" the service's.
@@ -84,12 +85,9 @@ func fromAck(a client.Ack) *api.WriteResponse {
 	return &api.WriteResponse{Shard: a.Shard, Epoch: a.Epoch, Offset: a.Offset, Cursor: string(a.Cursor()), Writer: a.Writer, WriterBoot: a.WriterBoot, Revision: a.Revision}
 }
 
-// maxDetailBytes bounds the value in a conflict. That travels in a trailer, and stock gRPC clients refuse 8 KiB of those.
-const maxDetailBytes = 4 << 10
-
 func fromConflict(e *client.ConflictError) *api.Conflict {
 	conflict := &api.Conflict{Revision: e.Revision, Incarnation: e.Incarnation, FencingToken: e.FencingToken, Seen: e.Seen}
-	if len(e.Cursor) <= maxDetailBytes && utf8.ValidString(string(e.Cursor)) {
+	if len(e.Cursor) <= guard.MaxDetailBytes && utf8.ValidString(string(e.Cursor)) {
 		conflict.Cursor = string(e.Cursor)
 	}
 	if e.Instance != nil {

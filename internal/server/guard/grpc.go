@@ -196,7 +196,24 @@ func toWire(ctx context.Context, err error) error {
 	if resume := calls.ResumeOf(err); resume != "" {
 		_ = grpc.SetTrailer(ctx, metadata.Pairs(api.ResumeTrailer, resume)) // Fails only if the call is over.
 	}
-	return shortened(err)
+	return withinTrailers(shortened(err))
+}
+
+// MaxDetailBytes bounds what a conflict quotes. That travels in a trailer, and stock gRPC clients refuse 8 KiB of those.
+const MaxDetailBytes = 4 << 10
+
+// withinTrailers leaves a larger registration out of a conflict. HTTP has room for it.
+func withinTrailers(err error) error {
+	s := status.Convert(err)
+	for _, detail := range s.Details() {
+		if conflict, ok := detail.(*api.Conflict); ok && conflict.Registration.SizeVT() > MaxDetailBytes {
+			conflict.Registration = nil
+			if smaller, failure := status.New(s.Code(), s.Message()).WithDetails(conflict); failure == nil {
+				return smaller.Err()
+			}
+		}
+	}
+	return err
 }
 
 type checkedStream struct {

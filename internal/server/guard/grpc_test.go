@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -224,5 +225,25 @@ func TestAWatchTakesOneRequest(t *testing.T) {
 	watch.SendMsg(new(api.WatchRequest))
 	if err := watch.RecvMsg(new(api.Event)); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Update is refused, and tells of a present registration that is like the new one.
+func (generous) Update(_ context.Context, r *api.UpdateRequest) (*api.WriteResponse, error) {
+	refusal, err := status.New(codes.FailedPrecondition, "changed").WithDetails(&api.Conflict{Revision: 7, Registration: r.Registration})
+	return nil, cmp.Or(err, refusal.Err())
+}
+
+func TestAConflictFitsInTheTrailersThatStockClientsTake(t *testing.T) {
+	caller := api.NewTidelineClient(serve(t, New(true, Limits{}))())
+	for size, whole := range map[int]bool{4000: true, 7000: false, 60_000: false} {
+		_, err := caller.Update(t.Context(), &api.UpdateRequest{Registration: &api.Registration{Endpoint: strings.Repeat("x", size)}})
+		s := status.Convert(err)
+		if s.Code() != codes.FailedPrecondition || len(s.Details()) != 1 {
+			t.Fatalf("%d bytes gave %v", size, err)
+		}
+		if conflict := s.Details()[0].(*api.Conflict); conflict.Revision != 7 || (conflict.Registration != nil) != whole {
+			t.Errorf("%d bytes gave revision %d, in a conflict of %d bytes", size, conflict.Revision, conflict.SizeVT())
+		}
 	}
 }

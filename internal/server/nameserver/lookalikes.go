@@ -2,6 +2,9 @@ package nameserver
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -20,17 +23,34 @@ type lookalikes struct {
 	asOf   time.Time
 }
 
-// lookalike returns a live service other than this one that the name could be meant for, or "".
-func (z *zone) lookalike(ctx context.Context, name, service string) (string, error) {
+// mayMeanPublished reports whether a name is above or below the plain spelling of a prefix that has an escaped label.
+func (z *zone) mayMeanPublished(name string) bool {
+	return slices.ContainsFunc(z.prefixes, func(prefix string) bool {
+		whole := strings.TrimSuffix(prefix, "/")
+		if whole == "" || nameOf(whole) == unescapedName(whole) {
+			return false
+		}
+		// What follows the prefix's last slash is only the start of a part.
+		parents, start := "", prefix
+		if slash := strings.LastIndex(prefix, "/"); slash >= 0 {
+			parents, start = "."+unescapedName(prefix[:slash]), prefix[slash+1:]
+		}
+		rest, below := strings.CutSuffix("."+name, parents)
+		return below && strings.Contains(rest, "."+unescapedName(start)) || strings.HasSuffix("."+unescapedName(whole), "."+name)
+	})
+}
+
+// checkLookalike fails if the name could be meant for a live service other than this one.
+func (z *zone) checkLookalike(ctx context.Context, name, service string) error {
 	for {
 		if known := z.lookalikes.Load(); known != nil && time.Since(known.asOf) <= maxStaleness {
-			if other := known.byName[name]; other != service {
-				return other, nil
+			if other := known.byName[name]; other != "" && other != service {
+				return fmt.Errorf("%s has no published instances. For %s, ask for %s.%s", service, other, nameOf(other), z.domain)
 			}
-			return "", nil
+			return nil
 		}
 		if _, err := shared(ctx, &z.listing, "", z.listLookalikes); err != nil {
-			return "", err
+			return errNoAnswer
 		}
 	}
 }

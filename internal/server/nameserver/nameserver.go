@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -64,11 +65,12 @@ func Start(c Config, registry Registry, limit func(net.Listener) net.Listener) (
 
 	ctx, cancel := context.WithCancel(context.Background())
 	z := &zone{domain: domain, prefixes: c.Prefixes, registry: registry}
-	s := &Server{servers: []*dns.Server{{Listener: limit(tcp)}, {PacketConn: udp}}, cancel: cancel}
+	s := &Server{servers: []*dns.Server{{Listener: timedListener{limit(tcp)}}, {PacketConn: udp, UDPSize: maxUDPBytes}}, cancel: cancel}
 	for _, server := range s.servers {
 		server.Handler = dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
-			// If the answer is lost, the resolver asks again.
-			_ = w.WriteMsg(z.reply(ctx, query, asker{server.PacketConn != nil, w.RemoteAddr().String()}))
+			if w.WriteMsg(z.reply(ctx, query, asker{server.PacketConn != nil, w.RemoteAddr().String()})) != nil {
+				_ = w.Close() // Over TCP, half an answer may have left. The resolver asks again.
+			}
 		})
 		// Shutdown works only on a server that has started.
 		started := make(chan struct{})
@@ -80,6 +82,28 @@ func Start(c Config, registry Registry, limit func(net.Listener) net.Listener) (
 		<-started
 	}
 	return s, nil
+}
+
+// writeTimeout bounds how long a client that doesn't read can hold up Close. Package dns has such a setting, and ignores it.
+const writeTimeout = 2 * time.Second
+
+type timedListener struct{ net.Listener }
+
+func (l timedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return timedConn{conn}, nil
+}
+
+type timedConn struct{ net.Conn }
+
+func (c timedConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(p)
 }
 
 // Close fails the queries under way, and closes the sockets.

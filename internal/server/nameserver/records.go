@@ -23,6 +23,9 @@ var (
 	errNoAddress     = errors.New("no instance's endpoint has an IP address: ask for SRV")
 )
 
+// maxNameBytes counts the last dot. Package dns writes slightly longer names, which no resolver reads.
+const maxNameBytes = 254
+
 var hostName = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)
 
 // endpoints are those of a service, by the type of record that carries them. Each list is in the order of a ring
@@ -88,7 +91,8 @@ func targetOf(host string) (t target, ok bool) {
 		return target{point: api.RingPoint(string(addr.AsSlice())), addr: addr}, !addr.IsUnspecified()
 	}
 	_, ok = dns.IsDomainName(host)
-	return target{name: dns.Fqdn(host)}, ok && hostName.MatchString(host)
+	t.name = dns.Fqdn(host)
+	return t, ok && len(t.name) <= maxNameBytes && hostName.MatchString(host)
 }
 
 // records returns those that answer a question of type SRV, A or AAAA, from a point of the ring on.

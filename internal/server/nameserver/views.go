@@ -108,13 +108,14 @@ func (z *zone) update(ctx context.Context, service string, allowed time.Duration
 	} else {
 		allowed = min(allowed, viewFreshFor/2) // Or the next query might find it old again.
 	}
+	asked := time.Now() // The node may be paused while the answer is on its way here.
 	listing, err := z.registry.Discover(ctx, &api.DiscoverRequest{
 		Source: &api.DiscoverRequest_Service{Service: service}, MaxStalenessMs: uint32(allowed.Milliseconds()), IncludeUnheard: true, Since: v.cursor,
 	})
 	if err != nil {
 		return roster{}, err
 	}
-	r.asOf, v.cursor = time.Now().Add(-time.Duration(min(listing.StalenessMs, math.MaxInt32))*time.Millisecond), listing.Cursor
+	r.asOf, v.cursor = asked.Add(-time.Duration(min(listing.StalenessMs, math.MaxInt32))*time.Millisecond), listing.Cursor
 	switch {
 	case !listing.OnlyChanges && len(listing.Instances) < sharedFrom && v.instances == nil:
 		r.empty, r.endpoints = len(listing.Instances) == 0, endpointsOf(listing.Instances)

@@ -3,7 +3,6 @@ package nameserver
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -62,6 +61,10 @@ func (z *zone) reply(ctx context.Context, query *dns.Msg, from asker) *dns.Msg {
 	room := dns.MinMsgSize
 	if edns := query.IsEdns0(); edns != nil {
 		reply.SetEdns0(maxUDPBytes, false)
+		if edns.Version() != 0 {
+			reply.Rcode = dns.RcodeBadVers
+			return reply
+		}
 		room = min(max(int(edns.UDPSize()), room), maxUDPBytes)
 	}
 	if !from.overUDP {
@@ -131,6 +134,8 @@ func (z *zone) records(ctx context.Context, q dns.Question, from asker) (iter.Se
 		return only(&dns.NS{Hdr: header(z.domain, dns.TypeNS), Ns: z.domain}), nil
 	case isAddress && (q.Qtype == dns.TypeA && addr.Is4() || q.Qtype == dns.TypeAAAA && addr.Is6()):
 		return only(target{addr: addr}.record(q, z.domain)), nil
+	case !published && z.mayMeanPublished(strings.Join(labels, ".")):
+		return only(), z.checkLookalike(ctx, strings.Join(labels, "."), service)
 	case !published && !isAddress && !z.isParent(labels):
 		return nil, errNotPublished
 	case !published || q.Qtype != dns.TypeSRV && q.Qtype != dns.TypeA && q.Qtype != dns.TypeAAAA:
@@ -163,12 +168,8 @@ func (z *zone) endpoints(ctx context.Context, name, service string) (*endpoints,
 			return nil, errNoAnswer
 		}
 		if r.empty {
-			other, err := z.lookalike(ctx, name, service)
-			if err != nil {
-				return nil, errNoAnswer
-			}
-			if other != "" {
-				return nil, fmt.Errorf("%s has no instances. For %s, ask for %s.%s", service, other, nameOf(other), z.domain)
+			if err := z.checkLookalike(ctx, name, service); err != nil {
+				return nil, err
 			}
 		}
 		if time.Since(r.asOf) <= maxStaleness {

@@ -397,3 +397,57 @@ func TestOnlyHAProxyIsNotToldThatAddressesAreLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestThePlainSpellingOfAnEscapedPrefixIsNeverDenied(t *testing.T) {
+	z := &zone{domain: "tideline.", prefixes: []string{"Shop/", "example.com/", "web/Api"}}
+	z.registry = registry{services: map[string][]*api.Registration{
+		"Shop/api": instances(1), "example.com/api": instances(1), "web/Api2/eu": instances(1), "shop/secret": instances(1),
+	}}
+	for name, want := range map[string]string{
+		"api.shop": "SERVFAIL", "api.example.com": "SERVFAIL", "eu.api2.web": "SERVFAIL",
+		// NXDOMAIN for a parent would deny its children too.
+		"shop": "NOERROR", "com": "NOERROR", "example.com": "NOERROR", "api2.web": "NOERROR", "secret.shop": "NOERROR",
+		"other.com": "NXDOMAIN", "workshop": "NXDOMAIN", "db.web": "NXDOMAIN",
+	} {
+		reply := z.reply(t.Context(), new(dns.Msg).SetQuestion(name+".tideline.", dns.TypeA), asker{})
+		if got := dns.RcodeToString[reply.Rcode]; got != want || len(reply.Answer) > 0 {
+			t.Errorf("%s gave %s and %v, want %s", name, got, reply.Answer, want)
+		}
+	}
+}
+
+func TestNoLengthOfAHostsNameSpoilsTheAnswer(t *testing.T) {
+	for length, want := range map[int]int{253: 2, 254: 1, 255: 1, 256: 1} {
+		host := strings.Repeat(strings.Repeat("a", 49)+".", 5) + strings.Repeat("b", length-250)
+		z := testZone()
+		z.registry = registry{services: map[string][]*api.Registration{"app/api": {{Endpoint: "10.0.0.1:80"}, {Endpoint: host + ":80"}}}}
+		packed, err := z.reply(t.Context(), new(dns.Msg).SetQuestion("api.app.tideline.", dns.TypeSRV), asker{}).Pack()
+		received := new(dns.Msg)
+		if err = errors.Join(err, received.Unpack(packed)); err != nil || len(received.Answer) != want {
+			t.Errorf("with a name of %d characters, the answer has %d records, %v", length, len(received.Answer), err)
+		}
+	}
+}
+
+// pausedOnce has its first answer ready when the node is paused, and every instance moves meanwhile.
+type pausedOnce struct{ calls int }
+
+func (r *pausedOnce) Discover(context.Context, *api.DiscoverRequest) (*api.DiscoverResponse, error) {
+	if r.calls++; r.calls > 1 {
+		return &api.DiscoverResponse{Instances: []*api.Registration{{Endpoint: "10.9.9.9:80"}}}, nil
+	}
+	time.Sleep(10 * time.Second)
+	return &api.DiscoverResponse{Instances: instances(sharedFrom)}, nil
+}
+
+func TestAListFromBeforeAPauseIsNotFreshAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		z, query := testZone(), new(dns.Msg).SetQuestion("api.app.tideline.", dns.TypeA)
+		z.registry = new(pausedOnce)
+		go z.reply(t.Context(), query, asker{})
+		time.Sleep(10*time.Second + time.Millisecond)
+		if answer := z.reply(t.Context(), query, asker{}).Answer; len(answer) != 1 {
+			t.Errorf("the answer has %d records, want the one from after the pause", len(answer))
+		}
+	})
+}
