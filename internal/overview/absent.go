@@ -1,11 +1,13 @@
 package overview
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // VouchableWait returns the absent nodes that others wait for, and would go on
@@ -15,7 +17,7 @@ func VouchableWait(s client.Status) (absent []string) {
 		absent = append(absent, n.VouchableWait...)
 	}
 	slices.Sort(absent)
-	return slices.DeleteFunc(slices.Compact(absent), func(addr string) bool { return IsRunningMember(s, addr) })
+	return slices.DeleteFunc(slices.Compact(absent), func(addr string) bool { return IsRunningMember(s, addr) || isOutside(s, addr) })
 }
 
 // CutOff returns the members that answered, but that some other member can't reach.
@@ -35,6 +37,13 @@ func CutOff(s client.Status) (addrs []string) {
 // IsRunningMember reports whether the node at addr answered, as a member of a cluster.
 func IsRunningMember(s client.Status, addr string) bool {
 	return slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Address == addr && len(n.Members) > 0 })
+}
+
+// isOutside reports whether the member that the map has at addr is running with its disk, but
+// waits to move or is in another history. Nobody should give that disk up.
+func isOutside(s client.Status, addr string) bool {
+	return errors.Is(s.Silent[addr], clientcore.ErrOtherHistory) ||
+		slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.MovedFrom == addr })
 }
 
 // HasLeader reports whether any node knows a leader of the epoch store. Without one,
@@ -63,6 +72,8 @@ func absenceProblems(s client.Status) (found []*api.Problem) {
 	absent := Absent(s)
 	for _, addr := range absent {
 		switch {
+		case isOutside(s, addr):
+			found = append(found, api.ProblemNodeAbsent.New(addr+" takes no part, but its disk is running, at another address or in another history: keep that disk, which may have last copies"))
 		case len(absent) > 1:
 			found = append(found, api.ProblemNodeAbsent.New(addr+" doesn't answer: start it again with its own disk, or mend the network"))
 		case HasLeader(s):

@@ -27,7 +27,7 @@ import (
 var errGivenUp = errors.New("`tideline recover` has given up this node's disk, and the cluster has gone on as a new history." +
 	" The disk is from after the fork, so it may have acknowledged writes that the cluster lacks: keep it if you want those." +
 	" If the recovery was a mistake, stop every node of the new history, and start this one again as it is." +
-	" Otherwise, to add the node again, start it with an empty data directory or, so that its older records are used, delete only the identity.* files")
+	" Otherwise, to add the node again, delete only the identity.* files, since it may have the only copy of some older records")
 
 // A call is the last that was heard from an address.
 type call struct {
@@ -58,16 +58,24 @@ func (s *Store) consider(m *shardmap.Map) {
 		s.descendant = m
 	}
 	_, givenUp := m.Tombstone(s.host.ID())
-	switch lastTerm, lastIndex := s.log.last(); {
+	switch _, lastIndex := s.log.last(); {
 	case !descends || s.log.savingSince != 0 || s.Retiring():
 	case s.host.Map != nil && m.History() != s.pledge.order && !(givenUp && s.isRevived(fork)) && s.mayStillWork():
 	case givenUp && max(own.Version, lastIndex) > fork.ForkedAt:
 		s.err = errGivenUp
-	case own.Version > fork.ForkedAt, fork.LastTerm != 0 && older(fork.LastTerm, fork.ForkedAt, lastTerm, lastIndex):
+	case own.Version > fork.ForkedAt, s.hasVotedSinceMove(m, fork):
 	case s.admits(m) || s.host.Map == nil && s.hasMember(m):
 		s.host.Log.Warn("following the cluster into a new history", "history", fmt.Sprintf("%016x", m.History()))
 		s.begin(m, m.History() == s.pledge.order)
 	}
+}
+
+// hasVotedSinceMove reports whether a fork was a move, this node a voter then, and its log newer: the parent has
+// then gone on. Any other member may have entries that reached no voter, and so were never committed.
+func (s *Store) hasVotedSinceMove(m *shardmap.Map, fork shardmap.History) bool {
+	self, _ := m.Member(s.host.ID())
+	lastTerm, lastIndex := s.log.last()
+	return fork.LastTerm != 0 && (self.Voter || self.VotedUntil > fork.ForkedAt) && older(fork.LastTerm, fork.ForkedAt, lastTerm, lastIndex)
 }
 
 // noteOutage treats a long time without the store like a restart, since a recovery may have been right to give this node up meanwhile.
@@ -155,5 +163,5 @@ func (s *Store) OtherHistory() string {
 		return ""
 	}
 	return fmt.Sprintf("%s is in history %016x, and this node in %016x, since one side has been recovered, or copied to other addresses."+
-		" Each has writes of its own: choose one, and stop the other's nodes", c.addr, c.history, s.known().History())
+		" Each may have the only copy of some writes: choose one, and stop the other's nodes, but keep their disks", c.addr, c.history, s.known().History())
 }

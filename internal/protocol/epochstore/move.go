@@ -18,6 +18,7 @@ import (
 //
 //   - While the epoch store works, a member proposes the address, once nobody hears the old one. The node
 //     then makes its restart check, with voters that have that map, and so no longer heed the old address.
+//     Of members that each wait for the next one's address, one first gives up its own.
 //   - If voters have moved and there is no quorum without them, nothing can be proposed. Once every voter has
 //     answered, the one with the newest log applies all of it, which then has every committed entry (lab/model/restart),
 //     and goes on from there at the new addresses. The disks may be copies of a cluster that still runs, so that is a
@@ -53,11 +54,31 @@ func (s *Store) noteWhereabouts(a answer) {
 
 // readdress proposes a member's new address, once its old one has been silent for so long that a copy would have found its original.
 func (s *Store) readdress(member shardmap.Member, addr string) {
+	if s.isFirstOfCycle(member.ID, addr) {
+		addr = inTransit(member.ID)
+	}
 	change := shardmap.MemberChange{Op: shardmap.Readdress, ID: member.ID, Addr: addr, MovedAt: member.MovedAt}
 	if !s.isHeard(member.ID) && s.view().Member(member.ID).Silence > timing.RaftStatusMemory && s.host.Map.Allows(change) {
 		s.Propose(shardmap.Command{Member: &change})
 	}
 }
+
+// isFirstOfCycle reports whether a member that wants an address waits, through others that have
+// moved, for its own to become free, and has the lowest id among them.
+func (s *Store) isFirstOfCycle(id shardmap.NodeID, wanted string) bool {
+	addrs := s.addressesNow()
+	for step := range s.host.Map.Members {
+		holder, taken := s.host.Map.MemberAt(wanted)
+		if !taken || holder.ID <= id {
+			return holder.ID == id && step > 0
+		}
+		wanted = addrs[holder.ID]
+	}
+	return false
+}
+
+// inTransit is what the map has for a member between two addresses. It has no port, so no node is ever reached or heeded there.
+func inTransit(id shardmap.NodeID) string { return fmt.Sprintf("moving-%016x", uint64(id)) }
 
 // heedsOldAddress reports whether an answer is from a node that has yet to hear of this one's last move.
 // It may be taking another process for this member, so it is no witness for the restart check.

@@ -16,7 +16,7 @@ type History struct {
 	// ForkedAt is the version of the parent's map that it went on from.
 	ForkedAt uint64 `cbor:"2,keyasint"`
 	// LastTerm is the term of that version, if the history began with a move to new addresses. That gives
-	// nothing up, so no node with a newer Raft log may follow it.
+	// nothing up, so no voter with a newer Raft log may follow it.
 	LastTerm uint64 `cbor:"3,keyasint,omitempty"`
 }
 
@@ -72,10 +72,12 @@ func (m *Map) Diverges(shard record.ShardID, history uint64, cursor record.Offse
 }
 
 // noteBranch records where the histories that began during the epoch which has just closed left their parents.
+// One that began with a move, and inherited a plan, shares the planned epoch too: its parent needed no epoch store to begin that.
 func (m *Map) noteBranch(s *Shard, branch record.Range) {
-	for len(s.Branches) < len(m.Histories) {
+	for len(s.Branches) < len(m.Histories)-s.MovesSincePlan {
 		s.Branches = append(slices.Clip(s.Branches), branch)
 	}
+	s.MovesSincePlan = 0
 }
 
 // IsUnreached reports whether the last recovery skipped to an offset, and no state has got there yet.

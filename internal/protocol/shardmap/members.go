@@ -3,6 +3,9 @@ package shardmap
 import (
 	"cmp"
 	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // Op is what a MemberChange does.
@@ -167,5 +170,10 @@ func (m *Map) Moved(history uint64) *Map {
 	next := m.branch(history)
 	next.Version, next.Term = m.Version+1, m.Term+1
 	next.Histories[len(next.Histories)-1].LastTerm = m.Term
+	for id, s := range m.Shards {
+		if s.Planned != nil && !s.IsAbandoned() && m.ClusterVersion() >= api.ClusterVersionCertain {
+			next.edit(record.ShardID(id)).MovesSincePlan++
+		}
+	}
 	return next
 }

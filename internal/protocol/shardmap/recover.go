@@ -64,6 +64,7 @@ func (m *Map) Recover(r Recovery) *Map {
 	for id, s := range m.Shards {
 		shard := next.edit(record.ShardID(id))
 		shard.Abandoned, shard.RebuiltIn = s.Open().Epoch, s.Open().Epoch
+		shard.MovesSincePlan = 0
 		shard.Archive = s.Archive.forked(next.Floor, r.History)
 	}
 	if r.Above != 0 {

@@ -53,6 +53,8 @@ type Shard struct {
 	Usual []NodeID `cbor:"30,keyasint,omitempty"`
 	// Planned is the segment that will follow the open one, but for its Start, or nil. See handover.go.
 	Planned *Segment `cbor:"10,keyasint,omitempty"`
+	// MovesSincePlan counts the latest histories that began with a move, and inherited Planned. It needs api.ClusterVersionCertain.
+	MovesSincePlan int `cbor:"204,keyasint,omitempty"`
 
 	// Horizon is where the retained log begins: the lowest of its Floors, none of which is above Saved.
 	Horizon record.Offset `cbor:"3,keyasint,omitempty"`
