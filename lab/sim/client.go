@@ -110,6 +110,9 @@ func (cl *Client) dial(id clientcore.LinkID, addr string) {
 		n = c.Nodes[c.Rand.IntN(len(c.Nodes))]
 	}
 	hidden := cl.behindBalancer && addr != balancerAddr
+	if n == nil { // No machine has the address, so nothing comes back.
+		n, hidden = c.Nodes[0], true
+	}
 	c.Tracef("%v dials %v", cl, n)
 	cl.links[id] = c.connect(&link{
 		name:    cl.String(),
