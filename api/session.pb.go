@@ -2121,6 +2121,9 @@ type Admin struct {
 	// Has every shard go on above this number and above the floor of unix_seconds. Readers pass the offsets
 	// between in silence. The answer is RETRY until all have, and then has the floor as its next.
 	RaiseFloorAbove *uint64 `protobuf:"varint,202,opt,name=raise_floor_above,json=raiseFloorAbove,proto3,oneof" json:"raise_floor_above,omitempty"`
+	// Says that the namespaces are right, so that events may be dropped again. It is NodeStatus's unconfirmed_recovery.
+	// The answer is RETRY until the node's map has none, and CONFLICT if it has another.
+	ConfirmRecovery uint64 `protobuf:"fixed64,203,opt,name=confirm_recovery,json=confirmRecovery,proto3" json:"confirm_recovery,omitempty"`
 	// Proposes to move the cluster to the newest version that any member knows, and at least to this one. The
 	// answer is RETRY until the node's map has that, and CONFLICT while a member doesn't answer or doesn't know it.
 	// OK has a status with only cluster_version.
@@ -2262,6 +2265,13 @@ func (x *Admin) GetRecover() *Order {
 func (x *Admin) GetRaiseFloorAbove() uint64 {
 	if x != nil && x.RaiseFloorAbove != nil {
 		return *x.RaiseFloorAbove
+	}
+	return 0
+}
+
+func (x *Admin) GetConfirmRecovery() uint64 {
+	if x != nil {
+		return x.ConfirmRecovery
 	}
 	return 0
 }
@@ -3824,6 +3834,8 @@ type NodeStatus struct {
 	Join []string `protobuf:"bytes,201,rep,name=join,proto3" json:"join,omitempty"`
 	// The address that the node's map has for it, while it waits to be known at this one. It lists no members meanwhile.
 	MovedFrom string `protobuf:"bytes,202,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	// The history of a recovery that no operator has confirmed yet, or 0. Until then no event ages out, or is dropped for a limit.
+	UnconfirmedRecovery uint64 `protobuf:"fixed64,203,opt,name=unconfirmed_recovery,json=unconfirmedRecovery,proto3" json:"unconfirmed_recovery,omitempty"`
 	// Why this node's disk may lack history that its peers can give it, or empty if it doesn't.
 	// Until it is empty, /readyz fails.
 	Incomplete string `protobuf:"bytes,160,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
@@ -4129,6 +4141,13 @@ func (x *NodeStatus) GetMovedFrom() string {
 		return x.MovedFrom
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetUnconfirmedRecovery() uint64 {
+	if x != nil {
+		return x.UnconfirmedRecovery
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetIncomplete() string {
@@ -4932,7 +4951,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\x81\x06\n" +
+	"\b_history\"\xad\x06\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -4949,7 +4968,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\frelease_hold\x18\t \x01(\bR\vreleaseHold\x12)\n" +
 	"\x05found\x18\xc8\x01 \x01(\v2\x12.tideline.v1.OrderR\x05found\x12-\n" +
 	"\arecover\x18\xc9\x01 \x01(\v2\x12.tideline.v1.OrderR\arecover\x120\n" +
-	"\x11raise_floor_above\x18\xca\x01 \x01(\x04H\x00R\x0fraiseFloorAbove\x88\x01\x01\x12&\n" +
+	"\x11raise_floor_above\x18\xca\x01 \x01(\x04H\x00R\x0fraiseFloorAbove\x88\x01\x01\x12*\n" +
+	"\x10confirm_recovery\x18\xcb\x01 \x01(\x06R\x0fconfirmRecovery\x12&\n" +
 	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgrade\x12-\n" +
 	"\x0flist_namespaces\x18\x82\x01 \x01(\tH\x01R\x0elistNamespaces\x88\x01\x01\x12B\n" +
 	"\rset_namespace\x18\x83\x01 \x01(\v2\x1c.tideline.v1.NamespaceChangeR\fsetNamespace\x128\n" +
@@ -5136,7 +5156,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\xeb\x0e\n" +
+	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\x9f\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -5181,7 +5201,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x12\x13\n" +
 	"\x04join\x18\xc9\x01 \x03(\tR\x04join\x12\x1e\n" +
 	"\n" +
-	"moved_from\x18\xca\x01 \x01(\tR\tmovedFrom\x12\x1f\n" +
+	"moved_from\x18\xca\x01 \x01(\tR\tmovedFrom\x122\n" +
+	"\x14unconfirmed_recovery\x18\xcb\x01 \x01(\x06R\x13unconfirmedRecovery\x12\x1f\n" +
 	"\n" +
 	"incomplete\x18\xa0\x01 \x01(\tR\n" +
 	"incomplete\x12'\n" +

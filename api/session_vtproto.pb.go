@@ -1569,6 +1569,14 @@ func (m *Admin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.ConfirmRecovery != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConfirmRecovery))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd9
+	}
 	if m.RaiseFloorAbove != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RaiseFloorAbove))
 		i--
@@ -3212,6 +3220,14 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.UnconfirmedRecovery != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnconfirmedRecovery))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd9
+	}
 	if len(m.MovedFrom) > 0 {
 		i -= len(m.MovedFrom)
 		copy(dAtA[i:], m.MovedFrom)
@@ -4653,6 +4669,9 @@ func (m *Admin) SizeVT() (n int) {
 	if m.RaiseFloorAbove != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RaiseFloorAbove))
 	}
+	if m.ConfirmRecovery != 0 {
+		n += 10
+	}
 	if m.ClaimArchive != 0 {
 		n += 10
 	}
@@ -5430,6 +5449,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.MovedFrom)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnconfirmedRecovery != 0 {
+		n += 10
 	}
 	if m.Archive != nil {
 		l = m.Archive.SizeVT()
@@ -9790,6 +9812,16 @@ func (m *Admin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RaiseFloorAbove = &v
+		case 203:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmRecovery", wireType)
+			}
+			m.ConfirmRecovery = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmRecovery = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 230:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClaimArchive", wireType)
@@ -14900,6 +14932,16 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MovedFrom = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 203:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedRecovery", wireType)
+			}
+			m.UnconfirmedRecovery = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedRecovery = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
@@ -20116,6 +20158,16 @@ func (m *Admin) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RaiseFloorAbove = &v
+		case 203:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmRecovery", wireType)
+			}
+			m.ConfirmRecovery = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmRecovery = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 230:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClaimArchive", wireType)
@@ -25322,6 +25374,16 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MovedFrom = stringValue
 			iNdEx = postIndex
+		case 203:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedRecovery", wireType)
+			}
+			m.UnconfirmedRecovery = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedRecovery = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)

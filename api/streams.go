@@ -12,6 +12,10 @@ const (
 	OpListStreams = "streams.list"
 	// OpStreamHead is a look-up that gives, as its revision, the if_next with which an append would now succeed.
 	OpStreamHead = "streams.head"
+	// OpUnsureTrims is a look-up of the trims and deletions that a recovery has left out, and that would still remove something.
+	// It takes an offset to begin at, as a uvarint. Each entry's data is such an offset too, below which it asked to
+	// remove events. The answer's revision is where the next page begins, or 0.
+	OpUnsureTrims = "streams.unsure"
 )
 
 const (

@@ -44,6 +44,8 @@ type Recovery struct {
 // as a new history. Whatever only the lost disks had is given up, acknowledged writes included. No node can
 // know that those are not just cut off, and if they are, the cluster splits in two: make sure that they are stopped.
 //
+// Afterwards no event ages out until [Client.ConfirmRecovery].
+//
 // If it can see that the order is a mistake, it changes nothing and fails with ErrConflict. It takes a
 // node's certificate where there are tokens. It checks this machine's clock as AcceptLoss does.
 func (c *Client) Recover(ctx context.Context, o RecoverOptions) (Recovery, error) {

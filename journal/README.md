@@ -29,6 +29,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [CI runs in four lanes, each on its own cores](ci-in-lanes.md)
 - [Callers that wait for each answer](closed-loops.md)
 - [Comparing with etcd and NATS](comparing-with-rivals.md)
+- [After a recovery, no floor rises until an operator confirms the namespaces](confirming-a-recovery.md)
 - [Each shard's writer dispatches for a consumer group](consumer-groups.md)
 - [Direct connections, one connection, or datagrams](datagrams.md)
 - [A silent writer is found by a gap in its stream, which keepalives fill from outside the turns](detecting-by-the-stream.md)

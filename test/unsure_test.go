@@ -41,6 +41,10 @@ func TestUnsureEventsAreGivenOnlyToThoseWhoAsk(t *testing.T) {
 	}
 	c.run("recover", lostFlag(lost))
 	c.run("append", "s", "after")
+	check(t, c.WaitRepaired(deadline(t)))
+	c.start("confirm-recovery").fails("add --yes")
+	c.run("confirm-recovery", "--yes")
+	c.run("confirm-recovery")
 
 	get := func(query string) string {
 		response, err := http.Get("http://" + survivor.Addr + "/v1/read?stream=s" + query)

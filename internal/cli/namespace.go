@@ -105,20 +105,24 @@ func newNamespaceListCommand() *cobra.Command {
 names and headers. A + means that some shards have not been counted.`,
 		Args: arguments(0, 1),
 	}, func(ctx context.Context, in invocation) error {
-		namespaces, err := in.client.Namespaces(ctx, strings.Join(in.args, ""))
-		rows := [][]any{{"NAMESPACE", "RETENTION", "USED", "QUOTA", "WHEN FULL", "RATE"}}
-		for _, n := range namespaces {
-			line := lineOfNamespace(n)
-			if in.out.json {
-				err = errors.Join(err, in.out.object(line))
-			}
-			rows = append(rows, []any{n.Prefix + "*", line.Retention, describeUse(n), describeQuota(n), line.WhenFull, describeRate(n)})
-		}
-		if err != nil || in.out.json {
-			return err
-		}
-		return in.out.table(rows)
+		return listNamespaces(ctx, in, strings.Join(in.args, ""))
 	})
+}
+
+func listNamespaces(ctx context.Context, in invocation, prefix string) error {
+	namespaces, err := in.client.Namespaces(ctx, prefix)
+	rows := [][]any{{"NAMESPACE", "RETENTION", "USED", "QUOTA", "WHEN FULL", "RATE"}}
+	for _, n := range namespaces {
+		line := lineOfNamespace(n)
+		if in.out.json {
+			err = errors.Join(err, in.out.object(line))
+		}
+		rows = append(rows, []any{n.Prefix + "*", line.Retention, describeUse(n), describeQuota(n), line.WhenFull, describeRate(n)})
+	}
+	if err != nil || in.out.json {
+		return err
+	}
+	return in.out.table(rows)
 }
 
 // namespaceLine is an api.Namespace in JSON.

@@ -35,6 +35,9 @@ Records that the disks have are kept, but those not known to be committed take
 time of day, and the command refuses if most nodes' clocks differ from that. If a clock may
 have been wrong, now or in an earlier recovery, give the highest token in use as --above.
 
+Nothing is removed on a guess. Unsure trims and deletions are left out, and no event ages
+out until you have checked the namespaces with 'tideline confirm-recovery'.
+
 The lost disks may have granted a lock. So that its holder has stopped before another gets
 it, the command first waits for --lock-ttl. Raise that if any lock has a longer TTL.
 
@@ -98,6 +101,7 @@ func runRecover(ctx context.Context, in invocation, options client.RecoverOption
 	if err := in.out.result(line, "The cluster goes on from %s, as a new history.", strings.Join(line.Survivors, ", ")); err != nil {
 		return err
 	}
+	in.out.note("The namespaces may be out of date, so no event ages out until you confirm them. Once the cluster serves, run `tideline confirm-recovery`.")
 	if len(recovery.Survivors) == 1 {
 		in.out.note("One node alone serves nothing. Unless they are waiting already, start two more with empty data directories and --join %s.", recovery.Survivors[0])
 		return nil

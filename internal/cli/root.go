@@ -83,7 +83,7 @@ as TIDELINE_MAX_BYTES, and so on. A flag beats a variable. Durations are like
 	group("Consumer groups", newConsumeCommand(), newGroupsCommand(), newGroupCommand())
 	group("Registry", newRegisterCommand(), newDiscoverCommand(), newInstanceCommand())
 	group("Coordination", newLockCommand(), newKVCommand())
-	group("Cluster", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(), newNodeCommand(), newUpgradeCommand(), newArchiveCommand(), newVouchCommand(), newRecoverCommand(), newAcceptLossCommand(), newBenchCommand())
+	group("Cluster", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(), newNodeCommand(), newUpgradeCommand(), newArchiveCommand(), newVouchCommand(), newRecoverCommand(), newConfirmRecoveryCommand(), newAcceptLossCommand(), newBenchCommand())
 	group("Tenants", newNamespaceCommand(), newTopCommand())
 	group("Security", newCertsCommand(), newTokenCommand())
 	group("Backups", newBackupCommand(), newRestoreCommand())

@@ -105,7 +105,7 @@ func (c *copying) sendPage(id record.ShardID, page *api.BackupPart_Page) error {
 // begin works out a shard's last state, which says what is trimmed, and sends its horizon and its losses.
 func (c *copying) begin(id record.ShardID) error {
 	s, info := &c.shards[id], c.known.Shards[id]
-	st, err := newState(id, s.saved, func(offset record.Offset) bool { return offset >= s.unsureFrom || info.Unsure.Has(offset) })
+	st, err := newState(id, s.saved, *info, s.unsureFrom)
 	if c.states = append(c.states, st); err != nil {
 		return err
 	}
@@ -170,7 +170,7 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 		headers, _ := fields.Get(record.TagHeaders)
 		page.Events = append(page.Events, &api.Event{
 			Stream: string(e.Record.Name()), Data: e.Record.Data(), Epoch: uint64(e.Epoch), Offset: uint64(e.Offset), TimeMs: fields.Time(), Headers: api.DecodeHeaders(headers),
-			Unsure: st.isUnsure(e.Offset) || e.Offset < st.perhapsDeleted[string(e.Record.Name())],
+			Unsure: st.isUnsure(e),
 		})
 		if size += len(e.Record); size >= pageBytes {
 			if err := c.sendPage(id, page); err != nil {

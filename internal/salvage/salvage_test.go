@@ -4,16 +4,17 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// eventThenDeletion returns the remains of a shard with those two records.
-func eventThenDeletion(fields record.Fields, unsureFrom record.Offset) *Remains {
+// eventThen returns the remains of a shard with an event, and a record that removes it.
+func eventThen(kind record.Kind, fields record.Fields, unsureFrom record.Offset) *Remains {
 	entries := []record.Entry{
 		{Epoch: 1, Offset: 0, Record: record.Parts{Kind: record.Event, Name: "orders", Data: []byte("paid")}.Encode()},
-		{Epoch: 1, Offset: 1, Record: record.Parts{Kind: record.Deleted, Name: "orders", Fields: fields, Data: codec.Append(nil, []any{record.Trim{Before: 2, At: 1}, 2})}.Encode()},
+		{Epoch: 1, Offset: 1, Record: record.Parts{Kind: kind, Name: "orders", Fields: fields, Data: codec.Append(nil, []any{record.Trim{Before: 2, At: 1}, 2})}.Encode()},
 	}
 	log := piece{record.Range{To: 2}, func(take func([]record.Entry) error) error { return take(entries) }}
 	info := new(shardmap.Shard)
@@ -25,13 +26,19 @@ func eventThenDeletion(fields record.Fields, unsureFrom record.Offset) *Remains 
 
 func TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure(t *testing.T) {
 	conditional := record.Fields{}.With(record.TagConditional, nil)
+	trim := record.Fields{}.With(record.TagMachine, []byte(api.StreamsMachine))
+	recovered := eventThen(record.Deleted, nil, 2)
+	recovered.known.Shards[0].Unsure = record.Ranges{{From: 1, To: 2}}
 	for name, c := range map[string]struct {
 		remains *Remains
 		unsure  []bool
 	}{
-		"committed":           {eventThenDeletion(conditional, 2), nil},
-		"without a condition": {eventThenDeletion(nil, 1), nil},
-		"perhaps refused":     {eventThenDeletion(conditional, 1), []bool{true}},
+		"committed":              {eventThen(record.Deleted, conditional, 2), nil},
+		"without a condition":    {eventThen(record.Deleted, nil, 1), []bool{true}},
+		"a committed trim":       {eventThen(record.Command, trim, 2), nil},
+		"an unsure trim":         {eventThen(record.Command, trim, 1), []bool{true}},
+		"left out by a recovery": {recovered, []bool{false}},
+		"perhaps refused":        {eventThen(record.Deleted, conditional, 1), []bool{true}},
 	} {
 		var unsure []bool
 		for part, err := range c.remains.Parts() {

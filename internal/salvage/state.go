@@ -16,27 +16,33 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/streams"
 )
 
 // A state is a shard's machines by name, but for the registry, which no backup has.
 type state struct {
 	machines map[string]machine.Machine
+	applier  operation.Applier
 	next     record.Offset
-	isUnsure func(record.Offset) bool
-	// perhapsDeleted has the offset of each stream's last unsure deletion with a condition. A later
-	// writer may have refused that, so the events before it are kept as unsure.
-	perhapsDeleted map[string]record.Offset
+	// info is the map's entry for the shard, but with all that is unsure in the remains.
+	info *shardmap.Shard
+	// perhapsRemoved has where each stream would begin by the trims and deletions from unsureFrom on. They may have been
+	// committed or not, so the events are kept, as unsure. Those that a recovery left unsure are known to have removed nothing.
+	perhapsRemoved map[string]record.Offset
+	unsureFrom     record.Offset
 }
 
-func newState(id record.ShardID, saved shardlog.SavedState, isUnsure func(record.Offset) bool) (*state, error) {
-	st := &state{machines: map[string]machine.Machine{}, next: saved.Next, isUnsure: isUnsure, perhapsDeleted: map[string]record.Offset{}}
+func newState(id record.ShardID, saved shardlog.SavedState, info shardmap.Shard, unsureFrom record.Offset) (*state, error) {
+	info.Unsure = slices.Clone(info.Unsure).Add(record.Range{From: unsureFrom, To: shardmap.NoEnd})
+	st := &state{machines: map[string]machine.Machine{}, next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Offset{}}
 	shared := machine.Shard{ID: id, Room: machine.NewRoom(math.MaxInt32), Now: func() time.Duration { return 0 }}
 	for _, kind := range operation.Machines() {
 		if kind == registry.Definition {
 			continue
 		}
 		st.machines[kind.Name] = kind.New(shared)
+		st.applier.Add(kind, st.machines[kind.Name])
 		for _, section := range saved.Sections {
 			if section.Name == kind.Name || section.Name == "" && kind.Undivided {
 				restore, err := st.machines[kind.Name].Decode(section.Data)
@@ -67,16 +73,16 @@ func (st *state) replay(p piece) error {
 
 func (st *state) apply(e record.Entry) {
 	st.next = e.Offset + 1
-	if st.isUnsure(e.Offset) && e.Record.IsConditionalDeletion() {
-		st.perhapsDeleted[string(e.Record.Name())] = e.Offset
-		return
+	st.applier.Apply(e, st.info)
+	if st.info.IsVoid(e) && e.Offset >= st.unsureFrom {
+		name := string(e.Record.Name())
+		st.perhapsRemoved[name] = max(st.perhapsRemoved[name], streams.Asked(e))
 	}
-	for name, m := range st.machines {
-		// A record of any kind may raise a fence.
-		if kind := e.Record.Kind(); name == fences.Definition.Name || kind != record.Event && (kind != record.Command || e.Record.IsCommandOf(name)) {
-			m.Apply(e)
-		}
-	}
+}
+
+// isUnsure reports whether an event may never have been committed, or may have been removed.
+func (st *state) isUnsure(e record.Entry) bool {
+	return st.info.Unsure.Has(e.Offset) || e.Offset < st.perhapsRemoved[string(e.Record.Name())]
 }
 
 func (c *copying) sendState(id record.ShardID) error {

@@ -15,10 +15,12 @@
 
 So an acknowledged `delete --if-last` from just before the failure may have to be repeated. Readers meet the loss in its place.
 
+The first option was [taken after all](recover-applies-unacknowledged-deletion.md).
+
 A second review found three more places that obeyed such a deletion, and fixed each:
 
 - A later trim's record repeated the deletion's start, and so applied both. It now also says what it asked for itself.
 - A backup of the recovered cluster took the deletion for a floor, so a restore would leave the stream's events out.
 - The list of streams lacked the stream.
 
-**Tests.** `TestAnUnsureTrimDoesNotApplyTheRefusedDeletionBeforeIt`, `TestABackupTakesNoFloorFromADeletionThatWasRefused`, `TestAStreamWhoseDeletionWasRefusedIsListedAfterARecovery`, `TestARecoveryErasesNoStreamByADeletionThatWasRefused`, `TestARecoveryKeepsAnUnsureDeletionThatHadNoCondition` and `TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure`.
+**Tests.** `TestAnUnsureTrimDoesNotApplyTheRefusedDeletionBeforeIt`, `TestABackupTakesNoFloorFromADeletionThatWasRefused`, `TestAStreamWhoseDeletionWasRefusedIsListedAfterARecovery`, `TestARecoveryErasesNoStreamByADeletionThatWasRefused` and `TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure`.

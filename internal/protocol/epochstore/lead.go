@@ -111,7 +111,7 @@ func (s *Store) lead() {
 	if change, ok := s.nextMemberChange(); ok && m.Allows(change) && s.view().Majority(votes, canSync) {
 		s.Propose(shardmap.Command{Member: &change})
 	}
-	if now-s.agedAt >= host.Padded(m.AgeStep()) && m.Aging() {
+	if now-s.agedAt >= host.Padded(m.AgeStep()) && m.Aging() && m.UnconfirmedRecovery() == 0 {
 		s.Propose(shardmap.Command{Advance: &shardmap.Advance{From: m.Age, Waited: m.AgeStep()}})
 	}
 }

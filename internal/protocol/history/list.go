@@ -72,7 +72,7 @@ func (s *Shard) lastEvents(names []string, to record.Offset, wanted func() bool,
 func (s *Shard) lastInEffect(name string, to record.Offset, wanted func() bool, done func(record.Entry, error)) {
 	s.Last(record.Filter{Class: record.Stream, Name: name}, to, wanted, func(e record.Entry, err error) {
 		switch {
-		case e.Record != nil && s.Info().IsVoidDeletion(e):
+		case e.Record != nil && s.Info().IsVoid(e):
 			s.lastInEffect(name, e.Offset, wanted, done)
 		case e.Record != nil && e.Offset < s.Trims.Of(name).Before:
 			done(record.Entry{}, nil)

@@ -5,7 +5,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -51,7 +50,7 @@ type tallies struct {
 func (s *Shard) Count(e record.Entry) {
 	all := s.talliesAt(e.Offset)
 	if all.next++; e.Record.Kind() != record.Event {
-		if removesEvents(e.Record) {
+		if e.Record.RemovesEvents() {
 			all.each[all.floors.Index(e.Record.Name())].stale = true
 		}
 		return
@@ -62,15 +61,6 @@ func (s *Shard) Count(e record.Entry) {
 	if last := t.samples[len(t.samples)-1]; !e.Record.More() && samplesPerTally*(t.total-last.total) >= last.total-t.samples[0].total {
 		t.addSample(all.next, all.floors[i].Offset)
 	}
-}
-
-// removesEvents reports whether a record trims or deletes a stream.
-func removesEvents(r record.Record) bool {
-	if r.Kind() != record.Command || len(r.Name()) == 0 {
-		return r.Kind() == record.Deleted
-	}
-	owner, _ := r.Fields().Get(record.TagMachine)
-	return string(owner) == api.StreamsMachine
 }
 
 // talliesAt returns the tallies for the map's namespaces, and begins them again unless they have counted up to an offset.

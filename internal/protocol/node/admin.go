@@ -33,6 +33,8 @@ func (s *Session) admin(r *api.Request) {
 		s.finishUpgrade(r)
 	case m.ClaimArchive != 0:
 		s.claimArchive(r)
+	case m.ConfirmRecovery != 0:
+		s.confirmRecovery(r)
 	case m.SetNamespace != nil:
 		s.setNamespace(r)
 	case len(m.SwapHomes) > 0:
@@ -71,6 +73,8 @@ func (s *Session) vouch(r *api.Request) {
 // changePin succeeds once no horizon can move for the records' age, so that the holder can then note them.
 func (s *Session) changePin(r *api.Request, c shardmap.PinChange) {
 	switch m := s.node.host.Map; {
+	case m.Includes(c.ID):
+		s.fail(r, api.Code_INVALID, "a hold can't have the id of a history")
 	case !m.Made(c):
 		s.propose(shardmap.Command{Pin: &c})
 		s.fail(r, api.Code_RETRY, "the map does not have the change yet")

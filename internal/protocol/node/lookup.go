@@ -23,6 +23,8 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness())}
 		answer.SetExpiryHeld(s.ExpiryHeld())
 		switch op := operation.Of(r); {
+		case l.Command.GetOperation() == api.OpUnsureTrims:
+			s.listUnsureTrims(session, r, answer)
 		case op.Machine == nil:
 			s.lookUpStreams(session, r, answer)
 		case op.Machine != registry.Definition || l.Subset != nil:

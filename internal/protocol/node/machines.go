@@ -33,6 +33,7 @@ func (s *shard) startMachines() {
 	for _, kind := range operation.Machines() {
 		m := kind.New(shared)
 		s.machines = append(s.machines, runningMachine{m, kind, m.Capture()()})
+		s.applier.Add(kind, m)
 	}
 	s.registry, s.fences = s.machine(registry.Definition).(*registry.Machine), s.machine(fences.Definition).(*fences.Machine)
 	s.startStreams()
@@ -58,21 +59,13 @@ func (s *shard) Unwatched() bool { return s.hub.Unwatched() }
 // Apply implements shardlog.App. For an event it must change nothing of s.node, except through the
 // hub, since it may run beside other shards' Apply.
 func (s *shard) Apply(e record.Entry) {
-	s.fences.Apply(e) // A record of any kind may raise a fence.
 	s.History.Count(e)
-	kind, unsure := e.Record.Kind(), s.Info().Unsure.Has(e.Offset)
+	kind, info := e.Record.Kind(), s.Info()
 	if kind == record.Event || kind == record.Deleted {
 		s.followHead(e)
 	}
-	if kind != record.Event && !s.Info().IsVoidDeletion(e) {
-		owner, _ := e.Record.Fields().Get(record.TagMachine)
-		for _, m := range s.machines {
-			if m.kind != fences.Definition && (kind != record.Command || m.kind.Name == string(owner)) {
-				m.Apply(e)
-			}
-		}
-	}
-	if unsure {
+	s.applier.Apply(e, info)
+	if info.Unsure.Has(e.Offset) {
 		s.hub.Jumped() // Reading from here, its watchers meet the loss.
 	} else {
 		s.hub.Publish(e)

@@ -69,7 +69,7 @@ func (n *Node) receiveUses(e *peer.Envelope) {
 		q.ledger.Hear(n.host.Now(), e.From.Node, e.Uses)
 	}
 	if e.UseTotals != nil {
-		if trims := q.Hear(n.host.Now(), e.UseTotals, n.host.Map, q.shards); len(trims) > 0 {
+		if trims := q.Hear(n.host.Now(), e.UseTotals, n.host.Map, q.shards); len(trims) > 0 && n.host.Map.UnconfirmedRecovery() == 0 {
 			n.store.Propose(shardmap.Command{Trims: trims})
 		}
 	}

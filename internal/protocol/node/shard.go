@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/fences"
 	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/machine"
+	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
@@ -23,6 +24,7 @@ type shard struct {
 
 	// machines has every state machine, and proposalsEpoch is the epoch of their proposals. See machines.go.
 	machines       []runningMachine
+	applier        operation.Applier
 	proposalsEpoch record.Epoch
 	// leading has the machine.Active ones, from when this node serves as the writer of that epoch.
 	leading  []machine.Active

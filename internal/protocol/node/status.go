@@ -104,6 +104,9 @@ func (n *Node) Status() *api.NodeStatus {
 	status.Archive = n.log.History.ArchiveStatus()
 	status.Report(n.log.History.ArchiveProblems()...)
 	status.Advice = append(status.Advice, n.log.History.ArchiveAdvice()...)
+	if status.UnconfirmedRecovery = m.UnconfirmedRecovery(); status.UnconfirmedRecovery != 0 {
+		status.Advice = append(status.Advice, unconfirmedAdvice)
+	}
 	status.ClusterVersion = uint32(m.ClusterVersion())
 	status.RetentionMs, status.Overloaded = uint64(m.Settings.Retention.Milliseconds()), view.Overloaded()
 	for i := range view.Members {

@@ -103,7 +103,7 @@ func (s *shard) floorsForCopy(m *api.Scan, page record.Page) (floors []*api.Back
 		floors = append(floors, &api.BackupPart_Floor{Name: f.Prefix, IsPrefix: true, Offset: uint64(f.Offset)})
 	}
 	for _, e := range page.Entries {
-		if history.IsRemoved(e) || s.isTrimmed(e) || e.Record.Kind() == record.Deleted && !s.Info().IsVoidDeletion(e) {
+		if history.IsRemoved(e) || s.isTrimmed(e) || e.Record.Kind() == record.Deleted && !s.Info().IsVoid(e) {
 			floors = append(floors, &api.BackupPart_Floor{Name: string(e.Record.Name()), Offset: uint64(e.Offset) + 1})
 		}
 	}

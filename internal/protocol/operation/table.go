@@ -28,6 +28,7 @@ var table = append([]*Operation{
 
 	{Name: "list streams", Is: Query(api.OpListStreams), About: Prefix, Right: access.Read, Priority: Reads, Cost: Walk},
 	{Name: "find a stream's head", Is: Query(api.OpStreamHead), About: "stream", Right: access.Read, Priority: Reads},
+	{Name: "list unsure trims", Is: Query(api.OpUnsureTrims), About: WholeShard, Right: access.Read, Priority: Reads, Cost: Walk},
 	{Name: "trim a stream", Is: Command(api.OpTrimStream), Machine: streams.Definition, Since: api.ClusterVersionHeaders,
 		About: "stream", Right: access.Admin, Priority: Changes, Check: streams.CheckTrim},
 	{Name: "delete a stream", Is: Command(api.OpDeleteStream), Machine: streams.Definition, Since: api.ClusterVersionHeaders,

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 )
 
@@ -27,10 +28,9 @@ func (r Record) IsStub() bool { return r.Kind() == Removed && len(r.Name()) > 0 
 // EndsStream reports whether r is a stream's deletion, or the stub of one.
 func (r Record) EndsStream() bool { return r.Kind() == Deleted || r.IsStub() && len(r.Data()) > 0 }
 
-// IsConditionalDeletion reports whether r deletes a stream only if it has a certain last event.
-func (r Record) IsConditionalDeletion() bool {
-	_, conditional := r.Fields().Get(TagConditional)
-	return conditional && r.Kind() == Deleted
+// RemovesEvents reports whether r trims or deletes a stream.
+func (r Record) RemovesEvents() bool {
+	return r.Kind() == Deleted || r.IsCommandOf(api.StreamsMachine) && len(r.Name()) > 0
 }
 
 // Stub returns the stub of a record of a stream.

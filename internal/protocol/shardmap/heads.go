@@ -1,6 +1,9 @@
 package shardmap
 
-import "github.com/harborline/tideline/internal/protocol/record"
+import (
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
 
 // Below the horizon the homes keep a stub of each stream's last event (record/removal.go), so that
 // a conditional append stays exact. They are kept, copied and read like any other records, down to the base.
@@ -11,6 +14,8 @@ type Remembered struct {
 	From record.Offset `cbor:"1,keyasint,omitempty"`
 	// Next is where the horizon was at some age. From moves there once the time to remember has passed.
 	Next Mark `cbor:"2,keyasint"`
+	// AcrossSkips says that skipped offsets, which never had records, don't count as a loss. It needs api.ClusterVersionCertain.
+	AcrossSkips bool `cbor:"200,keyasint,omitempty"`
 }
 
 // Base returns the offset below which nothing of the shard is known. It never falls, and is at most the horizon.
@@ -20,6 +25,9 @@ func (s *Shard) Base() record.Offset {
 	}
 	base := s.Remembered.From
 	for _, lost := range s.Lost {
+		if s.Remembered.AcrossSkips && s.Skipped.Reach(lost.From) >= lost.To {
+			continue
+		}
 		if lost.From <= s.Horizon { // Any stream's last event may have been among them.
 			base = max(base, lost.To)
 		}
@@ -43,7 +51,7 @@ func (m *Map) hasRememberedEnough(r *Remembered, p Progress) bool {
 // noteRemoval must come before the report moves the horizon.
 func (m *Map) noteRemoval(s *Shard, p Progress) {
 	s.Purged = max(s.Purged, min(p.Purge, s.Saved))
-	r := Remembered{s.Horizon, Mark{m.Age, s.Horizon}}
+	r := Remembered{From: s.Horizon, Next: Mark{m.Age, s.Horizon}}
 	switch old := s.Remembered; {
 	case old == nil && p.Remember <= 0:
 		return
@@ -54,5 +62,8 @@ func (m *Map) noteRemoval(s *Shard, p Progress) {
 		r = *old
 	}
 	r.From = max(r.From, p.Excess, p.Forget)
+	if r.AcrossSkips = m.ClusterVersion() >= api.ClusterVersionCertain; r.AcrossSkips {
+		r.From = max(r.From, s.Base()) // What was forgotten before the upgrade stays so.
+	}
 	s.Remembered = &r
 }

@@ -90,8 +90,8 @@ func (s *Shard) IsUnreached(offset record.Offset) bool {
 	return last.From < last.To && last.To == offset && s.Fork.At < offset
 }
 
-// IsVoidDeletion reports whether a record is a deletion that removes nothing, because it is unsure and had a condition.
-// A forgotten epoch may have refused it, and to obey it would erase committed events for good.
-func (s *Shard) IsVoidDeletion(e record.Entry) bool {
-	return e.Record.Kind() == record.Deleted && s.Unsure.Has(e.Offset) && e.Record.IsConditionalDeletion()
+// IsVoid reports whether a record is a trim or a deletion that removes nothing, because it is unsure.
+// It may never have been committed, and to obey it would erase committed events for good.
+func (s *Shard) IsVoid(e record.Entry) bool {
+	return s.Unsure.Has(e.Offset) && e.Record.RemovesEvents()
 }

@@ -85,7 +85,10 @@ func (m *Map) ShortestRetention() time.Duration {
 // them. It may only while the default namespace is alone, or one namespace's writes would erase
 // another's history. Tokens stand for tenants too, so a cluster that has had any must ask for it.
 // So must one with an archive, or a bucket that is down would cost it records.
-func (m *Map) MayShorten() bool { return m.mayShortenWith(m.Namespaces()) }
+// After a recovery, the map may be wrong about all of that.
+func (m *Map) MayShorten() bool {
+	return m.UnconfirmedRecovery() == 0 && m.mayShortenWith(m.Namespaces())
+}
 
 // MayShortenWithout is MayShorten once a namespace other than the default has been removed.
 func (m *Map) MayShortenWithout(prefix string) bool {

@@ -35,7 +35,7 @@ func scatter(history uint64) uint64 { return history % (floorPerSecond / 2) }
 // can prove that it is still open, it ends on a guess, which tells readers of a
 // loss and skips every epoch and offset that may have been used. WithFound keeps
 // what is left of those. Any token may have been revoked, so all are, unless the
-// operator vouches for them.
+// operator vouches for them. Any retention may have been lengthened: see unconfirmed.go.
 func (m *Map) Recover(r Recovery) *Map {
 	next := m.branch(r.History)
 	if next.Floor = floorAt(r.UnixSeconds); next.Floor <= m.Floor {
@@ -70,6 +70,7 @@ func (m *Map) Recover(r Recovery) *Map {
 	if r.Above != 0 {
 		next.raiseFloor(record.Offset(r.Above + 1)) // For the shards that end on no guess.
 	}
+	next.awaitConfirmation()
 	next.cancelDrains()
 	next.cover()
 	next.giveVotes()

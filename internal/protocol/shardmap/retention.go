@@ -115,7 +115,7 @@ func (m *Map) progress(p Progress) {
 		}
 	}
 	// The node had yet to hear of a token or a namespace. A Raft log from the first version must replay as it was applied.
-	if p.Excess > 0 && m.ClusterVersion() > api.FirstClusterVersion && !m.MayShorten() {
+	if p.Excess > 0 && m.ClusterVersion() > api.FirstClusterVersion && !m.mayShortenWith(m.Namespaces()) {
 		p.Excess = 0
 	}
 	s.Shortened, s.Saved = s.Shortened || p.Excess > s.Aged, max(s.Saved, p.Saved)

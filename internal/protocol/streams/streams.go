@@ -192,6 +192,9 @@ func (m *Machine) Apply(e record.Entry) {
 	m.room.ForgetProposals() // It counts afresh, without them.
 }
 
+// Asked returns the offset below which a trim or a deletion asked for its stream's events to be removed.
+func Asked(e record.Entry) record.Offset { return decode[change](e).Before }
+
 // after returns a stream's trim once the change at an offset is applied. A repeated trim is not trusted,
 // since a recovery may have left out the deletion that it came from, and its events must then stay.
 func (c change) after(old record.Trim, at record.Offset) record.Trim {

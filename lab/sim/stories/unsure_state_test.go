@@ -29,12 +29,25 @@ func TestARecoveryErasesNoStreamByADeletionThatWasRefused(t *testing.T) {
 	s.untilPurged(orders, 1)
 }
 
-func TestARecoveryKeepsAnUnsureDeletionThatHadNoCondition(t *testing.T) {
-	s := begin(t, sim.Config{PackRecords: 3})
-	s.save("secret")
-	survivor, _ := s.deposeWith(&api.Write{Name: orders, Command: &api.Command{Operation: api.OpDeleteStream}})
-	s.rebuildFrom(survivor)
-	s.untilPurged(orders, 1)
+func TestAnUnsureTrimOrDeletionRemovesNothing(t *testing.T) {
+	for name, command := range map[string]*api.Command{
+		"a deletion": {Operation: api.OpDeleteStream},
+		"a trim":     {Operation: api.OpTrimStream, Args: binary.AppendUvarint(nil, 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{PackRecords: 3})
+			s.save("first", "second")
+			survivor, _ := s.deposeWith(&api.Write{Name: orders, Command: command})
+			s.expectList(s.client.Read(orders), "first", "second")
+			s.rebuildFrom(survivor)
+
+			s.Run(time.Minute) // A purge would be over.
+			s.replaceEveryDisk()
+			entries, _ := s.readPastLosses(orders, false)
+			s.expectList(payloads(entries), "first", "second")
+			s.expectList(s.client.Streams(0, ""), orders)
+		})
+	}
 }
 
 func TestARevisionTakesNoUnsureValueForTheOneThatItNames(t *testing.T) {
@@ -56,7 +69,7 @@ func TestARevisionTakesNoUnsureValueForTheOneThatItNames(t *testing.T) {
 // The trim asks for less than the deletion before it, and so its record repeats the deletion's start.
 func TestAnUnsureTrimDoesNotApplyTheRefusedDeletionBeforeIt(t *testing.T) {
 	s := begin(t, sim.Config{PackRecords: 3})
-	first := s.client.Append(orders, "trimmed").Must().Response.Offset + 1
+	first := s.client.Append(orders, "first").Must().Response.Offset + 1
 	last := s.client.Append(orders, "kept").Must().Response.Offset + 1
 	survivor, _ := s.deposeWith(
 		&api.Write{Name: orders, IfNext: &last, Command: &api.Command{Operation: api.OpDeleteStream}},
@@ -65,7 +78,7 @@ func TestAnUnsureTrimDoesNotApplyTheRefusedDeletionBeforeIt(t *testing.T) {
 
 	s.Run(time.Minute) // A purge would be over.
 	page := s.Dial(s.Writer(0)).Send(&api.Request{Scan: &api.Scan{Filter: sim.Stream(orders)}}).Wait()
-	s.expectList(payloads(page.Entries), "kept")
+	s.expectList(payloads(page.Entries), "first", "kept")
 }
 
 // recoverWithRefusedDeletion leaves orders with one committed event, and then an unsure deletion that had a condition.

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/streams"
+	"github.com/harborline/tideline/internal/protocol/watch"
+)
+
+// A recovery removes no event on a guess. This file has what it leaves to the operator instead.
+
+const unconfirmedAdvice = "since the recovery no event has aged out or been dropped for a limit, so the disks fill: the namespaces' settings may be out of date." +
+	" `tideline confirm-recovery` lists them, with any trims and deletions that were left out"
+
+// confirmRecovery takes an operator's word for the namespaces. See shardmap/unconfirmed.go.
+func (s *Session) confirmRecovery(r *api.Request) {
+	switch id := s.node.host.Map.UnconfirmedRecovery(); id {
+	case 0:
+		s.Send(&api.Response{Id: r.Id})
+	case r.Admin.ConfirmRecovery:
+		s.propose(shardmap.Command{Pin: &shardmap.PinChange{ID: id, Release: true}})
+		s.fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
+	default:
+		s.fail(r, api.Code_CONFLICT, "the cluster has been recovered again since its status was read")
+	}
+}
+
+// listUnsureTrims answers api.OpUnsureTrims from one page of the log.
+func (s *shard) listUnsureTrims(session *Session, r *api.Request, answer *api.Response) {
+	asked, _ := binary.Uvarint(r.Lookup.Command.Args)
+	from, unsure := max(record.Offset(asked), s.Horizon()), s.Info().Unsure
+	i := slices.IndexFunc(unsure, func(u record.Range) bool { return u.To > from })
+	if i < 0 {
+		session.Send(answer)
+		return
+	}
+	if !session.takeScan() {
+		session.fail(r, api.Code_BUSY, tooManyScans)
+		return
+	}
+	began := s.node.host.Now()
+	q := record.Query{Range: record.Range{From: max(from, unsure[i].From), To: unsure[i].To}, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}
+	s.History.Read(q, func(page record.Page, err error) {
+		session.giveScan()
+		if outcome, lost := history.OutcomeOf(err); outcome == history.Lost && lost.Accepted {
+			page.Next = lost.Range.To
+		} else if err != nil {
+			session.fail(r, api.Code_RETRY, err.Error())
+			return
+		}
+		answer.Entries, answer.Revision = s.unsureTrims(page), uint64(page.Next)
+		answer.StalenessUs = watch.Aged(answer.StalenessUs, host.Padded(s.node.host.Now()-began))
+		session.Send(answer)
+	})
+}
+
+// unsureTrims leaves out those that have been repeated since, or that retention has overtaken.
+func (s *shard) unsureTrims(page record.Page) (trims []*api.Entry) {
+	for _, e := range page.Entries {
+		if !s.Info().IsVoid(e) {
+			continue
+		}
+		if name, before := string(e.Record.Name()), streams.Asked(e); before > s.Start(record.Filter{Class: record.Stream, Name: name}) {
+			trims = append(trims, &api.Entry{Name: name, Offset: uint64(e.Offset), Data: binary.AppendUvarint(nil, uint64(before))})
+		}
+	}
+	return trims
+}
