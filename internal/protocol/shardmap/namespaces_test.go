@@ -150,7 +150,11 @@ func TestOnlyAChangeThatDropsEventsSoonerNeedsConfirming(t *testing.T) {
 
 func TestARecoveryKeepsTheNamespacesAndTheRing(t *testing.T) {
 	m := cluster(3, 1, 1)
-	if !m.Recover(Recovery{History: 1}).MayShorten() {
+	recovered := m.Recover(Recovery{History: 1})
+	if recovered.MayShorten() {
+		t.Error("a limit may drop events before the recovery is confirmed")
+	}
+	if !recovered.Apply(recovered.Version+1, recovered.Term, Command{Pin: &PinChange{ID: 1, Release: true}}).MayShorten() {
 		t.Error("a cluster that never had a token has stopped using its limit as a ring")
 	}
 	m = pass(setNamespace(m, Namespace{Prefix: "a/", Retention: time.Second, Rate: 5}), 30*time.Second, nil)

@@ -432,7 +432,7 @@ var All = append([]Mutant{
 		{"protocol/fences/checkpoint.go", "m.state = decoded", "m.state = state{kept: map[key]fence{}}"},
 	}},
 	{"21c", "replicas overlook the fence of an event", []Edit{
-		{"protocol/node/machines.go", "s.fences.Apply(e)", "if e.Record.Kind() != record.Event { s.fences.Apply(e) }"},
+		{"protocol/operation/apply.go", "a.fences.Apply(e)", "if e.Record.Kind() != record.Event { a.fences.Apply(e) }"},
 	}},
 	{"21d", "a repeat with a later token leaves the fence where it was", []Edit{
 		{"protocol/node/write.go", "!w.isAcknowledged(refusal)", "refusal != 0"},

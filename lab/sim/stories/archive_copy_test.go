@@ -108,6 +108,7 @@ func TestNothingThatACopyDoesHarmsTheOriginalsArchive(t *testing.T) {
 		"through recover": func(s *story) {
 			s.Nodes[0].Start()
 			s.rebuildFrom(s.Nodes[0])
+			s.confirmRecovery()
 		},
 	}
 	for how, start := range starts {
