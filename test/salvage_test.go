@@ -10,7 +10,26 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/overview"
 )
+
+// closeEpochsOf restarts the writers of these streams. Every node's map then shows that their records so far were committed.
+func (c cluster) closeEpochsOf(streams ...string) {
+	before := c.epochs()
+	for _, stream := range streams {
+		shard := api.ShardOf(stream, shards)
+		writer, err := c.Writer(deadline(c.t), shard)
+		check(c.t, err)
+		writer.Kill()
+		c.restart(writer)
+		eventually(c.t, "every node knows of a later epoch", func() bool {
+			statuses := c.Statuses(deadline(c.t))
+			return len(statuses) == len(c.Nodes()) && !slices.ContainsFunc(statuses, func(s *api.NodeStatus) bool {
+				return len(s.Shards) == 0 || overview.OpenSegment(s.Shards[shard]).GetEpoch() <= before[shard]
+			})
+		})
+	}
+}
 
 // fillToSalvage gives a cluster some of all that a backup has, in two epochs, and returns the check of a restored one.
 func fillToSalvage(t *testing.T, c cluster) (expectRestored func(cluster)) {
@@ -31,6 +50,7 @@ func fillToSalvage(t *testing.T, c cluster) (expectRestored func(cluster)) {
 	c.run("append", "deleted", "secret")
 	c.run("delete", "deleted", "--yes")
 	c.run("trim", "counted", "--before", acks[9].Cursor)
+	c.closeEpochsOf("deleted", "counted")
 	c.start("append", "counted").feed(numbers(100, 200)).finish(0)
 	original, err := c.ownClient().Read(deadline(t), "counted", client.ReadOptions{Limit: 1})
 	check(t, err)

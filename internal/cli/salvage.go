@@ -123,5 +123,10 @@ func backUpDirectories(ctx context.Context, in invocation, dirs []string) error 
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
-	return errors.Join(saveParts(in, untilDone(ctx, disks.Remains())), disks.Close())
+	remains := disks.Remains()
+	err = saveParts(in, untilDone(ctx, remains))
+	for _, stream := range slices.Sorted(maps.Keys(remains.Spared)) {
+		in.out.note("Warning: an unsure trim or deletion of %s was left out, so its first %d events are kept, as unsure.", printable(stream), remains.Spared[stream])
+	}
+	return errors.Join(err, disks.Close())
 }

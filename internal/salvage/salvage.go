@@ -26,6 +26,9 @@ type Remains struct {
 	known      *shardmap.Map
 	namespaces []shardmap.Namespace
 	shards     []shardRemains
+
+	// Spared is set by each iteration of Parts. It counts, by stream, the first events that an unsure trim or deletion would have removed.
+	Spared map[string]int
 }
 
 type shardRemains struct {
@@ -51,6 +54,7 @@ var (
 // Parts yields those of a backup, or ends with an error. Each iteration reads all the remains again.
 func (r *Remains) Parts() iter.Seq2[*api.BackupPart, error] {
 	return func(yield func(*api.BackupPart, error) bool) {
+		r.Spared = map[string]int{}
 		c := copying{Remains: r, send: func(part *api.BackupPart) error {
 			if !yield(part, nil) {
 				return errUnwanted
@@ -166,11 +170,15 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 		} else if e.Record.Kind() != record.Event {
 			continue
 		}
+		spared := e.Offset < st.perhapsRemoved[string(e.Record.Name())]
+		if spared {
+			c.Spared[string(e.Record.Name())]++
+		}
 		fields := e.Record.Fields()
 		headers, _ := fields.Get(record.TagHeaders)
 		page.Events = append(page.Events, &api.Event{
 			Stream: string(e.Record.Name()), Data: e.Record.Data(), Epoch: uint64(e.Epoch), Offset: uint64(e.Offset), TimeMs: fields.Time(), Headers: api.DecodeHeaders(headers),
-			Unsure: st.isUnsure(e),
+			Unsure: spared || st.info.Unsure.Has(e.Offset),
 		})
 		if size += len(e.Record); size >= pageBytes {
 			if err := c.sendPage(id, page); err != nil {

@@ -49,6 +49,9 @@ func TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure(t *testing.T) {
 				unsure = append(unsure, e.Unsure)
 			}
 		}
+		if listed := c.remains.Spared["orders"] == 1; listed != slices.Contains(c.unsure, true) {
+			t.Errorf("%s: the spared events are %v", name, c.remains.Spared)
+		}
 		if !slices.Equal(unsure, c.unsure) {
 			t.Errorf("%s: the events' marks are %v, want %v", name, unsure, c.unsure)
 		}

@@ -80,11 +80,6 @@ func (st *state) apply(e record.Entry) {
 	}
 }
 
-// isUnsure reports whether an event may never have been committed, or may have been removed.
-func (st *state) isUnsure(e record.Entry) bool {
-	return st.info.Unsure.Has(e.Offset) || e.Offset < st.perhapsRemoved[string(e.Record.Name())]
-}
-
 func (c *copying) sendState(id record.ShardID) error {
 	machines, found := c.states[id].machines, new(api.Response)
 	machines[cursors.Definition.Name].Lookup(&api.Lookup{Filter: &api.Filter{Kind: api.Filter_CURSORS}}, found)

@@ -8,6 +8,6 @@
 
 **Fix.** [The history begins with a pin that only an operator releases.](../confirming-a-recovery.md)
 
-**Cost.** One more step in the runbook. Until it is taken the disks fill, a namespace that trims can pass its quota, and `--max-bytes` refuses events. Events then stay longer by as long as it took.
+**Cost.** One more step in the runbook. Until it is taken the disks fill, a namespace that trims can pass its quota, and `--max-bytes` refuses events. Events then stay longer by as long as it took. The simulator's operator now takes the step too: without it, seed 1040 stayed at its `--max-bytes`.
 
 **Tests.** `TestStaleSettingsDropNoEventUntilTheRecoveryIsConfirmed` and `TestALateConfirmationDoesNotCoverTheNextRecovery`.

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
 
 // catastrophe destroys two disks at once, under load. That is beyond the
 // promises, so the checkers stop. What must still hold is that an operator who
-// recovers, and accepts the loss, gets a cluster that is whole and serves again.
+// recovers, confirms that, and accepts the loss, gets a cluster that is whole and serves again.
 func (s *story) catastrophe() {
 	s.Tracef("two disks are lost at once")
 	for _, u := range s.users {
@@ -33,6 +34,9 @@ func (s *story) catastrophe() {
 	s.Every(time.Second, func() {
 		for _, n := range nodes {
 			s.users[0].Admin(n, s.LossAccepted())
+			if recovery := s.Map().UnconfirmedRecovery(); recovery != 0 {
+				s.users[0].Admin(n, &api.Admin{ConfirmRecovery: recovery})
+			}
 		}
 	})
 	// The nodes must refuse this unless the quorum is lost.
