@@ -52,6 +52,7 @@ func (m *Map) ChildOf(history uint64) (History, bool) {
 // one lacks. If so, it returns where the reader goes on: at the first record that it can't have seen.
 //
 // Where a sibling forked off is unknown, so its every cursor diverges. The last fork below the cursor is then the best guess.
+// Without any fork the cursor is a descendant's, which may have left at any point, so its reader goes on from the horizon.
 func (m *Map) Diverges(shard record.ShardID, history uint64, cursor record.Offset) (next record.Offset, diverges bool) {
 	s := m.Shards[shard]
 	if g, ok := m.generation(history); ok {
@@ -60,7 +61,7 @@ func (m *Map) Diverges(shard record.ShardID, history uint64, cursor record.Offse
 			return 0, false
 		}
 		next = s.Branches[g].To
-	} else {
+	} else if len(s.Branches) > 0 {
 		next = cursor
 		for _, b := range s.Branches {
 			if b.From < cursor {

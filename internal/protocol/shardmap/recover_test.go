@@ -71,6 +71,15 @@ func TestOnlyACursorFromBeyondAForkOrFromASiblingDiverges(t *testing.T) {
 	}
 }
 
+func TestACursorFromAMistakenRecoverySkipsNothingOfTheParent(t *testing.T) {
+	const child = 11
+	parent := cluster(3, 1, 1)
+	parent.Shards[0].Horizon = 4
+	if next, diverges := parent.Diverges(0, child, 1<<47); next != 4 || !diverges {
+		t.Errorf("the cursor goes on at %d (%t), want the horizon", next, diverges)
+	}
+}
+
 func TestASecondRebuildReusesNoPositionThoughItsClockIsNoLater(t *testing.T) {
 	const day = 1_800_000_000
 	stale := Found(1, []Member{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}, {ID: 3, Addr: "c"}}, 1, Settings{})
