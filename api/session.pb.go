@@ -2820,6 +2820,8 @@ type Response struct {
 	Snapshot [][]byte `protobuf:"bytes,11,rep,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Restart  Restart  `protobuf:"varint,12,opt,name=restart,proto3,enum=tideline.v1.Restart" json:"restart,omitempty"`
 	End      uint64   `protobuf:"varint,13,opt,name=end,proto3" json:"end,omitempty"`
+	// For a scan with to: the horizon obeys no trim from this offset on.
+	Applied uint64 `protobuf:"varint,157,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Where the retained log begins, of the shard or of the scan's streams.
 	Horizon uint64 `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// A scan of several streams may have passed records that were removed, all of them below this offset.
@@ -2997,6 +2999,13 @@ func (x *Response) GetRestart() Restart {
 func (x *Response) GetEnd() uint64 {
 	if x != nil {
 		return x.End
+	}
+	return 0
+}
+
+func (x *Response) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
 	}
 	return 0
 }
@@ -5029,7 +5038,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xd6\f\n" +
+	"\x06_maker\"\xf1\f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5045,7 +5054,8 @@ const file_api_session_proto_rawDesc = "" +
 	" \x01(\x04R\vstalenessUs\x12\x1a\n" +
 	"\bsnapshot\x18\v \x03(\fR\bsnapshot\x12.\n" +
 	"\arestart\x18\f \x01(\x0e2\x14.tideline.v1.RestartR\arestart\x12\x10\n" +
-	"\x03end\x18\r \x01(\x04R\x03end\x12\x18\n" +
+	"\x03end\x18\r \x01(\x04R\x03end\x12\x19\n" +
+	"\aapplied\x18\x9d\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12#\n" +
 	"\rthinned_below\x18- \x01(\x04R\fthinnedBelow\x126\n" +
 	"\x06floors\x18\x83\x01 \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x06floors\x12\x16\n" +

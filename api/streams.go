@@ -11,6 +11,7 @@ const (
 	// OpListStreams is a look-up by prefix. It takes a ListStreamsRequest's after and limit, and gives a ListStreamsResponse.
 	OpListStreams = "streams.list"
 	// OpStreamHead is a look-up that gives, as its revision, the if_next with which an append would now succeed.
+	// Its end is the offset after the stream's last record, even if that is a deletion.
 	OpStreamHead = "streams.head"
 	// OpUnsureTrims is a look-up of the trims and deletions that a recovery has left out, and that would still remove something.
 	// It takes an offset to begin at, as a uvarint. Each entry's data is such an offset too, below which it asked to

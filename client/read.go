@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -69,6 +68,9 @@ type Page struct {
 	AsOf time.Time
 
 	cluster, history uint64
+	// ReadLast keeps api.Response.Applied, and the size of Events.
+	applied uint64
+	bytes   int
 }
 
 // Cursor returns the cursor from which a read or a watch goes on after the page.
@@ -99,61 +101,6 @@ func (c *Client) ReadShard(ctx context.Context, shard uint32, o ReadOptions) (Pa
 		return Page{}, err
 	}
 	return c.read(ctx, deadline, shard, &api.Filter{Kind: api.Filter_SHARD}, o)
-}
-
-// ReadLast returns a stream's last n retained events, the oldest first.
-// maxStaleness is as in ReadOptions. If some of them may be lost, the error is a *GapError,
-// from which Read gets those after the loss. But a stream with no event before an accepted loss
-// is taken to begin after it, as after the horizon: see Page.StartMayBeTrimmed.
-func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStaleness time.Duration) (Page, error) {
-	if err := checkName("stream", stream); err != nil {
-		return Page{}, err
-	}
-	if n <= 0 {
-		return Page{}, invalid("the last %d events: ask for at least 1", n)
-	}
-	deadline, err := c.begin(ctx)
-	if err != nil {
-		return Page{}, err
-	}
-	shard, filter := c.cluster.ShardOf(stream), &api.Filter{Kind: api.Filter_STREAM, Name: stream}
-	var last Page
-	bytes := 0
-	for to := (*uint64)(nil); ; {
-		page, err := c.scan(ctx, deadline, shard, &api.Scan{
-			Filter: filter, To: to, Backward: true, Limit: limit(n - len(last.Events)), MaxStalenessUs: micros(maxStaleness),
-		})
-		switch {
-		case err != nil:
-			return Page{}, err
-		case to == nil:
-			last = page
-		default:
-			last.Events, last.Horizon = append(last.Events, page.Events...), page.Horizon
-		}
-		for i, e := range page.Events {
-			bytes += len(e.Data)
-			for name, value := range e.Headers {
-				bytes += len(name) + len(value)
-			}
-			if most := c.config.MaxReadLastBytes; most > 0 && bytes > most {
-				fit := len(last.Events) - len(page.Events) + i
-				return Page{}, invalid("the last %d events have more than %d bytes: ask for %d, or read them in pages", n, most, fit)
-			}
-		}
-		if len(last.Events) >= n || page.Next <= page.Horizon {
-			slices.Reverse(last.Events)
-			last.Next = last.End
-			last.StartMayBeTrimmed = len(last.Events) < n && last.Horizon > 0
-			if n := len(last.Events) - 1; n >= 0 && last.Events[n].Type == Appended {
-				last.Last = last.Events[n].Cursor()
-			} else if n < 0 && last.Horizon > 0 {
-				last.Last, err = c.removedHead(ctx, stream, last, maxStaleness)
-			}
-			return last, err
-		}
-		to = &page.Next
-	}
 }
 
 func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32, filter *api.Filter, o ReadOptions) (Page, error) {
@@ -208,7 +155,7 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 	}
 	page := Page{
 		Events: make([]Event, len(r.Entries)), Shard: shard, Next: r.Next, End: r.End, Horizon: r.Horizon, ThinnedBelow: r.ThinnedBelow, Floors: r.Floors,
-		Staleness: stalenessOf(r, scan.MaxStalenessUs), cluster: c.cluster.ID, history: r.History,
+		Staleness: stalenessOf(r, scan.MaxStalenessUs), cluster: c.cluster.ID, history: r.History, applied: r.Applied,
 	}
 	page.AsOf = called.Add(-page.Staleness)
 	for i, entry := range r.Entries {

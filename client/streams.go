@@ -133,16 +133,3 @@ func (c *Client) offsetIn(stream string, cursor Cursor) (uint64, error) {
 	}
 	return offset, err
 }
-
-// removedHead returns the cursor of a stream's last event, which a read has found to be gone if there was one.
-// An event that has come since is left out, since the caller has not seen it.
-func (c *Client) removedHead(ctx context.Context, stream string, read Page, maxStaleness time.Duration) (Cursor, error) {
-	lookup := &api.Lookup{Filter: &api.Filter{Name: stream}, Command: &api.Command{Operation: api.OpStreamHead}, MaxStalenessUs: micros(maxStaleness)}
-	r := c.callShard(ctx, read.Shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
-		return c.session.Lookup(read.Shard, lookup, deadline, done)
-	})
-	if head := r.Response.GetRevision(); r.Err == nil && head > 0 && head <= read.End {
-		return c.logCursor(read.Shard, r.Response.History, head), nil
-	}
-	return "", r.Err
-}

@@ -21,6 +21,7 @@ func (s *Shard) splitAtEviction(q disk.StreamQuery) (evicted, local disk.StreamQ
 // findAllStreams is findStreams for a range that may begin among the evicted records.
 func (s *Shard) findAllStreams(q disk.StreamQuery, done func(*peer.StreamNames, error)) {
 	evicted, local := s.splitAtEviction(q)
+	evicted.Removal = s.Hidden()
 	s.findStreams(local, func(found *peer.StreamNames) {
 		if found == nil {
 			done(nil, ErrUnavailable)
@@ -30,7 +31,6 @@ func (s *Shard) findAllStreams(q disk.StreamQuery, done func(*peer.StreamNames, 
 			return
 		}
 		var pages []*peer.StreamNames
-		evicted.Removal = s.Hidden()
 		s.askArchive(func(a Archive, of ArchivedShard) (err error) {
 			pages, err = a.Streams(of, evicted)
 			return err

@@ -262,7 +262,7 @@ func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
 	}
 	if m.Streams != nil {
 		q := disk.StreamQuery{Prefix: m.Query.Filter.Name, After: *m.Streams, Range: m.Query.Range, Limit: m.Query.MaxRecords}
-		s.findStreamsHere(q, func(found *peer.StreamNames) { s.all.Answer(from.Addr, m, peer.Fetched{Streams: found}) })
+		s.findStreamsHere(q, record.Floors{{Offset: q.Range.From}}, func(found *peer.StreamNames) { s.all.Answer(from.Addr, m, peer.Fetched{Streams: found}) })
 		return
 	}
 	if m.Piece != nil {

@@ -28,6 +28,7 @@ func (s *Shard) Streams(prefix, after string, limit int, wanted func() bool, don
 		return
 	}
 	q := disk.StreamQuery{Shard: s.ID, Prefix: prefix, After: after, Range: record.Range{From: min(s.Start(filter), onDisk), To: onDisk}, Limit: min(limit, maxListed)}
+	startOf := s.starts()
 	s.findAllStreams(q, func(found *peer.StreamNames, err error) {
 		if err == nil && s.replica.Progress().Applied < progress.Applied {
 			err = ErrUnavailable // The node has dropped its state, and knows no trims.
@@ -46,12 +47,19 @@ func (s *Shard) Streams(prefix, after string, limit int, wanted func() bool, don
 			names = slices.Compact(names)[:q.Limit]
 			through = names[q.Limit-1]
 		}
-		s.lastEvents(slices.Compact(names), progress.Applied, wanted, func(last []record.Entry, err error) { done(last, through, err) })
+		s.lastEvents(slices.Compact(names), progress.Applied, startOf, wanted, func(last []record.Entry, err error) { done(last, through, err) })
 	})
 }
 
+// starts returns where each stream begins now, whatever is removed later.
+func (s *Shard) starts() func(stream string) record.Offset {
+	floors, trimOf := s.Info().Floors(), s.Trims.Frozen()
+	return func(stream string) record.Offset { return max(floors.Of([]byte(stream)), trimOf(stream).Before) }
+}
+
 // lastEvents reads the last record below an offset of each of some streams, and keeps those that are retained events.
-func (s *Shard) lastEvents(names []string, to record.Offset, wanted func() bool, done func([]record.Entry, error)) {
+// startOf says where they began when the shard ended there.
+func (s *Shard) lastEvents(names []string, to record.Offset, startOf func(string) record.Offset, wanted func() bool, done func([]record.Entry, error)) {
 	last, left := make([]record.Entry, len(names)), len(names)+1
 	var failure error
 	finish := func() {
@@ -60,7 +68,7 @@ func (s *Shard) lastEvents(names []string, to record.Offset, wanted func() bool,
 		}
 	}
 	for i, name := range names {
-		s.lastInEffect(name, to, wanted, func(e record.Entry, err error) {
+		s.lastInEffect(name, to, startOf, wanted, func(e record.Entry, err error) {
 			last[i], failure = e, cmp.Or(failure, err)
 			finish()
 		})
@@ -68,23 +76,28 @@ func (s *Shard) lastEvents(names []string, to record.Offset, wanted func() bool,
 	finish()
 }
 
-// lastInEffect is Last for a stream, but looks past deletions that removed nothing.
-func (s *Shard) lastInEffect(name string, to record.Offset, wanted func() bool, done func(record.Entry, error)) {
-	s.Last(record.Filter{Class: record.Stream, Name: name}, to, wanted, func(e record.Entry, err error) {
-		switch {
-		case e.Record != nil && s.Info().IsVoid(e):
-			s.lastInEffect(name, e.Offset, wanted, done)
-		case e.Record != nil && e.Offset < s.Trims.Of(name).Before:
-			done(record.Entry{}, nil)
-		default:
+// lastInEffect is Last for a stream, but looks past deletions that removed nothing, and obeys no trim from beyond to.
+func (s *Shard) lastInEffect(name string, to record.Offset, startOf func(string) record.Offset, wanted func() bool, done func(record.Entry, error)) {
+	filter, start := record.Filter{Class: record.Stream, Name: name}, startOf(name)
+	s.lastOf(record.Query{Filter: filter, Unpurged: true}, to, wanted, func(e record.Entry, err error) {
+		switch applied := s.replica.Progress().Applied; {
+		case err != nil:
 			done(e, err)
+		case e.Record != nil && s.Info().IsVoid(e):
+			s.lastInEffect(name, e.Offset, startOf, wanted, done)
+		case e.Record != nil && e.Offset < start:
+			done(record.Entry{}, nil)
+		case (e.Record == nil || IsRemoved(e)) && s.Start(filter) > start && applied > to:
+			s.lastInEffect(name, applied, s.starts(), wanted, done) // It has gone meanwhile, and another may have come first.
+		default:
+			done(e, nil)
 		}
 	})
 }
 
 // findStreams asks this node's disk, or else a peer's. It gives nil if none can answer.
 func (s *Shard) findStreams(q disk.StreamQuery, done func(*peer.StreamNames)) {
-	s.findStreamsHere(q, func(found *peer.StreamNames) {
+	s.findStreamsHere(q, s.Info().Floors(), func(found *peer.StreamNames) {
 		if found != nil {
 			done(found)
 			return
@@ -97,12 +110,13 @@ func (s *Shard) findStreams(q disk.StreamQuery, done func(*peer.StreamNames)) {
 	})
 }
 
-func (s *Shard) findStreamsHere(q disk.StreamQuery, done func(*peer.StreamNames)) {
+// findStreamsHere leaves out only what the asker's floors, or trims within q's range, have removed. This node may know of later ones.
+func (s *Shard) findStreamsHere(q disk.StreamQuery, floors record.Floors, done func(*peer.StreamNames)) {
 	if !s.holds(q.Range) {
 		done(nil)
 		return
 	}
-	q.Shard, q.Limit, q.Removal = s.ID, min(max(q.Limit, 1), maxListed), s.Hidden()
+	q.Shard, q.Limit, q.Removal = s.ID, min(max(q.Limit, 1), maxListed), &record.Removal{Floors: floors, Trims: s.Trims.All(), Purged: q.Range.To}
 	damage := s.all.Disk.Damage()
 	s.all.Disk.Streams(q, func(names []string, through string, ok bool) {
 		if ok && s.all.Disk.Damage() == damage && s.holds(q.Range) {

@@ -38,7 +38,10 @@ func (s *Shard) readStubs(q record.Query, wanted func() bool, done func(record.P
 	q.MaxRecords, q.MaxBytes = min(q.MaxRecords, s.all.PageRecords), min(q.MaxBytes, PageBytes)
 	trimmed := s.trimFor(q) // The node may drop its state during the read, and the trims with it.
 	s.readOn(q, record.Page{Next: q.Start()}, false, wanted, func(page record.Page, err error) {
-		page.Entries = s.hide(q, page.Entries, max(trimmed, s.trimFor(q)))
+		if !q.Backward { // That can't go on to the events which came before a later trim, so it must not obey one.
+			trimmed = max(trimmed, s.trimFor(q))
+		}
+		page.Entries = s.hide(q, page.Entries, trimmed)
 		done(page, err)
 	})
 }
@@ -165,11 +168,16 @@ func (s *Shard) explain(q record.Query, err error) error {
 // On the writer, to may include uncommitted records. Once the answer is no longer wanted, it
 // fails with ErrUnfinished, and the entry's offset is how far it has got.
 func (s *Shard) Last(filter record.Filter, to record.Offset, wanted func() bool, done func(record.Entry, error)) {
-	q := record.Query{Range: record.Range{To: to}, Filter: filter, Backward: true, MaxRecords: 1, MaxBytes: 1, Urgent: true}
+	s.lastOf(record.Query{Filter: filter}, to, wanted, done)
+}
+
+// lastOf is Last for what a query matches.
+func (s *Shard) lastOf(q record.Query, to record.Offset, wanted func() bool, done func(record.Entry, error)) {
+	q.Range, q.Backward, q.MaxRecords, q.MaxBytes, q.Urgent = record.Range{To: to}, true, 1, 1, true
 	s.readStubs(q, wanted, func(page record.Page, err error) {
 		switch lost, _ := errors.AsType[*LostError](err); {
 		case lost != nil && lost.Accepted:
-			s.Last(filter, lost.Range.From, wanted, done)
+			s.lastOf(q, lost.Range.From, wanted, done)
 		case err != nil:
 			done(record.Entry{}, err)
 		case len(page.Entries) > 0:
@@ -177,7 +185,7 @@ func (s *Shard) Last(filter record.Filter, to record.Offset, wanted func() bool,
 		case page.Next <= s.reach(q):
 			done(record.Entry{}, nil)
 		case wanted():
-			s.Last(filter, page.Next, wanted, done)
+			s.lastOf(q, page.Next, wanted, done)
 		default:
 			done(record.Entry{Offset: page.Next}, ErrUnfinished)
 		}

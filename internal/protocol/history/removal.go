@@ -18,6 +18,7 @@ import (
 // Trims is the part of a replica's state that says where trimmed and deleted streams begin. See package streams.
 type Trims interface {
 	Of(stream string) record.Trim
+	Frozen() (of func(stream string) record.Trim)
 	End() record.Offset
 	All() map[string]record.Trim
 }
@@ -103,10 +104,7 @@ func (s *Shard) endAtStub(q record.Query, page record.Page) (record.Page, error)
 		}
 		return record.Page{Next: q.Start()}, s.trimmed(q, page.Entries[i].Offset+1)
 	}
-	page.Next, page.Entries = page.Entries[i-1].Offset, page.Entries[:i]
-	if !q.Backward {
-		page.Next++
-	}
+	page.Next, page.Entries = min(page.Entries[i-1].Offset, page.Entries[i].Offset)+1, page.Entries[:i]
 	return page, nil
 }
 

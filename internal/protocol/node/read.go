@@ -115,7 +115,9 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		if m.SkipTrimmed && s.Applied() < applied { // The node has dropped its state, and knows no trims.
 			page, err = record.Page{}, history.ErrUnavailable
 		}
-		if err != nil || m.Backward {
+		if err == nil && m.Backward && q.Filter.Class == record.Stream { // It has obeyed no later trim.
+			horizon = max(horizon, start, s.Floors().Of([]byte(q.Filter.Name)))
+		} else if err != nil || m.Backward {
 			horizon = max(s.History.Start(q.Filter), start, history.ResumeAt(err)) // Otherwise it must be the one that the page began at.
 		}
 		floors := s.floorsForCopy(m, page)
@@ -123,6 +125,9 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		answer := &api.Response{
 			Id: r.Id, Entries: s.markUnsure(watch.Entries(page)), Next: uint64(page.Next), End: uint64(q.Range.To),
 			Horizon: uint64(horizon), ThinnedBelow: uint64(thinned), Floors: floors, StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
+		}
+		if m.To != nil {
+			answer.Applied = uint64(s.Applied())
 		}
 		switch outcome, lost := history.OutcomeOf(err); {
 		case outcome == history.Lost && m.Backward:

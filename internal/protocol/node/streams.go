@@ -56,6 +56,7 @@ func (s *shard) lookUpStreams(session *Session, r *api.Request, answer *api.Resp
 		s.History.Last(record.Filter{Class: record.Stream, Name: name}, s.Applied(), wanted, func(last record.Entry, err error) {
 			var h head
 			h.advance(last)
+			answer.End = uint64(h.next)
 			if h = s.headToName(h); !h.is(0, s.Info().Base()) {
 				answer.Revision = uint64(h.next)
 			}

@@ -94,12 +94,17 @@ func (s *state) set(stream string, t record.Trim) {
 }
 
 // Of returns a stream's trim, or one that covers any that was forgotten. It may be zero.
-func (m *Machine) Of(stream string) record.Trim {
-	t := m.trims[stream]
-	if floor := m.forgotten.Of([]byte(stream)); floor > t.Before {
+func (s *state) Of(stream string) record.Trim {
+	t := s.trims[stream]
+	if floor := s.forgotten.Of([]byte(stream)); floor > t.Before {
 		return record.Trim{Before: floor, At: floor}
 	}
 	return t
+}
+
+// Frozen returns Of as it is now.
+func (m *Machine) Frozen() (of func(stream string) record.Trim) {
+	return (&state{trims: m.All(), forgotten: m.forgotten}).Of
 }
 
 // End returns an offset above the records of all trims, or 0 if there has been none.
