@@ -371,7 +371,7 @@ func (x Tokens_Descendants) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tokens_Descendants.Descriptor instead.
 func (Tokens_Descendants) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Response_Limit int32
@@ -420,7 +420,7 @@ func (x Response_Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Response_Limit.Descriptor instead.
 func (Response_Limit) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{23, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Entry_Kind int32
@@ -490,7 +490,7 @@ func (x Entry_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Entry_Kind.Descriptor instead.
 func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // A Request sets exactly one of the fields from hello on.
@@ -1758,6 +1758,87 @@ func (x *Lookup) GetSinceHistory() uint64 {
 	return 0
 }
 
+// The arguments of OpBeginCut, OpEndCut and OpReadCut.
+type Cut struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any number that the caller has drawn. A later attempt with it replaces an earlier one.
+	Backup  uint64 `protobuf:"fixed64,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	Attempt uint64 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The caller's BackupFormat.
+	Format uint32 `protobuf:"varint,3,opt,name=format,proto3" json:"format,omitempty"`
+	// How long writes wait if the cut is not ended. See LongestCut.
+	HoldMs uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// How many bytes of the state the caller has read.
+	At            uint64 `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cut) Reset() {
+	*x = Cut{}
+	mi := &file_api_session_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cut) ProtoMessage() {}
+
+func (x *Cut) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cut.ProtoReflect.Descriptor instead.
+func (*Cut) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Cut) GetBackup() uint64 {
+	if x != nil {
+		return x.Backup
+	}
+	return 0
+}
+
+func (x *Cut) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Cut) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Cut) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
+func (x *Cut) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // An Arc is a Subset whose key has been hashed, by RingPoint.
 type Arc struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1769,7 +1850,7 @@ type Arc struct {
 
 func (x *Arc) Reset() {
 	*x = Arc{}
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1862,7 @@ func (x *Arc) String() string {
 func (*Arc) ProtoMessage() {}
 
 func (x *Arc) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1875,7 @@ func (x *Arc) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arc.ProtoReflect.Descriptor instead.
 func (*Arc) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13}
+	return file_api_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Arc) GetStart() uint64 {
@@ -1834,6 +1915,8 @@ type Scan struct {
 	KnowsHeaders bool `protobuf:"varint,8,opt,name=knows_headers,json=knowsHeaders,proto3" json:"knows_headers,omitempty"`
 	// With SHARD: leave out the events that are trimmed or deleted, even if they have yet to be purged.
 	SkipTrimmed bool `protobuf:"varint,40,opt,name=skip_trimmed,json=skipTrimmed,proto3" json:"skip_trimmed,omitempty"`
+	// With SHARD: give floors as skip_trimmed does, but leave out only what is gone.
+	ListRemoved bool `protobuf:"varint,157,opt,name=list_removed,json=listRemoved,proto3" json:"list_removed,omitempty"`
 	// The history that from is an offset of. If this one has not gone the same way that far,
 	// the answer is LOST. Unset is this one.
 	History       *uint64 `protobuf:"fixed64,200,opt,name=history,proto3,oneof" json:"history,omitempty"`
@@ -1843,7 +1926,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1938,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1951,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14}
+	return file_api_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Scan) GetFilter() *Filter {
@@ -1934,6 +2017,13 @@ func (x *Scan) GetSkipTrimmed() bool {
 	return false
 }
 
+func (x *Scan) GetListRemoved() bool {
+	if x != nil {
+		return x.ListRemoved
+	}
+	return false
+}
+
 func (x *Scan) GetHistory() uint64 {
 	if x != nil && x.History != nil {
 		return *x.History
@@ -1982,7 +2072,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2084,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2097,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15}
+	return file_api_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Subscribe) GetFilter() *Filter {
@@ -2124,6 +2214,9 @@ type Admin struct {
 	// Says that the namespaces are right, so that events may be dropped again. It is NodeStatus's unconfirmed_recovery.
 	// The answer is RETRY until the node's map has none, and CONFLICT if it has another.
 	ConfirmRecovery uint64 `protobuf:"fixed64,203,opt,name=confirm_recovery,json=confirmRecovery,proto3" json:"confirm_recovery,omitempty"`
+	// Any number that a restore has drawn. With raise_floor_above it first claims the cluster, and the answer is
+	// CONFLICT if another ever has. Alone, it says that the restore has ended. It needs cluster version 3.
+	Restore uint64 `protobuf:"fixed64,157,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Proposes to move the cluster to the newest version that any member knows, and at least to this one. The
 	// answer is RETRY until the node's map has that, and CONFLICT while a member doesn't answer or doesn't know it.
 	// OK has a status with only cluster_version.
@@ -2143,7 +2236,7 @@ type Admin struct {
 
 func (x *Admin) Reset() {
 	*x = Admin{}
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2248,7 @@ func (x *Admin) String() string {
 func (*Admin) ProtoMessage() {}
 
 func (x *Admin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2261,7 @@ func (x *Admin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admin.ProtoReflect.Descriptor instead.
 func (*Admin) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16}
+	return file_api_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Admin) GetStatus() bool {
@@ -2276,6 +2369,13 @@ func (x *Admin) GetConfirmRecovery() uint64 {
 	return 0
 }
 
+func (x *Admin) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
 func (x *Admin) GetFinishUpgrade() uint32 {
 	if x != nil {
 		return x.FinishUpgrade
@@ -2326,7 +2426,7 @@ type NamespaceChange struct {
 
 func (x *NamespaceChange) Reset() {
 	*x = NamespaceChange{}
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2438,7 @@ func (x *NamespaceChange) String() string {
 func (*NamespaceChange) ProtoMessage() {}
 
 func (x *NamespaceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2451,7 @@ func (x *NamespaceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChange.ProtoReflect.Descriptor instead.
 func (*NamespaceChange) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17}
+	return file_api_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NamespaceChange) GetId() uint64 {
@@ -2389,7 +2489,7 @@ type NamespaceTable struct {
 
 func (x *NamespaceTable) Reset() {
 	*x = NamespaceTable{}
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2501,7 @@ func (x *NamespaceTable) String() string {
 func (*NamespaceTable) ProtoMessage() {}
 
 func (x *NamespaceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2514,7 @@ func (x *NamespaceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceTable.ProtoReflect.Descriptor instead.
 func (*NamespaceTable) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18}
+	return file_api_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NamespaceTable) GetRevision() uint64 {
@@ -2463,7 +2563,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2575,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2588,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19}
+	return file_api_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2539,7 +2639,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2651,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2664,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20}
+	return file_api_session_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Tokens) GetCreate() *Token {
@@ -2611,7 +2711,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2723,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2736,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21}
+	return file_api_session_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TokenList) GetIssued() uint64 {
@@ -2693,7 +2793,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2805,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2818,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22}
+	return file_api_session_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Token) GetSerial() uint64 {
@@ -2884,7 +2984,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2996,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3009,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{23}
+	return file_api_session_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Response) GetId() uint64 {
@@ -3241,7 +3341,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3353,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3366,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{24}
+	return file_api_session_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Entry) GetKind() Entry_Kind {
@@ -3357,7 +3457,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3469,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3482,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{25}
+	return file_api_session_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Instance) GetService() string {
@@ -3506,7 +3606,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3618,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3631,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{26}
+	return file_api_session_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Instances) GetInstances() []*Instance {
@@ -3563,7 +3663,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3675,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3688,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{27}
+	return file_api_session_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Routes) GetCluster() uint64 {
@@ -3658,7 +3758,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3770,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3783,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{28}
+	return file_api_session_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *History) GetId() uint64 {
@@ -3717,7 +3817,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3829,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3842,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{29}
+	return file_api_session_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -3872,7 +3972,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +3984,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +3997,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{30}
+	return file_api_session_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -4265,7 +4365,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4377,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4390,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{31}
+	return file_api_session_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -4399,7 +4499,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4411,7 +4511,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4424,7 +4524,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{32}
+	return file_api_session_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -4518,7 +4618,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4530,7 +4630,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4543,7 +4643,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{33}
+	return file_api_session_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -4591,7 +4691,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +4703,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +4716,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{34}
+	return file_api_session_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -4666,7 +4766,7 @@ type Subscribe_Part struct {
 
 func (x *Subscribe_Part) Reset() {
 	*x = Subscribe_Part{}
-	mi := &file_api_session_proto_msgTypes[35]
+	mi := &file_api_session_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4778,7 @@ func (x *Subscribe_Part) String() string {
 func (*Subscribe_Part) ProtoMessage() {}
 
 func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[35]
+	mi := &file_api_session_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4791,7 @@ func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe_Part.ProtoReflect.Descriptor instead.
 func (*Subscribe_Part) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Subscribe_Part) GetShard() uint32 {
@@ -4733,7 +4833,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[36]
+	mi := &file_api_session_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4745,7 +4845,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[36]
+	mi := &file_api_session_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4758,7 +4858,7 @@ func (x *Order_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order_Party.ProtoReflect.Descriptor instead.
 func (*Order_Party) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Order_Party) GetAddress() string {
@@ -4918,10 +5018,16 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06subset\x18\x8d\x01 \x01(\v2\x10.tideline.v1.ArcR\x06subset\x12\x1a\n" +
 	"\x05since\x18\x8e\x01 \x01(\x04H\x00R\x05since\x88\x01\x01\x12$\n" +
 	"\rsince_history\x18\x8f\x01 \x01(\x06R\fsinceHistoryB\b\n" +
-	"\x06_since\"/\n" +
+	"\x06_since\"x\n" +
+	"\x03Cut\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\x06R\x06backup\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x16\n" +
+	"\x06format\x18\x03 \x01(\rR\x06format\x12\x17\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x12\x0e\n" +
+	"\x02at\x18\x05 \x01(\x04R\x02at\"/\n" +
 	"\x03Arc\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x06R\x05start\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\xe8\x02\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\x8c\x03\n" +
 	"\x04Scan\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -4931,7 +5037,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x10max_staleness_us\x18\x06 \x01(\x04R\x0emaxStalenessUs\x12%\n" +
 	"\x0einclude_unsure\x18\a \x01(\bR\rincludeUnsure\x12#\n" +
 	"\rknows_headers\x18\b \x01(\bR\fknowsHeaders\x12!\n" +
-	"\fskip_trimmed\x18( \x01(\bR\vskipTrimmed\x12\x1e\n" +
+	"\fskip_trimmed\x18( \x01(\bR\vskipTrimmed\x12\"\n" +
+	"\flist_removed\x18\x9d\x01 \x01(\bR\vlistRemoved\x12\x1e\n" +
 	"\ahistory\x18\xc8\x01 \x01(\x06H\x02R\ahistory\x88\x01\x01B\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +
@@ -4960,7 +5067,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xad\x06\n" +
+	"\b_history\"\xc8\x06\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -4978,7 +5085,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05found\x18\xc8\x01 \x01(\v2\x12.tideline.v1.OrderR\x05found\x12-\n" +
 	"\arecover\x18\xc9\x01 \x01(\v2\x12.tideline.v1.OrderR\arecover\x120\n" +
 	"\x11raise_floor_above\x18\xca\x01 \x01(\x04H\x00R\x0fraiseFloorAbove\x88\x01\x01\x12*\n" +
-	"\x10confirm_recovery\x18\xcb\x01 \x01(\x06R\x0fconfirmRecovery\x12&\n" +
+	"\x10confirm_recovery\x18\xcb\x01 \x01(\x06R\x0fconfirmRecovery\x12\x19\n" +
+	"\arestore\x18\x9d\x01 \x01(\x06R\arestore\x12&\n" +
 	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgrade\x12-\n" +
 	"\x0flist_namespaces\x18\x82\x01 \x01(\tH\x01R\x0elistNamespaces\x88\x01\x01\x12B\n" +
 	"\rset_namespace\x18\x83\x01 \x01(\v2\x1c.tideline.v1.NamespaceChangeR\fsetNamespace\x128\n" +
@@ -5320,7 +5428,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),                   // 0: tideline.v1.Code
 	(Restart)(0),                // 1: tideline.v1.Restart
@@ -5341,60 +5449,61 @@ var file_api_session_proto_goTypes = []any{
 	(*Renew)(nil),               // 16: tideline.v1.Renew
 	(*Filter)(nil),              // 17: tideline.v1.Filter
 	(*Lookup)(nil),              // 18: tideline.v1.Lookup
-	(*Arc)(nil),                 // 19: tideline.v1.Arc
-	(*Scan)(nil),                // 20: tideline.v1.Scan
-	(*Subscribe)(nil),           // 21: tideline.v1.Subscribe
-	(*Admin)(nil),               // 22: tideline.v1.Admin
-	(*NamespaceChange)(nil),     // 23: tideline.v1.NamespaceChange
-	(*NamespaceTable)(nil),      // 24: tideline.v1.NamespaceTable
-	(*Order)(nil),               // 25: tideline.v1.Order
-	(*Tokens)(nil),              // 26: tideline.v1.Tokens
-	(*TokenList)(nil),           // 27: tideline.v1.TokenList
-	(*Token)(nil),               // 28: tideline.v1.Token
-	(*Response)(nil),            // 29: tideline.v1.Response
-	(*Entry)(nil),               // 30: tideline.v1.Entry
-	(*Instance)(nil),            // 31: tideline.v1.Instance
-	(*Instances)(nil),           // 32: tideline.v1.Instances
-	(*Routes)(nil),              // 33: tideline.v1.Routes
-	(*History)(nil),             // 34: tideline.v1.History
-	(*Route)(nil),               // 35: tideline.v1.Route
-	(*NodeStatus)(nil),          // 36: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),        // 37: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),         // 38: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil),       // 39: tideline.v1.SegmentStatus
-	(*Loss)(nil),                // 40: tideline.v1.Loss
-	(*Subscribe_Part)(nil),      // 41: tideline.v1.Subscribe.Part
-	(*Order_Party)(nil),         // 42: tideline.v1.Order.Party
-	nil,                         // 43: tideline.v1.Response.CursorsEntry
-	nil,                         // 44: tideline.v1.Instance.MetaEntry
-	nil,                         // 45: tideline.v1.NodeStatus.CountersEntry
-	(*RunAck)(nil),              // 46: tideline.v1.RunAck
-	(*GroupRef)(nil),            // 47: tideline.v1.GroupRef
-	(*SetNamespaceRequest)(nil), // 48: tideline.v1.SetNamespaceRequest
-	(*Namespace)(nil),           // 49: tideline.v1.Namespace
-	(*BackupPart_Floor)(nil),    // 50: tideline.v1.BackupPart.Floor
-	(*Run)(nil),                 // 51: tideline.v1.Run
-	(*ArchiveStatus)(nil),       // 52: tideline.v1.ArchiveStatus
-	(*HotStream)(nil),           // 53: tideline.v1.HotStream
-	(*GroupSummary)(nil),        // 54: tideline.v1.GroupSummary
-	(*Problem)(nil),             // 55: tideline.v1.Problem
+	(*Cut)(nil),                 // 19: tideline.v1.Cut
+	(*Arc)(nil),                 // 20: tideline.v1.Arc
+	(*Scan)(nil),                // 21: tideline.v1.Scan
+	(*Subscribe)(nil),           // 22: tideline.v1.Subscribe
+	(*Admin)(nil),               // 23: tideline.v1.Admin
+	(*NamespaceChange)(nil),     // 24: tideline.v1.NamespaceChange
+	(*NamespaceTable)(nil),      // 25: tideline.v1.NamespaceTable
+	(*Order)(nil),               // 26: tideline.v1.Order
+	(*Tokens)(nil),              // 27: tideline.v1.Tokens
+	(*TokenList)(nil),           // 28: tideline.v1.TokenList
+	(*Token)(nil),               // 29: tideline.v1.Token
+	(*Response)(nil),            // 30: tideline.v1.Response
+	(*Entry)(nil),               // 31: tideline.v1.Entry
+	(*Instance)(nil),            // 32: tideline.v1.Instance
+	(*Instances)(nil),           // 33: tideline.v1.Instances
+	(*Routes)(nil),              // 34: tideline.v1.Routes
+	(*History)(nil),             // 35: tideline.v1.History
+	(*Route)(nil),               // 36: tideline.v1.Route
+	(*NodeStatus)(nil),          // 37: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),        // 38: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),         // 39: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil),       // 40: tideline.v1.SegmentStatus
+	(*Loss)(nil),                // 41: tideline.v1.Loss
+	(*Subscribe_Part)(nil),      // 42: tideline.v1.Subscribe.Part
+	(*Order_Party)(nil),         // 43: tideline.v1.Order.Party
+	nil,                         // 44: tideline.v1.Response.CursorsEntry
+	nil,                         // 45: tideline.v1.Instance.MetaEntry
+	nil,                         // 46: tideline.v1.NodeStatus.CountersEntry
+	(*RunAck)(nil),              // 47: tideline.v1.RunAck
+	(*GroupRef)(nil),            // 48: tideline.v1.GroupRef
+	(*SetNamespaceRequest)(nil), // 49: tideline.v1.SetNamespaceRequest
+	(*Namespace)(nil),           // 50: tideline.v1.Namespace
+	(*BackupPart_Floor)(nil),    // 51: tideline.v1.BackupPart.Floor
+	(*Run)(nil),                 // 52: tideline.v1.Run
+	(*ArchiveStatus)(nil),       // 53: tideline.v1.ArchiveStatus
+	(*HotStream)(nil),           // 54: tideline.v1.HotStream
+	(*GroupSummary)(nil),        // 55: tideline.v1.GroupSummary
+	(*Problem)(nil),             // 56: tideline.v1.Problem
 }
 var file_api_session_proto_depIdxs = []int32{
 	8,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
 	9,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
 	16, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
 	18, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
-	20, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
-	21, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	46, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
-	22, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	26, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	21, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
+	22, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
+	47, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
+	23, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	27, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
 	14, // 9: tideline.v1.Request.want:type_name -> tideline.v1.Want
 	15, // 10: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
 	7,  // 11: tideline.v1.Request.informants:type_name -> tideline.v1.Informants
-	31, // 12: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	31, // 13: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	31, // 14: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	32, // 12: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	32, // 13: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	32, // 14: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
 	11, // 15: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
 	12, // 16: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
 	10, // 17: tideline.v1.Write.command:type_name -> tideline.v1.Command
@@ -5402,51 +5511,51 @@ var file_api_session_proto_depIdxs = []int32{
 	2,  // 19: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
 	17, // 20: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
 	10, // 21: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
-	19, // 22: tideline.v1.Lookup.subset:type_name -> tideline.v1.Arc
+	20, // 22: tideline.v1.Lookup.subset:type_name -> tideline.v1.Arc
 	17, // 23: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
 	17, // 24: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	41, // 25: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
-	47, // 26: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
-	19, // 27: tideline.v1.Subscribe.subset:type_name -> tideline.v1.Arc
-	40, // 28: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	25, // 29: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	25, // 30: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	23, // 31: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
-	38, // 32: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
-	48, // 33: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
-	49, // 34: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
-	42, // 35: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	28, // 36: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	42, // 25: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
+	48, // 26: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
+	20, // 27: tideline.v1.Subscribe.subset:type_name -> tideline.v1.Arc
+	41, // 28: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	26, // 29: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	26, // 30: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	24, // 31: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
+	39, // 32: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
+	49, // 33: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
+	50, // 34: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
+	43, // 35: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	29, // 36: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
 	3,  // 37: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	28, // 38: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	29, // 38: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
 	0,  // 39: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	30, // 40: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	31, // 40: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
 	1,  // 41: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	50, // 42: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
-	43, // 43: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	51, // 42: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
+	44, // 43: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
 	13, // 44: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
 	0,  // 45: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	51, // 46: tideline.v1.Response.run:type_name -> tideline.v1.Run
-	33, // 47: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	36, // 48: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	27, // 49: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	52, // 46: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	34, // 47: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	37, // 48: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	28, // 49: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
 	4,  // 50: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
-	24, // 51: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
+	25, // 51: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
 	5,  // 52: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	44, // 53: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	31, // 54: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	35, // 55: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	34, // 56: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	37, // 57: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	38, // 58: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	40, // 59: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	45, // 60: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	52, // 61: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
-	24, // 62: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	53, // 63: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
-	54, // 64: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
-	55, // 65: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
-	39, // 66: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	45, // 53: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	32, // 54: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	36, // 55: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	35, // 56: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	38, // 57: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	39, // 58: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	41, // 59: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	46, // 60: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	53, // 61: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	25, // 62: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	54, // 63: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	55, // 64: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	56, // 65: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	40, // 66: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
 	67, // [67:67] is the sub-list for method output_type
 	67, // [67:67] is the sub-list for method input_type
 	67, // [67:67] is the sub-list for extension type_name
@@ -5464,21 +5573,21 @@ func file_api_session_proto_init() {
 	file_api_session_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[14].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

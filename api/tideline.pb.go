@@ -4172,7 +4172,9 @@ func (x *NodeSummary) GetNewestClusterVersion() uint32 {
 }
 
 type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest format of which the caller keeps every part and field. Below 4, the call is refused.
+	Format        uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4207,7 +4209,14 @@ func (*BackupRequest) Descriptor() ([]byte, []int) {
 	return file_api_tideline_proto_rawDescGZIP(), []int{45}
 }
 
-// A backup is a header, the saved cursors, each shard's pages in order, the fences, and an end.
+func (x *BackupRequest) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+// A backup is a header, each shard's pages in order, the saved cursors, fences and states, and an end.
 type BackupPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Part:
@@ -6440,7 +6449,7 @@ type BackupPart_Header struct {
 	Shards  uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	// When the backup began, by the clock of the node that made it.
 	UnixMs int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// Empty if none was ever set.
+	// Before format 4, in place of the end's.
 	Namespaces    []*Namespace `protobuf:"bytes,4,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6743,7 +6752,7 @@ type BackupPart_Page struct {
 	// If not 0, every copy is gone of some records just below this offset.
 	LostUntil uint64 `protobuf:"varint,4,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
 	// No operator has accepted that loss. The records may come back, and the backup is not complete.
-	// It is also set with overtaken, where nothing is lost, for programs that don't know that field.
+	// With overtaken it means nothing.
 	LossUnaccepted bool `protobuf:"varint,5,opt,name=loss_unaccepted,json=lossUnaccepted,proto3" json:"loss_unaccepted,omitempty"`
 	// Where the shard's log ended when the page was read, or 0. Records that are not events count too.
 	End uint64 `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
@@ -6753,9 +6762,11 @@ type BackupPart_Page struct {
 	// Some namespace's retention has removed events here that were retained when the backup began.
 	Overtaken bool `protobuf:"varint,8,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// Events may be missing below this offset, though they are above the horizon.
-	ThinnedBelow  uint64 `protobuf:"varint,9,opt,name=thinned_below,json=thinnedBelow,proto3" json:"thinned_below,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ThinnedBelow uint64 `protobuf:"varint,9,opt,name=thinned_below,json=thinnedBelow,proto3" json:"thinned_below,omitempty"`
+	// If set, each namespace's floor, in order. The shard's events below them are void.
+	NamespaceFloors []*BackupPart_Floor `protobuf:"bytes,10,rep,name=namespace_floors,json=namespaceFloors,proto3" json:"namespace_floors,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupPart_Page) Reset() {
@@ -6851,6 +6862,13 @@ func (x *BackupPart_Page) GetThinnedBelow() uint64 {
 	return 0
 }
 
+func (x *BackupPart_Page) GetNamespaceFloors() []*BackupPart_Floor {
+	if x != nil {
+		return x.NamespaceFloors
+	}
+	return nil
+}
+
 // A Floor is where the events of a stream begin, or with is_prefix those of a namespace.
 type BackupPart_Floor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6915,7 +6933,11 @@ func (x *BackupPart_Floor) GetOffset() uint64 {
 type BackupPart_End struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many events the pages hold.
-	Events        uint64 `protobuf:"varint,1,opt,name=events,proto3" json:"events,omitempty"`
+	Events uint64 `protobuf:"varint,1,opt,name=events,proto3" json:"events,omitempty"`
+	// Empty if none was ever set.
+	Namespaces []*Namespace `protobuf:"bytes,2,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
+	// The shards could not be cut at one moment, so each is of its own, and the backup is not complete.
+	Apart         bool `protobuf:"varint,3,opt,name=apart,proto3" json:"apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6955,6 +6977,20 @@ func (x *BackupPart_End) GetEvents() uint64 {
 		return x.Events
 	}
 	return 0
+}
+
+func (x *BackupPart_End) GetNamespaces() []*Namespace {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
+}
+
+func (x *BackupPart_End) GetApart() bool {
+	if x != nil {
+		return x.Apart
+	}
+	return false
 }
 
 type AcknowledgeRequest_Failure struct {
@@ -7434,9 +7470,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x16newest_cluster_version\x18\xb4\x01 \x01(\rR\x14newestClusterVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +
-	"\rBackupRequest\"\xb3\n" +
-	"\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +
+	"\rBackupRequest\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"\xcb\v\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -7470,7 +7506,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1c\n" +
-	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x1a\xb6\x02\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x1a\x80\x03\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x18\n" +
@@ -7481,13 +7517,19 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\x04R\x03end\x125\n" +
 	"\x06floors\x18\a \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x06floors\x12\x1c\n" +
 	"\tovertaken\x18\b \x01(\bR\tovertaken\x12#\n" +
-	"\rthinned_below\x18\t \x01(\x04R\fthinnedBelow\x1aP\n" +
+	"\rthinned_below\x18\t \x01(\x04R\fthinnedBelow\x12H\n" +
+	"\x10namespace_floors\x18\n" +
+	" \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x0fnamespaceFloors\x1aP\n" +
 	"\x05Floor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_prefix\x18\x02 \x01(\bR\bisPrefix\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\x1a\x1d\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x1ak\n" +
 	"\x03End\x12\x16\n" +
-	"\x06events\x18\x01 \x01(\x04R\x06eventsB\x06\n" +
+	"\x06events\x18\x01 \x01(\x04R\x06events\x126\n" +
+	"\n" +
+	"namespaces\x18\x02 \x03(\v2\x16.tideline.v1.NamespaceR\n" +
+	"namespaces\x12\x14\n" +
+	"\x05apart\x18\x03 \x01(\bR\x05apartB\x06\n" +
 	"\x04part\"\x9d\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
@@ -7899,103 +7941,105 @@ var file_api_tideline_proto_depIdxs = []int32{
 	86,  // 54: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
 	24,  // 55: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
 	88,  // 56: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
-	2,   // 57: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11,  // 58: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14,  // 59: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15,  // 60: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17,  // 61: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	20,  // 62: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	21,  // 63: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	22,  // 64: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	26,  // 65: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	30,  // 66: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	32,  // 67: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	32,  // 68: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	33,  // 69: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	30,  // 70: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	28,  // 71: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	29,  // 72: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	34,  // 73: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	34,  // 74: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	36,  // 75: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	37,  // 76: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,   // 77: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,   // 78: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,   // 79: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,   // 80: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	73,  // 81: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	75,  // 82: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	39,  // 83: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	47,  // 84: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	51,  // 85: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	53,  // 86: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	55,  // 87: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	49,  // 88: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	49,  // 89: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	49,  // 90: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	49,  // 91: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	60,  // 92: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	60,  // 93: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	60,  // 94: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	62,  // 95: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	62,  // 96: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	64,  // 97: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	64,  // 98: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	66,  // 99: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	67,  // 100: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	68,  // 101: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	69,  // 102: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10,  // 103: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12,  // 104: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16,  // 105: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16,  // 106: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18,  // 107: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	10,  // 108: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	10,  // 109: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	24,  // 110: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	27,  // 111: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	31,  // 112: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12,  // 113: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12,  // 114: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10,  // 115: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10,  // 116: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10,  // 117: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10,  // 118: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	35,  // 119: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	35,  // 120: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10,  // 121: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	38,  // 122: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10,  // 123: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10,  // 124: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,   // 125: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,   // 126: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	74,  // 127: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	76,  // 128: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	40,  // 129: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	48,  // 130: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	52,  // 131: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	54,  // 132: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	56,  // 133: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	50,  // 134: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 135: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 136: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 137: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	61,  // 138: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	61,  // 139: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	61,  // 140: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	63,  // 141: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10,  // 142: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	65,  // 143: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	65,  // 144: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10,  // 145: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10,  // 146: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	70,  // 147: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	71,  // 148: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	103, // [103:149] is the sub-list for method output_type
-	57,  // [57:103] is the sub-list for method input_type
-	57,  // [57:57] is the sub-list for extension type_name
-	57,  // [57:57] is the sub-list for extension extendee
-	0,   // [0:57] is the sub-list for field type_name
+	88,  // 57: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
+	72,  // 58: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
+	2,   // 59: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11,  // 60: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14,  // 61: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15,  // 62: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17,  // 63: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	20,  // 64: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	21,  // 65: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	22,  // 66: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	26,  // 67: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	30,  // 68: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	32,  // 69: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	32,  // 70: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	33,  // 71: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	30,  // 72: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	28,  // 73: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	29,  // 74: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	34,  // 75: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	34,  // 76: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	36,  // 77: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	37,  // 78: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,   // 79: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,   // 80: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,   // 81: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,   // 82: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	73,  // 83: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	75,  // 84: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	39,  // 85: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	47,  // 86: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	51,  // 87: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	53,  // 88: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	55,  // 89: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	49,  // 90: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	49,  // 91: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	49,  // 92: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	49,  // 93: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	60,  // 94: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	60,  // 95: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	60,  // 96: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	62,  // 97: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	62,  // 98: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	64,  // 99: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	64,  // 100: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	66,  // 101: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	67,  // 102: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	68,  // 103: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	69,  // 104: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	10,  // 105: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12,  // 106: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16,  // 107: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16,  // 108: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18,  // 109: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	10,  // 110: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	10,  // 111: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	24,  // 112: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	27,  // 113: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	31,  // 114: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12,  // 115: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12,  // 116: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10,  // 117: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10,  // 118: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10,  // 119: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10,  // 120: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	35,  // 121: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	35,  // 122: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10,  // 123: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	38,  // 124: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10,  // 125: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10,  // 126: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,   // 127: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,   // 128: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	74,  // 129: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	76,  // 130: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	40,  // 131: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	48,  // 132: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	52,  // 133: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	54,  // 134: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	56,  // 135: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	50,  // 136: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 137: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 138: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 139: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	61,  // 140: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	61,  // 141: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	61,  // 142: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	63,  // 143: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10,  // 144: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	65,  // 145: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	65,  // 146: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10,  // 147: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10,  // 148: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	70,  // 149: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	71,  // 150: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	105, // [105:151] is the sub-list for method output_type
+	59,  // [59:105] is the sub-list for method input_type
+	59,  // [59:59] is the sub-list for extension type_name
+	59,  // [59:59] is the sub-list for extension extendee
+	0,   // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }

@@ -109,12 +109,15 @@ func (c *Client) Fences(ctx context.Context, prefix string) (fences []KeptFence,
 }
 
 // lookUpEverywhere returns every shard's answer to a linearizable look-up, or an error.
-func (c *Client) lookUpEverywhere(ctx context.Context, filter *api.Filter) (answers []*api.Response, _ error) {
+func (c *Client) lookUpEverywhere(ctx context.Context, filter *api.Filter) ([]*api.Response, error) {
+	return c.askEveryShard(ctx, &api.Lookup{Filter: filter})
+}
+
+func (c *Client) askEveryShard(ctx context.Context, lookup *api.Lookup) (answers []*api.Response, _ error) {
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	lookup := &api.Lookup{Filter: filter}
 	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Lookup(uint32(i), lookup, deadline, done)
 	})

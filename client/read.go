@@ -21,6 +21,9 @@ type ReadOptions struct {
 	// SkipTrimmed has ReadShard leave out the events of trimmed and deleted streams before they are purged. It is off so that
 	// a consumer that lags still gets them. Set it for a copy that will outlast the purge (journal/removing-records.md).
 	SkipTrimmed bool
+	// ListRemoved has ReadShard set Page.Floors without SkipTrimmed. It is off since only a backup
+	// needs that, to go by the trims of its own moment (journal/backup-at-one-moment.md).
+	ListRemoved bool
 	// Limit is the most events in the page. By default the node decides.
 	Limit int
 	// MaxStaleness lets any replica answer that is at most this far behind. By
@@ -54,7 +57,7 @@ type Page struct {
 	// ThinnedBelow is set by ReadShard if the page may lack records below this offset, though they
 	// are above Horizon. A namespace with a shorter retention, or a trim, has removed them.
 	ThinnedBelow uint64
-	// Floors is for a backup, and is set with SkipTrimmed. It has each namespace's, and then one above each event that was left out.
+	// Floors is for a backup, and is set with SkipTrimmed or ListRemoved. It has each namespace's, and then one above each event that was left out.
 	Floors []*api.BackupPart_Floor
 	// Last is set by ReadLast to the condition for AppendIf, even if the stream's last event has been removed.
 	Last Cursor
@@ -104,7 +107,7 @@ func (c *Client) ReadShard(ctx context.Context, shard uint32, o ReadOptions) (Pa
 }
 
 func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32, filter *api.Filter, o ReadOptions) (Page, error) {
-	scan := &api.Scan{Filter: filter, Limit: limit(o.Limit), MaxStalenessUs: micros(o.MaxStaleness), IncludeUnsure: o.IncludeUnsure, SkipTrimmed: o.SkipTrimmed}
+	scan := &api.Scan{Filter: filter, Limit: limit(o.Limit), MaxStalenessUs: micros(o.MaxStaleness), IncludeUnsure: o.IncludeUnsure, SkipTrimmed: o.SkipTrimmed, ListRemoved: o.ListRemoved}
 	resumed := o.After != ""
 	if !resumed && o.Since.After(Oldest) {
 		var err error

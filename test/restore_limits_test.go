@@ -31,7 +31,7 @@ func TestARestoreUnderALimitKeepsEveryShardsNewestEvents(t *testing.T) {
 		source.run("append", nameInShard("s", shard), "newest")
 	}
 	restore := target.start("restore", source.backUp())
-	restore.finish(0)
+	restore.fails("The cluster has the rest")
 
 	own := target.ownClient()
 	eventually(t, "the limit has trimmed the log", func() bool {

@@ -158,7 +158,7 @@ func (c secureCluster) grpcWays() (ways []way) {
 	add("watch streams", readsApp, watch(&api.WatchRequest{Source: &api.WatchRequest_Streams{Streams: "app/"}}))
 	add("watch shard", readsAll, watch(&api.WatchRequest{Source: &api.WatchRequest_Shard{}}))
 	add("backup", runsAll, func(ctx context.Context, s api.TidelineClient) error {
-		stream, err := s.Backup(ctx, &api.BackupRequest{})
+		stream, err := s.Backup(ctx, &api.BackupRequest{Format: api.BackupFormat})
 		if err != nil {
 			return err
 		}

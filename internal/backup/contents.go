@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/operation"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // Contents sums up a backup, or as much of it as has been read.
@@ -29,11 +30,12 @@ type Contents struct {
 	Overtaken int
 	// Unsure counts the events that may never have been acknowledged. See client.Event.
 	Unsure uint64
+	// Apart says that the shards are of different moments.
+	Apart bool
 
 	// lastOffset is the highest that any shard is known to have reached.
 	lastOffset   uint64
 	largestEvent int
-	hasHeaders   bool
 	shards       []shardContents
 	// floors has where the events to restore begin, for the streams that were trimmed while they were copied.
 	floors map[string]uint64
@@ -46,6 +48,8 @@ type Contents struct {
 type shardContents struct {
 	// horizon is where the events to restore begin.
 	horizon uint64
+	// floors, unless it is nil, has where those of each namespace begin.
+	floors record.Floors
 	// From keptFrom on no record is lost, and from thinnedBelow on none is removed.
 	keptFrom, thinnedBelow uint64
 	// begun is set once a page has given the horizon, and overtaken if that has risen since.
@@ -71,10 +75,10 @@ func (c *Contents) add(part *api.BackupPart) error {
 		}
 	case part.GetFence() != nil && begun:
 		c.Fences = append(c.Fences, client.KeptFenceOf(part.GetFence()))
-	case page != nil && page.Shard < c.Shards:
+	case page != nil && page.Shard < c.Shards && areNamespaces(page.NamespaceFloors):
 		c.addPage(page)
 	case end != nil && begun && end.Events == c.Events:
-		c.ended = true
+		c.ended, c.Apart, c.Namespaces = true, end.Apart, slices.Concat(c.Namespaces, end.Namespaces)
 		order := operation.BackedUp()
 		slices.SortStableFunc(c.States, func(a, b *api.BackupPart_State) int {
 			return slices.Index(order, a.Machine) - slices.Index(order, b.Machine)
@@ -89,6 +93,22 @@ func (c *Contents) hasShardsOf(s *api.BackupPart_State) bool {
 	return s.Shard < c.Shards && !slices.ContainsFunc(s.Places, func(p *api.BackupPart_Place) bool { return p.Shard >= c.Shards })
 }
 
+// areNamespaces reports whether some floors, if there are any, are the default namespace's and then others' in order.
+func areNamespaces(floors []*api.BackupPart_Floor) bool {
+	for i, f := range floors {
+		if !f.IsPrefix || i == 0 && f.Name != "" || i > 0 && f.Name <= floors[i-1].Name {
+			return false
+		}
+	}
+	return true
+}
+
+// isVoid reports whether an event was removed after it was copied.
+func (c *Contents) isVoid(shard uint32, e *api.Event) bool {
+	s := &c.shards[shard]
+	return e.Offset < max(s.horizon, c.floors[e.Stream]) || s.floors != nil && record.Offset(e.Offset) < s.floors.Of([]byte(e.Stream))
+}
+
 func (c *Contents) addPage(page *api.BackupPart_Page) {
 	shard := &c.shards[page.Shard]
 	if shard.begun && !shard.overtaken && (page.Horizon > shard.horizon || page.Overtaken) {
@@ -97,6 +117,9 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 	}
 	shard.horizon, shard.begun = page.Horizon, shard.begun || page.LostUntil == 0
 	shard.keptFrom, shard.thinnedBelow = max(shard.keptFrom, page.Horizon, page.LostUntil), max(shard.thinnedBelow, page.ThinnedBelow)
+	if page.NamespaceFloors != nil {
+		shard.floors, _ = splitFloors(page.NamespaceFloors)
+	}
 	for _, f := range page.Floors {
 		if under := (prefixInShard{f.Name, page.Shard}); f.IsPrefix {
 			c.thinnedUnder[under] = max(c.thinnedUnder[under], f.Offset)
@@ -118,7 +141,6 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 		}
 		c.Bytes += uint64(len(e.Data))
 		c.lastOffset = max(c.lastOffset, e.Offset)
-		c.hasHeaders = c.hasHeaders || len(e.Headers) > 0
 		c.largestEvent = max(c.largestEvent, len(e.Data))
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
@@ -17,14 +17,10 @@ import (
 
 // A backup file is one line that names its format, and then one Zstandard frame,
 // with its checksum, that holds each api.BackupPart after its length as a varint.
-const (
-	formatName = "tideline backup "
-	formatLine = formatName + "1\n"
-	// unsureLine keeps a backup's unsure events from a reader that would ignore their marks.
-	unsureLine = formatName + "2\n"
-	// headersLine does the same for headers, values, namespaces, floors, the entries of state machines, and cursors of all shards.
-	headersLine = formatName + "3\n"
-)
+const formatName = "tideline backup "
+
+// formatLine always names the newest format, so that no older release restores only what it knows of.
+var formatLine = fmt.Sprintf("%s%d\n", formatName, api.BackupFormat)
 
 // MaxPartBytes is well above the largest page that a node returns.
 const MaxPartBytes = 64 << 20
@@ -59,23 +55,6 @@ func Write(w io.Writer, next func() (*api.BackupPart, error), progress func(*Con
 	}
 	return contents, compressed.Close()
 }
-
-// SetVersion mends the first line of a file that Write has made, if its contents need a later version.
-func SetVersion(w io.WriterAt, contents *Contents) error {
-	line := formatLine
-	if contents.hasHeaders || len(contents.States)+len(contents.Namespaces)+len(contents.floors) > 0 || slices.ContainsFunc(contents.Cursors, isNewKind) {
-		line = headersLine
-	} else if contents.Unsure > 0 {
-		line = unsureLine
-	}
-	if line == formatLine {
-		return nil
-	}
-	_, err := w.WriteAt([]byte(line), 0)
-	return err
-}
-
-func isNewKind(c *api.BackupPart_SavedCursor) bool { return c.Nexts != nil || c.Value != nil }
 
 // Verify reads a whole file, and says what it holds. It calls progress after each part.
 func Verify(r io.Reader, progress func(*Contents)) (*Contents, error) {
@@ -145,10 +124,11 @@ func parts(r io.Reader) iter.Seq2[*api.BackupPart, error] {
 func open(r io.Reader) (*zstd.Decoder, error) {
 	file := bufio.NewReader(r)
 	line, _ := file.ReadSlice('\n') // After an error, the line can't match.
-	switch version, ours := strings.CutPrefix(string(line), formatName); {
+	version, ours := strings.CutPrefix(string(line), formatName)
+	switch format, _ := strconv.Atoi(strings.TrimSuffix(version, "\n")); {
 	case !ours:
 		return nil, errors.New("this is not a file made by `tideline backup`")
-	case string(line) != formatLine && string(line) != unsureLine && string(line) != headersLine:
+	case format < 1 || format > api.BackupFormat:
 		return nil, fmt.Errorf("the backup's format is version %.8q: use a newer tideline", strings.TrimSpace(version))
 	}
 	return zstd.NewReader(file)

@@ -9,9 +9,9 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// A quota or a caller may trim a stream while it is being copied. The backup would then have its
-// first events and its last, with a gap between them. So a page says which streams it lacks events of,
-// and a restore leaves out their earlier ones.
+// A backup obeys the trims and floors of its moment, and no later ones. But a quota or a purge may take a stream's
+// events while it is being copied. So a page says which streams it lacks events of, a restore leaves out their earlier
+// ones, and the backup goes on to a later moment.
 
 // A nameFilter is a Bloom filter with one hash. A false match only makes the file larger.
 type nameFilter [1 << 20]uint64
@@ -34,33 +34,54 @@ func (f *nameFilter) mayHave(name string) bool {
 }
 
 // splitFloors returns those of a page's namespaces, and those of its streams.
-func splitFloors(page client.Page) (namespaces record.Floors, streams []*api.BackupPart_Floor) {
-	for _, f := range page.Floors {
+func splitFloors(all []*api.BackupPart_Floor) (namespaces record.Floors, streams []*api.BackupPart_Floor) {
+	for _, f := range all {
 		if f.IsPrefix {
 			namespaces = append(namespaces, record.Floor{Prefix: f.Name, Offset: record.Offset(f.Offset)})
 		}
 	}
-	return namespaces, page.Floors[len(namespaces):]
+	if namespaces == nil {
+		return record.Floors{{}}, all
+	}
+	return namespaces, all[len(namespaces):]
 }
 
-// noteRemoved adds to a part what its page lacks below end.
-func (t *taking) noteRemoved(part *api.BackupPart_Page, page client.Page, end uint64) {
-	for _, e := range part.Events {
-		t.copied.add(e.Stream)
+// fill gives a part those of a page's events that the shard had at the backup's moment, and says what it lacks.
+func (t *taking) fill(s *takingShard, part *api.BackupPart_Page, page client.Page) {
+	m := s.moment
+	lacks := func(stream string, offset uint64) {
+		part.ThinnedBelow = max(part.ThinnedBelow, offset+1)
+		t.groups.NoteRemoved(part, stream, offset+1)
 	}
-	part.ThinnedBelow = page.ThinnedBelow
-	namespaces, removed := splitFloors(page)
+	namespaces, removed := splitFloors(page.Floors)
+	for _, f := range namespaces {
+		// Below a floor only a stream's last event leaves a stub, which may lie beyond the end.
+		if floor := min(uint64(f.Offset), page.Next, m.end); floor > s.next {
+			part.ThinnedBelow = max(part.ThinnedBelow, floor)
+			s.outdated = s.outdated || record.Offset(floor) > m.floors.Of([]byte(f.Prefix))
+		}
+	}
+	for _, e := range page.Events {
+		switch {
+		case e.Type != client.Appended || e.Offset >= m.end:
+		case !m.retains(e.Name, e.Offset):
+			lacks(e.Name, e.Offset)
+		default:
+			t.copied.add(e.Name)
+			part.Events = append(part.Events, &api.Event{Stream: e.Name, Data: e.Data, Epoch: e.Epoch, Offset: e.Offset, Unsure: e.Unsure, TimeMs: e.UnixMs(), Headers: e.Headers})
+		}
+	}
 	noted := map[string]bool{}
 	for _, f := range slices.Backward(removed) {
-		t.groups.NoteRemoved(part, f.Name, f.Offset)
 		name, offset := []byte(f.Name), record.Offset(f.Offset-1)
-		if f.Offset > end || offset < t.firstFloors[part.Shard].Of(name) {
+		if f.Offset > m.end {
 			continue
 		}
-		if offset < namespaces.Of(name) && !t.trims(namespaces[namespaces.Index(name)].Prefix) {
-			// The command of b18acb5 doesn't know Overtaken, and would let this backup replace a complete one.
-			part.Overtaken, part.LossUnaccepted = true, true
+		if lacks(f.Name, f.Offset-1); offset < s.firstFloors.Of(name) {
+			continue
 		}
+		s.outdated = s.outdated || m.retains(f.Name, f.Offset-1)
+		part.Overtaken = part.Overtaken || offset < namespaces.Of(name) && !t.trims(namespaces[namespaces.Index(name)].Prefix)
 		if t.copied.mayHave(f.Name) && !noted[f.Name] {
 			part.Floors, noted[f.Name] = append(part.Floors, f), true
 		}

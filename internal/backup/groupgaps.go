@@ -23,14 +23,26 @@ func groupOf(entry *api.BackupPart_State) string {
 // prefixOf returns the streams of the group that an entry defines, if it does.
 func prefixOf(entry *api.BackupPart_State) (string, bool) {
 	d := new(api.GroupDefinition)
-	ok := entry.Machine == groups.Definitions.Name && d.UnmarshalVT(entry.Data) == nil
+	ok := entry.GetMachine() == groups.Definitions.Name && d.UnmarshalVT(entry.Data) == nil
 	return d.Streams, ok
 }
 
-// Add must be given every entry before the first page.
-func (p *GroupPrefixes) Add(entry *api.BackupPart_State) {
-	if prefix, ok := prefixOf(entry); ok && !slices.Contains(*p, prefix) {
-		*p = append(*p, prefix)
+// Add takes those of the groups that some parts define. Pages that came earlier say nothing of them.
+func (p *GroupPrefixes) Add(parts []*api.BackupPart) {
+	for _, part := range parts {
+		if prefix, ok := prefixOf(part.GetState()); ok && !slices.Contains(*p, prefix) {
+			*p = append(*p, prefix)
+		}
+	}
+}
+
+// noteRemovedUnder is NoteRemoved for any of the streams with a prefix.
+func (p *GroupPrefixes) noteRemovedUnder(page *api.BackupPart_Page, streams string, next uint64) {
+	p.NoteRemoved(page, streams, next)
+	for _, prefix := range *p {
+		if strings.HasPrefix(prefix, streams) {
+			p.NoteRemoved(page, prefix, next)
+		}
 	}
 }
 

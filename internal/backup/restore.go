@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -45,6 +47,8 @@ type Restored struct {
 	Repeating []string
 	// TrimmedShards counts those whose oldest events the new cluster's limits have removed already.
 	TrimmedShards int
+	// RaisedQuotas has the new quota of each namespace whose events would no longer have fitted the old.
+	RaisedQuotas map[string]uint64
 }
 
 // Unsure says what Restore does with unsure events. The new cluster can't mark them, so
@@ -84,23 +88,20 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 	if err != nil {
 		return Restored{}, err
 	}
-	if err := checkTarget(ctx, c, cluster, contents); err != nil {
-		return Restored{}, err
-	}
-	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: o.Unsure, room: semaphore.NewWeighted(bytesInFlight)}
+	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: o.Unsure, room: semaphore.NewWeighted(bytesInFlight), writes: map[string]uint64{}}
 	if cluster.Shards != int(contents.Shards) {
 		if err := r.followGroups(); err != nil {
 			return Restored{}, err
 		}
 	}
-	// The fences' tokens have no say, since any writer may name any number.
-	floor, err := c.RaiseFloor(ctx, max(o.Above, contents.lastOffset+writtenSince))
-	if errors.Is(err, client.ErrDenied) {
-		return Restored{}, errors.New("nothing was restored, since only an admin can put fencing tokens above the old cluster's: use an admin's token over all names, or --certs")
-	} else if err != nil {
-		return Restored{}, fmt.Errorf("nothing was restored, since fencing tokens could not be put above the old cluster's: %v", err)
+	id := rand.Uint64() | 1
+	floor, err := claimTarget(ctx, c, cluster, contents, id, o.Above)
+	if err != nil {
+		return Restored{}, err
 	}
-	r.result = Restored{Cluster: cluster.ID, Floor: floor}
+	release := c.HoldRetention(ctx)
+	defer release()
+	r.result = Restored{Cluster: cluster.ID, Floor: floor, RaisedQuotas: map[string]uint64{}}
 	r.followPlaces(floor)
 	err = restoreRetentions(ctx, c, contents.Namespaces)
 	if err == nil {
@@ -119,7 +120,10 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 		err = r.checkKept(ctx)
 	}
 	if err == nil {
-		err = restoreLimits(ctx, c, contents.Namespaces)
+		err = r.restoreLimits(ctx)
+	}
+	if err == nil {
+		err = c.EndRestore(ctx, id)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w (if the link or the cluster is slow, raise --timeout)", err)
@@ -129,28 +133,6 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 		return Restored{}, fmt.Errorf("the restore stopped part way, so wipe this cluster and start again: %v", err)
 	}
 	return r.result, nil
-}
-
-func checkTarget(ctx context.Context, c *client.Client, cluster client.Cluster, contents *Contents) error {
-	switch {
-	case cluster.ID == contents.Cluster:
-		return errors.New("the backup is of this very cluster: restore it into a new one")
-	case cluster.MaxEventBytes < contents.largestEvent:
-		return fmt.Errorf("the backup has an event of %d bytes: start a new cluster with at least that --max-event-bytes", contents.largestEvent)
-	}
-	for shard := range uint32(cluster.Shards) {
-		for after, more := client.Cursor(""), true; more; {
-			page, err := c.ReadShard(ctx, shard, client.ReadOptions{After: after})
-			if err != nil {
-				return err
-			}
-			if slices.ContainsFunc(page.Events, func(e client.Event) bool { return e.Type == client.Appended }) {
-				return errors.New("this cluster already has events: restore into a new one")
-			}
-			after, more = page.Cursor(), page.More
-		}
-	}
-	return nil
 }
 
 type restoring struct {
@@ -163,7 +145,9 @@ type restoring struct {
 	ends        []*uint64
 	regroupings []*regrouping
 	room        *semaphore.Weighted // of bytesInFlight
-	result      Restored
+	// writes counts the appends to each namespace.
+	writes map[string]uint64
+	result Restored
 }
 
 var errChanged = fmt.Errorf("%w: it has changed since it was verified", ErrDamaged)
@@ -201,35 +185,59 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 	if page.Shard >= r.contents.Shards {
 		return errChanged
 	}
-	for _, e := range page.Events {
-		if e.Offset < max(r.contents.shards[page.Shard].horizon, r.contents.floors[e.Stream]) {
-			continue // Retention or a trim overtook the backup here, and these would stand before a gap.
-		}
-		if e.Unsure && r.unsure == DropUnsure {
-			continue
-		}
-		const framing = 64
-		weight := int64(min(framing+e.SizeVT(), bytesInFlight))
-		if err := r.room.Acquire(ctx, weight); err != nil {
+	events := slices.DeleteFunc(slices.Clone(page.Events), func(e *api.Event) bool {
+		return r.contents.isVoid(page.Shard, e) || e.Unsure && r.unsure == DropUnsure
+	})
+	for len(events) > 0 {
+		n, weight := firstBatch(events)
+		if err := r.appendBatch(ctx, page.Shard, events[:n], weight, inFlight, fail); err != nil {
 			return err
 		}
-		next := r.sending(page.Shard, e)
-		inFlight.Add(1)
-		err := r.client.AppendAsyncWith(ctx, e.Stream, client.AppendOptions{Headers: e.Headers, Time: new(time.UnixMilli(e.TimeMs))}, func(ack client.Ack, err error) {
-			defer inFlight.Done()
-			defer r.room.Release(weight)
-			if err != nil {
-				fail(err)
-				return
-			}
-			*next = ack.Offset + 1
-		}, e.Data)
-		if err != nil {
-			inFlight.Done()
-			return err
-		}
-		r.result.Events++
+		events = events[n:]
 	}
+	return nil
+}
+
+// firstBatch counts the events that one append can store, and weighs them. Each append takes some room
+// of its own, so events that came in a batch would otherwise outgrow their quota.
+func firstBatch(events []*api.Event) (n int, weight int64) {
+	const framing, batchBytes = 64, 1 << 20
+	for _, e := range events[:min(len(events), api.MaxBatchEvents)] {
+		first, size := events[0], int64(framing+e.SizeVT())
+		if n > 0 && (e.Stream != first.Stream || e.TimeMs != first.TimeMs || !maps.Equal(e.Headers, first.Headers) || weight+size > batchBytes) {
+			break
+		}
+		n, weight = n+1, weight+size
+	}
+	return n, min(weight, bytesInFlight)
+}
+
+func (r *restoring) appendBatch(ctx context.Context, shard uint32, events []*api.Event, weight int64, inFlight *sync.WaitGroup, fail func(error)) error {
+	if err := r.room.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	first, nexts, payloads := events[0], make([]*uint64, len(events)), make([][]byte, len(events))
+	for i, e := range events {
+		nexts[i], payloads[i] = r.sending(shard, e), e.Data
+	}
+	inFlight.Add(1)
+	err := r.client.AppendAsyncWith(ctx, first.Stream, client.AppendOptions{Headers: first.Headers, Time: new(time.UnixMilli(first.TimeMs))}, func(ack client.Ack, err error) {
+		defer inFlight.Done()
+		defer r.room.Release(weight)
+		if err != nil {
+			fail(err)
+			return
+		}
+		for i, next := range nexts {
+			*next = ack.Offset + uint64(i) + 1
+		}
+	}, payloads...)
+	if err != nil {
+		inFlight.Done()
+		return err
+	}
+	r.result.Events += uint64(len(events))
+	r.countWrite(first.Stream)
 	return nil
 }
 
@@ -254,12 +262,15 @@ func (r *restoring) saveCursors(ctx context.Context) error {
 			if value == nil {
 				value = []byte(cursor)
 			}
-			_, err := r.client.Put(ctx, old.Name, value, client.PutOptions{})
+			_, err := r.client.Put(ctx, old.Name, value, client.PutOptions{IfRevision: new(uint64(0))})
 			return err
 		})
 		r.result.Cursors++
 	}
 	err := saving.Wait()
+	if errors.Is(err, client.ErrConflict) {
+		return errors.New("another client has put one of the backup's values meanwhile")
+	}
 	if errors.Is(err, client.ErrStateFull) {
 		return errors.New("the saved cursors need more than this token's share of a shard: restore with an admin's token over all names, or with --certs")
 	}

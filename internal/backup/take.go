@@ -1,8 +1,8 @@
 // Package backup copies a running cluster's events, saved cursors, fences and other state
 // machines to a file, and from there into a new cluster.
 //
-// Both are done with the ordinary client, so the protocol knows only of a hold on retention.
-// Take reads each shard as any reader would, and Restore appends what was read.
+// Both are done with the ordinary client, but for a hold on retention, a cut and a claim.
+// Take cuts every shard at one moment (moment.go) and reads the events before that, and Restore appends them.
 // A restored event therefore has a new position, in a cluster with a new id. Every
 // cursor names its cluster, so one from before the restore is refused, and can
 // never be mistaken for a place in the new log. Restore translates the cursors
@@ -19,7 +19,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -43,73 +42,73 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	}
 	release := c.HoldRetention(ctx)
 	defer release()
-	t := taking{client: c, cluster: cluster, send: send, copied: new(nameFilter), firstFloors: make([]record.Floors, cluster.Shards)}
-	firstPages, err := t.horizons(ctx)
-	if err != nil {
+	t := taking{client: c, cluster: cluster, send: send, copied: new(nameFilter)}
+	for id := range uint32(cluster.Shards) {
+		t.shards = append(t.shards, &takingShard{id: id})
+	}
+	if err := t.horizons(ctx); err != nil {
 		return err
 	}
 	header := &api.BackupPart_Header{Cluster: cluster.ID, Shards: uint32(cluster.Shards), UnixMs: time.Now().UnixMilli()}
-	if header.Namespaces, err = takeNamespaces(ctx, c); err != nil {
-		return fmt.Errorf("reading the namespaces: %w", err)
-	}
-	t.namespaces = header.Namespaces
 	if err := send(&api.BackupPart{Part: &api.BackupPart_Header_{Header: header}}); err != nil {
 		return err
 	}
-	// Cursors and states go first, so that none points past the events that are read afterwards.
-	if err := t.cursors(ctx); err != nil {
-		return fmt.Errorf("reading the saved cursors: %w", err)
-	}
-	if err := t.states(ctx); err != nil {
+	if err := t.eachShard(func(s *takingShard) error { return t.sendPage(s, new(api.BackupPart_Page)) }); err != nil {
 		return err
 	}
-	for _, page := range firstPages {
-		if err := send(&api.BackupPart{Part: &api.BackupPart_Page_{Page: page}}); err != nil {
-			return err
-		}
-	}
-	if err := t.shards(ctx); err != nil {
+	if err := t.copyEvents(ctx); err != nil {
 		return err
 	}
-	// Fences go last, so that none is below the token of an event or a cursor that was read.
-	if err := t.fences(ctx); err != nil {
-		return fmt.Errorf("reading the fences: %w", err)
+	if err := t.eachShard(t.finish); err != nil {
+		return err
 	}
-	return send(&api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: t.events}}})
+	return send(&api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: t.events, Namespaces: t.namespaces, Apart: !t.together}}})
 }
 
 type taking struct {
 	client  *client.Client
 	cluster client.Cluster
 	send    func(*api.BackupPart) error
+	shards  []*takingShard
 	events  uint64
-	// copied has the streams with events so far, and firstFloors each shard's floors at the start. See floors.go.
-	copied      *nameFilter
-	firstFloors []record.Floors
-	namespaces  []*api.Namespace
-	groups      GroupPrefixes
+	// copied has the streams with events so far. See floors.go.
+	copied *nameFilter
+	// together says that the shards' moments are one, and namespaces has those of that time.
+	together   bool
+	namespaces []*api.Namespace
+	groups     GroupPrefixes
+}
+
+// A takingShard is how far a shard has been copied.
+type takingShard struct {
+	id     uint32
+	moment *moment
+	// outdated is set once some events of that moment may have gone before they were copied.
+	outdated bool
+	// firstFloors has the floors from when the backup began.
+	firstFloors                 record.Floors
+	next, horizon, thinnedBelow uint64
+}
+
+func (t *taking) eachShard(do func(*takingShard) error) error {
+	for _, s := range t.shards {
+		if err := do(s); err != nil {
+			return fmt.Errorf("reading shard %d: %w", s.id, err)
+		}
+	}
+	return nil
 }
 
 // horizons notes where each shard begins, so that whatever retention removes from then on shows.
 // It asks all at once, since one that is down would keep the others' from being noted in time.
-func (t *taking) horizons(ctx context.Context) (pages []*api.BackupPart_Page, _ error) {
-	horizons, errs := make([]uint64, t.cluster.Shards), make([]error, t.cluster.Shards)
+func (t *taking) horizons(ctx context.Context) error {
+	errs := make([]error, len(t.shards))
 	var reading sync.WaitGroup
-	for id := range horizons {
-		reading.Go(func() {
-			horizons[id], errs[id] = t.horizon(ctx, uint32(id))
-		})
+	for _, s := range t.shards {
+		reading.Go(func() { errs[s.id] = t.horizon(ctx, s) })
 	}
 	reading.Wait()
-	for id, err := range errs {
-		if _, gap := errors.AsType[*client.GapError](err); gap {
-			continue // It begins with a loss, and its first page will say where.
-		} else if err != nil {
-			return nil, fmt.Errorf("reading shard %d: %w", id, err)
-		}
-		pages = append(pages, &api.BackupPart_Page{Shard: uint32(id), Horizon: horizons[id]})
-	}
-	return pages, nil
+	return t.eachShard(func(s *takingShard) error { return errs[s.id] })
 }
 
 // A node lets only a few reads wait for shards that are down. The others try again for as long as those wait.
@@ -128,49 +127,18 @@ func (t *taking) read(ctx context.Context, shard uint32, options client.ReadOpti
 	return outwaitStall(func() (client.Page, error) { return t.client.ReadShard(ctx, shard, options) })
 }
 
-func (t *taking) horizon(ctx context.Context, shard uint32) (uint64, error) {
-	page, err := t.read(ctx, shard, client.ReadOptions{Limit: 1, IncludeUnsure: true, SkipTrimmed: true})
-	t.firstFloors[shard], _ = splitFloors(page)
-	return page.Horizon, err
-}
-
-func (t *taking) cursors(ctx context.Context) error {
-	cursors, err := outwaitStall(func() (map[string]client.Cursor, error) { return t.client.SavedCursors(ctx) })
-	if err != nil {
-		return err
-	}
-	for _, name := range slices.Sorted(maps.Keys(cursors)) {
-		saved, p := LocateCursor(t.cluster, name, cursors[name])
-		for i := range p.Next {
-			if err := t.followFork(ctx, p, i, saved); err != nil {
-				return err
-			}
-		}
-		if err := t.send(&api.BackupPart{Part: &api.BackupPart_Cursor{Cursor: saved}}); err != nil {
+// horizon reads past any loss with which the shard begins, since only a page gives the floors.
+func (t *taking) horizon(ctx context.Context, s *takingShard) error {
+	for after := client.Cursor(""); ; {
+		page, err := t.read(ctx, s.id, client.ReadOptions{After: after, Limit: 1, IncludeUnsure: true, ListRemoved: true})
+		gap, isGap := errors.AsType[*client.GapError](err)
+		if !isGap || gap.Resume == after {
+			s.horizon = page.Horizon
+			s.firstFloors, _ = splitFloors(page.Floors)
 			return err
 		}
+		after = gap.Resume
 	}
-	return nil
-}
-
-// LocateCursor says where a cursor goes on, if it is of one shard, or of the streams of all. Any other value is kept as it is.
-// The two results share their offsets.
-func LocateCursor(cluster client.Cluster, name string, cursor client.Cursor) (*api.BackupPart_SavedCursor, place.Place) {
-	saved := &api.BackupPart_SavedCursor{Name: name, Overtaken: cluster.Overtaken(cursor)}
-	p, err := place.Parse(string(cursor))
-	switch {
-	case err != nil || p.Cluster != cluster.ID:
-		p.Next, saved.Value = nil, append([]byte{}, cursor...)
-	case slices.Contains(p.Next, place.NotBegun):
-		p.Next = nil
-	case len(p.Next) == 1 && p.First < uint32(cluster.Shards):
-		saved.Shard, saved.Next = p.First, &p.Next[0]
-	case len(p.Next) == cluster.Shards && p.First == 0 && p.Source <= place.LogSource:
-		saved.Nexts = p.Next
-	default:
-		p.Next = nil
-	}
-	return saved, p
 }
 
 // followFork moves p's i-th offset, if it is of another history, to where a watch would go on after its resync.
@@ -187,81 +155,44 @@ func (t *taking) followFork(ctx context.Context, p place.Place, i int, saved *ap
 	return err
 }
 
-func (t *taking) fences(ctx context.Context) error {
-	fences, err := outwaitStall(func() ([]client.KeptFence, error) { return t.client.Fences(ctx, "") })
-	for _, f := range fences {
-		if err := t.send(&api.BackupPart{Part: &api.BackupPart_Fence{Fence: f.Message()}}); err != nil {
+// maxMoments is how many a backup tries, before it settles for one of which it lacks events.
+const maxMoments = 12
+
+// copyEvents sends each shard's events up to the present. If some are removed first, as by a quota, it goes on to a
+// later moment, at which they were gone anyway. Each time there is only what came since the last, so it catches up.
+func (t *taking) copyEvents(ctx context.Context) error {
+	for try := range maxMoments {
+		if err := t.moveToNow(ctx); err != nil {
 			return err
 		}
-	}
-	return err
-}
-
-// A takingShard is how far a shard has been copied.
-type takingShard struct {
-	id uint32
-	// end is where its log ended at the first read, or unknownEnd. If retention gets
-	// there first, nothing of the copy can be restored, so the shard begins again.
-	next, end, horizon uint64
-}
-
-const unknownEnd = math.MaxUint64
-
-// lastTries is how often a shard may begin again after the last round.
-const lastTries = 3
-
-// shards sends each shard's events, up to where its log ended at the first read.
-func (t *taking) shards(ctx context.Context) error {
-	shards := make([]takingShard, t.cluster.Shards)
-	for id := range shards {
-		shards[id] = takingShard{id: uint32(id), end: unknownEnd}
-		if err := t.findEnds(ctx, &shards[id]); err != nil {
-			return fmt.Errorf("reading shard %d: %w", id, err)
-		}
-	}
-	for left := uint64(Rounds); left > 0; left-- {
-		for id := range shards {
-			if err := t.turn(ctx, &shards[id], left); err != nil {
-				return fmt.Errorf("reading shard %d: %w", id, err)
+		for left := max(uint64(Rounds)>>(2*try), 1); left > 0; left-- {
+			if err := t.eachShard(func(s *takingShard) error { return t.turn(ctx, s, left) }); err != nil {
+				return err
 			}
 		}
-	}
-	for id := range shards {
-		if err := t.finish(ctx, &shards[id]); err != nil {
-			return fmt.Errorf("reading shard %d: %w", id, err)
+		if !slices.ContainsFunc(t.shards, func(s *takingShard) bool { return s.outdated }) {
+			break
 		}
 	}
 	return nil
 }
 
-// finish copies a shard in one turn, if retention overtook it in the last round.
-func (t *taking) finish(ctx context.Context, s *takingShard) error {
-	for tries := 0; s.end == unknownEnd; tries++ {
-		if tries == lastTries {
-			return errors.New("retention removes its events faster than they can be copied")
-		}
-		if err := t.turn(ctx, s, 1); err != nil {
+// finish sends what else a shard had at the backup's moment.
+func (t *taking) finish(s *takingShard) error {
+	for _, part := range s.moment.state {
+		if err := t.send(part); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-func (t *taking) findEnds(ctx context.Context, s *takingShard) error {
-	for s.end == unknownEnd {
-		if err := t.page(ctx, s, 1); err != nil {
-			return err
-		}
+	if s.outdated {
+		return t.sendPage(s, &api.BackupPart_Page{Overtaken: true})
 	}
 	return nil
 }
 
 // turn sends a share of what is left of a shard. It rounds down, so that the newest record is in the last.
 func (t *taking) turn(ctx context.Context, s *takingShard, turnsLeft uint64) error {
-	if err := t.findEnds(ctx, s); err != nil {
-		return err
-	}
-	for stop := s.next + (max(s.end, s.next)-s.next)/turnsLeft; s.next < stop; {
+	for stop := s.next + (max(s.moment.end, s.next)-s.next)/turnsLeft; s.next < stop; {
 		if err := t.page(ctx, s, int(min(stop-s.next, math.MaxInt32))); err != nil {
 			return err
 		}
@@ -269,49 +200,36 @@ func (t *taking) turn(ctx context.Context, s *takingShard, turnsLeft uint64) err
 	return nil
 }
 
-// page sends at most limit records, or a gap. The first that succeeds only finds the log's two ends.
+var errRecovered = errors.New("the cluster was recovered while it was being read: take the backup again")
+
+// page sends at most limit records, or a gap.
 func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
-	options := client.ReadOptions{Limit: limit, IncludeUnsure: true, SkipTrimmed: true}
-	if s.next > 0 || s.end != unknownEnd {
-		options.After = t.cluster.CursorAt(s.id, s.next)
-	}
-	page, err := t.read(ctx, s.id, options)
-	part := &api.BackupPart_Page{Shard: s.id, End: page.End}
+	page, err := t.read(ctx, s.id, client.ReadOptions{After: t.cluster.CursorAt(s.id, s.next), Limit: limit, IncludeUnsure: true, ListRemoved: true})
+	part := &api.BackupPart_Page{End: page.End}
 	switch gap, _ := errors.AsType[*client.GapError](err); {
 	case gap != nil && errors.Is(err, client.ErrTrimmed):
-		if s.next, s.horizon = gap.Next, gap.Next; s.next >= s.end {
-			s.end = unknownEnd
-		}
+		s.next, s.horizon, s.outdated = gap.Next, gap.Next, true
 	case gap != nil && t.wasRecovered(ctx):
-		return errors.New("the cluster was recovered while it was being read: take the backup again")
+		return errRecovered
 	case gap != nil:
 		s.next, part.LostUntil, part.LossUnaccepted = gap.Next, gap.Next, gap.Unaccepted
 	case err != nil:
 		return err
-	case s.end == unknownEnd:
-		s.next, s.end, s.horizon = max(s.next, page.Horizon), page.End, page.Horizon
 	default:
-		s.next, part.Events = page.Next, eventsBelow(page, s.end)
-		t.noteRemoved(part, page, s.end)
+		t.fill(s, part, page)
+		s.next = min(page.Next, s.moment.end)
 	}
-	part.Horizon = s.horizon
-	t.events += uint64(len(part.Events))
-	return t.send(&api.BackupPart{Part: &api.BackupPart_Page_{Page: part}})
+	return t.sendPage(s, part)
+}
+
+func (t *taking) sendPage(s *takingShard, page *api.BackupPart_Page) error {
+	page.Shard, page.Horizon, s.thinnedBelow = s.id, s.horizon, max(s.thinnedBelow, page.ThinnedBelow)
+	t.events += uint64(len(page.Events))
+	return t.send(&api.BackupPart{Part: &api.BackupPart_Page_{Page: page}})
 }
 
 // wasRecovered reports whether the cluster has begun another history since the backup began.
 func (t *taking) wasRecovered(ctx context.Context) bool {
 	now, err := t.client.Cluster(ctx)
 	return err == nil && now.History != t.cluster.History
-}
-
-// eventsBelow stops at end and not with the page, because a page can end in the
-// middle of a batch, and a log never does.
-func eventsBelow(page client.Page, end uint64) (events []*api.Event) {
-	for _, e := range page.Events {
-		if e.Type == client.Appended && e.Offset < end {
-			events = append(events, &api.Event{Stream: e.Name, Data: e.Data, Epoch: e.Epoch, Offset: e.Offset, Unsure: e.Unsure, TimeMs: e.UnixMs(), Headers: e.Headers})
-		}
-	}
-	return events
 }

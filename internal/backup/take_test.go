@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"io"
 	"sync/atomic"
 	"testing"
@@ -11,6 +10,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/codec"
 )
 
 // A trimmingNode has one shard of two records. It loses the first to its limit at a time,
@@ -29,12 +29,20 @@ func (n *trimmingNode) Send(r *api.Request) {
 		answer.Routes = &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{"node:1"}, Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0}}}}
 	case r.Lookup != nil && !trimmed:
 		answer.Code = api.Code_RETRY
+	case r.Lookup != nil:
+		answerCut(answer)
+		answer.Offset, answer.Horizon = 2, 1
 	case r.Scan != nil:
 		if answer.Next, answer.End = 2, 2; trimmed {
 			answer.Horizon = 1
 		}
 	}
 	n.answers <- answer
+}
+
+// answerCut makes an answer fit each look-up of a cut, of a shard that has no state.
+func answerCut(answer *api.Response) {
+	answer.Revision, answer.Result = 1, codec.Append(nil, []struct{}{})
 }
 
 func (n *trimmingNode) Receive() ([]*api.Response, error) {
@@ -75,6 +83,8 @@ func (n *sleepingNode) Send(r *api.Request) {
 		}
 	} else if r.Admin != nil {
 		answer.Namespaces = new(api.NamespaceTable)
+	} else if r.Lookup != nil {
+		answerCut(answer)
 	} else if r.Scan != nil && time.Now().Before(n.wakesAt) {
 		answer.Code = api.Code_RETRY
 	}
@@ -108,22 +118,28 @@ func (n *hangingNode) Send(r *api.Request) {
 
 // The token's other reads have taken all the room for those that wait.
 func TestABackupOutwaitsAShardThatHangsOnceItHasBegun(t *testing.T) {
-	for name, step := range map[string]func(*taking, context.Context) error{"cursors": (*taking).cursors, "events": (*taking).shards} {
+	// The state is read after the first page, and the events after the second.
+	for name, pages := range map[string]int{"cursors": 1, "events": 2} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				node := &hangingNode{trimmingNode: trimmingNode{answers: make(chan *api.Response, 1024)}}
 				c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() clientcore.LocalConn { return node })
 				check(t, err)
 				defer c.Close()
-				cluster, err := c.Cluster(t.Context())
-				check(t, err)
-				node.hangs.Store(true)
-				time.AfterFunc(5*time.Second, func() { node.hangs.Store(false) })
-				for range 100 {
-					go c.LoadCursor(t.Context(), "another")
-				}
-				time.Sleep(time.Second)
-				check(t, step(&taking{client: c, cluster: cluster, send: func(*api.BackupPart) error { return nil }}, t.Context()))
+				check(t, Take(t.Context(), c, func(part *api.BackupPart) error {
+					if part.GetPage() == nil {
+						return nil
+					}
+					if pages--; pages == 0 {
+						node.hangs.Store(true)
+						time.AfterFunc(5*time.Second, func() { node.hangs.Store(false) })
+						for range 100 {
+							go c.LoadCursor(t.Context(), "another")
+						}
+						time.Sleep(time.Second)
+					}
+					return nil
+				}))
 			})
 		})
 	}

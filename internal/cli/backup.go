@@ -99,10 +99,10 @@ func saveBackup(out *output, path, ifLost string, next nextPart) error {
 		if err != nil {
 			return "", err
 		}
-		if contents.Overtaken > 0 || contents.Unaccepted > 0 {
+		if contents.Overtaken > 0 || contents.Unaccepted > 0 || contents.Apart {
 			suffix = incomplete
 		}
-		return suffix, backup.SetVersion(f, contents)
+		return suffix, nil
 	})
 	switch {
 	case err != nil:
@@ -113,6 +113,9 @@ func saveBackup(out *output, path, ifLost string, next nextPart) error {
 	case contents.Overtaken > 0:
 		return errors.Join(printContents(out, path+incomplete, contents),
 			fmt.Errorf("retention overtook the backup: try again, or use %s, which has the rest", path+incomplete))
+	case contents.Apart:
+		return errors.Join(printContents(out, path+incomplete, contents),
+			fmt.Errorf("the shards never answered closely enough together: try again, or use %s", path+incomplete))
 	}
 	return printContents(out, path, contents)
 }
@@ -123,6 +126,9 @@ func printContents(out *output, file string, c *backup.Contents) error {
 	}
 	if c.Overtaken > 0 {
 		out.note("Warning: retention removed the oldest events of %d shards before the backup had copied them, so it begins later there.", c.Overtaken)
+	}
+	if c.Apart {
+		out.note("Warning: the shards are of different moments, so the backup may have a write and lack an earlier one of another shard.")
 	}
 	if c.Unsure > 0 {
 		out.note("Warning: %d events from just before a loss are unsure. They are marked, and a restore must be told to keep or drop them.", c.Unsure)

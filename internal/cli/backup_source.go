@@ -46,7 +46,7 @@ func partsFromNode(ctx context.Context, in invocation, cluster uint64, node stri
 	impatience := time.AfterFunc(headerPatience, hangUp)
 
 	asCaller := metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+in.config.Token)
-	stream, err := api.NewTidelineClient(conn).Backup(asCaller, &api.BackupRequest{}, grpc.MaxCallRecvMsgSize(backup.MaxPartBytes))
+	stream, err := api.NewTidelineClient(conn).Backup(asCaller, &api.BackupRequest{Format: api.BackupFormat}, grpc.MaxCallRecvMsgSize(backup.MaxPartBytes))
 	var header *api.BackupPart
 	if err == nil {
 		header, err = stream.Recv()
@@ -89,5 +89,6 @@ func dialGateway(in invocation, node string) (*grpc.ClientConn, error) {
 	}
 	return grpc.NewClient("passthrough:///"+node,
 		grpc.WithTransportCredentials(transport),
+		grpc.WithNoProxy(), // The command's session uses none, and a backup must go no further than that does.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/backup"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/codec"
 )
 
 func TestAnOvertakenBackupFailsAndReplacesNoCompleteOne(t *testing.T) {
@@ -64,7 +65,7 @@ func TestABackupThatMeetsALossFailsUntilThatIsAccepted(t *testing.T) {
 	}
 }
 
-// A lossyNode has one shard, and has lost the first of its two records.
+// A lossyNode has one shard, and has lost the first of its two records. The second aged out long ago, in a namespace of its own.
 type lossyNode struct {
 	answers  chan *api.Response
 	accepted bool
@@ -77,10 +78,13 @@ func (n *lossyNode) Send(r *api.Request) {
 		answer.Namespaces = new(api.NamespaceTable)
 	case r.Hello != nil:
 		answer.Routes = &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{"node:1"}, Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0}}}}
+	case r.Lookup != nil: // It is one of a cut.
+		answer.Offset, answer.Revision, answer.Result = 2, 1, codec.Append(nil, []struct{}{})
 	case r.Scan != nil && r.Scan.GetFrom() == 0:
 		answer.Code, answer.Next, answer.End, answer.LossAccepted = api.Code_LOST, 1, 2, n.accepted
 	case r.Scan != nil:
 		answer.Next, answer.End = 2, 2
+		answer.Floors = []*api.BackupPart_Floor{{IsPrefix: true}, {Name: "short/", IsPrefix: true, Offset: 2}, {Name: "short/a", Offset: 2}}
 	}
 	n.answers <- answer
 }
@@ -108,9 +112,10 @@ func backupOf(e *api.Event) nextPart {
 	}
 }
 
-// A reader of version 1 may know nothing of the marks.
-func TestOnlyABackupWithUnsureEventsHasALaterVersion(t *testing.T) {
-	for unsure, line := range map[bool]string{false: "tideline backup 1\n", true: "tideline backup 2\n"} {
+// An older reader would drop what it doesn't know, if only the events' times.
+func TestEveryBackupHasTheNewestVersion(t *testing.T) {
+	const line = "tideline backup 4\n"
+	for _, unsure := range []bool{false, true} {
 		path := filepath.Join(t.TempDir(), "backup")
 		if err := saveBackup(&output{stdout: io.Discard, stderr: io.Discard}, path, "", backupOf(&api.Event{Stream: "s", Offset: 9, Unsure: unsure})); err != nil {
 			t.Fatal(err)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,8 +28,8 @@ func newRestoreCommand() *cobra.Command {
 	cmd := clientCommand(&cobra.Command{
 		Use:   "restore [FILE]",
 		Short: "Fill a new cluster from a backup or an archive",
-		Long: `Verify a backup, and append it to a new cluster that has no events.
-Keep other clients away until it is done.
+		Long: `Verify a backup, and append it to a new cluster that has no events, values, fences or groups.
+A cluster takes one restore, ever. Keep other clients away until it is done.
 
 Events come back in their order, at new positions, and their retention starts
 again. Any cursor that the old cluster gave out is refused by the new one.
@@ -42,7 +44,7 @@ was far behind, may get some events again, and the restore names those. A watche
 must start afresh.
 
 Under --max-bytes, the new cluster may remove the oldest events at once. The
-restore says so, and fails unless every shard has kept its newest.
+restore then fails, and says whether the cluster has the rest.
 
 A backup from after 'tideline recover' may have unsure events, of which nobody
 knows whether they were acknowledged. Then you must give --unsure: keep makes them
@@ -141,13 +143,17 @@ func (r *restoreCommand) restore(ctx context.Context, in invocation, name string
 	if len(done.Repeating) > 0 {
 		in.out.note("These saved cursors and groups were behind, so in the new shards they will get some events again: %s", strings.Join(done.Repeating, " "))
 	}
-	if done.TrimmedShards > 0 {
-		in.out.note("Warning: --max-bytes or --retention has already removed the oldest events of %d shards. To keep them, restore with a higher limit.", done.TrimmedShards)
+	for _, prefix := range slices.Sorted(maps.Keys(done.RaisedQuotas)) {
+		in.out.note("Warning: the events of namespace %q take a little more room here, so its quota is now %d bytes.", prefix, done.RaisedQuotas[prefix])
 	}
 	cluster := fmt.Sprintf("%016x", done.Cluster)
-	return in.out.result(map[string]any{
+	err = in.out.result(map[string]any{
 		"type": "restored", "cluster": cluster, "floor": done.Floor, "events": done.Events, "cursors": done.Cursors, "fences": done.Fences,
 		"overtaken_cursors": append([]string{}, done.OvertakenCursors...), "trimmed_shards": done.TrimmedShards,
-		"repeating": append([]string{}, done.Repeating...),
+		"repeating": append([]string{}, done.Repeating...), "raised_quotas": done.RaisedQuotas,
 	}, "Restored %d events and %d saved cursors or values into cluster %s", done.Events, done.Cursors, cluster)
+	if err == nil && done.TrimmedShards > 0 {
+		return fmt.Errorf("--max-bytes or --retention has already removed the oldest events of %d shards. The cluster has the rest: to keep all, wipe it and restore with a higher limit", done.TrimmedShards)
+	}
+	return err
 }

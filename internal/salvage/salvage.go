@@ -157,7 +157,7 @@ func (c *copying) turn(id record.ShardID, round int) error {
 func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []record.Entry) error {
 	const pageBytes = 1 << 20
 	st, page, size := c.states[id], new(api.BackupPart_Page), 0
-	removal, trims := record.Removal{Floors: c.shards[id].floors}, st.trims()
+	removal, trims := record.Removal{Floors: c.shards[id].floors}, st.machines.Trims()
 	for _, e := range entries {
 		if e.Offset < within.From || e.Offset >= within.To {
 			continue

@@ -1,28 +1,22 @@
 package salvage
 
 import (
-	"maps"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/backup"
-	"github.com/harborline/tideline/internal/protocol/cursors"
-	"github.com/harborline/tideline/internal/protocol/fences"
-	"github.com/harborline/tideline/internal/protocol/machine"
+	"github.com/harborline/tideline/internal/place"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/streams"
 )
 
-// A state is a shard's machines by name, but for the registry, which no backup has.
+// A state is a shard's machines, as far as its records have been replayed.
 type state struct {
-	machines map[string]machine.Machine
+	machines backup.Machines
 	applier  operation.Applier
 	next     record.Offset
 	// info is the map's entry for the shard, but with all that is unsure in the remains.
@@ -35,29 +29,14 @@ type state struct {
 
 func newState(id record.ShardID, saved shardlog.SavedState, info shardmap.Shard, unsureFrom record.Offset) (*state, error) {
 	info.Unsure = slices.Clone(info.Unsure).Add(record.Range{From: unsureFrom, To: shardmap.NoEnd})
-	st := &state{machines: map[string]machine.Machine{}, next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Offset{}}
-	shared := machine.Shard{ID: id, Room: machine.NewRoom(math.MaxInt32), Now: func() time.Duration { return 0 }}
+	machines, err := backup.DecodeMachines(id, saved.Sections)
+	st := &state{machines: machines, next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Offset{}}
 	for _, kind := range operation.Machines() {
-		if kind == registry.Definition {
-			continue
-		}
-		st.machines[kind.Name] = kind.New(shared)
-		st.applier.Add(kind, st.machines[kind.Name])
-		for _, section := range saved.Sections {
-			if section.Name == kind.Name || section.Name == "" && kind.Undivided {
-				restore, err := st.machines[kind.Name].Decode(section.Data)
-				if err != nil {
-					return nil, err
-				}
-				restore()
-			}
+		if m := machines[kind.Name]; m != nil {
+			st.applier.Add(kind, m)
 		}
 	}
-	return st, nil
-}
-
-func (st *state) trims() *streams.Machine {
-	return st.machines[streams.Definition.Name].(*streams.Machine)
+	return st, err
 }
 
 func (st *state) replay(p piece) error {
@@ -81,31 +60,17 @@ func (st *state) apply(e record.Entry) {
 }
 
 func (c *copying) sendState(id record.ShardID) error {
-	machines, found := c.states[id].machines, new(api.Response)
-	machines[cursors.Definition.Name].Lookup(&api.Lookup{Filter: &api.Filter{Kind: api.Filter_CURSORS}}, found)
-	machines[fences.Definition.Name].Lookup(&api.Lookup{Filter: &api.Filter{Kind: api.Filter_FENCES}}, found)
-	var parts []*api.BackupPart
 	cluster := client.Cluster{ID: c.known.Cluster, Shards: len(c.shards)}
-	for _, name := range slices.Sorted(maps.Keys(found.Cursors)) {
-		saved, p := backup.LocateCursor(cluster, name, client.Cursor(found.Cursors[name]))
-		for i := range p.Next {
-			if next, diverges := c.known.Diverges(record.ShardID(int(p.First)+i), p.History(i), record.Offset(p.Next[i])); diverges {
-				p.Next[i], saved.Overtaken = uint64(next), true
-			}
+	parts, err := c.states[id].machines.Parts(cluster, uint32(id), func(p place.Place, i int, saved *api.BackupPart_SavedCursor) error {
+		if next, diverges := c.known.Diverges(record.ShardID(int(p.First)+i), p.History(i), record.Offset(p.Next[i])); diverges {
+			p.Next[i], saved.Overtaken = uint64(next), true
 		}
-		parts = append(parts, &api.BackupPart{Part: &api.BackupPart_Cursor{Cursor: saved}})
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	for _, f := range found.Fences {
-		kept := client.KeptFence{Name: f.Name, OfCursor: f.OfCursor, Fence: client.Fence{Lock: f.Fence.Lock, Token: f.Fence.Token}}
-		parts = append(parts, &api.BackupPart{Part: &api.BackupPart_Fence{Fence: kept.Message()}})
-	}
-	for _, name := range operation.BackedUp() {
-		for entry := range machines[name].(machine.Durable).Export("") {
-			entry.Machine, entry.Shard = name, uint32(id)
-			c.groups.Add(entry)
-			parts = append(parts, &api.BackupPart{Part: &api.BackupPart_State_{State: entry}})
-		}
-	}
+	c.groups.Add(parts)
 	for _, part := range parts {
 		if err := c.send(part); err != nil {
 			return err

@@ -125,6 +125,12 @@ func oldBackupIsRefusedWhereItWouldDropHeaders(t *testing.T, program string) {
 	if output, err := run(program, "backup", filepath.Join(t.TempDir(), BackupFile)); err == nil || !strings.Contains(output, "upgrade") {
 		t.Errorf("the old backup ended with %v:\n%s", err, output)
 	}
+	// Without one a node makes the backup, and the command would give it a format that its own restore takes.
+	plain := clustertest.Start(t, localcluster.Config{Shards: Shards})
+	backUp := exec.CommandContext(deadline(t), program, "backup", filepath.Join(t.TempDir(), BackupFile), "--addr", strings.Join(plain.Addrs(), ","), "--timeout", patience.String())
+	if output, err := backUp.CombinedOutput(); err == nil || !strings.Contains(string(output), "upgrade") {
+		t.Errorf("the old backup through a node ended with %v:\n%s", err, output)
+	}
 	if output, err := run(program, "read", "orders", "--include-unsure"); err != nil || !strings.Contains(output, "paid") {
 		t.Errorf("an old read ended with %v:\n%s", err, output)
 	}

@@ -25,6 +25,8 @@ func (s *Session) admin(r *api.Request) {
 		s.recover(r)
 	case n.log == nil || !n.store.Available():
 		s.fail(r, api.Code_RETRY, n.store.Problem())
+	case m.Restore != 0:
+		s.restore(r)
 	case m.RaiseFloorAbove != nil:
 		s.raiseFloor(r)
 	case m.AcceptLoss:

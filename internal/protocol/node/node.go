@@ -344,6 +344,7 @@ func (n *Node) tick(now time.Duration) {
 		n.sweepLeases(now)
 		n.balance(now)
 		for _, s := range n.shards {
+			s.expireCuts(now)
 			s.expireParked(now)
 			s.sweepMachines(now)
 			s.shedCrowd()

@@ -37,7 +37,7 @@ func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool, arriv
 		able, named = s.Serving(), s.IsWriter()
 	}
 	switch behind := record.Epoch(r.Epoch) > s.Epoch(); {
-	case able && !behind:
+	case able && !behind && (r.Write == nil || !s.holdsWrites()):
 		if r.Hedge {
 			session.hedgeServed = true
 			s.node.host.Count(coverage.HedgeServed)
@@ -113,6 +113,6 @@ func (s *shard) expireParked(now time.Duration) {
 		n++
 	}
 	for _, p := range s.unpark(n) {
-		p.session.fail(p.request, api.Code_RETRY, "the shard is between epochs")
+		p.session.fail(p.request, api.Code_RETRY, "the shard is between epochs, or waits for a backup")
 	}
 }

@@ -58,6 +58,9 @@ type shard struct {
 	// unsearched says how far the searches before accepted losses had got when they paused.
 	unsearched map[searchBeforeLoss]record.Offset
 
+	// cuts has the states that backups have yet to read. See cuts.go.
+	cuts []*cut
+
 	// requests counts those that the shard has served since the last report of load.
 	requests uint64
 
@@ -103,6 +106,10 @@ func (s *shard) Changed() {
 	if !s.IsReplica() {
 		s.hub.EndAll(api.Code_MOVED)
 	}
+	s.handleParked()
+}
+
+func (s *shard) handleParked() {
 	for _, p := range s.unpark(len(s.parked)) {
 		s.handleSince(p.session, p.request, p.arrived)
 	}
@@ -115,7 +122,7 @@ func (s *shard) handle(session *Session, r *api.Request) {
 
 // handleSince is handle for a request that may have been parked since it arrived.
 func (s *shard) handleSince(session *Session, r *api.Request, arrived time.Duration) {
-	if !s.canAnswer(session, r, r.Write != nil || r.Offer != nil || r.Renew != nil, arrived) {
+	if !s.canAnswer(session, r, r.Write != nil || r.Offer != nil || r.Renew != nil || isCut(r.Lookup), arrived) {
 		return
 	}
 	s.requests += uint64(max(len(r.Write.GetEvents()), 1))
@@ -126,6 +133,8 @@ func (s *shard) handleSince(session *Session, r *api.Request, arrived time.Durat
 		s.offer(session, r)
 	case r.Renew != nil:
 		s.renew(session, r, arrived)
+	case isCut(r.Lookup):
+		s.serveCut(session, r)
 	case r.Lookup != nil:
 		s.lookup(session, r)
 	case r.Scan != nil:

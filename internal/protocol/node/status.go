@@ -100,6 +100,9 @@ func (n *Node) Status() *api.NodeStatus {
 	status.MapVersion, status.Leader = m.Version, m.Addr(n.store.Leader())
 	records, shards := n.log.History.RepairBacklog()
 	status.RepairBacklog, status.RepairShards = records, uint32(shards)
+	if m.IsBeingRestored() {
+		status.Report(api.ProblemRestoring.New(restoreProblem))
+	}
 	status.Trimming = n.log.History.Trimming()
 	status.Archive = n.log.History.ArchiveStatus()
 	status.Report(n.log.History.ArchiveProblems()...)

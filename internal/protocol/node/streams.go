@@ -97,16 +97,21 @@ func (s *shard) isTrimmed(e record.Entry) bool {
 
 // floorsForCopy returns api.Response.Floors. Without them, a stream that is trimmed while it is being copied would get a gap.
 func (s *shard) floorsForCopy(m *api.Scan, page record.Page) (floors []*api.BackupPart_Floor) {
-	if !m.SkipTrimmed || m.Filter.GetKind() != api.Filter_SHARD {
+	if !m.SkipTrimmed && !m.ListRemoved || m.Filter.GetKind() != api.Filter_SHARD {
 		return nil
 	}
-	for _, f := range s.Floors() {
-		floors = append(floors, &api.BackupPart_Floor{Name: f.Prefix, IsPrefix: true, Offset: uint64(f.Offset)})
-	}
+	floors = wireFloors(s.Floors())
 	for _, e := range page.Entries {
-		if history.IsRemoved(e) || s.isTrimmed(e) || e.Record.Kind() == record.Deleted && !s.Info().IsVoid(e) {
+		if history.IsRemoved(e) || m.SkipTrimmed && s.isTrimmed(e) || e.Record.Kind() == record.Deleted && !s.Info().IsVoid(e) {
 			floors = append(floors, &api.BackupPart_Floor{Name: string(e.Record.Name()), Offset: uint64(e.Offset) + 1})
 		}
+	}
+	return floors
+}
+
+func wireFloors(namespaces record.Floors) (floors []*api.BackupPart_Floor) {
+	for _, f := range namespaces {
+		floors = append(floors, &api.BackupPart_Floor{Name: f.Prefix, IsPrefix: true, Offset: uint64(f.Offset)})
 	}
 	return floors
 }

@@ -57,4 +57,8 @@ var table = append([]*Operation{
 	{Name: "change a fence", Is: write(func(w *api.Write) bool { return w.FenceChange != nil }), Machine: fences.Definition,
 		About: "stream or cursor", Right: access.Write, Priority: Changes, Takes: Fence, Unrevised: true, Restores: true, Check: fences.CheckChange},
 	{Name: "list fences", Is: lookup(api.Filter_FENCES), Machine: fences.Definition, About: Prefix, Right: access.Read, Priority: Reads, Cost: Walk},
+
+	{Name: "begin a backup's cut", Is: Query(api.OpBeginCut), About: WholeShard, Right: access.Admin, Priority: Reads},
+	{Name: "end a backup's cut", Is: Query(api.OpEndCut), About: WholeShard, Right: access.Admin, Priority: Reads},
+	{Name: "read a backup's cut", Is: Query(api.OpReadCut), About: WholeShard, Right: access.Admin, Priority: Reads, Cost: Walk},
 }, groupRows...)

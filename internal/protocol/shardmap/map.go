@@ -105,6 +105,8 @@ type Map struct {
 	SkippedTokens access.TokenID `cbor:"136,keyasint,omitempty"`
 	// Floor is the least offset and epoch that may follow a guessed end. See floor.go.
 	Floor uint64 `cbor:"10,keyasint,omitempty"`
+	// Restore is the one that has claimed the cluster, or nil.
+	Restore *Restore `cbor:"157,keyasint,omitempty"`
 	// Histories has those that recoveries have begun, from the oldest to the map's own. See history.go.
 	Histories []History `cbor:"200,keyasint,omitempty"`
 	// Limited is set once any node has had a limit on retained bytes. See limited.go.

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+)
+
+// A ShardCut is a shard at one position, for a backup.
+type ShardCut struct {
+	// End is that position. Floors has each namespace's at that time, and Horizon is the lowest.
+	End, Horizon uint64
+	Floors       []*api.BackupPart_Floor
+	// State is that of its machines, as the nodes encode it.
+	State []byte
+}
+
+const (
+	cutAttempts = 8
+	// firstCutHold is the longest that the first attempt makes writes wait. It doubles, up to api.LongestCut.
+	firstCutHold = 250 * time.Millisecond
+)
+
+var errCutGone = &clientcore.Error{Cause: ErrConflict, Detail: "a shard's writer changed while its state was being read"}
+
+// CutShards is for a backup. It returns every shard as it was at one moment, for which writes wait about one round trip. If the
+// shards never answer closely enough together, each is of its own moment, and together is false. It takes an admin of all names.
+func (c *Client) CutShards(ctx context.Context) (shards []ShardCut, together bool, err error) {
+	backup := rand.Uint64()
+	for attempt, hold := uint64(1), firstCutHold; ; attempt, hold = attempt+1, min(2*hold, api.LongestCut) {
+		cut := &api.Cut{Backup: backup, Attempt: attempt, HoldMs: uint32(hold.Milliseconds()), Format: api.BackupFormat}
+		began, together, err := c.cut(ctx, cut)
+		if err == nil && (together || attempt == cutAttempts) {
+			shards, err = eachShard(ctx, c, func(ctx context.Context, shard uint32) (ShardCut, error) {
+				return c.readCut(ctx, shard, cut, began[shard])
+			})
+			if err == nil {
+				return shards, together, nil
+			}
+		}
+		if err != nil && (!errors.Is(err, ErrConflict) || attempt == cutAttempts) {
+			return nil, false, err
+		}
+		select {
+		case <-time.After(hold): // The writes get their turn.
+		case <-ctx.Done():
+			return nil, false, ctx.Err()
+		}
+	}
+}
+
+func (c *Client) cut(ctx context.Context, cut *api.Cut) (began []*api.Response, together bool, _ error) {
+	everywhere := func(operation string) ([]*api.Response, error) {
+		return c.askEveryShard(ctx, &api.Lookup{Filter: &api.Filter{}, Command: &api.Command{Operation: operation, Args: marshal(cut)}})
+	}
+	began, err := everywhere(api.OpBeginCut)
+	if err != nil {
+		return nil, false, err
+	}
+	ended, err := everywhere(api.OpEndCut)
+	together = true
+	for shard, answer := range ended {
+		together = together && answer.Revision == 1 && isSameCut(answer, began[shard])
+	}
+	return began, together, err
+}
+
+// isSameCut is false if a late copy of a request has begun the cut again, at another writer.
+func isSameCut(a, b *api.Response) bool { return a.Epoch == b.Epoch && a.Offset == b.Offset }
+
+func (c *Client) readCut(ctx context.Context, shard uint32, cut *api.Cut, began *api.Response) (ShardCut, error) {
+	s := ShardCut{End: began.Offset, Horizon: began.Horizon, Floors: began.Floors}
+	for {
+		piece := &api.Cut{Backup: cut.Backup, Attempt: cut.Attempt, Format: cut.Format, At: uint64(len(s.State))}
+		r := c.lookUpIn(ctx, shard, api.OpReadCut, "", marshal(piece))
+		if r.Err != nil || !isSameCut(r.Response, began) {
+			return s, cmp.Or(r.Err, error(errCutGone))
+		}
+		if s.State = append(s.State, r.Response.Result...); uint64(len(s.State)) >= r.Response.End {
+			return s, nil
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/protocol/operation"
+)
+
+// claimTarget makes sure that a cluster is new, and that no other restore gets it. It returns the lowest offset that a record can now have.
+func claimTarget(ctx context.Context, c *client.Client, cluster client.Cluster, contents *Contents, id, above uint64) (floor uint64, _ error) {
+	switch {
+	case cluster.ID == contents.Cluster:
+		return 0, errors.New("the backup is of this very cluster: restore it into a new one")
+	case cluster.MaxEventBytes < contents.largestEvent:
+		return 0, fmt.Errorf("the backup has an event of %d bytes: start a new cluster with at least that --max-event-bytes", contents.largestEvent)
+	}
+	if found, err := findData(ctx, c, cluster); err != nil {
+		return 0, err
+	} else if found != "" {
+		return 0, fmt.Errorf("this cluster already has %s: restore into a new one", found)
+	}
+	// The fences' tokens have no say, since any writer may name any number.
+	floor, err := c.BeginRestore(ctx, id, max(above, contents.lastOffset+writtenSince))
+	switch {
+	case errors.Is(err, client.ErrDenied):
+		return 0, errors.New("nothing was restored, since only an admin can put fencing tokens above the old cluster's: use an admin's token over all names, or --certs")
+	case errors.Is(err, client.ErrConflict):
+		return 0, errors.New("nothing was restored, since another restore has claimed this cluster: restore into a new one")
+	case err != nil:
+		return 0, fmt.Errorf("nothing was restored, since fencing tokens could not be put above the old cluster's: %v", err)
+	}
+	return floor, nil
+}
+
+// findData names a kind of clients' data that a cluster has, or returns "". Registrations don't count, since a restore leaves them alone.
+func findData(ctx context.Context, c *client.Client, cluster client.Cluster) (string, error) {
+	for shard := range uint32(cluster.Shards) {
+		if found, err := findEvents(ctx, c, shard); found != "" || err != nil {
+			return found, err
+		}
+	}
+	if values, err := c.SavedCursors(ctx); len(values) > 0 || err != nil {
+		return "values or saved cursors", err
+	}
+	if fences, err := c.Fences(ctx, ""); len(fences) > 0 || err != nil {
+		return "fences", err
+	}
+	for _, machine := range operation.BackedUp() {
+		for shard := range uint32(cluster.Shards) {
+			if entries, err := c.ExportState(ctx, machine, shard, ""); len(entries) > 0 || err != nil {
+				return machine, err
+			}
+		}
+	}
+	return "", nil
+}
+
+func findEvents(ctx context.Context, c *client.Client, shard uint32) (string, error) {
+	for after, more := client.Cursor(""), true; more; {
+		page, err := c.ReadShard(ctx, shard, client.ReadOptions{After: after})
+		switch {
+		case err != nil:
+			return "", err
+		case slices.ContainsFunc(page.Events, func(e client.Event) bool { return e.Type == client.Appended || e.Type == client.StreamDeleted }):
+			return "events", nil
+		case page.Horizon > 0 || page.ThinnedBelow > 0:
+			return "a history, some of which has been removed", nil
+		}
+		after, more = page.Cursor(), page.More
+	}
+	return "", nil
+}

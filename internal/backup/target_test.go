@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+func TestARestoreRefusesAClusterWithAnyClientsData(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	c, _ := start(t, 1)
+	refuses := func(found string) {
+		t.Helper()
+		if _, err := restoreInto(t, c, overtaken(t), quiet); err == nil || !strings.Contains(err.Error(), "already has "+found) {
+			t.Fatalf("into a cluster with %s, the restore gave %v", found, err)
+		}
+	}
+	check(t, c.CreateGroup(ctx, client.Group{Name: "g", Streams: "s"}, client.Start{}))
+	refuses("groups")
+	_, err := c.RaiseFence(ctx, client.KeptFence{Name: "s", Fence: client.Fence{Lock: "lock", Token: 1}})
+	check(t, err)
+	refuses("fences")
+	_, err = c.Put(ctx, "on", []byte("live"), client.PutOptions{})
+	check(t, err)
+	refuses("values")
+}
+
+func TestAClusterTakesOneRestoreAndSaysSoUntilThatEnds(t *testing.T) {
+	t.Parallel()
+	c, _ := start(t, 1)
+	saysSo := func() bool {
+		status, err := c.Status(t.Context())
+		check(t, err)
+		return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool {
+			return slices.ContainsFunc(n.Findings, func(p *api.Problem) bool { return p.Kind == "restoring" })
+		})
+	}
+	await := func(want bool) {
+		for end := time.Now().Add(time.Minute); saysSo() != want; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatalf("whether the status has the restore never became %t", want)
+			}
+		}
+	}
+	// The first has yet to write anything when the second looks.
+	second := sync.OnceFunc(func() {
+		if _, err := restoreInto(t, c, overtaken(t), quiet); err == nil || !strings.Contains(err.Error(), "another restore") {
+			t.Errorf("a second restore gave %v", err)
+			return
+		}
+		await(true)
+	})
+	_, err := restoreInto(t, c, overtaken(t), func(uint64) { second() })
+	check(t, err)
+	if got := read(t, c, ""); got != "cdefg" {
+		t.Errorf("the stream has %q", got)
+	}
+	await(false)
+}

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+const restoreProblem = "a restore has not ended, so data may be missing: keep clients away, and if it has stopped, wipe the cluster and start again"
+
+// restore claims the cluster for a restore and raises its floor, or notes that the restore has ended.
+func (s *Session) restore(r *api.Request) {
+	m, claim := s.node.host.Map, &shardmap.Restore{ID: r.Admin.Restore, Ended: r.Admin.RaiseFloorAbove == nil}
+	switch {
+	case m.ClusterVersion() < api.ClusterVersionCertain:
+		s.fail(r, api.Code_INVALID, fmt.Sprintf("a restore needs cluster version %d: run `tideline upgrade finish`", api.ClusterVersionCertain))
+	case !m.Admits(*claim):
+		s.fail(r, api.Code_CONFLICT, "another restore has claimed this cluster")
+	case s.refusesAbove(r, r.Admin.GetRaiseFloorAbove(), 2*api.MaxAbove):
+	case m.Restore == nil || claim.Ended && !m.Restore.Ended:
+		s.propose(shardmap.Command{Restore: claim})
+		s.fail(r, api.Code_RETRY, "the map does not have the change yet")
+	case claim.Ended:
+		s.Send(&api.Response{Id: r.Id})
+	default:
+		s.raiseFloor(r)
+	}
+}
