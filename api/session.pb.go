@@ -2215,7 +2215,8 @@ type Admin struct {
 	// The answer is RETRY until the node's map has none, and CONFLICT if it has another.
 	ConfirmRecovery uint64 `protobuf:"fixed64,203,opt,name=confirm_recovery,json=confirmRecovery,proto3" json:"confirm_recovery,omitempty"`
 	// Any number that a restore has drawn. With raise_floor_above it first claims the cluster, and the answer is
-	// CONFLICT if another ever has. Alone, it says that the restore has ended. It needs cluster version 3.
+	// CONFLICT if another ever has. With one of losses, that shard loses the offsets from its end up to the
+	// loss's to. Alone, it says that the restore has ended. It needs cluster version 3.
 	Restore uint64 `protobuf:"fixed64,157,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Proposes to move the cluster to the newest version that any member knows, and at least to this one. The
 	// answer is RETRY until the node's map has that, and CONFLICT while a member doesn't answer or doesn't know it.

@@ -2,11 +2,16 @@ package client_test
 
 import (
 	"bytes"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/place"
 )
 
 // during looks again and again, from several goroutines, while a change is made so many times.
@@ -73,4 +78,38 @@ func TestReadLastGivesTheHeadOfAnEmptyStreamThatIsWrittenMeanwhile(t *testing.T)
 			t.Errorf("the stream counts as new: %+v", page)
 		}
 	})
+}
+
+// A laggingNode has an emptied stream whose head is 9. A look-up that allows staleness finds it at 3.
+type laggingNode chan *api.Response
+
+func (n laggingNode) Send(r *api.Request) {
+	answer := &api.Response{Id: r.Id, Next: 10, Revision: 9}
+	switch {
+	case r.Hello != nil:
+		answer.Routes = &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{"node:1"}, Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0}}}}
+	case r.Scan != nil:
+		answer.Next, answer.Horizon, answer.End = 9, 9, 10
+	case r.Lookup.GetMaxStalenessUs() > 0:
+		answer.Next, answer.Revision = 4, 3
+	}
+	n <- answer
+}
+
+func (n laggingNode) Receive() ([]*api.Response, error) {
+	if answer, open := <-n; open {
+		return []*api.Response{answer}, nil
+	}
+	return nil, io.EOF
+}
+
+func (n laggingNode) Close() { close(n) }
+
+func TestReadLastTakesNoHeadFromAReplicaThatIsBehindItsPage(t *testing.T) {
+	c := must(client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() clientcore.LocalConn { return make(laggingNode, 16) }))
+	defer c.Close()
+	page := must(c.ReadLast(t.Context(), "s", 1, time.Minute))
+	if last := must(place.Parse(string(page.Last))); last.Next[0] != 9 {
+		t.Errorf("the head is %d, in a page that ends at %d", last.Next[0], page.End)
+	}
 }

@@ -124,64 +124,6 @@ func (c *Client) checkClock(status Status) (time.Time, error) {
 	return now, nil
 }
 
-// RaiseFloor has every shard's offsets, and so its incarnations, go on above a number and above the floor that
-// a recovery would take from this machine's time of day. It returns the lowest offset that a new record can have.
-// Nothing is lost, and reads and watches pass the offsets between in silence. A restore begins with it, so that
-// no fencing token of the old cluster is given out again. It takes an admin's right over all names.
-func (c *Client) RaiseFloor(ctx context.Context, above uint64) (floor uint64, err error) {
-	return c.BeginRestore(ctx, 0, above)
-}
-
-// BeginRestore is RaiseFloor, but first claims the cluster for a restore that has drawn an id other than 0.
-// It fails with ErrConflict if another has ever claimed it. The status has a problem until EndRestore.
-func (c *Client) BeginRestore(ctx context.Context, id, above uint64) (floor uint64, err error) {
-	deadline, err := c.begin(ctx)
-	if err != nil {
-		return 0, err
-	}
-	ctx, cancel := c.until(ctx, deadline)
-	defer cancel()
-	status, err := c.Status(ctx)
-	if err != nil {
-		return 0, err
-	}
-	now, err := c.checkClock(status)
-	if err != nil {
-		return 0, err
-	}
-	// A node of an older release would raise the floor, and claim nothing.
-	if id != 0 && !slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.ClusterVersion >= uint32(api.ClusterVersionCertain) }) {
-		return 0, invalid("a restore needs cluster version %d: found the new cluster with this release", api.ClusterVersionCertain)
-	}
-	r := c.askUntilDone(ctx, deadline, status, &api.Admin{RaiseFloorAbove: &above, UnixSeconds: now.Unix(), Restore: id})
-	return r.Response.GetNext(), r.Err
-}
-
-// EndRestore says that the restore which has claimed the cluster has written everything.
-func (c *Client) EndRestore(ctx context.Context, id uint64) error {
-	deadline, err := c.begin(ctx)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := c.until(ctx, deadline)
-	defer cancel()
-	status, err := c.Status(ctx)
-	if err != nil {
-		return err
-	}
-	return c.askUntilDone(ctx, deadline, status, &api.Admin{Restore: id}).Err
-}
-
-// askUntilDone asks the nodes that have answered in turn, until one succeeds or refuses for good.
-func (c *Client) askUntilDone(ctx context.Context, deadline time.Duration, status Status, request *api.Admin) clientcore.Result {
-	for try := 0; ; try++ {
-		r := c.askOne(ctx, deadline, status.Nodes[try%len(status.Nodes)].Address, request)
-		if r.Err == nil || errors.Is(r.Err, ErrDenied) || errors.Is(r.Err, ErrInvalid) || errors.Is(r.Err, ErrConflict) || errors.Is(r.Err, ErrClosed) || !pause(ctx) {
-			return r
-		}
-	}
-}
-
 // planRecovery returns the order, and the node with the newest map, which is to carry it out. It refuses
 // what the caller can see to be wrong and that node may not, since the network may keep it from some nodes.
 func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.NodeStatus, err error) {

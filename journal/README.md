@@ -21,6 +21,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A cluster deletes from the archive only what it has uploaded since it last started](archive-eras.md)
 - [The archive has packs of its own, and the map says which count](archive.md)
 - [A node's right to accept tokens is a lease](authority-lapses.md)
+- [A backup cuts every shard at one moment](backup-at-one-moment.md)
 - [Backup: copy the events, not the disks](backup.md)
 - [A node with a bad link loses its shards within a second](bad-links.md)
 - [A client behind one address keeps links to two nodes](behind-a-load-balancer.md)

@@ -63,7 +63,7 @@ func TestAGroupsProgressAndParkedEventsOutliveARestore(t *testing.T) {
 	appendToEachShard(t, source.ownClient(), "second")
 
 	file := source.backUp()
-	if saved, err := os.ReadFile(file); err != nil || !strings.HasPrefix(string(saved), "tideline backup 3\n") {
+	if saved, err := os.ReadFile(file); err != nil || !strings.HasPrefix(string(saved), "tideline backup 4\n") {
 		t.Errorf("a restore that knows no groups would take a backup that begins with %.18q: %v", saved, err)
 	}
 	target.run("restore", file)

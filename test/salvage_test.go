@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"maps"
 	"os"
 	"path/filepath"
@@ -105,6 +106,36 @@ func TestALoneDirectoryIsBackedUp(t *testing.T) {
 	target := startCluster(t, localcluster.Config{})
 	target.run("restore", file, "--unsure", "keep")
 	expectRestored(target)
+}
+
+func TestWhatEveryReplicasDirectoryHoldsIsSure(t *testing.T) {
+	t.Parallel()
+	source, file := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "2s"}}), filepath.Join(t.TempDir(), "backup")
+	own := source.ownClient()
+	check(t, source.WaitRepaired(deadline(t)))
+	old, err := own.Append(deadline(t), "cart", []byte("old"))
+	check(t, err)
+	check(t, errOf(own.DeleteStream(deadline(t), "cart", new(old.Cursor()))))
+	check(t, errOf(own.AppendIf(deadline(t), "cart", "", []byte("begun-again"))))
+	backUp := []string{"backup", file}
+	for _, n := range source.Nodes() {
+		backUp = append(backUp, "--data", n.Dir)
+		eventually(t, "a disk has the last event and the map", func() (found bool) {
+			_ = filepath.WalkDir(n.Dir, func(path string, _ os.DirEntry, _ error) error {
+				data, _ := os.ReadFile(path) // It may be a folder, or gone.
+				found = found || bytes.Contains(data, []byte("begun-again"))
+				return nil
+			})
+			status, err := n.Status(deadline(t))
+			return found && err == nil && status.SavedMapVersion >= status.MapVersion
+		})
+	}
+	localcluster.Kill(source.Nodes()...)
+
+	source.run(backUp...)
+	target := startCluster(t, localcluster.Config{})
+	target.run("restore", file, "--unsure", "drop")
+	target.expect("begun-again", "cart")
 }
 
 func TestDirectoriesThatLackShardsGiveAnIncompleteBackup(t *testing.T) {

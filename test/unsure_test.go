@@ -66,10 +66,25 @@ func TestUnsureEventsAreGivenOnlyToThoseWhoAsk(t *testing.T) {
 
 	file := filepath.Join(t.TempDir(), "backup")
 	c.run("backup", file)
-	for choice, want := range map[string]string{"keep": "doubtful after", "drop": "after"} {
+	for choice, want := range map[string]string{"keep": "doubtful loss after", "drop": "loss after"} {
 		fresh := startCluster(t, localcluster.Config{})
 		fresh.start("restore", file).fails("--unsure")
 		fresh.run("restore", file, "--unsure", choice)
-		fresh.expect(want, "s")
+		var got []string
+		for own, after, more := fresh.ownClient(), client.Cursor(""), true; more; {
+			page, err := own.Read(t.Context(), "s", client.ReadOptions{After: after})
+			if gap, ok := errors.AsType[*client.GapError](err); ok && errors.Is(err, client.ErrLost) {
+				got, after = append(got, "loss"), gap.Resume
+				continue
+			}
+			check(t, err)
+			for _, e := range page.Events {
+				got = append(got, string(e.Data))
+			}
+			after, more = page.Cursor(), page.More
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("with --unsure %s the stream reads %q, want %q", choice, got, want)
+		}
 	}
 }

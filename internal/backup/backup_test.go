@@ -82,7 +82,7 @@ func TestDamageIsNeverRestored(t *testing.T) {
 	if _, err := Verify(io.MultiReader(bytes.NewReader(file), bytes.NewReader(file[len(formatLine):])), quiet); err == nil {
 		t.Error("two backups in one file passed")
 	}
-	if _, err := Verify(strings.NewReader(formatName+"4\n"), quiet); err == nil || !strings.Contains(err.Error(), "newer") {
+	if _, err := Verify(strings.NewReader(formatName+"5\n"), quiet); err == nil || !strings.Contains(err.Error(), "newer") {
 		t.Errorf("a later format gave %v", err)
 	}
 }
@@ -113,7 +113,7 @@ func TestRestoreHidesNoGap(t *testing.T) {
 
 	for _, c := range []*client.Client{c, again} {
 		// A resync, or a read's error for a gap, is a question mark.
-		for name, want := range map[string]string{"never-saved": "cdefg", "on": "fg", "between": "g", "end": "", "trimmed": "?cdefg", "before-loss": "?defg"} {
+		for name, want := range map[string]string{"never-saved": "cd?efg", "on": "fg", "between": "g", "end": "", "trimmed": "?cd?efg", "before-loss": "?d?efg"} {
 			after, err := c.LoadCursor(t.Context(), name)
 			check(t, err)
 			if got := read(t, c, after); got != want {
@@ -137,6 +137,9 @@ func read(t *testing.T, c *client.Client, after client.Cursor) (got string) {
 	check(t, err)
 	for _, e := range page.Events {
 		got += string(e.Data)
+	}
+	if page.More {
+		got += read(t, c, page.Cursor())
 	}
 	return got
 }

@@ -52,6 +52,8 @@ type shardContents struct {
 	floors record.Floors
 	// From keptFrom on no record is lost, and from thinnedBelow on none is removed.
 	keptFrom, thinnedBelow uint64
+	// losses has where each ends.
+	losses []uint64
 	// begun is set once a page has given the horizon, and overtaken if that has risen since.
 	begun, overtaken bool
 }
@@ -129,7 +131,7 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 	}
 	c.lastOffset = max(c.lastOffset, shard.keptFrom, page.End)
 	if page.LostUntil != 0 {
-		c.Losses++
+		c.Losses, shard.losses = c.Losses+1, append(shard.losses, page.LostUntil)
 	}
 	if page.LossUnaccepted && !page.Overtaken {
 		c.Unaccepted++

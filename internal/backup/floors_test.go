@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
+// The quota takes events before they are copied, so the backup goes on to a moment after the trim.
 func TestWhatIsTrimmedDuringABackupLeavesNoGapAndWhatWasDeletedStaysSo(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := t.Context(), clustertest.Start(t, localcluster.Config{Shards: 1})
@@ -67,5 +68,25 @@ func TestWhatIsTrimmedDuringABackupLeavesNoGapAndWhatWasDeletedStaysSo(t *testin
 				t.Fatalf("%s has %s in place of %s", stream, e.Data, want)
 			}
 		}
+	}
+}
+
+func TestARestoredCursorIsToldOfADeletionAfterIt(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	old, _ := start(t, 1)
+	ack, err := old.Append(ctx, "s", []byte("a"))
+	check(t, err)
+	_, err = old.SaveCursor(ctx, "reader", ack.Cursor())
+	check(t, err)
+	_, err = old.DeleteStream(ctx, "s", nil)
+	check(t, err)
+	_, err = old.Append(ctx, "s", []byte("b"))
+	check(t, err)
+	c, _, _ := restore(t, take(t, old, quiet))
+	after, err := c.LoadCursor(ctx, "reader")
+	check(t, err)
+	if got := watch(t, c, after); got != "?b" {
+		t.Errorf("the watch gives %q, want a resync first", got)
 	}
 }

@@ -21,6 +21,8 @@ type restoringShard struct {
 	moved map[uint64][]*gap
 	// gaps has, for each new shard that the events can go to, the one after the last that went there.
 	gaps []*gap
+	// losses has the ends of those that they have not passed, in order.
+	losses []uint64
 }
 
 // A gap lies in a new shard, between two consecutive events from one old shard.
@@ -63,6 +65,7 @@ func (r *restoring) followPlaces(floor uint64) {
 	for i := range r.shards {
 		s := &r.shards[i]
 		slices.Sort(s.ahead)
+		s.losses = slices.DeleteFunc(slices.Sorted(slices.Values(r.contents.shards[i].losses)), func(end uint64) bool { return end <= r.contents.shards[i].horizon })
 		s.moved = map[uint64][]*gap{}
 		for range r.target(uint32(len(r.ends)-1)) + 1 {
 			s.gaps = append(s.gaps, &gap{from: &floor})
@@ -84,13 +87,18 @@ func placesOf(cursor *api.BackupPart_SavedCursor) (places []*api.BackupPart_Plac
 func (r *restoring) sending(old uint32, e *api.Event) (next *uint64) {
 	s, shard, next := &r.shards[old], r.cluster.ShardOf(e.Stream), new(uint64)
 	s.reach(e.Offset)
-	last := &s.gaps[r.target(shard)]
-	(*last).until = next
-	*last, r.ends[shard] = &gap{from: next}, next
+	r.pass(s, shard, next)
 	for _, g := range r.regroupings {
 		g.sending(old, e, shard, next)
 	}
 	return next
+}
+
+// pass notes that a new shard ends at next, after an event or a loss of an old one.
+func (r *restoring) pass(s *restoringShard, shard uint32, next *uint64) {
+	last := &s.gaps[r.target(shard)]
+	(*last).until = next
+	*last, r.ends[shard] = &gap{from: next}, next
 }
 
 // gapsAt returns where an old place is now, and whether the backup may lack an event after it.

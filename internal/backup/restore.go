@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -94,8 +95,8 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 			return Restored{}, err
 		}
 	}
-	id := rand.Uint64() | 1
-	floor, err := claimTarget(ctx, c, cluster, contents, id, o.Above)
+	r.id, r.lastLoss = rand.Uint64()|1, make([]*uint64, cluster.Shards)
+	floor, err := claimTarget(ctx, c, cluster, contents, r.id, o.Above)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -123,7 +124,7 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 		err = r.restoreLimits(ctx)
 	}
 	if err == nil {
-		err = c.EndRestore(ctx, id)
+		err = c.EndRestore(ctx, r.id)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w (if the link or the cluster is slow, raise --timeout)", err)
@@ -145,6 +146,9 @@ type restoring struct {
 	ends        []*uint64
 	regroupings []*regrouping
 	room        *semaphore.Weighted // of bytesInFlight
+	// id is that of its claim. lastLoss has, for each new shard, the offset after the last loss that it was given.
+	id       uint64
+	lastLoss []*uint64
 	// writes counts the appends to each namespace.
 	writes map[string]uint64
 	result Restored
@@ -159,12 +163,16 @@ func (r *restoring) appendEvents(ctx context.Context, file Parts, progress func(
 	defer fail(nil)
 	var inFlight sync.WaitGroup
 	var lastShard uint32
+	merges := len(r.shards) > 0 && len(r.ends)%len(r.shards) != 0
+	if merges {
+		file = mergedByTime(file)
+	}
 	for part, err := range file {
 		if end := part.GetEnd(); end != nil && end.Events != r.contents.Events {
 			err = errChanged
 		}
 		if page := part.GetPage(); page != nil && err == nil {
-			if page.Shard < lastShard {
+			if page.Shard < lastShard && !merges {
 				inFlight.Wait() // A new round begins, and no shard may run ahead of the others.
 			}
 			lastShard, err = page.Shard, r.appendPage(ctx, page, &inFlight, fail)
@@ -176,6 +184,11 @@ func (r *restoring) appendEvents(ctx context.Context, file Parts, progress func(
 			break
 		}
 		progress(r.result.Events)
+	}
+	for old := 0; old < len(r.shards) && ctx.Err() == nil; old++ {
+		if err := r.restoreLosses(ctx, uint32(old), math.MaxUint64, &inFlight); err != nil {
+			fail(err)
+		}
 	}
 	inFlight.Wait()
 	return context.Cause(ctx)
@@ -189,6 +202,9 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 		return r.contents.isVoid(page.Shard, e) || e.Unsure && r.unsure == DropUnsure
 	})
 	for len(events) > 0 {
+		if err := r.restoreLosses(ctx, page.Shard, events[0].Offset, inFlight); err != nil {
+			return err
+		}
 		n, weight := firstBatch(events)
 		if err := r.appendBatch(ctx, page.Shard, events[:n], weight, inFlight, fail); err != nil {
 			return err
@@ -204,7 +220,7 @@ func firstBatch(events []*api.Event) (n int, weight int64) {
 	const framing, batchBytes = 64, 1 << 20
 	for _, e := range events[:min(len(events), api.MaxBatchEvents)] {
 		first, size := events[0], int64(framing+e.SizeVT())
-		if n > 0 && (e.Stream != first.Stream || e.TimeMs != first.TimeMs || !maps.Equal(e.Headers, first.Headers) || weight+size > batchBytes) {
+		if n > 0 && (e.Offset != first.Offset+uint64(n) || e.Stream != first.Stream || e.TimeMs != first.TimeMs || !maps.Equal(e.Headers, first.Headers) || weight+size > batchBytes) {
 			break
 		}
 		n, weight = n+1, weight+size
@@ -343,7 +359,7 @@ func (r *restoring) trimming(ctx context.Context) bool {
 // horizons goes no further than each shard's last event.
 func (r *restoring) horizons(ctx context.Context) (horizons []uint64, _ error) {
 	for shard := range uint32(len(r.ends)) {
-		page, err := r.client.ReadShard(ctx, shard, client.ReadOptions{Limit: 1})
+		page, err := firstPage(ctx, r.client, shard)
 		if err != nil {
 			return nil, err
 		}

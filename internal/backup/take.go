@@ -127,15 +127,20 @@ func (t *taking) read(ctx context.Context, shard uint32, options client.ReadOpti
 	return outwaitStall(func() (client.Page, error) { return t.client.ReadShard(ctx, shard, options) })
 }
 
-// horizon reads past any loss with which the shard begins, since only a page gives the floors.
 func (t *taking) horizon(ctx context.Context, s *takingShard) error {
+	page, err := outwaitStall(func() (client.Page, error) { return firstPage(ctx, t.client, s.id) })
+	s.horizon = page.Horizon
+	s.firstFloors, _ = splitFloors(page.Floors)
+	return err
+}
+
+// firstPage reads past any loss with which a shard begins, since only a page gives the horizon and the floors.
+func firstPage(ctx context.Context, c *client.Client, shard uint32) (client.Page, error) {
 	for after := client.Cursor(""); ; {
-		page, err := t.read(ctx, s.id, client.ReadOptions{After: after, Limit: 1, IncludeUnsure: true, ListRemoved: true})
+		page, err := c.ReadShard(ctx, shard, client.ReadOptions{After: after, Limit: 1, IncludeUnsure: true, ListRemoved: true})
 		gap, isGap := errors.AsType[*client.GapError](err)
 		if !isGap || gap.Resume == after {
-			s.horizon = page.Horizon
-			s.firstFloors, _ = splitFloors(page.Floors)
-			return err
+			return page, err
 		}
 		after = gap.Resume
 	}

@@ -58,7 +58,7 @@ func TestAClusterTakesOneRestoreAndSaysSoUntilThatEnds(t *testing.T) {
 	})
 	_, err := restoreInto(t, c, overtaken(t), func(uint64) { second() })
 	check(t, err)
-	if got := read(t, c, ""); got != "cdefg" {
+	if got := read(t, c, ""); got != "cd?efg" {
 		t.Errorf("the stream has %q", got)
 	}
 	await(false)

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"fmt"
 	"net"
+	"os"
+	"os/exec"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -62,4 +65,28 @@ func serveBackupOf(t *testing.T, cluster uint64) func(net.Listener) {
 	api.RegisterTidelineServer(server, advertisedNode{cluster: cluster})
 	t.Cleanup(server.Stop)
 	return func(l net.Listener) { go server.Serve(l) }
+}
+
+// A process reads its proxy's address only once, so this runs in one of its own.
+func TestABackupGoesThroughNoProxy(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if os.Getenv("WITH_SILENT_PROXY") == "" {
+		again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		again.Env = append(os.Environ(), "WITH_SILENT_PROXY=1", "HTTPS_PROXY=http://"+listener.Addr().String(), "NO_PROXY=", "no_proxy=")
+		if output, err := again.CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, output)
+		}
+		return
+	}
+	serveBackupOf(t, 1)(listener)
+	node := fmt.Sprint("0.0.0.0:", listener.Addr().(*net.TCPAddr).Port) // No proxy is ever used for 127.0.0.1.
+	_, stop, ok := partsFromNode(t.Context(), invocation{}, 1, node)
+	if !ok {
+		t.Fatal("the node was not reached")
+	}
+	stop()
 }

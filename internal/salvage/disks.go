@@ -99,7 +99,7 @@ func (d *Disks) shard(id record.ShardID) shardRemains {
 	slices.SortFunc(held, func(a, b record.Stretch) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Range.From, b.Range.From))
 	})
-	s.unsureFrom = max(info.Open().Start, info.Committed(), s.saved.Next)
+	s.unsureFrom = max(info.Open().Start, info.Committed(), s.saved.Next, min(d.heldByAll(id), s.spanOf(info, info.Open().Epoch, held).To))
 	next := info.Horizon
 	for i, stretch := range held {
 		counted := stretch.Range.Within(s.spanOf(info, stretch.Epoch, held[i:]))
@@ -114,6 +114,23 @@ func (d *Disks) shard(id record.ShardID) shardRemains {
 		s.end++ // The open epoch may have any number of records, all of them elsewhere.
 	}
 	return s
+}
+
+// heldByAll returns how far every replica of a shard's open epoch has its records. Whichever were sealed, it could end no sooner.
+func (d *Disks) heldByAll(id record.ShardID) record.Offset {
+	info := d.newest.Shards[id]
+	var ends []record.Offset
+	for _, replica := range info.Open().Replicas {
+		i := slices.IndexFunc(d.stores, func(store *storage.Store) bool { return shardmap.NodeID(store.Identity().Node) == replica.Node })
+		if i < 0 {
+			return 0
+		}
+		ends = append(ends, d.stores[i].Held(id, info.Open().Epoch).End())
+	}
+	if len(ends) == 0 || info.RebuiltIn == info.Open().Epoch {
+		return 0
+	}
+	return slices.Min(ends)
 }
 
 // spanOf returns the offsets at which an epoch's records count. later has what the disks hold, from that epoch on.

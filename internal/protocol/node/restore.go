@@ -4,12 +4,13 @@ import (
 	"fmt"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 const restoreProblem = "a restore has not ended, so data may be missing: keep clients away, and if it has stopped, wipe the cluster and start again"
 
-// restore claims the cluster for a restore and raises its floor, or notes that the restore has ended.
+// restore claims the cluster for a restore and raises its floor, or gives a shard a loss, or notes that the restore has ended.
 func (s *Session) restore(r *api.Request) {
 	m, claim := s.node.host.Map, &shardmap.Restore{ID: r.Admin.Restore, Ended: r.Admin.RaiseFloorAbove == nil}
 	switch {
@@ -17,6 +18,8 @@ func (s *Session) restore(r *api.Request) {
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("a restore needs cluster version %d: run `tideline upgrade finish`", api.ClusterVersionCertain))
 	case !m.Admits(*claim):
 		s.fail(r, api.Code_CONFLICT, "another restore has claimed this cluster")
+	case len(r.Admin.Losses) > 0:
+		s.inheritLoss(r, r.Admin.Losses[0])
 	case s.refusesAbove(r, r.Admin.GetRaiseFloorAbove(), 2*api.MaxAbove):
 	case m.Restore == nil || claim.Ended && !m.Restore.Ended:
 		s.propose(shardmap.Command{Restore: claim})
@@ -25,5 +28,19 @@ func (s *Session) restore(r *api.Request) {
 		s.Send(&api.Response{Id: r.Id})
 	default:
 		s.raiseFloor(r)
+	}
+}
+
+func (s *Session) inheritLoss(r *api.Request, given *api.Loss) {
+	m, loss := s.node.host.Map, shardmap.Loss{Shard: record.ShardID(given.GetShard()), Range: record.Range{To: record.Offset(given.GetTo())}}
+	switch {
+	case !m.HasShard(loss.Shard) || loss.Range.To == 0:
+		s.fail(r, api.Code_INVALID, "the loss must name a shard, and where it ends")
+	case s.refusesAbove(r, given.To, 4*api.MaxAbove):
+	case m.Shards[loss.Shard].Inherited.Has(loss.Range.To - 1):
+		s.Send(&api.Response{Id: r.Id})
+	default:
+		s.propose(shardmap.Command{Inherit: &loss})
+		s.fail(r, api.Code_RETRY, "the shard has yet to go on after the loss")
 	}
 }

@@ -47,7 +47,7 @@ func (s *Shard) isFarBehind(records record.Offset) bool {
 // passSkipped takes the state past offsets that never had records. That changes nothing in it, so every replica does it for itself.
 func (s *Shard) passSkipped() {
 	st := &s.state
-	end := s.Info().Skipped.Reach(st.applied)
+	end := s.Info().PastUnused(st.applied)
 	if st.loaded && st.applied < end && end <= s.window.start && !s.Info().Fork.Overrules(end, st.forkedIn) {
 		st.applied = end
 		s.History.Reindex(end)

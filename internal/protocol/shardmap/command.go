@@ -23,7 +23,8 @@ type Command struct {
 	Introduce []NodeID       `cbor:"18,keyasint,omitempty"`
 	// Floor, if set, is an offset that every shard must go on above.
 	Floor record.Offset `cbor:"200,keyasint,omitempty"`
-	// Restore needs api.ClusterVersionCertain.
+	// Restore and Inherit need api.ClusterVersionCertain.
+	Inherit *Loss    `cbor:"158,keyasint,omitempty"`
 	Restore *Restore `cbor:"157,keyasint,omitempty"`
 	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
 	By access.TokenID `cbor:"20,keyasint,omitempty"`
@@ -122,6 +123,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	if c.Restore != nil && m.Admits(*c.Restore) {
 		next.noteRestore(*c.Restore)
+	}
+	if c.Inherit != nil {
+		next.inheritLoss(*c.Inherit)
 	}
 	if c.Floor != 0 {
 		next.raiseFloor(c.Floor)

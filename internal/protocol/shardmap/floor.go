@@ -45,12 +45,16 @@ func (m *Map) IsAbove(floor record.Offset) bool {
 // with, and where. The offsets between get an epoch of their own, without replicas, so that the real
 // end stands and the records that a disk has from beyond it stay void.
 func (s *Shard) skip(epoch record.Epoch, end record.Offset) (record.Epoch, record.Offset) {
-	void := record.Range{From: end, To: s.SkipTo}
-	if s.SkipTo = 0; void.From >= void.To {
+	void, inherits := record.Range{From: end, To: s.SkipTo}, s.SkipInherits
+	if s.SkipTo, s.SkipInherits = 0, false; void.From >= void.To {
 		return epoch, end
 	}
 	s.Add(Segment{Epoch: epoch + 1, Start: end, Reason: FloorRaised}, s.Base())
-	s.Lost, s.Skipped = slices.Clone(s.Lost).Add(void), slices.Clone(s.Skipped).Add(void)
+	if s.Lost = slices.Clone(s.Lost).Add(void); inherits {
+		s.Inherited = slices.Clone(s.Inherited).Add(void)
+	} else {
+		s.Skipped = slices.Clone(s.Skipped).Add(void)
+	}
 	return epoch + 1, void.To
 }
 

@@ -1,5 +1,7 @@
 package shardmap
 
+import "github.com/harborline/tideline/internal/protocol/record"
+
 // A Restore is the one that has claimed a cluster. No other ever can.
 type Restore struct {
 	ID    uint64 `cbor:"1,keyasint"`
@@ -15,5 +17,24 @@ func (m *Map) IsBeingRestored() bool { return m.Restore != nil && !m.Restore.End
 func (m *Map) noteRestore(r Restore) {
 	if m.Restore == nil || r.Ended {
 		m.Restore = &r
+	}
+}
+
+// inheritLoss has a shard that is being restored go on at the end of a loss, which begins wherever its log now ends.
+func (m *Map) inheritLoss(l Loss) {
+	if m.IsBeingRestored() && m.HasShard(l.Shard) && max(m.Shards[l.Shard].Open().Start, m.Shards[l.Shard].SkipTo) < l.Range.To {
+		s := m.edit(l.Shard)
+		s.SkipTo, s.SkipInherits = l.Range.To, true
+	}
+}
+
+// PastUnused returns the first offset from one on that may have had a record.
+func (s *Shard) PastUnused(offset record.Offset) record.Offset {
+	for {
+		next := s.Inherited.Reach(s.Skipped.Reach(offset))
+		if next == offset {
+			return offset
+		}
+		offset = next
 	}
 }

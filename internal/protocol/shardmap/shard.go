@@ -79,6 +79,10 @@ type Shard struct {
 	// SkipTo is where the next epoch must begin at the earliest, or 0. See floor.go.
 	Skipped record.Ranges `cbor:"202,keyasint,omitempty"`
 	SkipTo  record.Offset `cbor:"203,keyasint,omitempty"`
+	// Inherited is the part of Lost that never had records either, but stands for a loss in the cluster that this one was
+	// restored from. SkipInherits says that the next skip is such a one. Both need api.ClusterVersionCertain.
+	Inherited    record.Ranges `cbor:"157,keyasint,omitempty"`
+	SkipInherits bool          `cbor:"158,keyasint,omitempty"`
 	// Abandoned is an epoch that an operator lets close though its end can't be known.
 	Abandoned record.Epoch `cbor:"8,keyasint,omitempty"`
 	// RebuiltIn is the epoch that was open when the map was last rebuilt. The lost store may have closed it.

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+)
+
+// RaiseFloor has every shard's offsets, and so its incarnations, go on above a number and above the floor that
+// a recovery would take from this machine's time of day. It returns the lowest offset that a new record can have.
+// Nothing is lost, and reads and watches pass the offsets between in silence. A restore begins with it, so that
+// no fencing token of the old cluster is given out again. It takes an admin's right over all names.
+func (c *Client) RaiseFloor(ctx context.Context, above uint64) (floor uint64, err error) {
+	return c.BeginRestore(ctx, 0, above)
+}
+
+// BeginRestore is RaiseFloor, but first claims the cluster for a restore that has drawn an id other than 0.
+// It fails with ErrConflict if another has ever claimed it. The status has a problem until EndRestore.
+func (c *Client) BeginRestore(ctx context.Context, id, above uint64) (floor uint64, err error) {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	status, err := c.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	now, err := c.checkClock(status)
+	if err != nil {
+		return 0, err
+	}
+	// A node of an older release would raise the floor, and claim nothing.
+	if id != 0 && !slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.ClusterVersion >= uint32(api.ClusterVersionCertain) }) {
+		return 0, invalid("a restore needs cluster version %d: found the new cluster with this release", api.ClusterVersionCertain)
+	}
+	r := c.askUntilDone(ctx, deadline, status, &api.Admin{RaiseFloorAbove: &above, UnixSeconds: now.Unix(), Restore: id})
+	return r.Response.GetNext(), r.Err
+}
+
+// RestoreLoss has readers of a shard meet an accepted loss where its log now ends. It returns the offset after that.
+func (c *Client) RestoreLoss(ctx context.Context, id uint64, shard uint32) (next uint64, _ error) {
+	const lostOffsets = 1 << 24 // More than registrations can take meanwhile.
+	end := c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
+		return c.session.Lookup(shard, &api.Lookup{Filter: &api.Filter{Kind: api.Filter_FENCES}}, deadline, done)
+	})
+	if end.Err != nil {
+		return 0, end.Err
+	}
+	next = end.Response.Next + lostOffsets
+	return next, c.tellOfRestore(ctx, &api.Admin{Restore: id, Losses: []*api.Loss{{Shard: shard, To: next}}})
+}
+
+// EndRestore says that the restore which has claimed the cluster has written everything.
+func (c *Client) EndRestore(ctx context.Context, id uint64) error {
+	return c.tellOfRestore(ctx, &api.Admin{Restore: id})
+}
+
+func (c *Client) tellOfRestore(ctx context.Context, request *api.Admin) error {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return c.askUntilDone(ctx, deadline, status, request).Err
+}
+
+// askUntilDone asks the nodes that have answered in turn, until one succeeds or refuses for good.
+func (c *Client) askUntilDone(ctx context.Context, deadline time.Duration, status Status, request *api.Admin) clientcore.Result {
+	for try := 0; ; try++ {
+		r := c.askOne(ctx, deadline, status.Nodes[try%len(status.Nodes)].Address, request)
+		if r.Err == nil || errors.Is(r.Err, ErrDenied) || errors.Is(r.Err, ErrInvalid) || errors.Is(r.Err, ErrConflict) || errors.Is(r.Err, ErrClosed) || !pause(ctx) {
+			return r
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# After an accepted loss, every backup said that retention had overtaken it
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Three of three backups of an idle cluster were incomplete.
+
+**Cause.** A shard that began with a loss gave no floors, so every stub seemed to be of an event that had only just aged out.
+
+**Fix.** The first read goes on past losses.
+
+**Test.** `TestABackupThatMeetsALossFailsUntilThatIsAccepted`, whose shard now has such a stub.
+
+**Cost.** None.

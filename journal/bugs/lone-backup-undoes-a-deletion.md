@@ -1,0 +1,13 @@
+# `backup --data` undid an acknowledged deletion
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** From all three directories, `--unsure keep` gave a deleted stream joined to its successor, and `--unsure drop` gave neither.
+
+**Cause.** All after the last checkpoint counted as unsure, however many disks held it.
+
+**Fix.** What every replica of the open epoch holds is sure. With fewer directories the deletion stays unsure, and its events are kept with that mark.
+
+**Test.** `TestWhatEveryReplicasDirectoryHoldsIsSure`.
+
+**Cost.** None.
