@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
 )
 
 func TestARestoreRefusesAClusterWithAnyClientsData(t *testing.T) {
@@ -29,6 +30,22 @@ func TestARestoreRefusesAClusterWithAnyClientsData(t *testing.T) {
 	_, err = c.Put(ctx, "on", []byte("live"), client.PutOptions{})
 	check(t, err)
 	refuses("values")
+}
+
+func TestARestoredLossOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	c, cluster := start(t, 1)
+	_, err := restoreInto(t, c, overtaken(t), quiet)
+	check(t, err)
+	localcluster.Kill(cluster.Nodes()...)
+	for _, n := range cluster.Nodes() {
+		check(t, n.Start())
+	}
+	_, err = c.Append(t.Context(), "s", []byte("h"))
+	check(t, err)
+	if got := read(t, c, ""); got != "cd?efgh" {
+		t.Errorf("the stream has %q", got)
+	}
 }
 
 func TestAClusterTakesOneRestoreAndSaysSoUntilThatEnds(t *testing.T) {

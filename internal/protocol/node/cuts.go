@@ -9,15 +9,15 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A backup must not have a write and lack one that was acknowledged before it, even in another shard. So it has
 // every writer hold back new writes and capture its state, and lets them go on once all have (journal/backup-at-one-moment.md).
 
 const (
-	// maxCuts bounds the states that a shard keeps for backups, and cutLifetime how long one lasts unread.
-	maxCuts     = 4
-	cutLifetime = 5 * time.Minute
+	// maxCuts bounds the states that a shard keeps for backups.
+	maxCuts = 4
 	// cutPieceBytes bounds one answer.
 	cutPieceBytes = 1 << 20
 )
@@ -167,7 +167,7 @@ func (s *shard) expireCuts(now time.Duration) {
 		if now >= c.holdsUntil {
 			c.holdsUntil = 0
 		}
-		return now-c.usedAt > cutLifetime
+		return now-c.usedAt > timing.CutLifetime
 	})
 	if held && !s.holdsWrites() {
 		s.handleParked()

@@ -152,6 +152,8 @@ const (
 	HedgeStay = 30 * time.Millisecond
 	// LongestParking is how long a request waits for its shard's new epoch before the client is told to retry.
 	LongestParking = 500 * time.Millisecond
+	// CutLifetime is how long a writer keeps the state that it has captured for a backup, while that reads none of it.
+	CutLifetime = 5 * time.Minute
 )
 
 // Placing writers by load.
