@@ -6,7 +6,7 @@
 
 **Cause.** The last event was sought below the shard's end as the call began, and judged by the trim at its end. A peer's disk and the archive were asked with later trims too.
 
-**Fix.** A listing goes by the trims and floors that it began with. If a last event is really gone meanwhile, that stream is sought again from the present end (`history/list.go`).
+**Fix.** A listing goes by the trims and floors that it began with. If a last event is really gone meanwhile, and the stream has a newer one, the listing is tried again (`history/list.go`). Giving the newer one mixed two positions, which the simulator's seed 1070 caught.
 
 **Test.** `TestAListingHasAStreamThatIsBeingCompacted`.
 

@@ -88,7 +88,12 @@ func (s *Shard) lastInEffect(name string, to record.Offset, startOf func(string)
 		case e.Record != nil && e.Offset < start:
 			done(record.Entry{}, nil)
 		case (e.Record == nil || IsRemoved(e)) && s.Start(filter) > start && applied > to:
-			s.lastInEffect(name, applied, s.starts(), wanted, done) // It has gone meanwhile, and another may have come first.
+			s.lastInEffect(name, applied, s.starts(), wanted, func(later record.Entry, err error) {
+				if later.Record != nil && later.Record.Kind() == record.Event {
+					err = ErrUnavailable // Its last event has gone meanwhile, but it may never have been without one.
+				}
+				done(record.Entry{}, err)
+			})
 		default:
 			done(e, nil)
 		}
