@@ -64,7 +64,7 @@ func (c Config) forTokens(serve func(http.ResponseWriter, *request) error) http.
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := admit(w, r); err != nil {
-			failureOf(err).write(w)
+			fail(w, r, err)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,20 +42,31 @@ func (rs *routes) serveEvents(w http.ResponseWriter, r *request, kind *calls.Cal
 	_ = events.control.SetWriteDeadline(time.Time{}) // The first event may be long in coming.
 	err := r.pass.Stream(r.ctx, rs.service, kind, message, events.send)
 	if !events.begun {
-		// The headers have waited for the first event, so a bad request gets its own status. But an EventSource
-		// never reconnects after one, so a node that is only stopping would end its watch for good.
-		if status.Code(err) != codes.Unavailable || r.Header.Get("Accept") != eventStreamType {
-			return err
-		}
-		events.setHeaders()
+		return err // The headers have waited for the first event, so a bad request gets its own status.
 	}
 	events.interrupting.Wait()
 	_ = events.control.SetWriteDeadline(time.Now().Add(sendTimeout))
 	if err != nil {
-		data, _ := json.Marshal(failureOf(err)) // Strings always encode.
-		fmt.Fprintf(w, "event: failure\ndata: %s\n\n", data)
+		sendFailure(w, err)
 	}
 	return nil
+}
+
+func sendFailure(w http.ResponseWriter, err error) {
+	data, _ := json.Marshal(failureOf(err)) // Strings always encode.
+	fmt.Fprintf(w, "event: failure\ndata: %s\n\n", data)
+}
+
+// fail answers a call that has written nothing. An EventSource never reconnects after an
+// error's status, so a node that is only stopping or starting would end its watch for good.
+func fail(w http.ResponseWriter, r *http.Request, err error) {
+	streams := func(kind *calls.Call) bool { return kind.Stream != nil && kind.Route == r.Method+" "+r.URL.Path }
+	if status.Code(err) == codes.Unavailable && r.Header.Get("Accept") == eventStreamType && slices.ContainsFunc(calls.All, streams) {
+		setEventHeaders(w)
+		sendFailure(w, err)
+	} else {
+		failureOf(err).write(w)
+	}
 }
 
 // An eventStream is the answer to one request.
@@ -66,15 +78,15 @@ type eventStream struct {
 	interrupting sync.WaitGroup
 }
 
-func (s *eventStream) setHeaders() {
-	s.w.Header().Set("Content-Type", eventStreamType)
-	s.w.Header().Set("Cache-Control", "no-store")
-	s.w.Header().Set("X-Accel-Buffering", "no") // Or nginx would hold events back.
+func setEventHeaders(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", eventStreamType)
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Accel-Buffering", "no") // Or nginx would hold events back.
 }
 
 func (s *eventStream) begin(ctx context.Context) {
 	s.begun = true
-	s.setHeaders()
+	setEventHeaders(s.w)
 	s.interrupting.Add(1)
 	context.AfterFunc(ctx, func() {
 		defer s.interrupting.Done()

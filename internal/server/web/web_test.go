@@ -273,3 +273,20 @@ func TestKeysThatShareAPrometheusLabelAlwaysGiveItTheSameValue(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEventSourceMayReconnectToANodeThatCannotCheckTokensYet(t *testing.T) {
+	h := Handler(Config{Service: api.UnimplementedTidelineServer{}, Guard: guard.New(false, guard.Limits{}), Metrics: http.NotFoundHandler()})
+	for _, c := range []struct {
+		route, accept string
+		want          int
+	}{
+		{"GET /v1/watch?stream=s", eventStreamType, http.StatusOK},
+		{"GET /v1/watch?stream=s", "*/*", http.StatusServiceUnavailable},
+		{"POST /v1/append?stream=s", eventStreamType, http.StatusServiceUnavailable},
+	} {
+		code, answer := do(h, c.route, "", "Authorization", "Bearer any", "Accept", c.accept)
+		if code != c.want || !strings.Contains(answer, "UNAVAILABLE") || strings.HasPrefix(answer, "event: failure\n") != (code == http.StatusOK) {
+			t.Errorf("%s that accepts %s answered %d %s", c.route, c.accept, code, answer)
+		}
+	}
+}
