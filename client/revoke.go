@@ -65,7 +65,9 @@ type revocation struct {
 	name        string
 	request     *api.Tokens
 	descendants []access.Token
-	// spent is that of the first list without the token, or 0.
+	// orphaned is set once the token has gone without them, as by its expiry. The request then names each in turn.
+	orphaned bool
+	// spent is that of the first list without any of those tokens, or 0.
 	spent uint64
 }
 
@@ -122,10 +124,14 @@ func (r *revocation) await(ctx context.Context) error {
 
 func (r *revocation) judge(lists []*api.TokenList) (done bool, err error) {
 	newest, serial := newestList(lists), access.TokenID(r.request.Revoke)
-	switch tokens := tokensOf(newest); {
-	case tokens.Find(serial) != nil:
+	tokens := tokensOf(newest)
+	survivor := slices.IndexFunc(r.descendants, func(t access.Token) bool { return tokens.Find(t.Serial) != nil })
+	switch {
+	case tokens.Find(serial) != nil && !r.orphaned:
 		r.descendants = tokens.Descendants(serial)
-	case tokens.Issued < serial:
+	case tokens.Find(serial) != nil, tokens.Issued < serial:
+	case survivor >= 0 && r.request.Descendants == api.Tokens_REVOKE:
+		r.orphaned, r.request = true, &api.Tokens{Revoke: uint64(r.descendants[survivor].Serial), Descendants: api.Tokens_REVOKE}
 	case slices.ContainsFunc(newest.Tokens, r.named):
 		// The serial came from a node that was behind, or the name has been taken again since.
 		return true, &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: errors.New("the token has been replaced"), Detail: fmt.Sprintf(
