@@ -21,6 +21,9 @@ func (s *shard) startStreams() {
 // Floors implements watch.Log.
 func (s *shard) Floors() record.Floors { return s.Info().Floors() }
 
+// Purged implements watch.Log.
+func (s *shard) Purged() record.Offset { return s.Info().Purged }
+
 // Start implements watch.Log.
 func (s *shard) Start(f record.Filter) record.Offset { return s.History.Start(f) }
 

@@ -29,6 +29,7 @@ func (w *Watches) Sweep() {
 	if !w.served {
 		w.recent = nil
 	}
+	w.recent.age()
 	w.served = false
 }
 
@@ -84,6 +85,7 @@ func (w *Watches) read(s *Subscription) {
 	q := record.Query{Range: record.Range{From: s.next, To: history.Unbounded}, Filter: s.filter, OnlySure: true, MaxRecords: math.MaxInt, MaxBytes: limit}
 	p := &page{hub: s.hub, filter: s.filter, Range: record.Range{From: s.next, To: s.next}, reading: true}
 	if s.hub.alike[s.filter] > 1 {
+		p.start, p.floors = s.hub.log.Start(s.filter), s.hub.log.Floors()
 		w.recent.add(p)
 	}
 	w.pace.begin(limit)
@@ -126,12 +128,14 @@ func (w *Watches) reschedule(s *Subscription) {
 
 func (s *Subscription) deliver(p *page) {
 	p, missed := s.certainPart(p)
-	entries, next, cost := p.from(s)
+	entries, next, cost, atDeletion := p.from(s)
 	s.next, s.credit.left, s.lastPage = next, s.credit.left-cost, cost
 	if len(entries) > 0 {
 		s.conn.Send(&api.Response{Id: s.id, Entries: entries, Next: uint64(s.next)})
 	}
-	if missed && s.next == p.To {
+	if atDeletion {
+		s.resync(s.next + 1)
+	} else if missed && s.next == p.To {
 		s.resyncPast(s.next)
 	} else if s.credit.left > 0 && s.next == s.hub.log.Applied() {
 		s.goLive()
@@ -141,6 +145,6 @@ func (s *Subscription) deliver(p *page) {
 
 func (s *Subscription) resync(next record.Offset) {
 	s.hub.watches.tally(coverage.Resync)
-	s.excuseRemoved()
+	s.excuseRemoved(next)
 	s.restart(api.Restart_RESTART_RESYNC, next)
 }

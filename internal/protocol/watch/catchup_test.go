@@ -26,6 +26,8 @@ func (l *slowLog) Staleness() time.Duration { return 0 }
 
 func (l *slowLog) Floors() record.Floors { return nil }
 
+func (l *slowLog) Start(record.Filter) record.Offset { return 0 }
+
 func (l *slowLog) ExpiryHeld() api.HoldReason { return "" }
 
 func (l *slowLog) ReadWhile(q record.Query, _ func() bool, done func(record.Page, error)) {

@@ -33,6 +33,8 @@ type Log interface {
 	Floors() record.Floors
 	Start(record.Filter) record.Offset
 	Hidden() *record.Removal
+	// Purged is the offset below which the records of trims take effect on the disks.
+	Purged() record.Offset
 	Diverged(cursor record.Offset) bool
 	// Snapshot returns the state that a filter picks, at Applied.
 	Snapshot(record.Filter) Snapshot

@@ -11,6 +11,10 @@ import (
 // maxRecentPages bounds the pages that are kept for other subscriptions.
 const maxRecentPages = 64
 
+// sweepsPerPage is how many sweeps a page is kept for at most. Nothing says when the disks have
+// purged a trim, and a page must not go on giving its events to the watchers of a prefix.
+const sweepsPerPage = 10
+
 // A page is everything in a range of a shard that matches a filter.
 type page struct {
 	hub    *Hub
@@ -19,6 +23,10 @@ type page struct {
 	entries []*api.Entry
 	// stubs stands for the events that it lacks. See removed.go.
 	stubs []record.Entry
+	// start and floors are what the log had removed when the read began.
+	start  record.Offset
+	floors record.Floors
+	sweeps int
 	// While it is being read its range is empty, and others may wait for it.
 	reading bool
 	waiting []*Subscription
@@ -26,23 +34,28 @@ type page struct {
 
 // has reports whether the page has what s is to get next, or soon will.
 func (p *page) has(s *Subscription) bool {
-	return p.hub == s.hub && (p.From <= s.next && s.next < p.To || p.reading && p.From == s.next) && p.filter == s.filter
+	return p.hub == s.hub && (p.From <= s.next && s.next < p.To || p.reading && p.From == s.next) && p.filter == s.filter && p.isCurrent()
+}
+
+// isCurrent reports whether nothing has been removed since the page was read. Only the log says
+// what is removed, so after any change it is asked again.
+func (p *page) isCurrent() bool {
+	log := p.hub.log
+	return p.start == log.Start(p.filter) && slices.Equal(p.floors, log.Floors())
 }
 
 // from returns the entries that s is to get next, as far as its credit goes, with the
-// offset after them and their cost.
-func (p *page) from(s *Subscription) (entries []*api.Entry, next record.Offset, cost int) {
+// offset after them and their cost. atDeletion says that they end at one which s can't be sent.
+func (p *page) from(s *Subscription) (entries []*api.Entry, next record.Offset, cost int, atDeletion bool) {
 	first, _ := slices.BinarySearchFunc(p.entries, uint64(s.next), func(e *api.Entry, at uint64) int { return cmp.Compare(e.Offset, at) })
-	if entries = p.entries[first:]; s.freeHeaders { // Such a client doesn't know of deletions either.
-		entries = slices.DeleteFunc(slices.Clone(entries), func(e *api.Entry) bool { return e.Kind == api.Entry_DELETED })
-	}
+	entries = p.entries[first:]
 	for i, e := range entries {
-		if cost >= s.credit.left {
-			return entries[:i], record.Offset(e.Offset), cost
+		if atDeletion = s.freeHeaders && e.Kind == api.Entry_DELETED; atDeletion || cost >= s.credit.left {
+			return entries[:i], record.Offset(e.Offset), cost, atDeletion
 		}
 		cost += s.cost(e)
 	}
-	return entries, p.To, cost
+	return entries, p.To, cost, false
 }
 
 // recentPages is the last pages that were read. The busiest streams also have the
@@ -64,6 +77,15 @@ func (r recentPages) find(s *Subscription) *page {
 		}
 	}
 	return nil
+}
+
+func (r *recentPages) age() {
+	*r = slices.DeleteFunc(*r, func(p *page) bool {
+		if !p.reading {
+			p.sweeps++
+		}
+		return p.sweeps > sweepsPerPage
+	})
 }
 
 func (r *recentPages) forget(h *Hub) {

@@ -85,10 +85,11 @@ func (w *Watches) lookOut(s *Subscription, namespace string) {
 	})
 }
 
+// noteSearched counts a search only up to the floor. The events above that may expire before the subscriber gets to them.
 func (s *Subscription) noteSearched(namespace string, next record.Offset) {
-	l := s.lookouts[namespace]
-	if l.searched = next; next >= s.hub.log.Floors().Of([]byte(namespace)) {
-		l.clear = next
+	l, floor := s.lookouts[namespace], s.hub.log.Floors().Of([]byte(namespace))
+	if l.searched = min(next, floor); next >= floor {
+		l.clear = floor
 	}
 	if s.lookouts == nil {
 		s.lookouts = map[string]lookout{}
@@ -123,10 +124,18 @@ func (s *Subscription) resyncPast(missed record.Offset) {
 	s.resync(max(missed, min(s.hub.log.Start(s.filter), s.hub.log.Applied())))
 }
 
-func (s *Subscription) excuseRemoved() {
-	if s.spansStreams() {
-		s.excused = s.hub.log.Hidden()
+// excuseRemoved notes what a resync that goes on at next covers. That is no trim which has yet to be purged, since
+// the subscriber may get some of its events and then miss the rest. But a peer may purge by a newer map than
+// this node has. So a second resync in one place covers every trim, or there would be no end of them.
+func (s *Subscription) excuseRemoved(next record.Offset) {
+	if !s.spansStreams() {
+		return
 	}
+	excused, purged := *s.hub.log.Hidden(), s.hub.log.Purged()
+	if last := s.excused; last == nil || s.resyncedAt != next || last.Purged < purged || !slices.Equal(last.Floors, excused.Floors) {
+		excused.Purged = purged
+	}
+	s.excused, s.resyncedAt = &excused, next
 }
 
 // ThinnedBelow returns an offset above a record whose lack the last resync told of, if the watch went on before it. Otherwise it may be 0.

@@ -53,6 +53,7 @@ type Subscription struct {
 	next     record.Offset
 	// excused is what had been removed at its last resync, or nil.
 	excused      *record.Removal
+	resyncedAt   record.Offset
 	thinnedBelow record.Offset
 	// lookouts is by namespace. See removed.go.
 	lookouts map[string]lookout
@@ -187,6 +188,7 @@ func (s *Subscription) offer(e published) {
 		return
 	}
 	if s.freeHeaders && e.Record.Kind() == record.Deleted {
+		s.fallBehindAt(e.Offset)
 		return
 	}
 	if s.credit.left <= 0 || !s.offered && s.suspender != nil && s.suspender.Suspended() || !s.payer.spend(s) {
@@ -212,6 +214,7 @@ func (s *Subscription) offer(e published) {
 
 // ChargeNoHeaders is for a client from before there were headers. It gives no credit back
 // for them, so the subscription would otherwise run out of credit for good.
+// It doesn't know of deletions either, and gets a resync in place of each.
 func (s *Subscription) ChargeNoHeaders() { s.freeHeaders = true }
 
 // Unbatch has each turn's records sent in that turn. It is for a subscriber inside the node, whose messages cost nothing.

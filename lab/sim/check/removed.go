@@ -143,7 +143,11 @@ func (w *Watch) hasMissed() bool {
 	if cursor < s.forgotten || !exact && cursor < s.floors.Of(nil) {
 		return true
 	}
-	return slices.ContainsFunc(w.from(w.shard, cursor), func(e *entry) bool { return e.matches(w.filter) && s.mayLack(w.filter, e) })
+	return slices.ContainsFunc(w.from(w.shard, cursor), func(e *entry) bool { return e.matches(w.filter) && w.mayMiss(e) })
+}
+
+func (w *Watch) mayMiss(e *entry) bool {
+	return w.shards[w.shard].mayLack(w.filter, e) || w.beforeDeletions && e.Record.Kind() == record.Deleted
 }
 
 // skipsRetained reports whether a resync that goes on at next would pass a record that is not removed.
@@ -151,7 +155,7 @@ func (w *Watch) skipsRetained(next uint64) bool {
 	s := &w.shards[w.shard]
 	from := min(max(record.Offset(w.cursor), s.horizon), w.next(w.shard))
 	return slices.ContainsFunc(w.from(w.shard, from), func(e *entry) bool {
-		return uint64(e.Offset) < next && e.matches(w.filter) && !s.mayLack(w.filter, e)
+		return uint64(e.Offset) < next && e.matches(w.filter) && !w.mayMiss(e)
 	})
 }
 

@@ -1,0 +1,107 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// told lists the events and resyncs among a subscription's answers.
+func told(answers []*api.Response) (list []string) {
+	for _, answer := range answers {
+		if answer.Restart == api.Restart_RESTART_RESYNC {
+			list = append(list, "resync")
+		}
+		for _, e := range answer.Entries {
+			list = append(list, string(e.Data))
+		}
+	}
+	return list
+}
+
+func TestANewWatchIsNotGivenRemovedEventsFromASharedPage(t *testing.T) {
+	for name, remove := range map[string]func(*story){
+		"a deletion": func(s *story) { s.client.Delete(orders, nil).Must() },
+		"a trim":     func(s *story) { s.client.Trim(orders, 2).Must() },
+		"retention":  (*story).untilTrimmed,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Retention: 5 * time.Second})
+			s.save("secret", "also secret")
+			for range 2 { // The second one's page is kept.
+				s.until(s.resume(sim.Stream(orders), 0).Current)
+			}
+			others := s.Dial(s.Writer(0))
+			s.Every(20*time.Millisecond, func() {
+				others.Send(subscribe(&api.Filter{Kind: api.Filter_STREAMS, Name: s.client.Unique()}, 0, 1000))
+			})
+			remove(s)
+			s.save("new")
+
+			w := s.resume(sim.Stream(orders), 0)
+			s.until(w.Current)
+			s.expect(w.Resyncs == 1 && !slices.Contains(w.Events(), "secret"), "the watch got %q and %d resyncs", w.Events(), w.Resyncs)
+		})
+	}
+}
+
+func TestAWatchThatRetentionOvertakesAgainIsToldBeforeAnyLaterEvent(t *testing.T) {
+	s := begin(t, sim.Config{Retention: 10 * time.Second})
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "audit/", Retention: &api.SetNamespaceRequest_Forever{Forever: true}})
+	s.client.Append("audit/log", "first").Must()
+	s.Run(7 * time.Second)
+	for _, event := range []string{"second", "third"} {
+		s.save("before the " + event)
+		s.client.Append("audit/log", event).Must()
+	}
+	s.Seal(0) // Only in a closed epoch does one stub stand for several events.
+	s.until(func() bool { return s.Map().Shards[0].Floors().Of([]byte(orders)) > 0 })
+	s.Run(time.Second)
+
+	conn := s.Dial(s.Writer(0))
+	watch := conn.Send(subscribe(&api.Filter{Kind: api.Filter_STREAMS}, 0, 1))
+	s.untilPurged(orders, record.Offset(len(s.Log(0))))
+	s.Run(5 * time.Second)
+	conn.Credit(watch.Answers[0].Id, 1<<20)
+	s.Run(time.Second)
+	s.expectList(told(watch.Answers), "first", "resync", "second", "third")
+}
+
+func TestAWatcherFromBeforeDeletionsGetsAResyncForOne(t *testing.T) {
+	for _, filter := range []*api.Filter{sim.Stream(orders), {Kind: api.Filter_SHARD}} {
+		t.Run(filter.Kind.String(), func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			live := s.Dial(s.Writer(0)).Send(subscribe(filter, 0, 1<<20))
+			s.save("old")
+			s.Run(time.Second)
+			s.client.Delete(orders, nil).Must()
+			s.save("new")
+			behind := s.Dial(s.Writer(0)).Send(subscribe(filter, 1, 1<<20))
+			s.Run(time.Second)
+			s.expectList(told(live.Answers), "old", "resync", "new")
+			s.expectList(told(behind.Answers), "resync", "new")
+		})
+	}
+}
+
+func TestAResyncDoesNotCoverATrimThatIsPurgedLater(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Append("early", "purged").Must()
+	s.client.Trim("early", 1).Must()
+	s.untilPurged("early", 1)
+	s.save("first", "second")
+	end := s.client.Append("other", "later").Must().Response.Offset
+	s.client.Trim(orders, end).Must()
+
+	conn := s.Dial(s.Writer(0))
+	watch := conn.Send(subscribe(&api.Filter{Kind: api.Filter_STREAMS}, 0, 1))
+	s.untilPurged(orders, record.Offset(end))
+	s.Run(5 * time.Second)
+	conn.Credit(watch.Answers[0].Id, 1<<20)
+	s.Run(time.Second)
+	s.expectList(told(watch.Answers), "resync", "first", "resync", "later")
+}
