@@ -105,6 +105,7 @@ type Shard struct {
 	archiver  shardArchiver
 	purging   purging
 	tallies   tallies
+	paused    map[pausedRead]record.Offset
 	// droppedStubs is set while the disk may give up all that is below the horizon.
 	droppedStubs bool
 	hadRoomAt    time.Duration

@@ -37,7 +37,7 @@ func (s *Shard) readStubs(q record.Query, wanted func() bool, done func(record.P
 	q.Shard, q.NoHoles = s.ID, !q.Unpurged
 	q.MaxRecords, q.MaxBytes = min(q.MaxRecords, s.all.PageRecords), min(q.MaxBytes, PageBytes)
 	trimmed := s.trimFor(q) // The node may drop its state during the read, and the trims with it.
-	s.readOn(q, record.Page{Next: q.Start()}, false, wanted, func(page record.Page, err error) {
+	s.readOn(q, record.Page{Next: s.resume(q)}, false, wanted, func(page record.Page, err error) {
 		if !q.Backward { // That can't go on to the events which came before a later trim, so it must not obey one.
 			trimmed = max(trimmed, s.trimFor(q))
 		}
@@ -49,7 +49,8 @@ func (s *Shard) readStubs(q record.Query, wanted func() bool, done func(record.P
 // readOn takes the next step of a read. barren says that the last one found nothing.
 func (s *Shard) readOn(q record.Query, page record.Page, barren bool, wanted func() bool, done func(record.Page, error)) {
 	fail := func(err error) {
-		if errors.Is(err, ErrUnavailable) && s.stopsShortOfStub(q, page) {
+		if outcome, _ := OutcomeOf(err); outcome == Unavailable && s.stopsShortOfStub(q, page) {
+			s.pause(q, page.Next)
 			page = record.Page{Next: q.Start()} // Another try may show that the reader has missed nothing.
 		}
 		if page.Next != q.Start() {
@@ -66,8 +67,10 @@ func (s *Shard) readOn(q record.Query, page record.Page, barren bool, wanted fun
 	switch {
 	case err != nil:
 		fail(err)
-	case page.Full(q) || step.Range.From >= step.Range.To || page.Next != q.Start() && !wanted():
+	case page.Full(q) || step.Range.From >= step.Range.To:
 		done(page, nil)
+	case page.Next != q.Start() && !wanted():
+		fail(ErrUnfinished)
 	default:
 		var beyond []record.Stretch
 		if q.Filter.Class != record.All && barren {

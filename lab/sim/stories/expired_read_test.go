@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -31,4 +32,37 @@ func TestAnInterruptedReadDoesNotPassOverExpiredEvents(t *testing.T) {
 	fetches.Discard()
 	answer = scan()
 	s.expect(answer.Code == api.Code_TRIMMED, "with the stub, got %v", answer)
+}
+
+func TestASlowReadOfAQuietStreamIsNotToldThatEventsAreGone(t *testing.T) {
+	s := begin(t, sim.Config{Retention: 5 * time.Second})
+	s.client.Append("quiet", "seen").Must()
+	for range searchedEpochs {
+		s.saveMany(1)
+		epoch := s.Epoch(0)
+		s.Seal(0)
+		s.untilClosed(epoch)
+	}
+	s.untilTrimmed()
+	s.Settle()
+	s.SetNamespace(&api.SetNamespaceRequest{Retention: &api.SetNamespaceRequest_Forever{Forever: true}})
+	s.client.Append("quiet", "new").Must()
+
+	// Each try has time for only a step or two, so they end only if each goes on from the last.
+	reader := s.Writer(0)
+	reader.SlowSkims = true
+	for try := range 2 * searchedEpochs {
+		before := reader.Searches
+		call := s.Dial(reader).Send(&api.Request{Scan: &api.Scan{Filter: sim.Stream("quiet"), From: new(uint64(1))}})
+		s.until(func() bool { return reader.Searches > before || len(call.Answers) > 0 })
+		reader.StallDisk()
+		s.Run(timing.LongestScan + time.Millisecond)
+		reader.ResumeDisk()
+		if answer := call.Wait(); answer.Code != api.Code_RETRY {
+			s.expect(answer.Code == api.Code_OK && try > 0, "try %d got %v", try, answer)
+			return
+		}
+		s.Run(time.Second)
+	}
+	t.Fatal("the read never ended")
 }
