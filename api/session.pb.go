@@ -2968,6 +2968,8 @@ type Response struct {
 	TokenRevoked bool `protobuf:"varint,93,opt,name=token_revoked,json=tokenRevoked,proto3" json:"token_revoked,omitempty"`
 	// With a scan's LOST: an operator has given those records up.
 	LossAccepted bool `protobuf:"varint,95,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
+	// With loss_accepted in a forward scan: a Unix time that the lost events' times are all before, or 0.
+	LostBeforeMs int64 `protobuf:"varint,261,opt,name=lost_before_ms,json=lostBeforeMs,proto3" json:"lost_before_ms,omitempty"`
 	// With id 0: the node at this address has more appends than it can take. Send it
 	// only those that a Want has been granted credit for.
 	RationedBy string `protobuf:"bytes,40,opt,name=rationed_by,json=rationedBy,proto3" json:"rationed_by,omitempty"`
@@ -3284,6 +3286,13 @@ func (x *Response) GetLossAccepted() bool {
 		return x.LossAccepted
 	}
 	return false
+}
+
+func (x *Response) GetLostBeforeMs() int64 {
+	if x != nil {
+		return x.LostBeforeMs
+	}
+	return 0
 }
 
 func (x *Response) GetRationedBy() string {
@@ -5147,7 +5156,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xf1\f\n" +
+	"\x06_maker\"\x98\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5191,7 +5200,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x1a\n" +
 	"\barriving\x18[ \x01(\bR\barriving\x12#\n" +
 	"\rtoken_revoked\x18] \x01(\bR\ftokenRevoked\x12#\n" +
-	"\rloss_accepted\x18_ \x01(\bR\flossAccepted\x12\x1f\n" +
+	"\rloss_accepted\x18_ \x01(\bR\flossAccepted\x12%\n" +
+	"\x0elost_before_ms\x18\x85\x02 \x01(\x03R\flostBeforeMs\x12\x1f\n" +
 	"\vrationed_by\x18( \x01(\tR\n" +
 	"rationedBy\x12\x1d\n" +
 	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x122\n" +

@@ -50,6 +50,11 @@ func (c *Client) until(ctx context.Context, deadline time.Duration) (context.Con
 	return context.WithDeadline(ctx, c.born.Add(deadline))
 }
 
+// bound gives a call of several steps one deadline, where each step would otherwise get its own.
+func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	return c.until(ctx, c.deadline(ctx))
+}
+
 // lock locks the client in order to start work, unless it is closed.
 func (c *Client) lock() error {
 	c.mu.Lock()

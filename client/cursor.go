@@ -38,6 +38,16 @@ func cursorAt(cluster, history uint64, from place.Source, shard uint32, next uin
 	return Cursor(p.String())
 }
 
+// notBefore sets place.Place.NotBefore in a cursor that this package has made.
+func (c Cursor) notBefore(unixMs int64) Cursor {
+	if unixMs == 0 {
+		return c
+	}
+	p, _ := place.Parse(string(c))
+	p.NotBefore = unixMs
+	return Cursor(p.String())
+}
+
 // locate parses a cursor that must be this cluster's.
 func (c Cluster) locate(cursor Cursor) (place.Place, error) {
 	if err := place.CheckLength(string(cursor), c.Shards); err != nil {

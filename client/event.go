@@ -94,11 +94,14 @@ type Event struct {
 
 	cluster, history uint64
 	source           place.Source
+	notBefore        int64
 }
 
 // Cursor returns the cursor after e, in its own shard. A watch by prefix spans all
 // shards, so it resumes from Watcher.Cursor instead.
-func (e Event) Cursor() Cursor { return cursorAt(e.cluster, e.history, e.source, e.Shard, e.next()) }
+func (e Event) Cursor() Cursor {
+	return cursorAt(e.cluster, e.history, e.source, e.Shard, e.next()).notBefore(e.notBefore)
+}
 
 // UnixMs returns e's Time as the gRPC service gives it, which is 0 if it has none.
 func (e Event) UnixMs() int64 {

@@ -52,6 +52,8 @@ func checkParkAfter(failures int) error {
 // CreateGroup creates a group, unless it exists. It fails with ErrConflict if that one has other
 // Streams, or another ParkAfter than a g.ParkAfter above 0. A member that joins does the same.
 func (c *Client) CreateGroup(ctx context.Context, g Group, start Start) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
 	defined, err := c.ensureGroup(ctx, g, start)
 	if err == nil {
 		// An earlier call may have failed before the shards began, and they would then miss what retention removes.
@@ -96,6 +98,7 @@ func (c *Client) findGroup(ctx context.Context, name string) (*api.GroupDefiniti
 
 // startGroup begins a generation of g, and sets its number.
 func (c *Client) startGroup(ctx context.Context, operation string, g *api.GroupDefinition, start Start) (err error) {
+	g.NotBeforeMs = stillAhead(start.time)
 	if g.Start, err = c.offsetsOf(ctx, g.Streams, start); err != nil {
 		return err
 	}
@@ -115,6 +118,8 @@ func (c *Client) startGroup(ctx context.Context, operation string, g *api.GroupD
 
 // ResetGroup has a group start again, and discards its parked events. It fails with ErrConflict while the group has members.
 func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
 	g, err := c.findIdleGroup(ctx, name)
 	if err != nil {
 		return err
@@ -124,6 +129,8 @@ func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error
 
 // DeleteGroup removes a group and its progress. It fails with ErrConflict while the group has members.
 func (c *Client) DeleteGroup(ctx context.Context, name string) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
 	g, err := c.findIdleGroup(ctx, name)
 	if err == nil {
 		_, err = c.Command(ctx, api.OpDeleteGroup, name, marshal(g))
@@ -133,6 +140,8 @@ func (c *Client) DeleteGroup(ctx context.Context, name string) error {
 
 // SetParkAfter changes a group's ParkAfter, and nothing else. Its members go on.
 func (c *Client) SetParkAfter(ctx context.Context, name string, failures int) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err = cmp.Or(checkParkAfter(failures), err); err == nil {
 		g.ParkAfter = uint32(failures)
@@ -179,6 +188,8 @@ type GroupStatus struct {
 
 // GroupStatus returns a group's members and its lag.
 func (c *Client) GroupStatus(ctx context.Context, name string) (status GroupStatus, _ error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err != nil {
 		return status, err
@@ -192,6 +203,8 @@ func (c *Client) GroupStatus(ctx context.Context, name string) (status GroupStat
 
 // GroupStatuses returns that of each group whose name starts with prefix, in order of name.
 func (c *Client) GroupStatuses(ctx context.Context, prefix string) (all []GroupStatus, _ error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
 	groups, err := c.Groups(ctx, prefix)
 	for _, g := range groups {
 		switch status, err := c.GroupStatus(ctx, g.Name); {
@@ -239,6 +252,8 @@ func (c *Client) refToParked(ctx context.Context, group string, f ParkedFilter) 
 
 // Parked lists a group's parked events, in order of shard and offset. Their payloads are in the log, for as long as it retains them.
 func (c *Client) Parked(ctx context.Context, group string, f ParkedFilter) ([]*api.ParkedEvent, error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
 	ref, err := c.refToParked(ctx, group, f)
 	if err != nil {
 		return nil, err
@@ -265,6 +280,8 @@ func (c *Client) DiscardParked(ctx context.Context, group string, f ParkedFilter
 }
 
 func (c *Client) unpark(ctx context.Context, operation, group string, f ParkedFilter) ([]*api.ParkedEvent, error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
 	ref, err := c.refToParked(ctx, group, f)
 	if err != nil {
 		return nil, err
@@ -294,6 +311,8 @@ const shardsAtOnce = 16
 
 // eachShard returns what ask does for every shard, or the first error and nothing else.
 func eachShard[T any](ctx context.Context, c *Client, ask func(context.Context, uint32) (T, error)) ([]T, error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
 	if _, err := c.begin(ctx); err != nil {
 		return nil, err
 	}

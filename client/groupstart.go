@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/input"
 )
 
@@ -19,7 +18,7 @@ type Start struct {
 // StartNow is after every append that has been acknowledged when the group is created or reset.
 func StartNow() Start { return Start{now: true} }
 
-// StartAt is the first event whose Time is not before t. A time that is yet to come is like StartNow.
+// StartAt is the first event whose Time is not before t. That may be yet to come.
 func StartAt(t time.Time) Start { return Start{time: t} }
 
 // ParseStart reads "oldest", "now", a time in RFC 3339, or a duration ago.
@@ -47,7 +46,7 @@ func (c *Client) offsetsOf(ctx context.Context, streams string, start Start) ([]
 		if err != nil || start.now {
 			return end, err
 		}
-		return bisect(end, start.time.UnixMilli(), c.firstEvent(ctx, shard, &api.Filter{Kind: api.Filter_STREAMS, Name: streams}))
+		return c.searchFor(ctx, shard, &api.Filter{Kind: api.Filter_STREAMS, Name: streams}, start.time).below(end)
 	})
 }
 
@@ -56,31 +55,4 @@ func (c *Client) offsetsOf(ctx context.Context, streams string, start Start) ([]
 func (c *Client) end(ctx context.Context, shard uint32, streams string) (uint64, error) {
 	r := c.lookUpIn(ctx, shard, api.OpListGroups, streams, nil)
 	return r.Response.GetNext(), r.Err
-}
-
-// bisect returns the offset of the first event below end whose time is not before unixMs, or
-// end. Times never go back within a shard. first reads towards the first event of a range.
-func bisect(end uint64, unixMs int64, first func(from, to uint64) clientcore.Result) (uint64, error) {
-	// Events below low are too early, and there are none from high up to found.
-	low, high, found := uint64(0), end, end
-	for low < high {
-		middle := low + (high-low)/2
-		r := first(middle, high)
-		for passed := r.Response; (r.Err == nil || passed.GetLossAccepted()) && len(passed.Entries) == 0 && passed.Next < high; passed = r.Response {
-			r = first(passed.Next, high)
-		}
-		switch answer := r.Response; {
-		case answer.GetCode() == api.Code_TRIMMED:
-			low = max(answer.Horizon, middle+1)
-		case r.Err != nil && !answer.GetLossAccepted():
-			return 0, r.Err
-		case len(answer.Entries) == 0:
-			high = middle
-		case answer.Entries[0].TimeMs < unixMs:
-			low = answer.Entries[0].Offset + 1
-		default:
-			high, found = middle, answer.Entries[0].Offset
-		}
-	}
-	return found, nil
 }

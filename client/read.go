@@ -71,6 +71,7 @@ type Page struct {
 	AsOf time.Time
 
 	cluster, history uint64
+	notBefore        int64
 	// ReadLast keeps api.Response.Applied, and the size of Events.
 	applied uint64
 	bytes   int
@@ -78,7 +79,7 @@ type Page struct {
 
 // Cursor returns the cursor from which a read or a watch goes on after the page.
 func (p Page) Cursor() Cursor {
-	return cursorAt(p.cluster, p.history, place.LogSource, p.Shard, p.Next)
+	return cursorAt(p.cluster, p.history, place.LogSource, p.Shard, p.Next).notBefore(p.notBefore)
 }
 
 // Read returns a page of a stream. If records after the cursor are trimmed or lost,
@@ -115,12 +116,13 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 			return Page{}, err
 		}
 	}
+	var after place.Place
 	if o.After != "" {
 		from, err := c.cluster.offset(o.After, shard)
 		if err != nil {
 			return Page{}, err
 		}
-		if p, _ := place.Parse(string(o.After)); concerns(p.Missed, filter) {
+		if after, _ = place.Parse(string(o.After)); concerns(after.Missed, filter) {
 			return Page{}, &GapError{shard, from, c.logCursor(shard, historyOf(o.After), from), false, errMissed}
 		}
 		scan.From, scan.History = &from, new(historyOf(o.After))
@@ -138,6 +140,7 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 	if !o.Until.IsZero() {
 		page.endBefore(o.Until)
 	}
+	page.beginAt(after.NotBefore)
 	return page, nil
 }
 

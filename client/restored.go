@@ -58,7 +58,7 @@ func (w *Watcher) resumeAfter(cursor Cursor, filter *api.Filter) (err error) {
 	if w.place.Next, err = cluster.offsets(cursor, w.place.Source, w.place.First, len(w.feeds)); err != nil {
 		return err
 	}
-	w.place.Histories = p.Histories
+	w.place.Histories, w.place.NotBefore = p.Histories, p.NotBefore
 	if filter.Kind == api.Filter_STREAMS && slices.Contains(w.place.Next, place.NotBegun) {
 		return errNotBegun
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,13 +40,14 @@ func (c *Client) seek(ctx context.Context, filter *api.Filter, first uint32, cou
 	if filter.Kind == api.Filter_SHARD {
 		filter = &api.Filter{Kind: api.Filter_STREAMS}
 	}
+	notBefore := stillAhead(at)
 	type found struct{ history, next uint64 }
 	inShards, err := eachShard(ctx, c, func(ctx context.Context, shard uint32) (found, error) {
 		if shard < first || shard >= first+uint32(count) {
 			return found{}, nil
 		}
 		// Any scan says where the log begins and ends. Beyond the end there is nothing to search.
-		r := c.scanOnce(ctx, shard, &api.Scan{Filter: filter, Backward: true, Limit: 1})
+		r := c.scanOnce(ctx, shard, &api.Scan{Filter: filter, Backward: at.After(Oldest), Limit: 1})
 		ends := r.Response
 		if r.Err != nil && !ends.GetLossAccepted() {
 			return found{}, r.Err
@@ -53,33 +55,53 @@ func (c *Client) seek(ctx context.Context, filter *api.Filter, first uint32, cou
 		if !at.After(Oldest) {
 			return found{ends.History, min(ends.Horizon, ends.End)}, nil
 		}
-		if r.Err == nil && (len(ends.Entries) > 0 && ends.Entries[0].TimeMs < at.UnixMilli() || len(ends.Entries) == 0 && ends.Next <= ends.Horizon) {
+		// A backward scan gives a loss at the very end as the horizon, if nothing of the filter's comes before it.
+		hasNone := len(ends.Entries) == 0 && ends.Next <= ends.Horizon && ends.Horizon < ends.End
+		if r.Err == nil && (hasNone || len(ends.Entries) > 0 && ends.Entries[0].IsBefore(at.UnixMilli())) {
 			return found{ends.History, ends.End}, nil
 		}
-		next, err := bisect(ends.End, at.UnixMilli(), c.firstEvent(ctx, shard, filter))
+		next, err := c.searchFor(ctx, shard, filter, at).below(ends.End)
 		return found{ends.History, next}, err
 	})
 	if err != nil {
 		return "", err
 	}
-	p := place.Place{Cluster: c.cluster.ID, Source: place.LogSource, First: first, Next: make([]uint64, count)}
+	p := place.Place{Cluster: c.cluster.ID, Source: place.LogSource, First: first, Next: make([]uint64, count), NotBefore: notBefore}
 	for i, f := range inShards[first:][:count] {
 		p.Set(i, f.history, f.next)
 	}
 	return Cursor(p.String()), nil
 }
 
-// firstEvent returns what bisect reads with.
-func (c *Client) firstEvent(ctx context.Context, shard uint32, filter *api.Filter) func(from, to uint64) clientcore.Result {
-	return func(from, to uint64) clientcore.Result {
-		return c.scanOnce(ctx, shard, &api.Scan{Filter: filter, From: &from, To: &to, Limit: 1})
+// stillAhead returns a time as Unix milliseconds if it is yet to come, and otherwise 0. No offset can stand for such a time.
+func stillAhead(at time.Time) int64 {
+	if at.After(time.Now()) {
+		return at.UnixMilli()
 	}
+	return 0
+}
+
+func (c *Client) searchFor(ctx context.Context, shard uint32, filter *api.Filter, at time.Time) timeSearch {
+	return timeSearch{at.UnixMilli(), func(from, to uint64, limit uint32) clientcore.Result {
+		return c.scanOnce(ctx, shard, &api.Scan{Filter: filter, From: &from, To: &to, Limit: limit})
+	}}
 }
 
 func (c *Client) scanOnce(ctx context.Context, shard uint32, scan *api.Scan) clientcore.Result {
 	return c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Scan(shard, scan, deadline, done)
 	})
+}
+
+// beginAt leaves out the events before a cursor's time. The page's own cursor keeps that until an event has reached it.
+func (p *Page) beginAt(notBefore int64) {
+	if notBefore == 0 {
+		return
+	}
+	p.Events = slices.DeleteFunc(p.Events, func(e Event) bool { return !e.Time.IsZero() && e.UnixMs() < notBefore })
+	if !slices.ContainsFunc(p.Events, func(e Event) bool { return !e.Time.IsZero() }) {
+		p.notBefore = notBefore
+	}
 }
 
 // endBefore ends the page, and the read, at its first event that is not before a time.

@@ -327,7 +327,7 @@ func (w *Watcher) end(err error) {
 //
 // Next and Cursor are for one goroutine at a time.
 func (w *Watcher) Next(ctx context.Context) (Event, error) {
-	if len(w.entries) == 0 {
+	for len(w.entries) == 0 {
 		if w.reading > 0 {
 			w.room.Give(w.reading)
 		}
@@ -339,6 +339,9 @@ func (w *Watcher) Next(ctx context.Context) (Event, error) {
 		w.shard, w.history, w.entries = w.place.First+uint32(d.feed), d.Response.History, d.Response.Entries
 		if w.answer = d.Response; len(w.entries) == 0 {
 			return w.yield(w.decodeNotice(d.Delivery))
+		}
+		if since := w.place.NotBefore; since != 0 { // The next progress mark moves the cursor past these.
+			w.entries = slices.DeleteFunc(slices.Clone(w.entries), func(e *api.Entry) bool { return e.IsBefore(since) })
 		}
 	}
 	entry := w.entries[0]
@@ -434,6 +437,9 @@ func (w *Watcher) yield(e Event, err error) (Event, error) {
 	if len(w.entries) == 0 {
 		w.client.recycle(w.answer)
 		w.answer, w.entries = nil, nil
+	}
+	if e.Time.IsZero() {
+		e.notBefore = w.place.NotBefore
 	}
 	i := int(e.Shard - w.place.First)
 	w.trail.Moved(i, e.history == w.place.History(i) && w.place.Missed == place.MissedNothing)

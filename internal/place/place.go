@@ -19,7 +19,8 @@ import (
 //	cluster    8 bytes
 //	source     4 bytes, from version 2
 //	missed     1 byte, from version 3
-//	histories  in version 4: a uvarint, and that many ids of 8 bytes
+//	histories  from version 4: a uvarint, and that many ids of 8 bytes
+//	not before in version 5: a uvarint
 //	first      uvarint
 //	next + 1   a uvarint for each shard from first on; 0 is NotBegun. If there
 //	           are several histories, each is followed by the index of its own, as a uvarint
@@ -35,6 +36,8 @@ type Place struct {
 	// Histories has the history that each of Next is an offset of, or is nil if all are of
 	// the cluster's first. They differ while a watch of many shards is crossing a recovery.
 	Histories []uint64
+	// NotBefore is the Unix time, in milliseconds, at which the reader began, if that was then still ahead. It gets no earlier event.
+	NotBefore int64
 }
 
 // History returns the history that Next[i] is an offset of.
@@ -62,6 +65,7 @@ const (
 	versionWithSource    = 2
 	versionWithMissed    = 3
 	versionWithHistories = 4
+	versionWithTime      = 5
 )
 
 // A Source identifies the kind of read or watch that a cursor came from. For a
@@ -100,8 +104,13 @@ var ErrBad = errors.New("bad cursor")
 func (p Place) String() string {
 	histories := slices.Compact(slices.Sorted(slices.Values(p.Histories)))
 	version := byte(versionWithoutSource)
+	if len(histories) == 0 {
+		histories = []uint64{0}
+	}
 	switch {
-	case len(histories) > 0 && histories[len(histories)-1] != 0:
+	case p.NotBefore != 0:
+		version = versionWithTime
+	case histories[len(histories)-1] != 0:
 		version = versionWithHistories
 	case p.Missed != MissedNothing:
 		version = versionWithMissed
@@ -120,6 +129,9 @@ func (p Place) String() string {
 		for _, id := range histories {
 			b = binary.BigEndian.AppendUint64(b, id)
 		}
+	}
+	if version >= versionWithTime {
+		b = binary.AppendUvarint(b, uint64(p.NotBefore))
 	}
 	b = binary.AppendUvarint(b, uint64(p.First))
 	for i, next := range p.Next {
@@ -175,7 +187,7 @@ func parseWhole(cursor string) (Place, error) {
 	p, rest := Place{Cluster: binary.BigEndian.Uint64(body[1:])}, body[head:]
 	version := body[0]
 	switch {
-	case version < versionWithoutSource || version > versionWithHistories:
+	case version < versionWithoutSource || version > versionWithTime:
 		return Place{}, fmt.Errorf("%w: its format is version %d; upgrade this client", ErrBad, version)
 	case version >= versionWithSource && len(rest) <= sourceBytes:
 		return Place{}, errGarbled
@@ -198,6 +210,9 @@ func parseWhole(cursor string) (Place, error) {
 			return Place{}, errGarbled
 		}
 		numbers, rest = append(numbers, v), rest[n:]
+	}
+	if version >= versionWithTime && len(numbers) > 0 {
+		p.NotBefore, numbers = int64(numbers[0]), numbers[1:]
 	}
 	perShard := min(len(histories), 2)
 	if len(numbers) < 2 || (len(numbers)-1)%perShard != 0 || numbers[0] > math.MaxUint32 {

@@ -13,7 +13,7 @@ func FuzzCursor(f *testing.F) {
 	f.Add(uint64(7), uint32(0), uint64(1), uint64(4), uint(1), byte('a'))
 	f.Add(uint64(7), uint32(0), uint64(1), uint64(2), uint(30), byte('b'))
 	f.Fuzz(func(t *testing.T, cluster uint64, first uint32, a, b uint64, at uint, char byte) {
-		want := Place{cluster, Source(at), first, []uint64{a, b}, Missed(char % 3), nil}
+		want := Place{cluster, Source(at), first, []uint64{a, b}, Missed(char % 3), nil, int64(a % 2 * b)}
 		want.Set(0, a%3, a) // The two are of the first history, of one other, or of different ones.
 		want.Set(1, b%3, b)
 		cursor := want.String()

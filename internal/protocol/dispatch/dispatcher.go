@@ -136,7 +136,9 @@ func (d *dispatcher) digest() {
 			if d.full() && d.streams[e.Name] == nil {
 				return
 			}
-			d.stream(e.Name).add(e)
+			if !e.IsBefore(d.group.definition.GetNotBeforeMs()) {
+				d.stream(e.Name).add(e)
+			}
 			d.scanned = record.Offset(e.Offset + 1)
 			d.feed.Credit(e.Cost())
 		}

@@ -82,7 +82,8 @@ func (m *definitions) Propose(w machine.Write) machine.Proposal {
 		return m.replace(w, nil)
 	}
 	return m.replace(w, &api.GroupDefinition{
-		Name: w.Name, Streams: g.Streams, Generation: machine.Revision(w.Offset), ParkAfter: g.ParkAfter, Start: g.Start, Tenant: uint64(w.Tenant),
+		Name: w.Name, Streams: g.Streams, Generation: machine.Revision(w.Offset), ParkAfter: g.ParkAfter, Start: g.Start,
+		NotBeforeMs: g.NotBeforeMs, Tenant: uint64(w.Tenant),
 	})
 }
 

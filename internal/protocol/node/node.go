@@ -348,6 +348,7 @@ func (n *Node) tick(now time.Duration) {
 			s.expireParked(now)
 			s.sweepMachines(now)
 			s.shedCrowd()
+			s.noteLosses(now)
 		}
 	}
 }

@@ -134,6 +134,11 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 			answer.Code, answer.Message, answer.Next, answer.LossAccepted = api.Code_LOST, err.Error(), uint64(lost.Range.From), lost.Accepted
 		case outcome == history.Lost:
 			answer.Code, answer.Message, answer.Next, answer.LossAccepted = api.Code_LOST, err.Error(), uint64(lost.Range.To), lost.Accepted
+			if lost.Accepted {
+				answer.LostBeforeMs = s.lostBeforeMs(lost.Range.To)
+			}
+		case outcome == history.Trimmed && m.To == nil && q.Filter.Class == record.Stream && q.Range.To < s.Floors().Of([]byte(q.Filter.Name)):
+			answer.Code, answer.Message = api.Code_RETRY, "the node was too far behind to tell whether any events are gone"
 		case outcome == history.Trimmed && m.From != nil:
 			answer.Code = api.Code_TRIMMED
 		case outcome != history.Found:

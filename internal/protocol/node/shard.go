@@ -56,7 +56,8 @@ type shard struct {
 	// targets has the names that the writer of this epoch follows. See overtaking.go.
 	targets map[string]*target
 	// unsearched says how far the searches before accepted losses had got when they paused.
-	unsearched map[searchBeforeLoss]record.Offset
+	unsearched  map[searchBeforeLoss]record.Offset
+	knownLosses knownLosses
 
 	// cuts has the states that backups have yet to read. See cuts.go.
 	cuts []*cut

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -36,6 +38,11 @@ func (c *timeOfDay) tick(now time.Duration, members []shardmap.Member) {
 	if heard {
 		c.bounded = min(c.own, latest+timing.ClockLead.Milliseconds())
 	}
+}
+
+// latest returns the clock that is furthest ahead, of those that the node has heard.
+func (c *timeOfDay) latest() int64 {
+	return slices.Max(slices.AppendSeq([]int64{c.own}, maps.Values(c.others)))
 }
 
 // tell adds this machine's clock to a heartbeat.

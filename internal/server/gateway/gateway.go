@@ -76,11 +76,12 @@ func callAs[Response any](ctx context.Context, g *Gateway, work func(context.Con
 		return nil, toStatus(err)
 	}
 	defer g.leave(t)
-	if deadline, ok := ctx.Deadline(); ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(answerMargin, time.Until(deadline)/10)))
-		defer cancel()
+	deadline, ok := ctx.Deadline()
+	if !ok { // Each of the call's steps would otherwise have that long.
+		deadline = time.Now().Add(longestTimeout)
 	}
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-min(answerMargin, time.Until(deadline)/10)))
+	defer cancel()
 	response, err := work(ctx, t)
 	if err != nil {
 		return nil, toStatus(err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -111,4 +112,24 @@ func TestAWatcherFromBeforeHeadersKeepsItsCredit(t *testing.T) {
 		}
 		s.expect(got == want, "a watcher that counts headers (%t) got %d events, not %d", counts, got, want)
 	}
+}
+
+func TestALossSaysHowLateItsEventsCanHaveBeen(t *testing.T) {
+	s := begin(t, sim.Config{Retention: time.Hour})
+	lost := s.stampOf("lost")
+	s.loseOffset(0)
+	s.Run(5 * time.Minute)
+	check := func() {
+		answer := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: new(uint64)})
+		s.expectError(answer, clientcore.ErrLost)
+		bound := time.UnixMilli(answer.Response.LostBeforeMs)
+		s.expect(bound.After(lost) && bound.Before(s.TimeOfDay()), "an event of %v is said to be from before %v", lost, bound)
+	}
+	check()
+	for _, n := range s.Nodes {
+		n.Crash()
+		n.Start()
+	}
+	s.Settle()
+	check()
 }

@@ -1,0 +1,49 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/client"
+)
+
+func TestAStartThatIsStillAheadGivesNoEarlierEvent(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name, at := newName(), time.Now().Add(time.Second).Truncate(time.Millisecond)
+	watcher := must(c.WatchStreams(ctx, name, client.WatchOptions{Since: at}))
+	defer watcher.Close()
+	resumed := must(c.WatchStreams(ctx, name, client.WatchOptions{After: watcher.Cursor()}))
+	defer resumed.Close()
+	page := must(c.Read(ctx, name, client.ReadOptions{Since: at}))
+	must(0, c.CreateGroup(ctx, client.Group{Name: name, Streams: name}, client.StartAt(at)))
+
+	var first client.Event
+	for first.Time.Before(at) {
+		must(c.Append(ctx, name, []byte(newName())))
+		first = must(c.ReadLast(ctx, name, 1, 0)).Events[0]
+		time.Sleep(time.Until(at))
+	}
+	for reader, got := range map[string]client.Event{
+		"the watch": next(ctx, watcher), "a watch from its cursor": next(ctx, resumed),
+		"the read's next page": must(c.Read(ctx, name, client.ReadOptions{After: page.Cursor()})).Events[0],
+	} {
+		if got.Offset != first.Offset {
+			t.Errorf("%s began with an event %v before its start", reader, at.Sub(got.Time))
+		}
+	}
+	if got, want := drain(ctx, c, name), string(first.Data)+" end"; got != want {
+		t.Errorf("the group got %q, want %q", got, want)
+	}
+}
+
+func TestAnEventWithoutATimeHidesNoEarlierOneFromSince(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name := newName()
+	must(c.Append(ctx, name, []byte("live")))
+	must(c.AppendWith(ctx, name, client.AppendOptions{Time: new(time.Time)}, []byte("copied")))
+	if got := must(c.Read(ctx, name, client.ReadOptions{Since: time.Now().Add(-time.Hour)})).Events; len(got) != 2 {
+		t.Errorf("the read got %v", got)
+	}
+}

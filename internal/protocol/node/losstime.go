@@ -1,0 +1,42 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// The times of lost events are lost with them. A reader that starts at a time may pass
+// a loss only if the loss is older, so the node tells it the latest that those can have been.
+
+// knownLosses is a shard's accepted losses, and since when this node has known of them all.
+type knownLosses struct {
+	lost  record.Ranges
+	since time.Duration
+}
+
+func (s *shard) noteLosses(now time.Duration) {
+	known, lost := &s.knownLosses, s.Info().Lost
+	if slices.Equal(lost, known.lost) {
+		return
+	}
+	if slices.ContainsFunc(lost, func(r record.Range) bool { return len(known.lost.Gaps(r)) > 0 }) {
+		known.since = now
+	}
+	known.lost = lost
+}
+
+// lostBeforeMs returns api.Response.LostBeforeMs for the loss that ends at an offset. The marks
+// that retention goes by are coarse, but a node that has restarted has nothing else.
+func (s *shard) lostBeforeMs(end record.Offset) int64 {
+	m, marks, now := s.node.host.Map, s.Info().Marks, s.node.host.Now()
+	s.noteLosses(now)
+	latest := s.knownLosses.since
+	if i := slices.IndexFunc(marks, func(mark shardmap.Mark) bool { return mark.Offset >= end }); i >= 0 {
+		latest = min(latest, now-(m.Age-m.AgeStep()-marks[i].Age))
+	}
+	return s.node.timeOfDay.latest() + (latest + timing.ClockLead).Milliseconds()
+}
