@@ -81,7 +81,7 @@ func (s *archiveSource) parts(ctx context.Context, out *output, except uint64) (
 			if era == 0 {
 				s.doubt, s.guessed = remains.Doubt(), remains.Era()
 			}
-			return untilDone(ctx, remains), nil
+			return salvagedParts(ctx, out, remains), nil
 		}
 	}
 	if len(names) == 0 {
@@ -90,8 +90,14 @@ func (s *archiveSource) parts(ctx context.Context, out *output, except uint64) (
 	return nil, fmt.Errorf("the archive has the clusters %s: name one with --cluster", strings.Join(names, ", "))
 }
 
-func untilDone(ctx context.Context, remains *salvage.Remains) backup.Parts {
+// salvagedParts stops when its context ends, and says afterwards which records were lacking.
+func salvagedParts(ctx context.Context, out *output, remains *salvage.Remains) backup.Parts {
 	return func(yield func(*api.BackupPart, error) bool) {
+		defer func() {
+			for _, lack := range remains.Lacks {
+				out.note("Warning: %v.", lack)
+			}
+		}()
 		for part, err := range remains.Parts() {
 			if !yield(part, errors.Join(err, ctx.Err())) {
 				return
@@ -124,9 +130,9 @@ func backUpDirectories(ctx context.Context, in invocation, dirs []string) error 
 		return fmt.Errorf("no backup was made: %w", err)
 	}
 	remains := disks.Remains()
-	err = saveParts(in, untilDone(ctx, remains))
+	err = saveParts(in, salvagedParts(ctx, in.out, remains))
 	for _, stream := range slices.Sorted(maps.Keys(remains.Spared)) {
-		in.out.note("Warning: an unsure trim or deletion of %s was left out, so its first %d events are kept, as unsure.", printable(stream), remains.Spared[stream])
+		in.out.note("Warning: an unsure trim or deletion of %s was left out, so its first %d events are kept.", printable(stream), remains.Spared[stream])
 	}
 	return errors.Join(err, disks.Close())
 }

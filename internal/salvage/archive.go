@@ -22,28 +22,21 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.Er
 	if r.known.Eras, err = l.chooseEra(era); err != nil {
 		return nil, err
 	}
-	snapshots := make([]*archive.Snapshot, shards)
+	archived := make([]archivedShard, shards)
 	for id, folder := range l.folders {
-		of, left := history.ArchivedShard{Cluster: cluster, Shard: record.ShardID(id)}, folder.Remains(r.known.Eras)
-		s := left.Snapshot
-		if s == nil {
-			s = &archive.Snapshot{Snapshot: history.Snapshot{Shard: new(shardmap.Shard)}}
-		}
-		snapshots[id], r.known.Shards[id] = s, s.Shard
-		r.shards[id] = shardRemains{floors: s.Floors, saved: s.State, pieces: piecesOf(a, of, left.Packs, s.Shard.Horizon), unsureFrom: shardmap.NoEnd}
-		for _, index := range left.Indexes { // These show if the newest packs are missing.
-			r.shards[id].end = max(r.shards[id].end, index.Range.To)
-		}
+		left := folder.Remains(r.known.Eras)
+		left.Snapshot = cmp.Or(left.Snapshot, firstSnapshot())
+		archived[id], r.known.Shards[id] = archivedShard{left, a, history.ArchivedShard{Cluster: cluster, Shard: record.ShardID(id)}, r.known}, left.Snapshot.Shard
 	}
-	newest := slices.MaxFunc(snapshots, func(a, b *archive.Snapshot) int { return cmp.Compare(a.MapVersion, b.MapVersion) })
+	newest := slices.MaxFunc(archived, func(a, b archivedShard) int { return cmp.Compare(a.Snapshot.MapVersion, b.Snapshot.MapVersion) }).Snapshot
 	if len(newest.Ends) != shards {
 		return nil, errNoSnapshot
 	}
 	r.known.Histories, r.namespaces = newest.Histories, newest.Namespaces
 	for id := range r.shards {
 		s := &r.shards[id]
-		if s.end = max(s.end, newest.Ends[id]); len(s.pieces) > 0 {
-			s.end = max(s.end, s.pieces[len(s.pieces)-1].To)
+		if *s, err = archived[id].remains(newest.Ends[id]); err != nil {
+			return nil, fmt.Errorf("shard %d: %w", id, err)
 		}
 		if err := l.folders[id].CheckSnapshot(r.known.Eras, l.begunBy(record.ShardID(id))); err != nil {
 			// Without its newest snapshot, nothing says that this is all of the shard. So a loss follows all that is known.

@@ -29,15 +29,20 @@ type Remains struct {
 
 	// Spared is set by each iteration of Parts. It counts, by stream, the first events that an unsure trim or deletion would have removed.
 	Spared map[string]int
+	// Lacks is set likewise. It says which records are missing, beside those whose loss was accepted.
+	Lacks []error
 }
 
 type shardRemains struct {
 	floors record.Floors
 	saved  shardlog.SavedState
-	// pieces is in order, from the horizon on, and none overlap.
+	// pieces is in order, from the horizon or before it, and none overlap.
 	pieces []piece
 	// Whatever the pieces lack below end is a loss. Records from unsureFrom on may never have been committed.
 	end, unsureFrom record.Offset
+	// unreached lies between the last piece and the checkpoint, if that is ahead. Its trims and deletions
+	// are not obeyed, since the events that made them safe are missing.
+	unreached record.Range
 }
 
 // A piece is some consecutive records. read gives them a page at a time, perhaps with others, and fails with errGone if it never can.
@@ -54,7 +59,7 @@ var (
 // Parts yields those of a backup, or ends with an error. Each iteration reads all the remains again.
 func (r *Remains) Parts() iter.Seq2[*api.BackupPart, error] {
 	return func(yield func(*api.BackupPart, error) bool) {
-		r.Spared = map[string]int{}
+		r.Spared, r.Lacks = map[string]int{}, nil
 		c := copying{Remains: r, send: func(part *api.BackupPart) error {
 			if !yield(part, nil) {
 				return errUnwanted
@@ -119,8 +124,6 @@ func (c *copying) begin(id record.ShardID) error {
 			pages = append(pages, &api.BackupPart_Page{LostUntil: uint64(lost.To)})
 		}
 	}
-	// Below the default namespace's floor, the records that would bring the checkpoint up to date may be gone.
-	missing := accounted.Gaps(record.Range{From: s.saved.Next, To: s.floors.Of(nil)})
 	for _, p := range s.pieces {
 		if accounted = accounted.Add(p.Range); p.To > st.next {
 			if err := st.replay(p); err != nil && !errors.Is(err, errGone) {
@@ -128,8 +131,12 @@ func (c *copying) begin(id record.ShardID) error {
 			}
 		}
 	}
-	for _, gap := range append(missing, accounted.Gaps(record.Range{From: info.Horizon, To: s.end})...) {
-		pages = append(pages, &api.BackupPart_Page{LostUntil: uint64(gap.To), LossUnaccepted: true})
+	// The records that would bring the checkpoint up to date are needed even if they have expired.
+	for _, gap := range accounted.Gaps(record.Range{From: min(s.saved.Next, info.Horizon), To: max(s.end, info.Horizon)}) {
+		pages = append(pages, c.lack(id, gap, "are missing"))
+	}
+	if st.thinned.To > 0 {
+		pages = append(pages, c.lack(id, st.thinned, "were thinned out after the last saved state, so values, fences, groups and trims may lack changes"))
 	}
 	for _, page := range pages {
 		if err := c.sendPage(id, page); err != nil {
@@ -139,13 +146,19 @@ func (c *copying) begin(id record.ShardID) error {
 	return nil
 }
 
+// lack returns the page that reports a loss which nobody has accepted.
+func (c *copying) lack(id record.ShardID, span record.Range, why string) *api.BackupPart_Page {
+	c.Lacks = append(c.Lacks, fmt.Errorf("shard %d: the records from offset %d to %d %s", id, span.From, span.To-1, why))
+	return &api.BackupPart_Page{LostUntil: uint64(span.To), LossUnaccepted: true}
+}
+
 // turn sends a shard's share of one round.
 func (c *copying) turn(id record.ShardID, round int) error {
 	pieces := c.shards[id].pieces
 	for _, p := range pieces[len(pieces)*round/backup.Rounds : len(pieces)*(round+1)/backup.Rounds] {
 		err := p.read(func(entries []record.Entry) error { return c.sendEvents(id, p.Range, entries) })
 		if errors.Is(err, errGone) {
-			err = c.sendPage(id, &api.BackupPart_Page{LostUntil: uint64(p.To), LossUnaccepted: true})
+			err = c.sendPage(id, c.lack(id, p.Range, "can't all be read"))
 		}
 		if err != nil {
 			return err
@@ -158,11 +171,28 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 	const pageBytes = 1 << 20
 	st, page, size := c.states[id], new(api.BackupPart_Page), 0
 	removal, trims := record.Removal{Floors: c.shards[id].floors}, st.machines.Trims()
+	startOf := func(stream []byte) record.Offset {
+		trim := trims.Of(string(stream))
+		if unreached := c.shards[id].unreached; unreached.To > 0 {
+			trim.Before = trim.Purged(unreached.From)
+		}
+		return max(removal.Floors.Of(stream), trim.Before)
+	}
 	for _, e := range entries {
-		if e.Offset < within.From || e.Offset >= within.To {
+		if e.Offset < max(within.From, st.info.Horizon) || e.Offset >= within.To {
 			continue
 		}
-		if removal.Removes(e) || e.Record.Kind() == record.Deleted || e.Record.IsOfStream() && e.Offset < trims.Of(string(e.Record.Name())).Before {
+		if size >= pageBytes {
+			if err := c.sendPage(id, page); err != nil {
+				return err
+			}
+			page, size = new(api.BackupPart_Page), 0
+		}
+		// Only a stub may tell of a later floor. That took the stream's earlier events too, and a hole would follow them.
+		if below := st.removedBelow(e); below > 0 && below > startOf(e.Record.Name()) {
+			page.Floors, size = append(page.Floors, &api.BackupPart_Floor{Name: string(e.Record.Name()), Offset: uint64(below)}), size+len(e.Record)
+		}
+		if removal.Removes(e) || e.Record.Kind() == record.Deleted || e.Record.IsOfStream() && e.Offset < startOf(e.Record.Name()) {
 			if page.ThinnedBelow = uint64(e.Offset) + 1; e.Record.IsOfStream() {
 				c.groups.NoteRemoved(page, string(e.Record.Name()), page.ThinnedBelow)
 			}
@@ -170,22 +200,16 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 		} else if e.Record.Kind() != record.Event {
 			continue
 		}
-		spared := e.Offset < st.perhapsRemoved[string(e.Record.Name())]
-		if spared {
+		if e.Offset < st.perhapsRemoved[string(e.Record.Name())] {
 			c.Spared[string(e.Record.Name())]++
 		}
 		fields := e.Record.Fields()
 		headers, _ := fields.Get(record.TagHeaders)
 		page.Events = append(page.Events, &api.Event{
 			Stream: string(e.Record.Name()), Data: e.Record.Data(), Epoch: uint64(e.Epoch), Offset: uint64(e.Offset), TimeMs: fields.Time(), Headers: api.DecodeHeaders(headers),
-			Unsure: spared || st.info.Unsure.Has(e.Offset),
+			Unsure: st.info.Unsure.Has(e.Offset),
 		})
-		if size += len(e.Record); size >= pageBytes {
-			if err := c.sendPage(id, page); err != nil {
-				return err
-			}
-			page, size = new(api.BackupPart_Page), 0
-		}
+		size += len(e.Record)
 	}
 	return c.sendPage(id, page)
 }

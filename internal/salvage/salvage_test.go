@@ -24,7 +24,7 @@ func eventThen(kind record.Kind, fields record.Fields, unsureFrom record.Offset)
 	}
 }
 
-func TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure(t *testing.T) {
+func TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsTheyWere(t *testing.T) {
 	conditional := record.Fields{}.With(record.TagConditional, nil)
 	trim := record.Fields{}.With(record.TagMachine, []byte(api.StreamsMachine))
 	recovered := eventThen(record.Deleted, nil, 2)
@@ -32,13 +32,15 @@ func TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure(t *testing.T) {
 	for name, c := range map[string]struct {
 		remains *Remains
 		unsure  []bool
+		spared  int
 	}{
-		"committed":              {eventThen(record.Deleted, conditional, 2), nil},
-		"without a condition":    {eventThen(record.Deleted, nil, 1), []bool{true}},
-		"a committed trim":       {eventThen(record.Command, trim, 2), nil},
-		"an unsure trim":         {eventThen(record.Command, trim, 1), []bool{true}},
-		"left out by a recovery": {recovered, []bool{false}},
-		"perhaps refused":        {eventThen(record.Deleted, conditional, 1), []bool{true}},
+		"committed":              {eventThen(record.Deleted, conditional, 2), nil, 0},
+		"without a condition":    {eventThen(record.Deleted, nil, 1), []bool{false}, 1},
+		"a committed trim":       {eventThen(record.Command, trim, 2), nil, 0},
+		"an unsure trim":         {eventThen(record.Command, trim, 1), []bool{false}, 1},
+		"of an unsure event":     {eventThen(record.Command, trim, 0), []bool{true}, 1},
+		"left out by a recovery": {recovered, []bool{false}, 0},
+		"perhaps refused":        {eventThen(record.Deleted, conditional, 1), []bool{false}, 1},
 	} {
 		var unsure []bool
 		for part, err := range c.remains.Parts() {
@@ -49,7 +51,7 @@ func TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure(t *testing.T) {
 				unsure = append(unsure, e.Unsure)
 			}
 		}
-		if listed := c.remains.Spared["orders"] == 1; listed != slices.Contains(c.unsure, true) {
+		if c.remains.Spared["orders"] != c.spared {
 			t.Errorf("%s: the spared events are %v", name, c.remains.Spared)
 		}
 		if !slices.Equal(unsure, c.unsure) {

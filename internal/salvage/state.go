@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/backup"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
@@ -22,9 +23,11 @@ type state struct {
 	// info is the map's entry for the shard, but with all that is unsure in the remains.
 	info *shardmap.Shard
 	// perhapsRemoved has where each stream would begin by the trims and deletions from unsureFrom on. They may have been
-	// committed or not, so the events are kept, as unsure. Those that a recovery left unsure are known to have removed nothing.
+	// committed or not, so the events are kept. Those that a recovery left unsure are known to have removed nothing.
 	perhapsRemoved map[string]record.Offset
 	unsureFrom     record.Offset
+	// thinned spans the records that the replay found removed. Any of them may have changed the state: even an event can raise a fence.
+	thinned record.Range
 }
 
 func newState(id record.ShardID, saved shardlog.SavedState, info shardmap.Shard, unsureFrom record.Offset) (*state, error) {
@@ -40,14 +43,29 @@ func newState(id record.ShardID, saved shardlog.SavedState, info shardmap.Shard,
 }
 
 func (st *state) replay(p piece) error {
-	return p.read(func(entries []record.Entry) error {
+	err := p.read(func(entries []record.Entry) error {
 		for _, e := range entries {
-			if e.Offset >= max(st.next, p.From) && e.Offset < p.To {
+			if next := max(st.next, p.From); e.Offset >= next && e.Offset < p.To && !history.IsRemoved(e) {
+				st.passOver(record.Range{From: next, To: e.Offset})
 				st.apply(e)
 			}
 		}
 		return nil
 	})
+	if err == nil {
+		st.passOver(record.Range{From: max(st.next, p.From), To: p.To})
+	}
+	return err
+}
+
+// passOver notes some offsets of a piece that have no records to replay.
+func (st *state) passOver(span record.Range) {
+	for _, gap := range st.info.Lost.Gaps(span) {
+		if st.thinned.To == 0 {
+			st.thinned.From = gap.From
+		}
+		st.thinned.To = gap.To
+	}
 }
 
 func (st *state) apply(e record.Entry) {
@@ -57,6 +75,17 @@ func (st *state) apply(e record.Entry) {
 		name := string(e.Record.Name())
 		st.perhapsRemoved[name] = max(st.perhapsRemoved[name], streams.Asked(e))
 	}
+}
+
+// removedBelow returns the offset below which a record shows that its stream has no events left, or 0.
+func (st *state) removedBelow(e record.Entry) record.Offset {
+	switch {
+	case e.Record.IsStub():
+		return e.Offset + 1
+	case e.Record.RemovesEvents() && !st.info.IsVoid(e):
+		return streams.Asked(e)
+	}
+	return 0
 }
 
 func (c *copying) sendState(id record.ShardID) error {

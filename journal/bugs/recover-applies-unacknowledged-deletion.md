@@ -14,4 +14,4 @@ No cluster version is needed. A loss follows every unsure record, and beyond a l
 
 **Cost.** An acknowledged trim or deletion from just before the failure may be undone until the operator repeats it. In a backup from directories that can be any of the last half minute. So the tests of such backups now close the epochs of their trim and deletion first.
 
-**Tests.** `TestAnUnsureTrimOrDeletionRemovesNothing` replaces a story that demanded the old behaviour. Also `TestAnUnsureTrimIsListedUntilItIsRepeated` and `TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure`.
+**Tests.** `TestAnUnsureTrimOrDeletionRemovesNothing` replaces a story that demanded the old behaviour. Also `TestAnUnsureTrimIsListedUntilItIsRepeated` and `TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsTheyWere`.

@@ -23,4 +23,4 @@ A second review found three more places that obeyed such a deletion, and fixed e
 - A backup of the recovered cluster took the deletion for a floor, so a restore would leave the stream's events out.
 - The list of streams lacked the stream.
 
-**Tests.** `TestAnUnsureTrimDoesNotApplyTheRefusedDeletionBeforeIt`, `TestABackupTakesNoFloorFromADeletionThatWasRefused`, `TestAStreamWhoseDeletionWasRefusedIsListedAfterARecovery`, `TestARecoveryErasesNoStreamByADeletionThatWasRefused` and `TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsUnsure`.
+**Tests.** `TestAnUnsureTrimDoesNotApplyTheRefusedDeletionBeforeIt`, `TestABackupTakesNoFloorFromADeletionThatWasRefused`, `TestAStreamWhoseDeletionWasRefusedIsListedAfterARecovery`, `TestARecoveryErasesNoStreamByADeletionThatWasRefused` and `TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsTheyWere`.

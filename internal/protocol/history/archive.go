@@ -47,7 +47,8 @@ type Archive interface {
 	// due once in a period. It returns those that are damaged and how far it came, even if it also fails.
 	Scrub(of ArchivedShard, from, to time.Time, period time.Duration) (damaged []shardmap.Object, reached time.Time, _ error)
 	// SaveSnapshot uploads one, with what a restore needs of the shard's checkpoint, which may be nil.
-	SaveSnapshot(of ArchivedShard, s Snapshot, checkpoint []byte) error
+	// It returns how far that has come, or fails with ErrNoState.
+	SaveSnapshot(of ArchivedShard, s Snapshot, checkpoint []byte) (next record.Offset, _ error)
 	// Mirror keeps the volumes' indexes, and no others, on this node. It can then tell without the bucket that a stream is not in it.
 	Mirror(of ArchivedShard) error
 }
@@ -62,7 +63,9 @@ type ArchivedShard struct {
 	Node shardmap.NodeID
 	// Floor is where the records begin that are still wanted. All events below Horizon have expired.
 	Floor, Horizon record.Offset
-	History        uint64
+	// End is the first offset that has yet to be archived.
+	End     record.Offset
+	History uint64
 	// Unnoticed is set while an original, of which this may be a copy, may have yet to find its objects.
 	Unnoticed bool
 }
@@ -131,7 +134,7 @@ type archiveRead struct {
 func (s *Shard) archived() ArchivedShard {
 	return ArchivedShard{
 		Archive: s.Info().Archive, Eras: s.all.Map.Eras, Cluster: s.all.Map.Cluster, Shard: s.ID,
-		Node: s.all.ID(), Floor: s.Info().ArchiveFloor(), Horizon: s.Info().Horizon, History: s.all.Map.History(),
+		Node: s.all.ID(), End: s.archivedEnd(), Floor: s.Info().ArchiveFloor(), Horizon: s.Info().Horizon, History: s.all.Map.History(),
 	}
 }
 

@@ -74,6 +74,8 @@ type shardArchiver struct {
 	snapshotAt  time.Duration
 	snapshotEnd record.Offset
 	basis       snapshotBasis
+	// snapshotNext is how far that snapshot's checkpoint had come.
+	snapshotNext record.Offset
 }
 
 // SweepArchive starts the jobs that are due, and tells the map of those that are done.
@@ -167,8 +169,12 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 	case s.snapshotIsStale(now) && (mayStage && s.uploadIsDue(now) || s.hasArchived() && s.IsHome() && s.tendsArchive()):
 		s.afterSnapshot(func() {})
 	case mayStage && s.uploadIsDue(now):
-		s.upload()
-	case mayStage && a.purging != nil:
+		if s.removalPassedSnapshot() {
+			s.afterSnapshot(s.upload)
+		} else {
+			s.upload()
+		}
+	case mayStage && a.purging != nil && !s.snapshotIsAhead():
 		s.purge()
 	case s.evictionIsDue(now):
 		if s.evictable().To > a.snapshotEnd {

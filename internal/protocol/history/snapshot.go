@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -8,7 +9,9 @@ import (
 )
 
 // A Snapshot has all that a restore from the archive needs of a shard, beside its packs. The cluster itself never reads one.
-// It may be older than the packs, since a restore replays those from its checkpoint on.
+//
+// A restore replays the packs from a snapshot's checkpoint on. So they must reach that checkpoint, and lack no record after it.
+// An upload therefore follows each snapshot that is ahead of the packs, and takes nothing thinned from beyond the last one.
 type Snapshot struct {
 	MapVersion uint64               `cbor:"1,keyasint"`
 	Histories  []shardmap.History   `cbor:"2,keyasint,omitempty"`
@@ -20,6 +23,9 @@ type Snapshot struct {
 	Ends []record.Offset `cbor:"6,keyasint"`
 	Eras shardmap.Eras   `cbor:"7,keyasint"`
 }
+
+// ErrNoState refuses a snapshot that would lack the effects of removed records, and displace one that has them.
+var ErrNoState = errors.New("this node's checkpoint is unreadable, or too old for a snapshot")
 
 // A snapshotBasis is what a restore can't work out from packs that are newer than its snapshot.
 type snapshotBasis struct {
@@ -36,6 +42,15 @@ func (s *Shard) snapshotIsStale(now time.Duration) bool {
 	a := &s.archiver
 	return a.snapshotAt == 0 || now-a.snapshotAt >= s.all.collectionPeriod() || a.basis != s.snapshotBasis()
 }
+
+// removalPassedSnapshot reports whether the next upload may lack records that the last snapshot doesn't cover.
+func (s *Shard) removalPassedSnapshot() bool {
+	whole := s.Info().WholeFrom()
+	return whole > s.archiver.snapshotNext && whole >= s.Info().Archived().To
+}
+
+// snapshotIsAhead reports whether a restore can't use the last one yet, and so needs the packs as they were at an earlier one.
+func (s *Shard) snapshotIsAhead() bool { return s.archiver.snapshotNext > s.archivedEnd() }
 
 // afterSnapshot saves one, and then starts a job. It stops if the era ends meanwhile.
 func (s *Shard) afterSnapshot(job func()) {
@@ -59,14 +74,16 @@ func (s *Shard) afterSnapshot(job func()) {
 			}
 		}
 		archive, of, place := s.all.Archive, s.archived(), s.all.place()
+		var next record.Offset
 		var err error
 		archive.Go(func() {
 			if err = archive.Enter(place); err == nil {
-				err = archive.SaveSnapshot(of, snapshot, checkpoint)
+				next, err = archive.SaveSnapshot(of, snapshot, checkpoint)
 			}
 		}, func() {
 			if s.endArchiveJob(err); err == nil && s.all.keepsEra() {
 				s.archiver.snapshotAt, s.archiver.basis, s.archiver.snapshotEnd = s.all.Now(), basis, snapshot.Shard.Archived().To
+				s.archiver.snapshotNext = next
 				job()
 			}
 		})

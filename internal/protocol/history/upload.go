@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
@@ -21,10 +22,12 @@ const (
 	packsPerLook = 256
 )
 
+// archivedEnd returns the first offset after the archived ones that can have a record.
+func (s *Shard) archivedEnd() record.Offset { return s.Info().Lost.Reach(s.Info().Archived().To) }
+
 // unarchived returns the committed offsets that follow the archived ones, from the first that has a record.
 func (s *Shard) unarchived() record.Range {
-	info := s.Info()
-	from := info.Lost.Reach(info.Archived().To)
+	info, from := s.Info(), s.archivedEnd()
 	if s.all.Map.IsAhead(s.ID) {
 		return record.Range{From: from, To: from} // No offset may enter the map before the end of the epoch before it.
 	}
@@ -60,10 +63,11 @@ func (s *Shard) uploadIsDue(now time.Duration) bool {
 		return false
 	}
 	a.backlogSince = cmp.Or(a.backlogSince, now)
-	if a.dueSince == 0 && ((now-a.backlogSince)/2 >= s.all.PackAfter || s.packedFrom(backlog.From, 0) > backlog.From) {
+	if a.dueSince == 0 && (s.snapshotIsAhead() || (now-a.backlogSince)/2 >= s.all.PackAfter || s.packedFrom(backlog.From, 0) > backlog.From) {
 		a.dueSince = now
 	}
-	return a.dueSince != 0 && s.hasTurn(now-a.dueSince, 0)
+	// No other node knows that this one's snapshot waits for the packs.
+	return s.snapshotIsAhead() && a.seen.Failing == 0 || a.dueSince != 0 && s.hasTurn(now-a.dueSince, 0)
 }
 
 // An upload is records on their way to the archive.
@@ -78,8 +82,11 @@ type upload struct {
 
 func (s *Shard) upload() {
 	backlog, from := s.unarchived(), s.Info().Archived().To
+	if backlog.From == backlog.To || s.Info().Archive.Staged != nil {
+		return // Another node has done it, while this one saved a snapshot.
+	}
 	if packed := s.packedFrom(backlog.From, 0); packed > backlog.From {
-		backlog.To = min(backlog.To, packed) // The shared log takes a read for each record.
+		backlog.To = min(backlog.To, max(packed, s.archiver.snapshotNext)) // The shared log takes a read for each record.
 	}
 	s.beginArchiveJob()
 	s.gather(&upload{of: s.archived(), span: record.Range{From: from, To: from}, end: backlog.To})
@@ -100,17 +107,31 @@ func (s *Shard) gather(u *upload) {
 	}
 	rest := s.Info().Lost.Gaps(record.Range{From: next, To: min(u.end, span.To)})[0]
 	s.search(record.Query{Shard: s.ID, Epoch: epoch, Range: rest, MaxRecords: s.all.PageRecords, MaxBytes: PageBytes}, nil, func(page record.Page, err error) {
-		const entryBytes = 40
 		switch {
 		case err != nil && next < s.Info().ArchiveFloor():
 			s.endArchiveJob(nil)
 		case err != nil:
 			s.endArchiveJob(fmt.Errorf("reading the records to upload: %w", err))
 		default:
-			u.span.To, u.pages, u.bytes = page.Next, append(u.pages, page.Entries), u.bytes+page.Bytes+entryBytes*len(page.Entries)
-			s.gather(u)
+			s.gatherPage(u, page)
 		}
 	})
+}
+
+// gatherPage ends an upload before a record that has been removed since its snapshot. Only a newer one has that record's effects.
+func (s *Shard) gatherPage(u *upload, page record.Page) {
+	const entryBytes = 40
+	a := &s.archiver
+	if i := slices.IndexFunc(page.Entries, func(e record.Entry) bool { return e.Offset >= a.snapshotNext && IsRemoved(e) }); i >= 0 {
+		a.snapshotAt, u.end = 0, page.Entries[i].Offset
+		if page.Next, page.Entries = u.end, page.Entries[:i]; i == 0 && u.bytes == 0 {
+			s.endArchiveJob(nil)
+			a.retryAt = s.all.Now() + timing.ArchiveRetry
+			return
+		}
+	}
+	u.span.To, u.pages, u.bytes = page.Next, append(u.pages, page.Entries), u.bytes+page.Bytes+entryBytes*len(page.Entries)
+	s.gather(u)
 }
 
 func (s *Shard) extend(u *upload) {

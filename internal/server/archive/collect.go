@@ -107,7 +107,7 @@ func (c *collection) deleteGarbage(names []string) (failure error) {
 		wanted := o.Change >= of.NextChange || o.Range.To > of.Floor && (c.named[o] || c.unknown.Overlaps(o.Range))
 		var err error
 		if k == snapshotKind {
-			wanted = slices.Index(snapshots, o) < snapshotsKept
+			wanted = needsSnapshot(snapshots, o, of.End)
 		} else if k == packKind && !wanted {
 			wanted, err = c.mayBeLastCopy(o)
 		}

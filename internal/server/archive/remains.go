@@ -17,6 +17,8 @@ type Remains struct {
 	Snapshot *Snapshot
 	// Packs and Indexes are those of its history, the newest first. They may overlap.
 	Packs, Indexes []shardmap.Object
+	// Snapshots has all of them in that order, sound or not.
+	Snapshots []shardmap.Object
 }
 
 // A Folder is the listing of a shard's objects, which may be those of several copies of a cluster.
@@ -71,6 +73,7 @@ func (f Folder) Remains(eras shardmap.Eras) (r Remains) {
 	}
 	foreign := func(o shardmap.Object) bool { return isForeign(of, o) }
 	r.Packs, r.Indexes = slices.DeleteFunc(inLine(eras, f.packs), foreign), slices.DeleteFunc(inLine(eras, f.indexes), foreign)
+	r.Snapshots = inLine(eras, newestFirst(f.sizes, snapshotKind))
 	return r
 }
 
@@ -105,6 +108,15 @@ func (f Folder) lastSnapshot(eras shardmap.Eras) *Snapshot {
 		}
 	}
 	return nil
+}
+
+// SoundSnapshot returns one of those in a Remains, or nil if it is damaged.
+func (a *Archive) SoundSnapshot(of history.ArchivedShard, o shardmap.Object) (*Snapshot, error) {
+	s, err := a.downloadSnapshot(of, o)
+	if isDamage(err) {
+		return nil, nil
+	}
+	return s, err
 }
 
 // Entries returns all the records of one of those packs. It fails with a history.ArchiveDamage if it never can.

@@ -25,20 +25,34 @@ type Snapshot struct {
 // snapshotsKept leaves a shard one to spare, in case the newest is damaged.
 const snapshotsKept = 2
 
+// needsSnapshot reports whether a restore may need one of a line's, which are the newest first, while the packs go up to end.
+func needsSnapshot(line []shardmap.Object, o shardmap.Object, end record.Offset) bool {
+	i := slices.Index(line, o)
+	if i < snapshotsKept {
+		return true
+	}
+	// Nodes' checkpoints differ, and an upload relies on that of its own node.
+	furthest := o.Era == line[0].Era && !slices.ContainsFunc(line[:i], func(newer shardmap.Object) bool { return newer.Range.To >= o.Range.To })
+	return furthest || !slices.ContainsFunc(line[:i], func(newer shardmap.Object) bool { return newer.Range.To <= end })
+}
+
 // SaveSnapshot implements history.Archive.
-func (a *Archive) SaveSnapshot(of history.ArchivedShard, s history.Snapshot, checkpoint []byte) error {
+func (a *Archive) SaveSnapshot(of history.ArchivedShard, s history.Snapshot, checkpoint []byte) (record.Offset, error) {
 	state := shardlog.ReadCheckpoint(checkpoint, s.Shard)
+	if state.Next < s.Shard.WholeFrom() {
+		return 0, history.ErrNoState
+	}
 	state.Sections = slices.DeleteFunc(state.Sections, func(s shardlog.Section) bool { return s.Name == registry.Definition.Name })
 	contents := codec.Append(nil, Snapshot{s, state})
 	o := newObject(of, record.Range{To: state.Next}, xxhash.Sum64(contents), len(contents))
 	o.Change = s.MapVersion
 	if err := a.bucket.Put(nameOf(of, o, snapshotKind), contents); err != nil {
-		return err
+		return 0, err
 	}
 	if _, err := a.downloadSnapshot(of, o); err != nil {
-		return fmt.Errorf("reading back %s: %w", nameOf(of, o, snapshotKind), err)
+		return 0, fmt.Errorf("reading back %s: %w", nameOf(of, o, snapshotKind), err)
 	}
-	return a.bucket.Put(fmt.Sprintf("%s%d-%x-%x", begunFolder(of.Cluster), of.Shard, o.Era, of.Node), nil)
+	return state.Next, a.bucket.Put(fmt.Sprintf("%s%d-%x-%x", begunFolder(of.Cluster), of.Shard, o.Era, of.Node), nil)
 }
 
 func (a *Archive) downloadSnapshot(of history.ArchivedShard, o shardmap.Object) (*Snapshot, error) {
