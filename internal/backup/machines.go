@@ -44,6 +44,16 @@ func DecodeMachines(id record.ShardID, sections []shardlog.Section) (Machines, e
 	return machines, nil
 }
 
+// Applier returns what gives them the shard's further records.
+func (m Machines) Applier() (applier operation.Applier) {
+	for _, kind := range operation.Machines() {
+		if m[kind.Name] != nil {
+			applier.Add(kind, m[kind.Name])
+		}
+	}
+	return applier
+}
+
 // Trims returns the machine that knows where streams begin.
 func (m Machines) Trims() *streams.Machine { return m[streams.Definition.Name].(*streams.Machine) }
 

@@ -104,9 +104,13 @@ func (c *copying) run() error {
 	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: c.events}}})
 }
 
+func (c *copying) endOf(id record.ShardID) record.Offset {
+	return max(c.shards[id].end, c.states[id].next)
+}
+
 func (c *copying) sendPage(id record.ShardID, page *api.BackupPart_Page) error {
 	page.Shard, page.Horizon = uint32(id), uint64(c.known.Shards[id].Horizon)
-	page.End = uint64(max(c.shards[id].end, c.states[id].next))
+	page.End = uint64(c.endOf(id))
 	c.events += uint64(len(page.Events))
 	return c.send(&api.BackupPart{Part: &api.BackupPart_Page_{Page: page}})
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/place"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -56,6 +58,22 @@ func TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsTheyWere(t *testing.T) 
 		}
 		if !slices.Equal(unsure, c.unsure) {
 			t.Errorf("%s: the events' marks are %v, want %v", name, unsure, c.unsure)
+		}
+	}
+}
+
+func TestACursorFromBeyondTheRemainsSaysResync(t *testing.T) {
+	for next, want := range map[uint64]bool{2: false, 3: true} {
+		r := eventThen(record.Event, nil, 2)
+		cursor := record.Parts{Kind: record.CursorSaved, Name: "reader", Data: []byte(place.Place{Next: []uint64{next}}.String())}.Encode()
+		log := piece{record.Range{To: 1}, func(take func([]record.Entry) error) error { return take([]record.Entry{{Epoch: 1, Record: cursor}}) }}
+		r.known.Shards, r.shards = append(r.known.Shards, new(shardmap.Shard)), append(r.shards, shardRemains{pieces: []piece{log}, end: 1, unsureFrom: 1})
+		contents, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(contents.Cursors) != 1 || contents.Cursors[0].Overtaken != want {
+			t.Errorf("a cursor at offset %d is saved as %v", next, contents.Cursors)
 		}
 	}
 }

@@ -33,13 +33,7 @@ type state struct {
 func newState(id record.ShardID, saved shardlog.SavedState, info shardmap.Shard, unsureFrom record.Offset) (*state, error) {
 	info.Unsure = slices.Clone(info.Unsure).Add(record.Range{From: unsureFrom, To: shardmap.NoEnd})
 	machines, err := backup.DecodeMachines(id, saved.Sections)
-	st := &state{machines: machines, next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Offset{}}
-	for _, kind := range operation.Machines() {
-		if m := machines[kind.Name]; m != nil {
-			st.applier.Add(kind, m)
-		}
-	}
-	return st, err
+	return &state{machines: machines, applier: machines.Applier(), next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Offset{}}, err
 }
 
 func (st *state) replay(p piece) error {
@@ -91,8 +85,13 @@ func (st *state) removedBelow(e record.Entry) record.Offset {
 func (c *copying) sendState(id record.ShardID) error {
 	cluster := client.Cluster{ID: c.known.Cluster, Shards: len(c.shards)}
 	parts, err := c.states[id].machines.Parts(cluster, uint32(id), func(p place.Place, i int, saved *api.BackupPart_SavedCursor) error {
-		if next, diverges := c.known.Diverges(record.ShardID(int(p.First)+i), p.History(i), record.Offset(p.Next[i])); diverges {
+		shard := record.ShardID(int(p.First) + i)
+		if next, diverges := c.known.Diverges(shard, p.History(i), record.Offset(p.Next[i])); diverges {
 			p.Next[i], saved.Overtaken = uint64(next), true
+		}
+		// Each shard ends at its own time, so a reader may have had events that another shard's remains lack.
+		if info := c.known.Shards[shard]; record.Offset(p.Next[i]) > info.Lost.Reach(max(c.endOf(shard), info.Horizon)) {
+			saved.Overtaken = true
 		}
 		return nil
 	})

@@ -7,6 +7,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/place"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/salvage"
@@ -14,7 +18,7 @@ import (
 )
 
 // CheckSalvage checks rule A5 on a copy of the bucket, as it is and then with more and more lasting damage.
-// A restore of any era has only committed events. One of the present era has all that are archived, or refuses.
+// A restore of any era has only committed events. One of the present era has all that are archived and the state at their end, or refuses.
 func (c *Cluster) CheckSalvage() {
 	if c.checker.Waived() || len(c.Bucket.Objects) == 0 {
 		return
@@ -48,8 +52,11 @@ func (c *Cluster) checkSalvage(b *Bucket, era shardmap.EraID) error {
 		return nil
 	}
 	refused, restored := false, make([]record.Ranges, len(c.newest.Shards))
+	var state []string
+	ends := make([]record.Offset, len(c.newest.Shards))
 	for part, err := range remains.Parts() {
 		page := part.GetPage()
+		state, ends[page.GetShard()] = appendState(state, part), max(ends[page.GetShard()], record.Offset(page.GetEnd()))
 		refused = refused || err != nil || page.GetLossUnaccepted()
 		log := c.Log(record.ShardID(page.GetShard()))
 		for _, e := range page.GetEvents() {
@@ -70,5 +77,37 @@ func (c *Cluster) checkSalvage(b *Bucket, era shardmap.EraID) error {
 			}
 		}
 	}
+	if want := c.stateAt(ends); !slices.Equal(state, want) {
+		return fmt.Errorf("has the state %q, and at the offsets %v the shards had %q", state, ends, want)
+	}
 	return nil
+}
+
+// appendState describes a part that is a value, a fence or an entry of another machine.
+func appendState(state []string, part *api.BackupPart) []string {
+	if saved := part.GetCursor(); saved != nil {
+		return append(state, fmt.Sprint(saved.Name, saved.Value, saved.GetNext(), saved.Nexts))
+	} else if part.GetFence() != nil || part.GetState() != nil {
+		return append(state, part.String())
+	}
+	return state
+}
+
+// stateAt replays each shard's committed records up to an offset.
+func (c *Cluster) stateAt(ends []record.Offset) (state []string) {
+	for id, end := range ends {
+		machines, _ := backup.DecodeMachines(record.ShardID(id), nil) // There is nothing to decode.
+		applier := machines.Applier()
+		for _, e := range c.Log(record.ShardID(id)) {
+			if e.Offset < end {
+				applier.Apply(e, c.newest.Shards[id])
+			}
+		}
+		stay := func(place.Place, int, *api.BackupPart_SavedCursor) error { return nil }
+		parts, _ := machines.Parts(client.Cluster{ID: c.newest.Cluster, Shards: len(ends)}, uint32(id), stay) // Only stay could fail.
+		for _, part := range parts {
+			state = appendState(state, part)
+		}
+	}
+	return state
 }
