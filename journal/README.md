@@ -107,6 +107,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [What the Go clients cost in the bench, and why their calm waits were long](the-go-clients-cost.md)
 - [Nodes are measured through thin clients, beside a floor](thin-clients-and-the-floor.md)
 - [Tokens: where they live and who checks them](tokens.md)
+- [A quota trims only by an exact count](trimming-by-exact-counts.md)
 - [Two rules for sharing room](two-rules-for-room.md)
 - [A lease that lapses and may not expire yet is marked unheard](unheard-leases.md)
 - [What status counts](what-status-counts.md)

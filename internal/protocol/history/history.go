@@ -13,6 +13,8 @@
 //	removal.go    hide and purge what namespaces' floors and trims remove above them
 //	list.go       list the streams
 //	used.go       count each namespace's bytes
+//	tally.go      keep such a count by offset
+//	recount.go    make it exact, before a quota trims by it
 //	release.go    give up copies that the homes have
 //	archive.go    read from the archive what the disks no longer have
 //	archiver.go   share the work on the archive among the homes
@@ -85,6 +87,7 @@ type History struct {
 	archiver   archiver
 	excessLog  excessLog
 	keeping    keeping
+	recounts   recounts
 	losses     []seenLoss
 	lastReport time.Duration
 }

@@ -2,7 +2,6 @@ package history
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
@@ -12,31 +11,24 @@ import (
 
 // Each replica counts the bytes of every namespace's events as it applies them. What it has not applied, as after
 // a start or for a new namespace, it has the disk measure, but only once someone asks. It does so again after a trim.
+// What the disk says is an estimate, by which nothing may be deleted: see recount.go.
 
-const (
-	// A tally has between samplesPerTally and four times as many samples, once it has that many writes.
-	samplesPerTally = 64
-	// A namespace is measured again only after measureRest times as long as that last took.
-	measureRest = 10
-)
+// A namespace is measured again only after measureRest times as long as that last took.
+const measureRest = 10
 
 // A tally is one namespace's bytes in one shard.
 type tally struct {
 	prefix string
-	// samples has the running total at some offsets, in order. It is never empty.
-	samples []sample
-	total   int64
-	// stale is set if the disk should be asked again, and rough if its last answer may count any record.
-	stale, measuring, rough bool
-	measureAt               time.Duration
-	// The last measurement began at measuredAt, and covered the records below measuredTo.
-	measuredAt time.Duration
-	measuredTo record.Offset
-}
-
-type sample struct {
-	offset record.Offset
-	total  int64
+	series
+	// stale is set if the disk should be asked again, estimated while its answer is in the series, and rough if that may count any record.
+	stale, measuring, estimated, rough bool
+	// No estimate is made before measureAt, nor before exactUntil, since a quota needs better.
+	measureAt, exactUntil time.Duration
+	// The last recount ran from measuredAt to recountedAt, and covered the records below measuredTo.
+	measuredAt, recountedAt time.Duration
+	measuredTo              record.Offset
+	// overtaken is how many recounts in a row were stale by their end.
+	overtaken int
 }
 
 // tallies has one for each of floors, which have counted the records below next.
@@ -56,11 +48,7 @@ func (s *Shard) Count(e record.Entry) {
 		return
 	}
 	i := all.floors.Index(e.Record.Name())
-	t := all.each[i]
-	t.total += int64(len(e.Record))
-	if last := t.samples[len(t.samples)-1]; !e.Record.More() && samplesPerTally*(t.total-last.total) >= last.total-t.samples[0].total {
-		t.addSample(all.next, all.floors[i].Offset)
-	}
+	all.each[i].add(e, all.floors[i].Offset)
 }
 
 // talliesAt returns the tallies for the map's namespaces, and begins them again unless they have counted up to an offset.
@@ -88,7 +76,7 @@ func (all *tallies) regroup(floors record.Floors) {
 	all.each = make([]*tally, len(floors))
 	for i, f := range floors {
 		if all.each[i] = old[f.Prefix]; all.each[i] == nil {
-			all.each[i] = &tally{prefix: f.Prefix, samples: []sample{{offset: all.next}}}
+			all.each[i] = &tally{prefix: f.Prefix, series: seriesFrom(all.next)}
 			around := all.each[floors[:i].Index([]byte(f.Prefix))]
 			around.stale = around.stale || around.measuring || around.total > around.samples[0].total
 		}
@@ -99,76 +87,19 @@ func (all *tallies) regroup(floors record.Floors) {
 	}
 }
 
-func (t *tally) addSample(offset, floor record.Offset) {
-	t.samples = append(t.samples[max(t.after(floor)-1, 0):], sample{offset, t.total})
-	if len(t.samples) > 4*samplesPerTally {
-		least, kept := (t.total-t.samples[0].total)/samplesPerTally, t.samples[:1]
-		for i := 1; i < len(t.samples); i++ {
-			if i == len(t.samples)-1 || t.samples[i+1].total-kept[len(kept)-1].total > least {
-				kept = append(kept, t.samples[i])
-			}
-		}
-		t.samples = kept
-	}
-}
-
-// after returns the place of the first sample above an offset.
-func (t *tally) after(offset record.Offset) int {
-	return sort.Search(len(t.samples), func(i int) bool { return t.samples[i].offset > offset })
-}
-
-// from returns about how many bytes lie between an offset and next.
-func (t *tally) from(offset, next record.Offset) uint64 {
-	i := t.after(offset)
-	if offset >= next {
-		return 0
-	}
-	low, high := t.samples[max(i-1, 0)], sample{next, t.total}
-	if i < len(t.samples) {
-		high = t.samples[i]
-	}
-	if i > 0 {
-		low.total += int64(float64(high.total-low.total) * float64(offset-low.offset) / float64(high.offset-low.offset))
-	}
-	return uint64(t.total - low.total)
-}
-
-// Used returns about how many bytes of records a namespace's retained events take in the shard. It takes the prefix of
-// one of the floors. known is unset on a node that is no replica, and until the disk has been measured.
-func (s *Shard) Used(prefix string) (bytes uint64, known bool) { return s.UsedFrom(prefix, 0) }
-
-// UsedFrom is Used for the events from an offset on.
+// UsedFrom returns about how many bytes of records a namespace's retained events take in the shard, from an offset on. It takes
+// the prefix of one of the floors. known is unset on a node that is no replica, and until the disk has been measured.
 func (s *Shard) UsedFrom(prefix string, from record.Offset) (bytes uint64, known bool) {
 	t, floor := s.tallyOf(prefix)
 	if t == nil {
 		return 0, false
 	}
-	known = t.samples[0].offset <= floor
-	if (!known || t.stale) && !t.measuring && s.all.Now() >= t.measureAt {
+	from = max(from, floor)
+	known = t.samples[0].offset <= from
+	if (!known || t.stale) && !t.measuring && s.all.Now() >= max(t.measureAt, t.exactUntil) {
 		s.measure(t, floor)
 	}
-	return t.from(max(from, floor), s.tallies.next), known
-}
-
-// Counted returns the last moment at which a namespace's count had nothing that had left it, and the shard's end
-// at that moment. Since then, the count may include streams that were trimmed, deleted or given to another namespace.
-func (s *Shard) Counted(prefix string) (at time.Duration, end record.Offset) {
-	if t, _ := s.tallyOf(prefix); t != nil && (t.stale || t.measuring) {
-		return t.measuredAt, t.measuredTo
-	}
-	return s.all.Now(), s.tallies.next
-}
-
-// FloorKeeping returns a floor that leaves a namespace about so many bytes in the shard, and no more.
-func (s *Shard) FloorKeeping(prefix string, bytes uint64) record.Offset {
-	t, floor := s.tallyOf(prefix)
-	if t == nil || t.from(floor, s.tallies.next) <= bytes {
-		return floor
-	}
-	if i := slices.IndexFunc(t.samples, func(at sample) bool { return uint64(t.total-at.total) <= bytes }); i >= 0 {
-		return max(t.samples[i].offset, floor)
-	}
-	return s.tallies.next
+	return t.from(from), known
 }
 
 func (s *Shard) tallyOf(prefix string) (t *tally, floor record.Offset) {
@@ -179,7 +110,7 @@ func (s *Shard) tallyOf(prefix string) (t *tally, floor record.Offset) {
 	all := s.talliesAt(progress.Applied)
 	i := all.floors.Index([]byte(prefix))
 	if t = all.each[i]; t.rough && !s.mayCountRoughly() {
-		t = &tally{prefix: t.prefix, samples: []sample{{offset: all.next}}}
+		t = &tally{prefix: t.prefix, series: seriesFrom(all.next)}
 		all.each[i] = t
 	}
 	return t, all.floors[i].Offset
@@ -212,13 +143,13 @@ func (s *Shard) measure(t *tally, floor record.Offset) {
 				t.stale = true
 				return
 			}
-			measured := []sample{{next, total}}
-			for _, part := range slices.Backward(parts) {
-				total -= int64(part.bytes)
-				measured = append(measured, sample{part.from, total})
+			var measured []sample
+			var sum int64
+			for _, part := range parts {
+				measured, sum = append(measured, sample{offset: part.from, total: sum}), sum+int64(part.bytes)
 			}
-			slices.Reverse(measured)
-			t.samples, t.measuredAt, t.measuredTo = append(measured, t.samples[t.after(next):]...), began, next
+			t.replaceBelow(sample{offset: next, total: total}, append(measured, sample{offset: next, total: sum}))
+			t.estimated = true
 		})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/quota"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -23,12 +24,9 @@ func (s *shard) UsedFrom(entry string, from record.Offset) (uint64, bool) {
 	return s.History.UsedFrom(entry, from)
 }
 
-// Counted implements quota.Shard.
-func (s *shard) Counted(entry string) (time.Duration, record.Offset) { return s.History.Counted(entry) }
-
-// FloorKeeping implements quota.Shard.
-func (s *shard) FloorKeeping(entry string, bytes uint64) record.Offset {
-	return s.History.FloorKeeping(entry, bytes)
+// Cuts implements quota.Shard.
+func (s *shard) Cuts(entry string, from record.Offset) ([]history.Cut, time.Duration) {
+	return s.History.Cuts(entry, from)
 }
 
 func (n *Node) followNamespaces() {

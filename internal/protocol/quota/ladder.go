@@ -1,11 +1,14 @@
 package quota
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -14,7 +17,8 @@ import (
 // A namespace that trims should lose its oldest events, in whichever shards those are. So the
 // writers say how many of its bytes are newer than each of the same ages, the leader finds the
 // age at which the sum reaches the quota, and each writer trims what is older. The ages only
-// decide the order. However wrong they are, the bytes that stay are the quota's.
+// decide the order. However wrong they are, the bytes that stay are the quota's, since the
+// ladders count committed events exactly, and every rounding is towards keeping.
 
 // rungs is how many ages there are. Each is a fifth more than the last, which reaches 30 years.
 const rungs = 128
@@ -60,12 +64,17 @@ func (l ladder) placeOf(bytes uint64) float64 {
 	return float64(above-1) + float64(bytes-l[above-1])/float64(l[above]-l[above-1])
 }
 
-// A shardLadder is that of one entry of the map's table, in one shard, up to an offset.
-type shardLadder struct {
-	ladder
+// A part is one entry of the map's table, in one shard.
+type part struct {
 	shard record.ShardID
 	entry int
-	end   record.Offset
+}
+
+// A shardLadder is that of one part. Each rung is at one of its cuts.
+type shardLadder struct {
+	ladder
+	part
+	cuts []history.Cut
 }
 
 // survey returns a namespace's ladder in each shard that this node writes, and their sum.
@@ -73,25 +82,21 @@ func (m *Meter) survey(a *Account, now time.Duration, sm *shardmap.Map, shards [
 	mapAge := sm.Age - sm.AgeStep() // A mark may have been left just before a step.
 	for id, s := range shards {
 		for _, entry := range a.entries {
-			prefix := sm.Table[entry].Prefix
 			if !s.Serving() {
 				continue
 			}
 			// A count may include bytes that have left the namespace, and trimming for those would drop events that fit.
 			// So a ladder has only what the shard held at one moment, after the namespace was first taken to be over.
-			total, known := s.UsedFrom(prefix, 0)
-			countedAt, end := s.Counted(prefix)
-			later, _ := s.UsedFrom(prefix, end)
-			if total -= later; !known || total == 0 || countedAt < a.surveyedSince {
+			p := part{record.ShardID(id), entry}
+			cuts, countedAt := s.Cuts(sm.Table[entry].Prefix, max(sm.Shards[id].AgedIn(entry), a.decided[p]))
+			if len(cuts) < 2 || countedAt < a.surveyedSince {
 				continue
 			}
-			l := shardLadder{ladder{0}, record.ShardID(id), entry, end}
-			for from, newer := l.end, uint64(0); newer < total; l.ladder = append(l.ladder, newer) {
-				if len(l.ladder) == rungs {
-					newer = total
-				} else if older := m.timeline.reached(l.shard, now, ageOfRung(len(l.ladder)), sm.Shards[id].Marks, mapAge); older < from {
-					used, _ := s.UsedFrom(prefix, older)
-					from, newer = older, min(max(used-later, newer), total)
+			l := shardLadder{ladder{0}, p, cuts}
+			for i := len(cuts) - 1; i > 0; l.ladder = append(l.ladder, cuts[i].Bytes) {
+				older := m.timeline.reached(l.shard, now, ageOfRung(len(l.ladder)), sm.Shards[id].Marks, mapAge)
+				for i > 0 && (cuts[i].Offset > older || len(l.ladder) == rungs) {
+					i--
 				}
 			}
 			all, sum = append(all, l), sum.add(l.ladder)
@@ -100,17 +105,29 @@ func (m *Meter) survey(a *Account, now time.Duration, sm *shardmap.Map, shards [
 	return all, sum
 }
 
-func (sent sentUse) appendTrims(trims []shardmap.QuotaTrim, keep float64, sm *shardmap.Map, shards []Shard) []shardmap.QuotaTrim {
-	for _, l := range sent.ladders {
-		s, prefix := shards[l.shard], sm.Table[l.entry].Prefix
-		if !s.Serving() || l.at(keep) == l.rung(rungs) {
+// decideTrims chooses floors that leave this writer's shards, together, at least what their ladders have up to a place.
+// What one keeps beyond its share the next may give up, but only of the same rung, so that rounding doesn't add up.
+func (a *Account) decideTrims(keep float64, shards []Shard) {
+	var spare int64
+	for _, l := range a.sent.ladders {
+		if !shards[l.shard].Serving() {
 			continue
 		}
-		if since, known := s.UsedFrom(prefix, l.end); known {
-			if floor := min(s.FloorKeeping(prefix, l.at(keep)+since), l.end); floor > sm.Shards[l.shard].AgedIn(l.entry) {
-				trims = append(trims, shardmap.QuotaTrim{Revision: sm.TableRevision, Shard: l.shard, Entry: prefix, Below: floor})
-			}
+		share := int64(l.at(keep))
+		least := uint64(max(share-spare, int64(l.at(math.Floor(keep)))))
+		i := sort.Search(len(l.cuts), func(i int) bool { return l.cuts[i].Bytes < least }) - 1
+		if spare += int64(l.cuts[i].Bytes) - share; i > 0 {
+			a.decided[l.part] = l.cuts[i].Offset
 		}
+	}
+}
+
+// appendTrims adds those that have been decided, and that the map has yet to take.
+func (a *Account) appendTrims(trims []shardmap.QuotaTrim, sm *shardmap.Map) []shardmap.QuotaTrim {
+	maps.DeleteFunc(a.decided, func(p part, floor record.Offset) bool { return floor <= sm.Shards[p.shard].AgedIn(p.entry) })
+	inOrder := func(p, q part) int { return cmp.Or(cmp.Compare(p.shard, q.shard), cmp.Compare(p.entry, q.entry)) }
+	for _, p := range slices.SortedFunc(maps.Keys(a.decided), inOrder) {
+		trims = append(trims, shardmap.QuotaTrim{Revision: sm.TableRevision, Shard: p.shard, Entry: sm.Table[p.entry].Prefix, Below: a.decided[p]})
 	}
 	return trims
 }

@@ -29,12 +29,16 @@ func (m *Meter) Used(a *Account, sm *shardmap.Map, shards []Shard) (bytes uint64
 
 func (a *Account) measure(sm *shardmap.Map, shards []Shard) {
 	table, sum := sm.Namespaces(), measurement{appended: a.Bytes, known: true}
-	for _, s := range shards {
+	for id, s := range shards {
 		if !s.Serving() {
 			continue
 		}
 		for _, entry := range a.entries {
-			used, known := s.UsedFrom(table[entry].Prefix, 0)
+			var from record.Offset
+			if a.Trims() { // What has been given up only waits for a checkpoint.
+				from = sm.Shards[id].AgedIn(entry)
+			}
+			used, known := s.UsedFrom(table[entry].Prefix, from)
 			sum.bytes, sum.known = sum.bytes+used, sum.known && known
 		}
 	}

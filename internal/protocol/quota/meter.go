@@ -74,6 +74,8 @@ type Account struct {
 	// surveyed is set while the leader takes the namespace to be over its quota, and asks for its ladder.
 	surveyed      bool
 	surveyedSince time.Duration
+	// decided has the floors that this writer has chosen, until its map has them.
+	decided map[part]record.Offset
 }
 
 // Follow takes up the namespaces of a map.
@@ -118,6 +120,7 @@ func (a *Account) set(n shardmap.Namespace, writers int, now time.Duration) {
 	if a.Namespace, a.entries, a.surveyed = n, nil, false; !a.refuses() {
 		a.waitUntil = 0
 	}
+	a.decided = map[part]record.Offset{}
 	a.forgetMeasurement()
 	a.findRoom()
 }

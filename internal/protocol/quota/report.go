@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -15,12 +16,10 @@ type Shard interface {
 	// Serving reports whether this node is its writer.
 	Serving() bool
 	Applied() record.Offset
-	// UsedFrom returns the bytes of an entry's retained events from an offset on.
+	// UsedFrom estimates the bytes of an entry's retained events from an offset on.
 	UsedFrom(entry string, from record.Offset) (bytes uint64, known bool)
-	// Counted returns when an entry last had all the bytes that UsedFrom counts below end.
-	Counted(entry string) (at time.Duration, end record.Offset)
-	// FloorKeeping returns the floor that would leave an entry about so many bytes.
-	FloorKeeping(entry string, bytes uint64) record.Offset
+	// Cuts counts the same events exactly, as of some moment, or returns none if it can't yet.
+	Cuts(entry string, from record.Offset) (cuts []history.Cut, at time.Duration)
 }
 
 // sentUse is what a writer remembers of its last report, to make sense of the answer.
@@ -91,8 +90,9 @@ func (m *Meter) Hear(now time.Duration, answer *peer.UseTotals, sm *shardmap.Map
 			a.surveyedSince = now
 		}
 		if a.surveyed = total.Survey; total.Keep > 0 {
-			trims = a.sent.appendTrims(trims, total.Keep, sm, shards)
+			a.decideTrims(total.Keep, shards)
 		}
+		trims = a.appendTrims(trims, sm)
 		a.sent.ladders = nil
 	}
 	return trims

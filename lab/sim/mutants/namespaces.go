@@ -15,7 +15,7 @@ var ofNamespaces = []Mutant{
 		{"protocol/node/namespaces.go", `danger != "" && `, "false && "},
 	}},
 	{"N1e", "a quota trims by a count from before a deletion", []Edit{
-		{"protocol/quota/ladder.go", "countedAt, end := s.Counted(prefix)", "countedAt, end := now, s.Applied()"},
+		{"protocol/history/recount.go", "case exact && !t.stale:", "case exact:"},
 	}},
 	{"N1f", "nothing stands in for a forgotten trim", []Edit{
 		{"protocol/streams/streams.go", "floor > t.Before {", "false {"},
