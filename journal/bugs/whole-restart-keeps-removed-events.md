@@ -1,6 +1,6 @@
 # After a restart of all nodes, removed events stay in the archive
 
-**Open.** Rank 311: After a restart of all nodes, older events that are deleted or expire stay in the bucket until `tideline archive claim`. No reader sees them.
+**Open.** Rank 184: After a restart of all nodes, older events that are deleted or expire stay in the bucket until `tideline archive claim`. After a drill or a `recover` they may stay until `archive discard` has removed the other history's objects. No reader sees them.
 
 **How it shows.** Status gives the advice, and ArchiveHeld fires. Saved data comes before erasure.
 

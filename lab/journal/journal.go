@@ -73,7 +73,7 @@ func parse(file, text string) (Entry, error) {
 	if match := openLine.FindStringSubmatch(text); match != nil {
 		rank, err := strconv.Atoi(match[1])
 		if err != nil {
-			return Entry{}, fmt.Errorf(`%s: write "**Open.** Rank N: text", with N in the 100s for lost data or a wrong answer, the 200s for a lost lease, and the 300s for the rest`, file)
+			return Entry{}, fmt.Errorf(`%s: write "**Open.** Rank N: text", with N in the 100s for lost data, a wrong answer or a hole in security, the 200s for a lost lease, and the 300s for the rest`, file)
 		}
 		entry.Rank, entry.Issue = rank, match[2]
 	}

@@ -32,7 +32,7 @@ What is simply the nature of a lease or a quorum is in the [guarantees](guarante
 `
 
 // sections are the headings of the known issues, for the ranks from 100, 200 and 300.
-var sections = []string{"Lost data, or a wrong answer", "A live lease is lost", "An outage, or a delay"}
+var sections = []string{"Lost data, a wrong answer, or a hole in security", "A live lease is lost", "An outage, or a delay"}
 
 // Pages returns the text of each generated page, by its path in the repository.
 func Pages(repository fs.FS) (map[string]string, error) {
