@@ -18,4 +18,4 @@ go build -o "$TIDELINE_TEST_BINARY" ./cmd/tideline
 go build -C "$work/old" -trimpath -o "$OLD" ./cmd/tideline
 cd "$work/new"
 npm ci --prefer-offline --no-audit >/dev/null
-go test -tags tools -count=1 -timeout 60m -run "TestOpenBugs/$pattern" "$@" ./test/open
+go test -tags tools -count=1 -timeout 60m -run "TestOpenBugs/($pattern)" "$@" ./test/open
