@@ -16,6 +16,10 @@ var ofNamespaces = []Mutant{
 	}},
 	{"N1e", "a quota trims by a count from before a deletion", []Edit{
 		{"protocol/history/recount.go", "case exact && !t.stale:", "case exact:"},
+		{"protocol/history/recount.go", "case t.measuring:", "case t.measuring && !exact:"},
+	}},
+	{"N1g", "a quota trims by the disk's estimate", []Edit{
+		{"protocol/history/recount.go", "exact := !t.estimated && ", "exact := "},
 	}},
 	{"N1f", "nothing stands in for a forgotten trim", []Edit{
 		{"protocol/streams/streams.go", "floor > t.Before {", "false {"},

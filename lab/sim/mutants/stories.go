@@ -76,6 +76,7 @@ var Stories = map[string]Test{
 	"N1d": story("TestShorteningARetentionChangesNothingUnlessItIsConfirmed"),
 	"N1e": story("TestAQuotaTrimsNothingForBytesThatHaveLeftItsNamespace"),
 	"N1f": story("TestAFollowerWithAnOldMapDoesNotShowADeletedStreamAgain"),
+	"N1g": story("TestAQuotaTrimsNothingForEventsThatWereNeverCommitted"),
 	"N2a": story("TestAQuotaHoldsThroughFailoversAndRestartsAndHarmsNobodyElse"),
 	"N2b": story("TestARateIsSharedByTheWritersThatWantIt"),
 	"11g": story("TestOneTenantsFloodDoesNotEraseAnothersHistory"),
