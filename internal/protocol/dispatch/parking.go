@@ -105,5 +105,5 @@ func (s *stream) takeReplay(found []*api.Entry) {
 	}
 	offset := s.replays[0]
 	s.unpark(offset)
-	s.d.noteGap(max(offset, s.d.lastGap) + 1)
+	s.d.noteGap(offset + 1)
 }

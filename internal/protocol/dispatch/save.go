@@ -27,7 +27,7 @@ type saving struct {
 	unsaved bool
 	savedAt time.Duration
 	noRoom  bool
-	// gaps is as in groups.Marks, and lastGap is where the last one ended.
+	// gaps is as in groups.Marks, and lastGap is the offset of the last notice.
 	gaps    uint64
 	lastGap record.Offset
 	// proposed is the offset after the last record, until that is committed. waiters wait for such records.
@@ -113,20 +113,22 @@ func (d *dispatcher) committed(c *groups.Change, offset record.Offset) {
 	}
 }
 
-// noteGap has the group told that events below next may have been gone before it got to them.
+// noteGap has the group told that events below next may have been gone before it got to them. Namespaces and deletions
+// remove events in any order, so no offset shows that an earlier notice has told of these. Only one that has yet to be saved will.
 func (d *dispatcher) noteGap(next record.Offset) {
-	if d.unsaved = true; next <= d.lastGap {
-		return
+	if len(d.parked) == 0 { // Only a notice waits there: the parking of an event is saved at once, or undone.
+		d.groups.Count(coverage.GroupGap)
+		d.gaps++
+		d.lastGap++ // With an earlier notice's key, it would be removed together with that one.
 	}
-	d.groups.Count(coverage.GroupGap)
-	d.gaps, d.lastGap = d.gaps+1, next
+	d.unsaved, d.lastGap = true, max(d.lastGap, next)
 	// The new notice speaks for the earlier gaps too, so that they don't pile up while there is no member.
 	for _, p := range d.progress().ParkedInOrder() {
 		if p.Key.Stream == groups.NoticeStream {
 			d.unpark(p.Key)
 		}
 	}
-	d.parked = []groups.Parked{groups.Notice(next)}
+	d.parked = []groups.Parked{groups.Notice(d.lastGap)}
 }
 
 func (d *dispatcher) unpark(key groups.ParkedKey) {

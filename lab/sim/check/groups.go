@@ -14,7 +14,7 @@ import (
 // consumption checks the promises of consumer groups, from what the members' handlers are given
 // and finish, and from the progress that the shards commit:
 //
-//	G1  progress passes an event only if it was handled, was parked on request, or is gone and counted as a gap
+//	G1  progress passes an event only if it was handled, was parked on request, or is gone and a notice of that is pending or was handled after it went
 //	G2  no event is begun before the earlier ones of its stream are through
 //	G3  no two members have one stream in hand, unless the registration of one has ended
 //	G4  what a member finishes after its stream has gone to its successor is no progress
@@ -52,12 +52,16 @@ type consumedShard struct {
 	backlogs map[string]groups.Backlog
 	gaps     uint64
 	told     bool
+	// notices has the committed notices of gaps, and skipped the events that progress has passed on the strength of those.
+	notices map[record.Offset]bool
+	skipped []*entry
 }
 
 // A fate is what has become of an event. One that is handled is also counted, unless its member had been replaced.
+// It is excused once a member has handled a notice that it took after the event had gone.
 type fate struct {
-	handled, counted, parked bool
-	failures                 uint32
+	handled, counted, parked, excused bool
+	failures                          uint32
 }
 
 func (g *generation) fate(e *entry) *fate {
@@ -104,6 +108,7 @@ func (c *consumption) begin(e *entry, g *generation, start record.Offset) {
 		c.failf("G1", "%v begins at %d, and not where %v says", e, start, g.definition)
 	}
 	c.current[groupShard{g.definition.Name, e.shard}], s.scanned, s.backlogs = g, start, map[string]groups.Backlog{}
+	s.notices = map[record.Offset]bool{}
 }
 
 // scan returns a group's shard, with all of its committed events.
@@ -143,11 +148,16 @@ func (c *consumption) progressed(at *entry, g *generation, change *groups.Change
 		}
 		return true
 	})
+	s.skipped = slices.DeleteFunc(s.skipped, func(e *entry) bool { return g.fate(e).excused })
+	if len(s.skipped) > 0 && len(s.notices) == 0 {
+		c.failf("G1", "%v has passed %v, which is gone, and no notice tells of that", at, s.skipped[0])
+	}
 }
 
 func (c *consumption) parked(at *entry, g *generation, change *groups.Change) {
 	for _, p := range change.Parked {
 		if p.Key.Stream == groups.NoticeStream {
+			g.shards[at.shard].notices[p.Key.Offset] = true
 			continue
 		}
 		f, after := g.fate(c.at(at.shard, p.Key.Offset)), g.definition.ParkAfter
@@ -156,7 +166,9 @@ func (c *consumption) parked(at *entry, g *generation, change *groups.Change) {
 		}
 	}
 	for _, key := range change.Unparked {
-		if discarded := at.Record.Origin().Producer != 0; !discarded && key.Stream != groups.NoticeStream {
+		if key.Stream == groups.NoticeStream {
+			delete(g.shards[at.shard].notices, key.Offset)
+		} else if discarded := at.Record.Origin().Producer != 0; !discarded {
 			c.passed(at, g, c.at(at.shard, key.Offset))
 		}
 	}
@@ -164,7 +176,9 @@ func (c *consumption) parked(at *entry, g *generation, change *groups.Change) {
 
 func (c *consumption) passed(at *entry, g *generation, e *entry) {
 	switch f := g.fate(e); {
-	case f.counted, c.isGone(e) && g.shards[e.shard].gaps > 0:
+	case f.counted:
+	case c.isGone(e) && g.shards[e.shard].gaps > 0:
+		g.shards[e.shard].skipped = append(g.shards[e.shard].skipped, e)
 	case f.handled:
 		c.failf("G4", "%v passes %v on the word of a member that had been replaced", at, e)
 	default:
@@ -177,17 +191,23 @@ type Member struct {
 	*consumption
 	group *generation
 	lease *lease
+	// noticed has, by shard, the events that were gone when it took the notice that it has in hand.
+	noticed map[record.ShardID][]*fate
 }
 
 // Member notes that a member has been registered.
 func (c *Checker) Member(group string, ref *api.GroupRef) *Member {
 	shard := record.ShardID(api.ShardOf(api.MembersOf(group), c.ledger.Shards))
-	return &Member{c.consumption, c.consumption.generations[generationName{group, ref.Generation}], c.leases.all[incarnation{shard, ref.Incarnation}]}
+	return &Member{c.consumption, c.consumption.generations[generationName{group, ref.Generation}], c.leases.all[incarnation{shard, ref.Incarnation}], map[record.ShardID][]*fate{}}
 }
 
 // Took checks events that the member's handler is given.
 func (m *Member) Took(kind api.Run_Kind, shard record.ShardID, shown []*api.Entry) {
-	if m.waived || kind == api.Run_GAP {
+	if m.waived {
+		return
+	}
+	if kind == api.Run_GAP {
+		m.noticed[shard] = m.goneFrom(shard)
 		return
 	}
 	g, stream := m.group, shown[0].Name
@@ -218,6 +238,18 @@ func (m *Member) Took(kind api.Run_Kind, shard record.ShardID, shown []*api.Entr
 	}
 }
 
+func (m *Member) goneFrom(shard record.ShardID) (gone []*fate) {
+	for _, e := range m.scan(m.group, shard).open {
+		m.group.fate(e)
+	}
+	for e, f := range m.group.fates {
+		if e.shard == shard && !f.counted && m.isGone(e) {
+			gone = append(gone, f)
+		}
+	}
+	return gone
+}
+
 // Finished notes that the handler has handled the first n of those events, and whether the next has failed.
 func (m *Member) Finished(kind api.Run_Kind, shard record.ShardID, shown []*api.Entry, n int, failed bool) {
 	if m.waived {
@@ -226,6 +258,9 @@ func (m *Member) Finished(kind api.Run_Kind, shard record.ShardID, shown []*api.
 	g, stream := m.group, shown[0].Name
 	if kind == api.Run_GAP {
 		g.shards[shard].told = g.shards[shard].told || n > 0
+		for _, f := range m.noticed[shard] {
+			f.excused = f.excused || n > 0
+		}
 		return
 	}
 	g.inHand[stream] = slices.DeleteFunc(g.inHand[stream], func(other *Member) bool { return other == m })

@@ -1,0 +1,63 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// expectNotice has the group's only member join for a while, and be told of a gap.
+func (s *groupStory) expectNotice(of string) {
+	s.t.Helper()
+	k := s.members[0]
+	before := k.Gaps
+	k.Start()
+	s.Run(5 * time.Second)
+	k.Leave()
+	s.Run(time.Second)
+	s.expect(k.Gaps > before, "it was not told of %s", of)
+}
+
+func TestAGroupIsToldOfAGapThatLiesBeforeAnEarlierOne(t *testing.T) {
+	for name, remove := range map[string]func(*groupStory, string){
+		"deletion": func(s *groupStory, prefix string) { s.producer.Delete(prefix+"a", nil).Must() },
+		"retention": func(s *groupStory, prefix string) {
+			s.SetNamespace(&api.SetNamespaceRequest{Prefix: prefix, Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 1000}, Confirm: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := beginGroup(t, sim.Config{}, 0, 1)
+			s.everyHandler(failsOnPoison)
+			s.members[0].Leave()
+			s.Run(time.Second)
+			s.producer.Append("jobs/older/a", "poison").Must()
+			end := record.Offset(s.producer.Append("jobs/newer/a", "poison").Must().Response.Offset + 1)
+			for _, prefix := range []string{"jobs/newer/", "jobs/older/"} {
+				remove(s, prefix)
+				s.untilPurged(prefix+"a", end)
+				s.expectNotice(prefix)
+			}
+		})
+	}
+}
+
+func TestARetryOfParkedEventsThatAreGoneHidesNoLaterGap(t *testing.T) {
+	s := beginGroup(t, sim.Config{Retention: 2 * time.Second}, 1, 1)
+	s.everyHandler(failsOnPoison)
+	s.appendToAll("poison")
+	s.Run(time.Second)
+	s.members[0].Leave()
+	miss := func(event string) {
+		s.Run(time.Second)
+		s.producer.Append(job(0), event).Must()
+		s.Run(20 * time.Second)
+		s.expectNotice(event)
+	}
+	miss("the first event")
+	s.producer.Unpark(api.OpRetryParked, s.group, 0).Must()
+	s.expectNotice("the parked events")
+	miss("the last event")
+}
