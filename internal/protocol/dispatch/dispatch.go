@@ -75,6 +75,8 @@ type Groups struct {
 
 	cachedBytes int
 	lastRun     uint64
+	// idleStreams is the sum of the groups'.
+	idleStreams int
 }
 
 // New returns a node's groups.

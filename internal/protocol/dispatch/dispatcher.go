@@ -32,6 +32,8 @@ type dispatcher struct {
 	scanned record.Offset
 	// fed is set while it is in Groups.fed, and restless if it is then to wake all its streams.
 	fed, restless bool
+	// pausedWith is how many streams it had when it ended its feed, or 0. See idle.go.
+	pausedWith int
 
 	// streams has those with anything to deliver or in a member's hands, and list has them in a repeatable order.
 	streams map[string]*stream
@@ -79,11 +81,13 @@ func (d *dispatcher) subscribe() {
 	g := d.group.definition
 	d.feed = d.shard.hub.Subscribe(d, access.Tenant(g.Tenant), 0, record.Filter{Class: record.Streams, Name: g.Streams}, new(uint64(d.scanned)), feedCredit)
 	d.feed.Unbatch()
+	d.pausedWith = 0
 }
 
 func (d *dispatcher) close() {
 	d.closed, d.inbox = true, nil
 	d.feed.Cancel()
+	d.group.track(-len(d.list))
 	for _, s := range d.list {
 		s.endRun()
 		s.dropCache()
@@ -128,11 +132,18 @@ func (d *dispatcher) digest() {
 		for _, s := range d.list {
 			s.wake()
 		}
+		if d.pausedWith > 0 && !d.closed {
+			d.catchUp()
+		}
 	}
 	for len(d.inbox) > 0 {
 		r := d.inbox[0]
 		for ; len(r.Entries) > 0; r.Entries = r.Entries[1:] {
 			e := r.Entries[0]
+			if d.exceedsIdleShare() && d.streams[e.Name] == nil {
+				d.pause(record.Offset(e.Offset))
+				return
+			}
 			if d.full() && d.streams[e.Name] == nil {
 				return
 			}
@@ -158,6 +169,7 @@ func (d *dispatcher) stream(name string) *stream {
 		name = strings.Clone(name) // It may point into a batch of records.
 		s = &stream{d: d, Backlog: groups.Backlog{Stream: name}, hash: xxhash.Sum64String(name), index: len(d.list)}
 		d.streams[name], d.list = s, append(d.list, s)
+		d.group.track(1)
 	}
 	return s
 }
@@ -167,6 +179,7 @@ func (d *dispatcher) remove(s *stream) {
 	d.list[s.index], d.list[last].index = d.list[last], s.index
 	d.list[last], d.list = nil, d.list[:last]
 	delete(d.streams, s.Stream)
+	d.group.track(-1)
 	if s.removed = true; len(d.inbox) > 0 {
 		d.schedule()
 	}
@@ -205,7 +218,7 @@ func (d *dispatcher) sweep(now time.Duration) {
 // ends at a loss that nobody has accepted, and is then tried again.
 func (d *dispatcher) catchUp() {
 	switch {
-	case len(d.inbox) > 0:
+	case len(d.inbox) > 0, d.paused():
 	case d.feed.Ended():
 		d.subscribe()
 	case d.scanned < d.shard.log.Applied():

@@ -29,6 +29,8 @@ type group struct {
 	seats map[uint64]*Seat
 	// dispatchers has one for each shard that the node writes, unless that has yet to start.
 	dispatchers []*dispatcher
+	// streams counts those of its dispatchers. idleStreams is the same while it has no member, and otherwise 0.
+	streams, idleStreams int
 }
 
 func newGroup(gs *Groups, name string) *group {
@@ -118,6 +120,7 @@ func (g *group) changed() {
 	}
 	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.incarnation, b.incarnation) })
 	g.roster.set(members)
+	g.track(0)
 	for _, incarnation := range slices.Sorted(maps.Keys(g.seats)) {
 		g.seats[incarnation].check()
 	}
