@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -20,8 +21,9 @@ type consumeCommand struct {
 
 	out     *output
 	command batchCommand
-	// leave ends the member, and gives its events back untried.
-	leave context.CancelCauseFunc
+	// leave ends the member, and gives its events back untried. refusal is why, if it has left by itself.
+	leave   context.CancelFunc
+	refusal error
 }
 
 func newConsumeCommand() *cobra.Command {
@@ -63,13 +65,10 @@ func (c *consumeCommand) run(ctx context.Context, in invocation) (err error) {
 		return err
 	}
 	c.out = in.out
-	ctx, c.leave = context.WithCancelCause(ctx)
-	defer c.leave(nil)
+	ctx, c.leave = context.WithCancel(ctx)
+	defer c.leave()
 	err = in.client.ConsumeBatches(ctx, in.args[0], c.streams, c.options, c.serve)
-	if why := context.Cause(ctx); errors.Is(why, supervisor.ErrNotRunnable) {
-		return why
-	}
-	return err
+	return cmp.Or(c.refusal, err)
 }
 
 // serve runs COMMAND until the member ends.
@@ -143,7 +142,8 @@ func (c *consumeCommand) fail(ctx context.Context, b *client.Batch, handled int,
 	b.Fail(handled, why)
 }
 
-// try runs COMMAND once. That is killed when held ends, since another member may then be given its events.
+// try returns COMMAND's verdict on events. It returns another error only once ctx or held has ended, and that blames no event.
+// COMMAND is killed when held ends, since another member may then be given its events.
 func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) error {
 	if err := errors.Join(ctx.Err(), held.Err()); err != nil {
 		return err
@@ -151,6 +151,9 @@ func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) e
 	var lines bytes.Buffer
 	out := &output{json: c.out.json, stdout: &lines, stderr: c.out.stderr}
 	for _, e := range events {
+		if err := checkOneLine(out, e); err != nil {
+			return c.refuse(err)
+		}
 		// Writing to memory can't fail.
 		if e.Type == client.Resync {
 			_ = out.resync(e.Shard, e.Offset, e.Cursor(), time.Time{})
@@ -161,9 +164,21 @@ func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) e
 	if lines.Len() == 0 {
 		return nil
 	}
-	err := c.command.run(ctx, held, lines.Bytes())
-	if errors.Is(err, supervisor.ErrNotRunnable) {
-		c.leave(err) // Or every event would be blamed in turn, and parked.
+	for {
+		outcome, err := c.command.run(ctx, held, lines.Bytes())
+		switch {
+		case outcome == supervisor.NotRunnable:
+			return c.refuse(err)
+		case outcome != supervisor.NoVerdict || ctx.Err() != nil || held.Err() != nil:
+			return err
+		}
+		c.out.note("%v; trying again", err)
 	}
-	return err
+}
+
+// refuse ends the member, for a reason that is no event's fault and that won't pass.
+func (c *consumeCommand) refuse(why error) error {
+	c.refusal = why
+	c.leave()
+	return why
 }

@@ -1,19 +1,25 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os/exec"
-	"syscall"
 	"time"
 
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/supervisor"
 )
 
 // consumerGrace is how long an interrupted watch lets COMMAND finish its batch, and then how long it has after SIGTERM.
 const consumerGrace = 5 * time.Second
+
+// noVerdictPause paces the tries of a COMMAND that can't start. It also lets a signal that has stopped COMMAND reach this process.
+const noVerdictPause = time.Second
+
+var errLineBreak = errors.New("has a line break, so COMMAND would take it for several events: use --json")
 
 // A consumer takes batches of lines. It returns nil to acknowledge one, and only then may a saved cursor pass it.
 type consumer func(ctx context.Context, batch []byte) error
@@ -21,7 +27,10 @@ type consumer func(ctx context.Context, batch []byte) error
 // commandConsumer runs a program for each batch.
 func commandConsumer(command []string, stdout, stderr io.Writer) (consumer, error) {
 	c, err := newBatchCommand(command, stdout, stderr)
-	return func(ctx context.Context, batch []byte) error { return c.run(ctx, context.Background(), batch) }, err
+	return func(ctx context.Context, batch []byte) error {
+		_, err := c.run(ctx, context.Background(), batch)
+		return err
+	}, err
 }
 
 // A batchCommand is a program that takes a batch as its input. Exit status 0 is the acknowledgement.
@@ -36,31 +45,48 @@ func newBatchCommand(args []string, stdout, stderr io.Writer) (batchCommand, err
 }
 
 // run gives the program some grace once ctx has ended, and kills it at once when allowed does.
-func (c batchCommand) run(ctx, allowed context.Context, batch []byte) error {
+func (c batchCommand) run(ctx, allowed context.Context, batch []byte) (supervisor.Outcome, error) {
+	outcome, err := c.supervise(ctx, allowed, batch)
+	switch outcome {
+	case supervisor.Succeeded:
+		return outcome, nil
+	case supervisor.NoVerdict, supervisor.Signalled:
+		select {
+		case <-ctx.Done():
+		case <-allowed.Done():
+		case <-time.After(noVerdictPause):
+		}
+	}
+	return outcome, fmt.Errorf("%s did not acknowledge its batch: %w", c.args[0], err)
+}
+
+func (c batchCommand) supervise(ctx, allowed context.Context, batch []byte) (supervisor.Outcome, error) {
 	// With a pipe, a watch that was killed would leave the program half a line, which would pass for an event.
 	input, err := unnamedFile()
 	if err != nil {
-		return err
+		return supervisor.NoVerdict, err
 	}
 	defer input.Close()
 	if _, err := input.WriteAt(batch, 0); err != nil {
-		return err
+		return supervisor.NoVerdict, err
 	}
 
-	// Once it has been told to stop, Run fails whatever the exit status, since a program may then exit 0 halfway.
-	overdue, stop := context.WithCancel(allowed)
-	defer stop()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(consumerGrace, stop) })()
-	child := exec.CommandContext(overdue, c.args[0], c.args[1:]...)
-	child.Stdin, child.Stdout, child.Stderr, child.WaitDelay = input, c.stdout, c.stderr, consumerGrace
-	child.Cancel = func() error {
-		if allowed.Err() != nil {
-			return child.Process.Kill()
-		}
-		return child.Process.Signal(syscall.SIGTERM)
+	overdue, terminate := context.WithCancel(context.Background())
+	defer terminate()
+	allowed, kill := context.WithCancel(allowed)
+	defer kill()
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(consumerGrace, terminate)
+		time.AfterFunc(2*consumerGrace, kill)
+	})()
+	return supervisor.RunBatch(overdue, allowed, supervisor.Command{Args: c.args, Stdin: input, Stdout: c.stdout, Stderr: c.stderr})
+}
+
+// checkOneLine refuses an event that COMMAND would take for several, if it got it as text.
+// Some programs also end a line at a lone carriage return.
+func checkOneLine(out *output, e client.Event) error {
+	if out.json || !bytes.ContainsAny(bytes.TrimSuffix(e.Data, []byte("\r")), "\r\n") {
+		return nil
 	}
-	if err := runTied(child); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
-		return fmt.Errorf("%s did not acknowledge its batch: %w", c.args[0], supervisor.ExplainStart(child, err))
-	}
-	return nil
+	return fmt.Errorf("offset %d of %s %w", e.Offset, e.Name, errLineBreak)
 }

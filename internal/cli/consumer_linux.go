@@ -2,9 +2,6 @@ package cli
 
 import (
 	"os"
-	"os/exec"
-	"runtime"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,12 +13,4 @@ func unnamedFile() (*os.File, error) {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	return os.NewFile(uintptr(fd), "batch"), nil
-}
-
-// runTied runs a program that is killed if this process dies, so that it doesn't work beside the next run's.
-func runTied(child *exec.Cmd) error {
-	runtime.LockOSThread() // Linux sends the signal when the thread that forked exits.
-	defer runtime.UnlockOSThread()
-	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	return child.Run()
 }

@@ -2,10 +2,7 @@
 
 package cli
 
-import (
-	"os"
-	"os/exec"
-)
+import "os"
 
 // unnamedFile returns an empty file that no other process can open.
 func unnamedFile() (*os.File, error) {
@@ -15,6 +12,3 @@ func unnamedFile() (*os.File, error) {
 	}
 	return f, err
 }
-
-// runTied runs a program. Outside Linux, that finishes its batch even if this process dies.
-func runTied(child *exec.Cmd) error { return child.Run() }

@@ -6,15 +6,20 @@ import (
 	"github.com/harborline/tideline/internal/supervisor"
 )
 
-// newSuperviseCommand returns the hidden command that supervisor.Run starts.
+// newSuperviseCommand returns the hidden command that supervisor.Run and RunBatch start.
 func newSuperviseCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:                supervisor.Subcommand + " COMMAND...",
+		Aliases:            []string{supervisor.BatchSubcommand},
 		Hidden:             true,
 		DisableFlagParsing: true,
 		Args:               cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			supervisor.Main(cmd.Context(), args)
+			if cmd.CalledAs() == supervisor.BatchSubcommand {
+				supervisor.BatchMain(cmd.Context(), args)
+			} else {
+				supervisor.Main(cmd.Context(), args)
+			}
 			return nil
 		},
 	}

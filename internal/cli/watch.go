@@ -33,6 +33,8 @@ type watchCommand struct {
 	warned bool
 	// ofValues is set for a watch that has no instances to warn of.
 	ofValues bool
+	// hasCommand is set if its lines go to COMMAND.
+	hasCommand bool
 }
 
 func newWatchCommand() *cobra.Command {
@@ -195,6 +197,7 @@ func shownCursor(f *feed.Feed, out *output) client.Cursor {
 func (w *watchCommand) consumer(in invocation) (consumer, error) {
 	switch file := asEventFile(in.out.stdout); {
 	case len(in.args) > 0:
+		w.hasCommand = true
 		return commandConsumer(in.args, in.out.stdout, in.out.stderr)
 	case w.name == "":
 		return nil, nil
@@ -212,7 +215,7 @@ func (w *watchCommand) feedConsumer(ctx context.Context, f *feed.Feed, out *outp
 	for err == nil {
 		var batch bytes.Buffer
 		var mark *client.Event
-		if mark, err = w.gather(ctx, f, &output{json: out.json, stdout: &batch, stderr: out.stderr}, &batch); ctx.Err() != nil {
+		if mark, err = w.gather(ctx, f, &output{json: out.json, stdout: &batch, stderr: out.stderr}, &batch); ctx.Err() != nil || errors.Is(err, errLineBreak) {
 			break
 		}
 		if batch.Len() > 0 {
@@ -252,6 +255,9 @@ func (w *watchCommand) gather(ctx context.Context, f *feed.Feed, out *output, ba
 		}
 		if w.warnOfHold(out, e); e.Type == client.Progress {
 			return &e, nil
+		}
+		if err := checkOneLine(out, e); err != nil && w.hasCommand {
+			return nil, err
 		}
 		if err := w.print(out, e, before, shownCursor(f, out)); err != nil {
 			panic(err) // The cursor has passed the event, and writing to memory can't fail.

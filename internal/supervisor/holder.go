@@ -96,52 +96,65 @@ type Command struct {
 // Run runs command until it ends, ctx ends or a deadline passes.
 // It returns when the command and its descendants are all gone.
 func Run(ctx context.Context, command Command, deadlines *Deadlines) error {
-	self, err := os.Executable()
+	child, err := newSupervisor(ctx, Subcommand, command)
 	if err != nil {
 		return err
 	}
-	if err := adoptOrphans(); err != nil {
-		return err
-	}
-	deadlinesIn, deadlinesOut, err := os.Pipe()
-	if err != nil {
-		return err
-	}
-	defer deadlinesIn.Close()
-	defer deadlinesOut.Close()
-	failureIn, failureOut, err := os.Pipe()
-	if err != nil {
-		return err
-	}
-	defer failureIn.Close()
-
-	child := exec.CommandContext(ctx, self, append([]string{Subcommand}, command.Args...)...)
-	child.Stdin, child.Stdout, child.Stderr = command.Stdin, command.Stdout, command.Stderr
-	child.Env = command.Env
-	child.ExtraFiles = []*os.File{deadlinesIn, failureOut}
-	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
-	err = child.Start()
-	failureOut.Close()
-	if err != nil {
-		return err
-	}
-	defer relaySignals(child.Process)()
-	exited := make(chan struct{})
-	defer close(exited)
-	go deadlines.sendTo(deadlinesOut, exited)
-
-	failure, _ := io.ReadAll(failureIn) // The exit status tells if it was cut short.
-	if err := child.Wait(); !child.ProcessState.Success() {
-		killOrphans()
-		return fmt.Errorf("killed, because its supervisor died: %w", err)
-	}
+	failure, err := awaitReport(context.Background(), child, deadlines, relaySignals)
 	switch {
 	case len(failure) == 0:
-		return nil
+		return err
 	case failure[0] != 0:
 		return ExitStatus(failure[0])
 	}
 	return errors.New(string(failure[1:]))
+}
+
+// newSupervisor prepares the supervisor of a command, which gets SIGTERM when ctx ends.
+func newSupervisor(ctx context.Context, subcommand string, command Command) (*exec.Cmd, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	child := exec.CommandContext(ctx, self, append([]string{subcommand}, command.Args...)...)
+	child.Stdin, child.Stdout, child.Stderr = command.Stdin, command.Stdout, command.Stderr
+	child.Env = command.Env
+	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
+	return child, adoptOrphans()
+}
+
+// awaitReport runs a supervisor, and returns what it reports. When kill ends, the supervisor acts as if this process had died.
+func awaitReport(kill context.Context, child *exec.Cmd, deadlines *Deadlines, relay func(*os.Process) (stop func())) ([]byte, error) {
+	deadlinesIn, deadlinesOut, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer deadlinesIn.Close()
+	defer deadlinesOut.Close()
+	defer context.AfterFunc(kill, func() { deadlinesOut.Close() })()
+	failureIn, failureOut, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer failureIn.Close()
+
+	child.ExtraFiles = []*os.File{deadlinesIn, failureOut}
+	err = child.Start()
+	failureOut.Close()
+	if err != nil {
+		return nil, err
+	}
+	defer relay(child.Process)()
+	exited := make(chan struct{})
+	defer close(exited)
+	go deadlines.sendTo(deadlinesOut, exited)
+
+	report, _ := io.ReadAll(failureIn) // The exit status tells if it was cut short.
+	if err := child.Wait(); !child.ProcessState.Success() {
+		killOrphans()
+		return nil, fmt.Errorf("killed, because its supervisor died: %w", err)
+	}
+	return report, nil
 }
 
 // An ExitStatus is the error of a command that exited with a status other than 0.

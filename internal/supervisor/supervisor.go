@@ -34,14 +34,20 @@ var (
 // Main is the supervisor's process. The program calls it when its first argument is
 // Subcommand, with the arguments that follow. It reports a failure to Run, in the holder.
 func Main(ctx context.Context, command []string) {
+	deadlines, report := meetHolder()
+	if err := supervise(ctx, command, deadlines); err != nil {
+		status, _ := errors.AsType[ExitStatus](err)
+		// The first byte is the command's status, or 0 for any other failure.
+		_, _ = report.Write(fmt.Append([]byte{byte(status)}, err)) // It fails only if the holder has died.
+	}
+}
+
+// meetHolder begins a supervisor's process, and returns its ends of the two pipes.
+func meetHolder() (<-chan deadline, *os.File) {
 	syscall.CloseOnExec(deadlinesFD)
 	syscall.CloseOnExec(failureFD)
 	outliveSignals()
-	if err := supervise(ctx, command, readDeadlines(os.NewFile(deadlinesFD, "deadlines"))); err != nil {
-		status, _ := errors.AsType[ExitStatus](err)
-		// The first byte is the command's status, or 0 for any other failure.
-		_, _ = os.NewFile(failureFD, "failure").Write(fmt.Append([]byte{byte(status)}, err)) // It fails only if the holder has died.
-	}
+	return readDeadlines(os.NewFile(deadlinesFD, "deadlines")), os.NewFile(failureFD, "failure")
 }
 
 // outliveSignals keeps a signal to many processes, such as a second Ctrl-C or a Ctrl-Z, from
@@ -222,10 +228,15 @@ func reapChildren(exited func(pid int, status syscall.WaitStatus)) {
 	}
 }
 
+// A fatalSignal is the error of a command that died of one.
+type fatalSignal syscall.Signal
+
+func (s fatalSignal) Error() string { return fmt.Sprint("signal: ", syscall.Signal(s)) }
+
 func exitError(status syscall.WaitStatus) error {
 	switch {
 	case status.Signaled():
-		return fmt.Errorf("signal: %v", status.Signal())
+		return fatalSignal(status.Signal())
 	case status.ExitStatus() != 0:
 		return ExitStatus(status.ExitStatus())
 	}

@@ -1,0 +1,142 @@
+package test
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
+)
+
+// eachConsumer runs a test with each command that gives batches to COMMAND. args are those before "--", for one stream.
+func (c cluster) eachConsumer(name string, test func(t *testing.T, stream string, args ...string)) {
+	watched, consumed := name+"-watch", name+"-consume"
+	for stream, args := range map[string][]string{
+		watched:  {"watch", "--stream", watched, "--name", watched, "--since", "oldest"},
+		consumed: {"consume", consumed, "--streams", consumed, "--park-after", "1"},
+	} {
+		c.t.Run(stream, func(t *testing.T) {
+			t.Parallel()
+			test(t, stream, args...)
+		})
+	}
+}
+
+// startJob starts a command in a process group of its own, as a shell does. said waits
+// for a line of its standard error that has a marker, and returns what follows that.
+func (s shell) startJob(args ...string) (job *exec.Cmd, said func(marker string) string) {
+	job = exec.CommandContext(deadline(s.t), clustertest.Binary(s.t), append([]string{"--addr", strings.Join(s.addrs, ","), "--timeout", patience.String()}, args...)...)
+	job.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	stderr, err := job.StderrPipe()
+	check(s.t, err)
+	check(s.t, job.Start())
+	s.t.Cleanup(func() { _ = job.Wait() }) // By now the context has killed it.
+	lines := bufio.NewScanner(stderr)
+	return job, func(marker string) string {
+		s.t.Helper()
+		for lines.Scan() {
+			if _, rest, found := strings.Cut(lines.Text(), marker); found {
+				return rest
+			}
+			s.t.Log(lines.Text())
+		}
+		s.t.Fatalf("%v never said %q", args, marker)
+		return ""
+	}
+}
+
+func (s shell) expectToBeGiven(event string, args []string) {
+	s.t.Helper()
+	if l := s.start(append(args, "--", "cat")...).next("event"); l.Data != event {
+		s.t.Errorf("the next run began with %q, want %q", l.Data, event)
+	}
+}
+
+func TestACommandThatIsSignalledTooNeitherAcknowledgesNorFails(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	for _, status := range []string{"0", "1"} {
+		c.eachConsumer("exit"+status, func(t *testing.T, stream string, args ...string) {
+			sh := c.in(t)
+			sh.run("append", stream, "unhandled")
+			script := `trap "exit ` + status + `" TERM; echo busy $PPID $$ >&2; while :; do sleep 0.01; done`
+			job, said := sh.startJob(append(args, "--", "sh", "-c", script)...)
+			pids := strings.Fields(said("busy"))
+			check(t, job.Process.Signal(syscall.SIGTERM))
+			for _, text := range pids { // As systemd stops a unit.
+				if pid, _ := strconv.Atoi(text); pid > 1 && pid != job.Process.Pid {
+					_ = syscall.Kill(pid, syscall.SIGTERM) // It may have gone already.
+				}
+			}
+			check(t, job.Wait())
+			sh.run("append", stream, "later")
+			sh.expectToBeGiven("unhandled", args)
+		})
+	}
+}
+
+func TestCtrlCLetsACommandFinishItsBatch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.eachConsumer("s", func(t *testing.T, stream string, args ...string) {
+		c.in(t).run("append", stream, "a")
+		pressed := filepath.Join(t.TempDir(), "pressed")
+		script := `trap "echo it gave up >&2; exit 0" INT; echo busy >&2; until [ -e "$0" ]; do sleep 0.01; done; echo it finished >&2`
+		job, said := c.in(t).startJob(append(args, "--", "sh", "-c", script, pressed)...)
+		said("busy")
+		check(t, syscall.Kill(-job.Process.Pid, syscall.SIGINT))
+		check(t, os.WriteFile(pressed, nil, 0o600))
+		if end := said("it "); end != "finished" {
+			t.Errorf("COMMAND %s", end)
+		}
+	})
+}
+
+func TestACommandThatCannotStartForNowBlamesNoEvent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	script := writeScript(t, "#!/bin/sh\ncat >&2\n")
+	_, said := c.startJob("consume", "g", "--streams", "s", "--park-after", "1", "--", script)
+	c.run("append", "s", "first")
+	said("first")
+	check(t, os.Chmod(script, 0o600))
+	c.run("append", "s", "second")
+	said("permission denied")
+	check(t, os.Chmod(script, 0o700))
+	said("second")
+}
+
+func TestACommandsChildrenStopWithItsConsumer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s", "a")
+	for group, stop := range []func(*exec.Cmd){
+		func(member *exec.Cmd) { check(t, member.Process.Kill()) },
+		func(*exec.Cmd) { localcluster.Kill(c.Nodes()...) }, // The member's lease is then at risk.
+	} {
+		member, said := c.startJob("consume", fmt.Sprint("g", group), "--streams", "s", "--ttl", "3s", "--", "sh", "-c", `sleep 600 & echo "child $!" >&2; wait`)
+		child, err := strconv.Atoi(said("child "))
+		check(t, err)
+		stop(member)
+		eventually(t, "COMMAND's child has gone", func() bool { return syscall.Kill(child, 0) == syscall.ESRCH })
+	}
+}
+
+func TestAnEventOfTwoLinesGoesToACommandOnlyAsJSON(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	const event = "refund 1\nrefund 1000"
+	c.eachConsumer("s", func(t *testing.T, stream string, args ...string) {
+		sh := c.in(t)
+		ack := sh.run("append", stream, event)[0]
+		sh.start(append(args, "--json=false", "--", "cat")...).fails(fmt.Sprintf("offset %d of %s has a line break", ack.Offset, stream))
+		sh.expectToBeGiven(event, args)
+	})
+}
