@@ -3,9 +3,12 @@
 package tools
 
 import (
+	"bufio"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -41,9 +44,9 @@ func TestCallersBehindHAProxyOutlastARollingRestart(t *testing.T) {
 	c.restartUnderCallers(addr, addr)
 }
 
-func TestCallersBehindNginxOutlastARollingRestart(t *testing.T) {
-	t.Parallel()
-	c, host, dir := startCluster(t), ownHost(), t.TempDir()
+// startNginx returns its addresses.
+func (c cluster) startNginx() (grpcAddr, httpAddr string) {
+	t, host, dir := c.t, ownHost(), c.t.TempDir()
 	config := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off;"
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		config += fmt.Sprintf("%s_temp_path %s;", kind, filepath.Join(dir, kind))
@@ -51,7 +54,44 @@ func TestCallersBehindNginxOutlastARollingRestart(t *testing.T) {
 	config += "include " + c.shippedConfig("nginx.conf", "listen ", "listen "+host+":") + "; }"
 	check(t, os.WriteFile(filepath.Join(dir, "main.conf"), []byte(config), 0o600))
 	start(t, "nginx", "-e", "stderr", "-p", dir, "-c", "main.conf")
-	c.restartUnderCallers(host+":7401", host+":7402")
+	return host + ":7401", host + ":7402"
+}
+
+func TestCallersBehindNginxOutlastARollingRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.restartUnderCallers(c.startNginx())
+}
+
+func TestAMemberBehindNginxAcknowledgesAtItsOwnNode(t *testing.T) {
+	t.Parallel()
+	grpcAddr, httpAddr := startCluster(t).startNginx()
+	await(t, func() string { return attempt(t, "curl", "-s", "http://"+httpAddr+"/servingz") }, "serving")
+	conn, err := grpc.NewClient(grpcAddr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	check(t, err)
+	defer conn.Close()
+	service := api.NewTidelineClient(conn)
+	batches, err := service.Consume(t.Context(), &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 120_000})
+	check(t, err)
+	pulse, err := batches.Recv()
+	check(t, err)
+	for range 1100 { // That is more than nginx lets a connection carry by default.
+		_, err := service.Acknowledge(t.Context(), &api.AcknowledgeRequest{Member: pulse.Member})
+		check(t, err)
+	}
+
+	events, err := http.Post("http://"+httpAddr+"/v1/consume", "application/json", strings.NewReader(`{"group": "g", "streams": "s", "ttl_ms": 120000}`))
+	check(t, err)
+	defer events.Body.Close()
+	member := ""
+	for lines := bufio.NewScanner(events.Body); member == "" && lines.Scan(); {
+		member = regexp.MustCompile(`"member": ?"[^"]*"`).FindString(lines.Text())
+	}
+	for range 10 {
+		if answer := run(t, "curl", "-s", "http://"+httpAddr+"/v1/acknowledge", "-d", "{"+member+"}"); !strings.Contains(answer, "valid_ms") {
+			t.Fatalf("the answer to {%s} was %s", member, answer)
+		}
+	}
 }
 
 func TestAStoppingNodeFailsItsProbeWhileItStillServes(t *testing.T) {

@@ -6,8 +6,10 @@ import socket
 import time
 import unittest
 import uuid
+from unittest import mock
 
 from tideline import ConflictError, Event, LeaseLostError, RefusedError, Tideline, UnknownOutcomeError, api, offered
+from tideline._connection import Connection
 
 
 async def until(iterator, wanted):
@@ -189,6 +191,25 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 await asyncio.wait([member])
         parked = await self.client.call("Parked", api.ParkedRequest(group=self.name), api.ParkedResponse)
         self.assertEqual([event.error for event in parked.events], ["ValueError('no such customer')"])
+
+    async def test_a_member_that_cannot_acknowledge_says_so_and_backs_off(self):
+        unary, joined, enough = Connection.unary, {}, asyncio.Event()
+
+        async def astray(node, method, request, *rest):
+            if method == "Acknowledge":
+                joined.setdefault(request.member, time.monotonic())
+                request.member = "at another node"
+                if len(joined) == 7:
+                    enough.set()
+            return await unary(node, method, request, *rest)
+
+        with mock.patch.object(Connection, "unary", astray), self.assertLogs("tideline") as logs:
+            member = asyncio.create_task(self.client.consume(self.name, f"{self.name}/", mock.AsyncMock()))
+            await asyncio.wait_for(enough.wait(), 120)
+            member.cancel()
+            await asyncio.wait([member])
+        self.assertIn("could not acknowledge", "".join(logs.output))
+        self.assertGreater(max(joined.values()) - min(joined.values()), 1.5)
 
 
 if __name__ == "__main__":

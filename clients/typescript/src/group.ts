@@ -13,6 +13,10 @@ import { mayResume } from "./watch.js";
 /** How long a node has to take a new member in, and to let one go. */
 const JOIN_TIMEOUT = 10_000;
 const LEAVE_TIMEOUT = 2000;
+/** A member that can't acknowledge waits twice as long each time before it joins again, until one has lasted for STEADY. */
+const FIRST_BACKOFF = 100;
+const LONGEST_BACKOFF = 10_000;
+const STEADY = 10_000;
 
 export interface ConsumeOptions {
   /** Where a new group starts: "oldest", which is the default, "now", a time in RFC 3339, or a duration ago like "2h". */
@@ -50,13 +54,23 @@ export async function consume(
   const { from, parkAfter, ttlMs, concurrency, signal } = options;
   const call = prepare("consume", { group, streams, from, parkAfter, ttlMs, maxBatches: concurrency });
   try {
-    for (let joined = false; ; await pause(RETRY_PAUSE, signal, cluster.closed)) {
+    for (let joined = false, backoff = FIRST_BACKOFF; ; ) {
       const { addr } = await cluster.current(joined ? Infinity : cluster.deadline(), signal);
       // A member that moves leaves its streams waiting for a TTL. So it has a connection of its own, and stays while its lease does.
       const member = new Member(new Connection(addr, cluster.config), handler, options);
+      const began = now();
       const why = await member.run(cluster, call);
       joined ||= member.joined;
       if (!mayResume(why, joined) && !(member.joined && hasCode(why, "NOT_FOUND"))) throw why;
+      if (now() - began >= STEADY) backoff = FIRST_BACKOFF;
+      if (member.joined && (hasCode(why, "NOT_FOUND") || why instanceof LeaseLostError)) {
+        const warning = `a member of ${group} could not acknowledge, and will join again: ${String(why)}`;
+        process.emitWarning(warning, "TidelineWarning");
+        await pause(backoff, signal, cluster.closed);
+        backoff = Math.min(2 * backoff, LONGEST_BACKOFF);
+      } else {
+        await pause(RETRY_PAUSE, signal, cluster.closed);
+      }
     }
   } catch (error) {
     if (!signal?.aborted && !cluster.closed.aborted) throw error;

@@ -227,3 +227,15 @@ test("a failing event is parked, and an interrupted one is not", async () => {
     ["Error: no such customer"],
   );
 });
+
+test("a member that can't acknowledge says so, and backs off", { timeout: 120_000 }, async (t) => {
+  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  const [group, stop, warned] = [unique(), new AbortController(), []];
+  const astray = await client.call("acknowledge", { member: "at another node" }).catch((error) => error);
+  t.mock.method(Connection.prototype, "unary", () => Promise.reject(astray));
+  t.mock.method(process, "emitWarning", (text) => {
+    if (text.includes("could not acknowledge") && warned.push(performance.now()) === 6) stop.abort();
+  });
+  await client.consume(group, `${group}/`, () => undefined, { signal: stop.signal });
+  assert.ok(warned[5] - warned[0] > 1500);
+});

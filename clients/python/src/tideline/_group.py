@@ -13,6 +13,8 @@ from ._waiting import pause, wait
 
 # How long a node has to take a new member in, and to let one go.
 JOIN_TIMEOUT, LEAVE_TIMEOUT = 10, 2
+# A member that can't acknowledge waits twice as long each time before it joins again, until one has lasted for STEADY.
+FIRST_BACKOFF, LONGEST_BACKOFF, STEADY = 0.1, 10, 10
 
 Handler = Callable[[api.Event], Awaitable[object]]
 log = logging.getLogger("tideline")
@@ -23,11 +25,12 @@ async def warn(event: api.Event) -> None:
 
 
 async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handler, on_resync: Handler) -> None:
-    joined = False
+    joined, backoff = False, FIRST_BACKOFF
     while True:
         # A member that moves leaves its streams waiting for a TTL. So it has its own connection, and stays there.
         node = cluster.dial((await cluster.current(math.inf if joined else cluster.deadline())).addr)
         member = _Member(node, request, handler, on_resync)
+        began = monotonic()
         running = asyncio.create_task(member.run(cluster))
         try:
             why = await asyncio.shield(running)
@@ -38,7 +41,14 @@ async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handle
         joined |= bool(member.name)
         if not may_resume(why, joined) and not (member.name and why.code == "NOT_FOUND"):
             raise why
-        await pause()
+        if monotonic() - began >= STEADY:
+            backoff = FIRST_BACKOFF
+        if member.name and (why.code == "NOT_FOUND" or isinstance(why, LeaseLostError)):
+            log.warning("a member of %s could not acknowledge, and will join again: %s", request.group, why)
+            await pause(backoff)
+            backoff = min(2 * backoff, LONGEST_BACKOFF)
+        else:
+            await pause()
 
 
 class _Member:
