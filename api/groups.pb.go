@@ -42,6 +42,8 @@ const (
 	Run_BARRIER Run_Kind = 4
 	// The acknowledgements of a member that is leaving have been saved, as far as this node can.
 	Run_SAVED Run_Kind = 5
+	// The answer to those recaps that the shards' committed progress bears out.
+	Run_COMMITTED Run_Kind = 6
 )
 
 // Enum value maps for Run_Kind.
@@ -53,14 +55,16 @@ var (
 		3: "RECALL",
 		4: "BARRIER",
 		5: "SAVED",
+		6: "COMMITTED",
 	}
 	Run_Kind_value = map[string]int32{
-		"EVENTS":  0,
-		"PARKED":  1,
-		"GAP":     2,
-		"RECALL":  3,
-		"BARRIER": 4,
-		"SAVED":   5,
+		"EVENTS":    0,
+		"PARKED":    1,
+		"GAP":       2,
+		"RECALL":    3,
+		"BARRIER":   4,
+		"SAVED":     5,
+		"COMMITTED": 6,
 	}
 )
 
@@ -102,6 +106,10 @@ const (
 	RunAck_CLEARED RunAck_Kind = 3
 	// The member wants no more events, and an answer of SAVED. This has no run.
 	RunAck_LEAVING RunAck_Kind = 4
+	// The member has got through a stream's events below next, in any run. This has shard and stream, and no run.
+	RunAck_RECAP RunAck_Kind = 5
+	// The same for the one parked event before next.
+	RunAck_RECAP_PARKED RunAck_Kind = 6
 )
 
 // Enum value maps for RunAck_Kind.
@@ -112,13 +120,17 @@ var (
 		2: "FAILED",
 		3: "CLEARED",
 		4: "LEAVING",
+		5: "RECAP",
+		6: "RECAP_PARKED",
 	}
 	RunAck_Kind_value = map[string]int32{
-		"HANDLED":  0,
-		"RELEASED": 1,
-		"FAILED":   2,
-		"CLEARED":  3,
-		"LEAVING":  4,
+		"HANDLED":      0,
+		"RELEASED":     1,
+		"FAILED":       2,
+		"CLEARED":      3,
+		"LEAVING":      4,
+		"RECAP":        5,
+		"RECAP_PARKED": 6,
 	}
 )
 
@@ -452,7 +464,11 @@ type Run struct {
 	// With RECALL.
 	Stream string `protobuf:"bytes,6,opt,name=stream,proto3" json:"stream,omitempty"`
 	// How often the first entry has failed.
-	Failures      uint32 `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
+	Failures uint32 `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
+	// The writer answers recaps. One of an earlier release doesn't.
+	Confirms bool `protobuf:"varint,8,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	// With COMMITTED.
+	Committed     []*RunAck `protobuf:"bytes,9,rep,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +552,20 @@ func (x *Run) GetFailures() uint32 {
 	return 0
 }
 
+func (x *Run) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
+}
+
+func (x *Run) GetCommitted() []*RunAck {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
 type RunAck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  RunAck_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=tideline.v1.RunAck_Kind" json:"kind,omitempty"`
@@ -545,6 +575,7 @@ type RunAck struct {
 	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	Shard         uint32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Stream        string `protobuf:"bytes,7,opt,name=stream,proto3" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +652,13 @@ func (x *RunAck) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *RunAck) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
 var File_api_groups_proto protoreflect.FileDescriptor
 
 const file_api_groups_proto_rawDesc = "" +
@@ -651,7 +689,7 @@ const file_api_groups_proto_rawDesc = "" +
 	"\x06listed\x18\x14 \x03(\x04R\x06listedB\t\n" +
 	"\a_offset\"@\n" +
 	"\fParkedEvents\x120\n" +
-	"\x06events\x18\x01 \x03(\v2\x18.tideline.v1.ParkedEventR\x06events\"\x83\x02\n" +
+	"\x06events\x18\x01 \x03(\v2\x18.tideline.v1.ParkedEventR\x06events\"\xe1\x02\n" +
 	"\x03Run\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tideline.v1.Run.KindR\x04kind\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -659,7 +697,9 @@ const file_api_groups_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05first\x18\x05 \x01(\bR\x05first\x12\x16\n" +
 	"\x06stream\x18\x06 \x01(\tR\x06stream\x12\x1a\n" +
-	"\bfailures\x18\a \x01(\rR\bfailures\"K\n" +
+	"\bfailures\x18\a \x01(\rR\bfailures\x12\x1a\n" +
+	"\bconfirms\x18\b \x01(\bR\bconfirms\x121\n" +
+	"\tcommitted\x18\t \x03(\v2\x13.tideline.v1.RunAckR\tcommitted\"Z\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06EVENTS\x10\x00\x12\n" +
@@ -669,21 +709,25 @@ const file_api_groups_proto_rawDesc = "" +
 	"\n" +
 	"\x06RECALL\x10\x03\x12\v\n" +
 	"\aBARRIER\x10\x04\x12\t\n" +
-	"\x05SAVED\x10\x05\"\xe7\x01\n" +
+	"\x05SAVED\x10\x05\x12\r\n" +
+	"\tCOMMITTED\x10\x06\"\x9c\x02\n" +
 	"\x06RunAck\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tideline.v1.RunAck.KindR\x04kind\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"G\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06stream\x18\a \x01(\tR\x06stream\"d\n" +
 	"\x04Kind\x12\v\n" +
 	"\aHANDLED\x10\x00\x12\f\n" +
 	"\bRELEASED\x10\x01\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x02\x12\v\n" +
 	"\aCLEARED\x10\x03\x12\v\n" +
-	"\aLEAVING\x10\x04B$Z\"github.com/harborline/tideline/apib\x06proto3"
+	"\aLEAVING\x10\x04\x12\t\n" +
+	"\x05RECAP\x10\x05\x12\x10\n" +
+	"\fRECAP_PARKED\x10\x06B$Z\"github.com/harborline/tideline/apib\x06proto3"
 
 var (
 	file_api_groups_proto_rawDescOnce sync.Once
@@ -714,12 +758,13 @@ var file_api_groups_proto_depIdxs = []int32{
 	2, // 0: tideline.v1.GroupDefinitions.groups:type_name -> tideline.v1.GroupDefinition
 	8, // 1: tideline.v1.ParkedEvents.events:type_name -> tideline.v1.ParkedEvent
 	0, // 2: tideline.v1.Run.kind:type_name -> tideline.v1.Run.Kind
-	1, // 3: tideline.v1.RunAck.kind:type_name -> tideline.v1.RunAck.Kind
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: tideline.v1.Run.committed:type_name -> tideline.v1.RunAck
+	1, // 4: tideline.v1.RunAck.kind:type_name -> tideline.v1.RunAck.Kind
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_groups_proto_init() }

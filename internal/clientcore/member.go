@@ -185,3 +185,6 @@ func (m *Member) sweep() {
 	}
 	m.forgetIdleStreams()
 }
+
+// Remembered returns how many streams the member keeps in memory.
+func (m *Member) Remembered() int { return len(m.streams) }

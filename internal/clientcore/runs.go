@@ -2,7 +2,6 @@ package clientcore
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -12,16 +11,21 @@ import (
 // A member's one duty to the group is this: it never tells a node that a run has ended while an
 // event of that stream is in hand, even one that came in another run. The node would give the stream to another.
 
-// idleSweeps is how long a member remembers what it has handled of a stream, so as to skip what a new writer sends again.
+// idleSweeps is how long a stream is without events before its member sets about forgetting it. See recap.go.
 const idleSweeps = 3
 
 // A memberStream is a stream that a member has lately been sent.
 type memberStream struct {
+	name  string
+	shard uint32
 	// run is nil if it has none. queue has that run's events that have not been handled.
 	run   *run
 	queue []*api.Entry
-	// handled is the offset after the last event that it has handled in order.
-	handled uint64
+	// handled is the offset after the last event that it has handled in order, and committed is how much of that is known to be safe.
+	handled, committed uint64
+	// replayed has the parked events that it has handled, until that is committed. confirms is as in its last run.
+	replayed []uint64
+	confirms bool
 	// busy is set while a batch is in hand, and ready while it is in Member.ready.
 	busy, ready bool
 	idle        int // sweeps
@@ -65,6 +69,10 @@ func (m *Member) receive(from *seat, r *api.Run, entries []*api.Entry) {
 		m.continueLeaving()
 		return
 	}
+	if r.Kind == api.Run_COMMITTED {
+		m.noteCommitted(r.Committed)
+		return
+	}
 	if known := m.epochs[r.Shard]; r.Epoch < known {
 		from.free(entries)
 		return
@@ -85,10 +93,10 @@ func (m *Member) receive(from *seat, r *api.Run, entries []*api.Entry) {
 	}
 	st := m.streams[name]
 	if st == nil {
-		st = new(memberStream)
-		m.streams[strings.Clone(name)] = st
+		st = &memberStream{name: strings.Clone(name), shard: r.Shard}
+		m.streams[st.name] = st
 	}
-	switch {
+	switch st.confirms = r.Confirms; {
 	case r.First:
 		st.endRun()
 		st.run = &run{seat: from, id: r.Id, first: r}
@@ -114,13 +122,13 @@ func (m *Member) review(st *memberStream) {
 		return
 	}
 	repeats := 0
-	for r.first.Kind == api.Run_EVENTS && repeats < len(st.queue) && st.queue[repeats].Offset < st.handled {
+	for repeats < len(st.queue) && st.hasHandled(st.queue[repeats]) {
 		repeats++
 	}
 	switch st.acknowledge(repeats); {
 	case r.recalled:
 		st.endRun()
-		r.seat.say(&api.RunAck{Kind: api.RunAck_RELEASED, Run: r.id, Next: r.next})
+		r.seat.say(append(st.recaps(), &api.RunAck{Kind: api.RunAck_RELEASED, Run: r.id, Next: r.next})...)
 	case len(st.queue) > 0 && !st.ready:
 		st.ready, m.ready = true, append(m.ready, st)
 		m.notify()
@@ -197,6 +205,8 @@ func (m *Member) Done(b *Batch, n int, failure error) {
 	m.inHand.remove(b)
 	if st.busy = false; n > 0 && b.Kind == api.Run_EVENTS {
 		st.handled = b.Entries[n-1].Offset + 1
+	} else if n > 0 && b.Kind == api.Run_PARKED {
+		st.replayed = append(st.replayed, b.Entries[0].Offset)
 	}
 	if st.run == r {
 		st.acknowledge(n)
@@ -215,6 +225,7 @@ func (m *Member) answerBarriers() {
 		if slices.ContainsFunc(m.inHand.items, func(held *Batch) bool { return held.Shard == b.shard && held.run.first.Epoch < b.epoch }) {
 			return false
 		}
+		b.seat.recap(func(st *memberStream) bool { return st.shard == b.shard })
 		b.seat.say(&api.RunAck{Kind: api.RunAck_CLEARED, Shard: b.shard, Epoch: b.epoch})
 		return true
 	})
@@ -228,13 +239,4 @@ func (m *Member) forgetSeat(t *seat) {
 		}
 	}
 	m.barriers = slices.DeleteFunc(m.barriers, func(b barrier) bool { return b.seat == t })
-}
-
-func (m *Member) forgetIdleStreams() {
-	maps.DeleteFunc(m.streams, func(_ string, st *memberStream) bool {
-		if st.idle++; st.busy || len(st.queue) > 0 {
-			st.idle = 0
-		}
-		return st.idle > idleSweeps
-	})
 }

@@ -19,9 +19,11 @@ type seat struct {
 	freed      int
 	// saving is set while a member that leaves waits for this node.
 	saving bool
-	missed int // sweeps since the last answer
-	tries  int
-	rest   timer
+	// answered is set once this subscription has had an answer.
+	answered bool
+	missed   int // sweeps since the last answer
+	tries    int
+	rest     timer
 }
 
 func (t *seat) resume() {
@@ -50,7 +52,7 @@ func (t *seat) onAnswer(r *api.Response) {
 	case m.history != m.s.History():
 		m.End(ErrNoLease) // The epochs that it knows may be ahead of the new history's.
 	case r.Code == api.Code_OK:
-		if t.missed, t.tries = 0, 0; r.Run != nil {
+		if t.missed, t.tries, t.answered = 0, 0, true; r.Run != nil {
 			m.receive(t, r.Run, r.Entries)
 		}
 	case retryable(r.Code):
@@ -112,7 +114,7 @@ func (t *seat) detach() {
 	t.link.subscriptions--
 	t.m.s.release(&t.attempt)
 	t.m.forgetSeat(t)
-	t.unreported, t.freed, t.saving = nil, 0, false
+	t.unreported, t.freed, t.saving, t.answered = nil, 0, false, false
 }
 
 func (t *seat) sweep() {

@@ -214,3 +214,6 @@ func (k *Consumer) Kill() {
 		m.lease.Abandon()
 	}
 }
+
+// Remembered returns how many streams its membership keeps in memory.
+func (k *Consumer) Remembered() int { return k.current.Remembered() }

@@ -38,6 +38,8 @@ type dispatcher struct {
 	// streams has those with anything to deliver or in a member's hands, and list has them in a repeatable order.
 	streams map[string]*stream
 	list    []*stream
+	// recapped is stream.recapped, for events that the feed has yet to bring.
+	recapped map[string]record.Offset
 	// resting has those that wait for a time.
 	resting []*stream
 	// horizon is the shard's, when the streams were last held against it.
@@ -59,7 +61,7 @@ func (s *Shard) startDispatcher(g *group, p *groups.Progress) {
 		groups: s.groups, group: g, shard: s, generation: p.Generation, epoch: uint64(s.log.Epoch()), scanned: p.Next,
 		streams: map[string]*stream{}, admitted: p.Roster, settled: p.Settled, barriers: barriers{p.Roster, map[*member]*Seat{}},
 	}
-	d.gaps = p.Gaps
+	d.gaps, d.recapped = p.Gaps, map[string]record.Offset{}
 	if s.byGroup == nil {
 		s.byGroup = map[string]*dispatcher{}
 	}
@@ -167,7 +169,7 @@ func (d *dispatcher) stream(name string) *stream {
 	s := d.streams[name]
 	if s == nil {
 		name = strings.Clone(name) // It may point into a batch of records.
-		s = &stream{d: d, Backlog: groups.Backlog{Stream: name}, hash: xxhash.Sum64String(name), index: len(d.list)}
+		s = &stream{d: d, Backlog: groups.Backlog{Stream: name}, hash: xxhash.Sum64String(name), index: len(d.list), recapped: d.recapped[name]}
 		d.streams[name], d.list = s, append(d.list, s)
 		d.group.track(1)
 	}
@@ -186,7 +188,7 @@ func (d *dispatcher) remove(s *stream) {
 }
 
 func (d *dispatcher) newRun(kind api.Run_Kind) *api.Run {
-	return &api.Run{Kind: kind, Shard: uint32(d.shard.id), Epoch: d.epoch}
+	return &api.Run{Kind: kind, Shard: uint32(d.shard.id), Epoch: d.epoch, Confirms: true}
 }
 
 func (d *dispatcher) sweep(now time.Duration) {
@@ -208,6 +210,7 @@ func (d *dispatcher) sweep(now time.Duration) {
 		d.groups.Count(coverage.GroupWindowFull)
 	}
 	d.sweepLag(now)
+	d.sweepRecaps()
 	d.settle()
 	if d.saveIsDue(now) {
 		d.save()

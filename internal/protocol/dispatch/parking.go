@@ -25,6 +25,12 @@ func (s *stream) key(offset record.Offset) groups.ParkedKey {
 	return groups.ParkedKey{Stream: s.Stream, Offset: offset}
 }
 
+// isParked is false from the moment that an event's discarding is proposed.
+func (s *stream) isParked(offset record.Offset) bool {
+	_, parked := s.d.progress().Parked[s.key(offset)]
+	return parked && !slices.Contains(s.d.unparked, s.key(offset))
+}
+
 func (s *stream) mayPark(failures uint32) bool {
 	after := s.d.group.definition.ParkAfter
 	return after > 0 && failures >= after && s.Stream != groups.NoticeStream

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -145,8 +146,15 @@ func (s *Seat) send(run *api.Run, entries []*api.Entry) {
 // Acknowledge takes what the member says of its runs. A seat that has ended has none, which
 // is what keeps a member that has been replaced from moving the group's progress.
 func (s *Seat) Acknowledge(acks []*api.RunAck) {
+	var committed []*api.RunAck
 	for _, ack := range acks {
 		switch ack.Kind {
+		case api.RunAck_RECAP, api.RunAck_RECAP_PARKED:
+			for _, d := range s.group.dispatchers {
+				if uint32(d.shard.id) == ack.Shard && s.member != nil && d.recap(ack) {
+					committed = append(committed, &api.RunAck{Kind: ack.Kind, Stream: strings.Clone(ack.Stream), Next: ack.Next})
+				}
+			}
 		case api.RunAck_CLEARED:
 			for _, d := range s.group.dispatchers {
 				if uint32(d.shard.id) == ack.Shard && d.epoch == ack.Epoch {
@@ -160,6 +168,9 @@ func (s *Seat) Acknowledge(acks []*api.RunAck) {
 				st.acknowledge(ack)
 			}
 		}
+	}
+	if len(committed) > 0 && !s.full() { // Otherwise the member asks again.
+		s.send(&api.Run{Kind: api.Run_COMMITTED, Committed: committed}, nil)
 	}
 }
 

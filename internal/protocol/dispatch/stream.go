@@ -38,6 +38,8 @@ type stream struct {
 	cachedBytes, copied int
 	// unread is where the events begin that are only in the log.
 	unread record.Offset
+	// recapped is the offset below which a member has said that it is through. See recap.go.
+	recapped record.Offset
 	parking
 
 	// awake is set while it is in Groups.ready, and reading while it waits for a read.
@@ -98,7 +100,7 @@ func (s *stream) advance() {
 	case s.holder == nil && !s.d.mayBegin(s, owner), !owner.seat.admits(s):
 	case len(s.replays) > 0:
 		s.sendReplay(owner)
-	default:
+	case !s.passRecapped():
 		s.sendEvents(owner)
 	}
 }
@@ -181,11 +183,13 @@ func (s *stream) handled(n int) {
 // fail has the first event that is not acknowledged tried again, or parks it.
 func (s *stream) fail(text string) {
 	failed, isReplay, failures := s.run.sent[0], s.run.kind != api.Run_EVENTS, &s.Failures
-	if isReplay {
+	if s.release(); isReplay && !s.isParked(failed.offset) {
+		s.forgetReplay(failed.offset)
+		return
+	} else if isReplay {
 		failures = &s.replayFailures
 	}
 	*failures++
-	s.release()
 	s.d.noteChange(s)
 	s.d.unsaved = true
 	if !s.mayPark(*failures) || !s.park(failed, isReplay, text) {

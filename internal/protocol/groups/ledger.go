@@ -68,6 +68,9 @@ func (l *Ledger) Current(group string) *Progress {
 	return l.committed[group]
 }
 
+// Committed returns a group's committed progress, or nil. The caller must not change it.
+func (l *Ledger) Committed(group string) *Progress { return l.committed[group] }
+
 // AllCommitted reports whether every change to a group's progress that has been proposed is committed.
 func (l *Ledger) AllCommitted(group string) bool { return l.uncommitted[group] == 0 }
 

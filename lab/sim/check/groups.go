@@ -18,6 +18,7 @@ import (
 //	G2  no event is begun before the earlier ones of its stream are through
 //	G3  no two members have one stream in hand, unless the registration of one has ended
 //	G4  what a member finishes after its stream has gone to its successor is no progress
+//	G5  an event that has been handled comes again only if the registration of its member has ended
 type consumption struct {
 	*leases
 	generations map[generationName]*generation
@@ -62,6 +63,8 @@ type consumedShard struct {
 type fate struct {
 	handled, counted, parked, excused bool
 	failures                          uint32
+	// by is the last member that handled it.
+	by *Member
 }
 
 func (g *generation) fate(e *entry) *fate {
@@ -226,6 +229,9 @@ func (m *Member) Took(kind api.Run_Kind, shard record.ShardID, shown []*api.Entr
 		if !e.same(got) || got.Name != stream || !strings.HasPrefix(stream, g.definition.Streams) || i > 0 && got.Offset <= shown[i-1].Offset || kind == api.Run_PARKED && !g.fate(e).parked {
 			m.failf("G2", "%v was given %v as %v, where the log has %v", m.lease, got, kind, e)
 		}
+		if by := g.fate(e).by; by != nil && by.lease.ended == nil {
+			m.failf("G5", "%v was given %v, which %v has handled", m.lease, e, by.lease)
+		}
 		batch = append(batch, e)
 	}
 	for _, e := range m.scan(g, shard).open {
@@ -266,7 +272,7 @@ func (m *Member) Finished(kind api.Run_Kind, shard record.ShardID, shown []*api.
 	g.inHand[stream] = slices.DeleteFunc(g.inHand[stream], func(other *Member) bool { return other == m })
 	for i, got := range shown {
 		if f := g.fate(m.at(shard, record.Offset(got.Offset))); i < n {
-			f.handled, f.counted = true, f.counted || g.lastTaker[stream] == m
+			f.handled, f.by, f.counted = true, m, f.counted || g.lastTaker[stream] == m
 		} else if i == n && failed {
 			f.failures++
 		}

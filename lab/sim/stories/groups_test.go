@@ -333,9 +333,6 @@ func TestAShardTakesNoGroupBeyondTheLimit(t *testing.T) {
 }
 
 func TestAJoinDuringAFailoverRepeatsNothing(t *testing.T) {
-	if knownbug.Expect(t, "join-in-a-failover-repeats-events", `events were handled \d+ times`) {
-		return
-	}
 	s := beginGroup(t, sim.Config{}, 0, 1)
 	s.everyHandler(takes(time.Second))
 	s.appendToAll("a")

@@ -1,0 +1,62 @@
+package dispatch
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/groups"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A recap is a member's word on what it has handled, whichever writer gave that out. It stands in for acknowledgements that were lost.
+
+// recap takes one, and reports whether the committed progress says the same, so that the member may forget it.
+func (d *dispatcher) recap(ack *api.RunAck) (committed bool) {
+	p, s, next := d.shard.ledger.Committed(d.group.name), d.streams[ack.Stream], record.Offset(ack.Next)
+	if next > d.shard.log.Applied() || api.CheckName("stream", ack.Stream) != nil {
+		return false
+	}
+	if ack.Kind == api.RunAck_RECAP_PARKED {
+		if s != nil && slices.Contains(s.replays, next-1) {
+			s.unpark(next - 1)
+		}
+		_, parked := p.Parked[groups.ParkedKey{Stream: ack.Stream, Offset: next - 1}]
+		return !parked
+	}
+	if s != nil {
+		s.recapped = max(s.recapped, next)
+	}
+	if next > d.scanned && len(d.recapped) < maxRecapped {
+		d.recapped[strings.Clone(ack.Stream)] = max(d.recapped[ack.Stream], next)
+	}
+	b, behind := p.Backlogs[ack.Stream]
+	committed = next <= p.Next && (!behind || next <= b.From)
+	d.unsaved = d.unsaved || next > p.Next && next <= d.scanned
+	return committed
+}
+
+// maxRecapped bounds the recaps that wait for a dispatcher's feed. Without one, events may be repeated.
+const maxRecapped = 4 * api.GroupWindow
+
+// sweepRecaps drops those that the feed has passed. Their streams have them by now.
+func (d *dispatcher) sweepRecaps() {
+	maps.DeleteFunc(d.recapped, func(_ string, next record.Offset) bool { return next <= d.scanned })
+}
+
+// passRecapped moves the backlog past events that have been handled already, and reports whether there were any.
+// It passes only those that it has read, since any among them that are gone may call for a notice.
+func (s *stream) passRecapped() bool {
+	n := 0
+	for s.run.id == 0 && n < len(s.cached) && record.Offset(s.cached[n].Offset) < s.recapped {
+		n++
+	}
+	if n > 0 {
+		last := s.uncache(n)[n-1]
+		s.pass(sent{offset: record.Offset(last.Offset), timeMs: last.TimeMs}, n)
+		s.d.unsaved = true
+		s.wake()
+	}
+	return n > 0
+}

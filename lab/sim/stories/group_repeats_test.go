@@ -1,0 +1,67 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// The new writer can't send the first event again until the member has worked off what fills its window.
+func TestAFailoverUnderABacklogRepeatsNothing(t *testing.T) {
+	const shards = 8
+	s := beginGroup(t, sim.Config{Nodes: 3, Shards: shards}, 0, 0)
+	k := s.join()
+	k.Window, k.Handle = 100, takes(time.Second)
+	s.Run(time.Second)
+	s.producer.Append(job(jobStreams), "a").Must()
+	s.Run(100 * time.Millisecond)
+	k.Handle = takes(15 * time.Second)
+	s.appendToAll("slow")
+	s.Run(100 * time.Millisecond)
+	s.Writer(record.ShardID(api.ShardOf(job(jobStreams), shards))).Crash()
+	s.Run(12 * time.Second)
+	k.Handle = takes(time.Millisecond)
+	s.AwaitConsumed(s.group)
+	_, times := s.handlers("a")
+	s.expect(times == 1, "it was handled %d times", times)
+}
+
+// retryInHand returns when the group's member has begun a parked event again, for which it takes a second.
+func retryInHand(t *testing.T, succeeded int) *groupStory {
+	s := beginGroup(t, sim.Config{}, 1, 1)
+	s.everyHandler(failsOnPoison)
+	s.producer.Append(job(0), "poison").Must()
+	s.Run(time.Second)
+	s.everyHandler(func(*clientcore.Batch) (time.Duration, int) { return time.Second, succeeded })
+	s.producer.Unpark(api.OpRetryParked, s.group, 0).Must()
+	s.Run(100 * time.Millisecond)
+	return s
+}
+
+func TestAFailoverDoesNotRepeatARetriedEvent(t *testing.T) {
+	s := retryInHand(t, 1)
+	s.Writer(0).Crash()
+	s.Run(5 * time.Second)
+	_, times := s.handlers("poison")
+	s.expect(times == 1 && s.producer.Lag(s.group).Parked == 0, "it was handled %d times, or is still parked", times)
+}
+
+func TestAnEventThatIsDiscardedDuringItsRetryIsNotParkedAgain(t *testing.T) {
+	s := retryInHand(t, 0)
+	s.producer.Unpark(api.OpDiscardParked, s.group, 0).Must()
+	s.Run(5 * time.Second)
+	s.expect(s.producer.Lag(s.group).Parked == 0, "it is parked")
+}
+
+func TestAMemberForgetsWhatHasBeenCommitted(t *testing.T) {
+	s := beginGroup(t, sim.Config{Shards: 4}, 0, 1)
+	s.round("a", time.Second)
+	s.Writer(0).Crash()
+	k := s.members[0]
+	s.expect(k.Remembered() == jobStreams, "it remembers %d streams", k.Remembered())
+	s.RunUntil(15*time.Second, func() bool { return k.Remembered() == 0 })
+}
