@@ -2057,6 +2057,8 @@ type Event struct {
 	// or stored elsewhere, and another had its offset. Only a Read with include_unsure
 	// and a backup have such records.
 	Unsure bool `protobuf:"varint,57,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// As in the Batch of a group that has this event. It is absent unless it is true.
+	WasParked *bool `protobuf:"varint,75,opt,name=was_parked,json=wasParked,proto3,oneof" json:"was_parked,omitempty"`
 	// With APPENDED: when the shard's writer took it, in Unix milliseconds by that machine's clock. It never
 	// goes back within a shard. It is 0 for an event from before cluster version 2.
 	TimeMs int64 `protobuf:"varint,13,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -2200,6 +2202,13 @@ func (x *Event) GetExpiryHeldReason() string {
 func (x *Event) GetUnsure() bool {
 	if x != nil {
 		return x.Unsure
+	}
+	return false
+}
+
+func (x *Event) GetWasParked() bool {
+	if x != nil && x.WasParked != nil {
+		return *x.WasParked
 	}
 	return false
 }
@@ -4490,8 +4499,10 @@ type ConsumeRequest struct {
 	// How long the member's streams wait for it if it falls silent. The default is 10 s.
 	TtlMs uint32 `protobuf:"varint,5,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// How many batches may be unacknowledged, and how many events each may have. The defaults are 32 and 100, and the limits 1,000.
-	MaxBatches    uint32 `protobuf:"varint,6,opt,name=max_batches,json=maxBatches,proto3" json:"max_batches,omitempty"`
-	MaxEvents     uint32 `protobuf:"varint,7,opt,name=max_events,json=maxEvents,proto3" json:"max_events,omitempty"`
+	MaxBatches uint32 `protobuf:"varint,6,opt,name=max_batches,json=maxBatches,proto3" json:"max_batches,omitempty"`
+	MaxEvents  uint32 `protobuf:"varint,7,opt,name=max_events,json=maxEvents,proto3" json:"max_events,omitempty"`
+	// For a member that joins again: that of its last Batch. It is refused if the group has been reset or deleted since.
+	Generation    uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4575,6 +4586,13 @@ func (x *ConsumeRequest) GetMaxEvents() uint32 {
 	return 0
 }
 
+func (x *ConsumeRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // A Batch is consecutive events of one stream. No other of that stream comes until it is acknowledged, so
 // batches may be handled side by side. The call's first has no events, and nor has one after each 2 s, or quarter of the TTL, without another.
 type Batch struct {
@@ -4588,7 +4606,9 @@ type Batch struct {
 	// The event is delivered again on request, out of its stream's order.
 	WasParked bool `protobuf:"varint,5,opt,name=was_parked,json=wasParked,proto3" json:"was_parked,omitempty"`
 	// The address of this node, for a caller behind a load balancer.
-	Node          string `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
+	// It changes when the group is reset, or deleted and made again.
+	Generation    uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4663,6 +4683,13 @@ func (x *Batch) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *Batch) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type AcknowledgeRequest struct {
@@ -7250,7 +7277,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06source\".\n" +
 	"\x06Subset\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\x9b\a\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xce\a\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -7268,7 +7295,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\vexpiry_held\x187 \x01(\bR\n" +
 	"expiryHeld\x12,\n" +
 	"\x12expiry_held_reason\x188 \x01(\tR\x10expiryHeldReason\x12\x16\n" +
-	"\x06unsure\x189 \x01(\bR\x06unsure\x12\x17\n" +
+	"\x06unsure\x189 \x01(\bR\x06unsure\x12\"\n" +
+	"\n" +
+	"was_parked\x18K \x01(\bH\x01R\twasParked\x88\x01\x01\x12\x17\n" +
 	"\atime_ms\x18\r \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04time\x18\x1f \x01(\tR\x04time\x129\n" +
 	"\aheaders\x18\x0e \x03(\v2\x1f.tideline.v1.Event.HeadersEntryR\aheaders\x12*\n" +
@@ -7293,7 +7322,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x12\b\n" +
 	"\x04PAGE\x10\x0e\x12\x12\n" +
 	"\x0eSTREAM_DELETED\x10(B\a\n" +
-	"\x05_text\"\xf9\x03\n" +
+	"\x05_textB\r\n" +
+	"\v_was_parked\"\xf9\x03\n" +
 	"\fRegistration\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -7541,7 +7571,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"\b_streamsB\a\n" +
 	"\x05_seen\"\x0e\n" +
-	"\fGroupChanged\"\xdb\x01\n" +
+	"\fGroupChanged\"\xfb\x01\n" +
 	"\x0eConsumeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
 	"\astreams\x18\x02 \x01(\tH\x00R\astreams\x88\x01\x01\x12\x12\n" +
@@ -7552,9 +7582,12 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\vmax_batches\x18\x06 \x01(\rR\n" +
 	"maxBatches\x12\x1d\n" +
 	"\n" +
-	"max_events\x18\a \x01(\rR\tmaxEventsB\n" +
+	"max_events\x18\a \x01(\rR\tmaxEvents\x12\x1e\n" +
 	"\n" +
-	"\b_streams\"\xaa\x01\n" +
+	"generation\x18\b \x01(\x04R\n" +
+	"generationB\n" +
+	"\n" +
+	"\b_streams\"\xca\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12*\n" +
@@ -7562,7 +7595,10 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bfailures\x18\x04 \x01(\rR\bfailures\x12\x1d\n" +
 	"\n" +
 	"was_parked\x18\x05 \x01(\bR\twasParked\x12\x12\n" +
-	"\x04node\x18\x06 \x01(\tR\x04node\"\x86\x02\n" +
+	"\x04node\x18\x06 \x01(\tR\x04node\x12\x1e\n" +
+	"\n" +
+	"generation\x18\a \x01(\x04R\n" +
+	"generation\"\x86\x02\n" +
 	"\x12AcknowledgeRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12C\n" +

@@ -74,6 +74,8 @@ type Event struct {
 	// epoch store could not tell whether it was committed. It may have been acknowledged. Or it
 	// was refused, or stored elsewhere, and another had its offset. See [ReadOptions].
 	Unsure bool
+	// WasParked says that a group delivers the event again on request, out of its stream's order.
+	WasParked bool
 	// Instances, in a Snapshot or Resync, replace all that are known of Shard.
 	Instances []Instance
 	// Values is in place of Instances and Instance, for WatchValues.

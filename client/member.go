@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -24,6 +25,9 @@ type ConsumeOptions struct {
 	// Start and ParkAfter are for a group that doesn't exist yet. See CreateGroup.
 	Start     Start
 	ParkAfter int
+	// Generation is for a member that joins again: see [Member.Generation]. Unless it is 0, no group
+	// is created, and joining fails with ErrConflict if the group has been reset or deleted since.
+	Generation uint64
 	// Name begins the member's name, which ends with random letters. The default is the host's name.
 	Name string
 	// TTL is how long the streams of a member that dies wait for it. The default is DefaultTTL.
@@ -43,10 +47,11 @@ type ConsumeOptions struct {
 
 // A Member is one registration in a consumer group. It is safe for concurrent use.
 type Member struct {
-	client *Client
-	name   string
-	lease  *Lease
-	wake   chan struct{} // there may be a batch or an error
+	client     *Client
+	name       string
+	generation uint64
+	lease      *Lease
+	wake       chan struct{} // there may be a batch or an error
 
 	// Guarded by the client's lock.
 	core *clientcore.Member
@@ -71,11 +76,18 @@ func (c *Client) groupToJoin(ctx context.Context, group, streams string, o Consu
 	if err = cmp.Or(checkGroupName(group), err); err != nil {
 		return nil, err
 	}
-	return c.ensureGroup(ctx, Group{group, streams, o.ParkAfter}, o.Start)
+	if o.Generation == 0 {
+		return c.ensureGroup(ctx, Group{group, streams, o.ParkAfter}, o.Start)
+	}
+	g, err := c.findGroup(ctx, group)
+	if errors.Is(err, ErrNoGroup) || err == nil && (g.Generation != o.Generation || g.Streams != streams) {
+		return nil, fmt.Errorf("%w: the group %q has been reset or deleted", ErrConflict, group)
+	}
+	return g, err
 }
 
 func (c *Client) join(ctx context.Context, g *api.GroupDefinition, o ConsumeOptions) (*Member, error) {
-	m := &Member{client: c, name: uniqueName(o.Name), wake: make(chan struct{}, 1)}
+	m := &Member{client: c, name: uniqueName(o.Name), generation: g.Generation, wake: make(chan struct{}, 1)}
 	in := Instance{
 		Service: api.MembersOf(g.Name), Name: m.name, TTL: o.TTL, Linger: &o.Linger,
 		Meta: map[string]string{api.GenerationKey: strconv.FormatUint(g.Generation, 10)},
@@ -120,6 +132,9 @@ func (m *Member) changed() {
 
 // Name returns the member's name, as GroupStatus lists it.
 func (m *Member) Name() string { return m.name }
+
+// Generation returns that of the member's group. It changes when the group is reset, or deleted and made again.
+func (m *Member) Generation() uint64 { return m.generation }
 
 // LeaseStatus describes the member's lease.
 func (m *Member) LeaseStatus() LeaseStatus { return m.lease.Status() }
@@ -173,6 +188,7 @@ func (m *Member) batchOf(held context.Context, core *clientcore.Batch) *Batch {
 	b := &Batch{Events: make([]Event, len(core.Entries)), Failures: int(core.Failures), WasParked: core.Kind == api.Run_PARKED, ctx: held, member: m, core: core}
 	for i, entry := range core.Entries {
 		b.Events[i], _ = m.client.decodeEntry(core.Shard, core.History, entry) // An event always decodes.
+		b.Events[i].WasParked = b.WasParked
 	}
 	if core.Kind == api.Run_GAP {
 		b.Events[0].Type = Resync

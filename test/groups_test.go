@@ -123,3 +123,13 @@ func TestAGroupGoesOnAfterARecoveryAndIsToldOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARetriedEventIsMarked(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s", "a")
+	c.run("group", "create", "g", "--streams", "s", "--park-after", "1")
+	member := c.start("consume", "g", "--streams", "s", "--", "sh", "-c", `[ "$TIDELINE_WAS_PARKED" = true ] && grep '"was_parked":true'`)
+	eventually(t, "the event is parked", func() bool { return len(c.run("group", "retry", "g")) == 1 })
+	member.next("event")
+}

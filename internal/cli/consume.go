@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -164,6 +165,7 @@ func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) e
 	if lines.Len() == 0 {
 		return nil
 	}
+	c.command.env = []string{fmt.Sprint("TIDELINE_WAS_PARKED=", events[0].WasParked)} // Such an event comes alone.
 	for {
 		outcome, err := c.command.run(ctx, held, lines.Bytes())
 		switch {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"time"
 
@@ -35,13 +36,14 @@ func commandConsumer(command []string, stdout, stderr io.Writer) (consumer, erro
 
 // A batchCommand is a program that takes a batch as its input. Exit status 0 is the acknowledgement.
 type batchCommand struct {
-	args           []string
+	// env is added to this process's environment.
+	args, env      []string
 	stdout, stderr io.Writer
 }
 
 func newBatchCommand(args []string, stdout, stderr io.Writer) (batchCommand, error) {
 	_, err := exec.LookPath(args[0]) // Or it would show only with the first event, which may be hours away.
-	return batchCommand{args, stdout, stderr}, err
+	return batchCommand{args: args, stdout: stdout, stderr: stderr}, err
 }
 
 // run gives the program some grace once ctx has ended, and kills it at once when allowed does.
@@ -79,7 +81,7 @@ func (c batchCommand) supervise(ctx, allowed context.Context, batch []byte) (sup
 		time.AfterFunc(consumerGrace, terminate)
 		time.AfterFunc(2*consumerGrace, kill)
 	})()
-	return supervisor.RunBatch(overdue, allowed, supervisor.Command{Args: c.args, Stdin: input, Stdout: c.stdout, Stderr: c.stderr})
+	return supervisor.RunBatch(overdue, allowed, supervisor.Command{Args: c.args, Env: append(os.Environ(), c.env...), Stdin: input, Stdout: c.stdout, Stderr: c.stderr})
 }
 
 // checkOneLine refuses an event that COMMAND would take for several, if it got it as text.

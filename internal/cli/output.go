@@ -186,7 +186,8 @@ func (o *output) record(e client.Event, cursor client.Cursor, verbose bool) erro
 		Headers map[string]string `json:"headers"`
 		Text    *string           `json:"data,omitempty"`
 		Binary  []byte            `json:"data_base64,omitempty"`
-	}{header: head, Stream: e.Name, Headers: e.Headers}
+		Parked  bool              `json:"was_parked,omitempty"`
+	}{header: head, Stream: e.Name, Headers: e.Headers, Parked: e.WasParked}
 	if e.Headers == nil {
 		line.Headers = map[string]string{}
 	}

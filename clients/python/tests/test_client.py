@@ -211,6 +211,18 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertIn("could not acknowledge", "".join(logs.output))
         self.assertGreater(max(joined.values()) - min(joined.values()), 1.5)
 
+    async def test_a_member_that_joins_again_does_not_revive_a_deleted_group(self):
+        unary, group = Connection.unary, api.Group(group=self.name)
+
+        async def lapse(node, method, request, *rest):
+            if method == "Acknowledge" and not request.leave:
+                await unary(node, method, api.AcknowledgeRequest(member=request.member, leave=True), 60)
+                await self.client.call("DeleteGroup", group, api.GroupChanged)
+            return await unary(node, method, request, *rest)
+
+        with mock.patch.object(Connection, "unary", lapse), self.assertRaisesRegex(RefusedError, "reset or deleted"):
+            await asyncio.wait_for(self.client.consume(self.name, f"{self.name}/", mock.AsyncMock()), 60)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -52,7 +52,8 @@ export async function consume(
   options: ConsumeOptions,
 ): Promise<void> {
   const { from, parkAfter, ttlMs, concurrency, signal } = options;
-  const call = prepare("consume", { group, streams, from, parkAfter, ttlMs, maxBatches: concurrency });
+  const request = { group, streams, from, parkAfter, ttlMs, maxBatches: concurrency };
+  let call = prepare("consume", request);
   try {
     for (let joined = false, backoff = FIRST_BACKOFF; ; ) {
       const { addr } = await cluster.current(joined ? Infinity : cluster.deadline(), signal);
@@ -61,6 +62,8 @@ export async function consume(
       const began = now();
       const why = await member.run(cluster, call);
       joined ||= member.joined;
+      // The next member must not make the group anew.
+      if (member.joined) call = prepare("consume", { ...request, generation: member.generation });
       if (!mayResume(why, joined) && !(member.joined && hasCode(why, "NOT_FOUND"))) throw why;
       if (now() - began >= STEADY) backoff = FIRST_BACKOFF;
       if (member.joined && (hasCode(why, "NOT_FOUND") || why instanceof LeaseLostError)) {
@@ -79,6 +82,7 @@ export async function consume(
 
 /** One call of Consume. */
 class Member {
+  generation = 0n;
   /** Aborts when no more work may begin. */
   readonly #work = new AbortController();
   readonly #changed = new Condition();
@@ -169,6 +173,7 @@ class Member {
     for await (const batch of this.connection.stream(call, Infinity)) {
       if (!this.joined) {
         this.#name = batch.member;
+        this.generation = batch.generation;
         this.#changed.notify();
         while (this.#validUntil === 0) await this.#changed.wait(Infinity, this.#work.signal);
       }

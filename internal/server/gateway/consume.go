@@ -58,7 +58,7 @@ func (g *Gateway) Consume(r *api.ConsumeRequest, stream api.Tideline_ConsumeServ
 		t.members.Store(name, m)
 		defer t.members.Delete(name)
 		err = m.relay(ctx, int(cmp.Or(r.MaxEvents, defaultBatchEvents)), func(b *api.Batch) error {
-			b.Member, b.Node = name, g.addr
+			b.Member, b.Node, b.Generation = name, g.addr, m.Generation()
 			return stream.Send(b)
 		})
 		return m.finish(cmp.Or(context.Cause(ctx), forbidden(err)))
@@ -84,7 +84,7 @@ func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, end cont
 		ttl: cmp.Or(duration(r.TtlMs), client.DefaultTTL), end: end,
 		room: make(chan struct{}, cmp.Or(r.MaxBatches, defaultBatches)), batches: map[uint64]*client.Batch{},
 	}
-	options := client.ConsumeOptions{Start: start, ParkAfter: int(r.ParkAfter), Name: "caller", TTL: m.ttl, BufferBytes: memberBufferBytes}
+	options := client.ConsumeOptions{Start: start, ParkAfter: int(r.ParkAfter), Generation: r.Generation, Name: "caller", TTL: m.ttl, BufferBytes: memberBufferBytes}
 	if m.Member, err = c.Join(ctx, r.Group, *r.Streams, options); err != nil {
 		return nil, err
 	}

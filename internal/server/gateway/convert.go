@@ -105,6 +105,9 @@ func fromEvent(e client.Event, cursor client.Cursor) *api.Event {
 	if e.Type == client.Appended || e.Type == client.StreamDeleted {
 		event.Stream, event.Data, event.TimeMs, event.Headers = e.Name, e.Data, e.UnixMs(), e.Headers
 	}
+	if e.WasParked {
+		event.WasParked = new(true)
+	}
 	if e.Instance != nil {
 		event.Registration = fromInstance(*e.Instance)
 	}

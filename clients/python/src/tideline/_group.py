@@ -133,6 +133,7 @@ class _Member:
             async for batch in self._node.stream("Consume", self._request, JOIN_TIMEOUT):
                 if not self.name:
                     self.name = batch.member
+                    self._request.generation = batch.generation  # The next member must not make the group anew.
                     self._changed.set()
                     await self._valid.wait()
                 if batch.events and self._may_work():
