@@ -249,7 +249,7 @@ func (m *Member) goneFrom(shard record.ShardID) (gone []*fate) {
 		m.group.fate(e)
 	}
 	for e, f := range m.group.fates {
-		if e.shard == shard && !f.counted && m.isGone(e) {
+		if e.shard == shard && m.isGone(e) {
 			gone = append(gone, f)
 		}
 	}

@@ -1,0 +1,11 @@
+# COMMAND's children worked on beside the next member
+
+**Fixed.** The supervisor of `lock` runs each batch, and stops all of COMMAND's descendants. The second way to run a command is gone.
+
+**How it showed.** The manual admitted it. An independent test of clients' records cut a member off, and saw a child work on beside the stream's next member.
+
+**Cause.** Only COMMAND itself was killed.
+
+**Cost.** Whatever COMMAND leaves running is stopped when it exits.
+
+**Test.** `TestACommandsChildrenStopWithItsConsumer`.
