@@ -10,4 +10,4 @@
 
 **Details.** A writer passes only recapped events that it has read. To jump to the offset could hide a gap whose notice was lost with the last writer. A run says whether its writer answers recaps, so a member of an older node forgets by time, and no cluster version is needed. A writer keeps 16,384 recaps that are ahead of its feed, for each group and shard. Beyond that a moved stream may repeat events.
 
-**A wrong turn.** The first story for the backlog passed without the fix, since the new writer sent the repeat first. The window has to be filled by another shard's events.
+**Wrong turns.** The first version settled a roster while a recap was only in memory, so a second failover lost it. The simulator found that, with seed 322. The first story for the backlog passed without the fix, since the new writer sent the repeat first. The window has to be filled by another shard's events.

@@ -168,7 +168,7 @@ func (d *dispatcher) settle() {
 		return
 	}
 	d.barriers = barriers{}
-	if !slices.ContainsFunc(d.list, func(s *stream) bool { return s.holder != nil && s.holder != s.findOwner() }) {
+	if !d.holdsRecaps() && !slices.ContainsFunc(d.list, func(s *stream) bool { return s.holder != nil && s.holder != s.findOwner() }) {
 		d.settled, d.unsaved = d.admitted, true
 	}
 }

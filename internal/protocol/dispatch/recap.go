@@ -45,6 +45,11 @@ func (d *dispatcher) sweepRecaps() {
 	maps.DeleteFunc(d.recapped, func(_ string, next record.Offset) bool { return next <= d.scanned })
 }
 
+// holdsRecaps reports whether any is only in memory so far. The next writer would then have to ask for it again, by a barrier.
+func (d *dispatcher) holdsRecaps() bool {
+	return len(d.recapped) > 0 || slices.ContainsFunc(d.list, func(s *stream) bool { return s.From < min(s.recapped, s.End) })
+}
+
 // passRecapped moves the backlog past events that have been handled already, and reports whether there were any.
 // It passes only those that it has read, since any among them that are gone may call for a notice.
 func (s *stream) passRecapped() bool {
