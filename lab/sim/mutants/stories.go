@@ -24,6 +24,7 @@ var Stories = map[string]Test{
 	"18j": story("TestALargeListMayComeToAHedge"),
 	"G2b": story("TestAStreamWaitsUntilItsEventsParkingIsCommitted"),
 	"G3b": story("TestANewcomerWaitsForWhatAnEarlierWriterGaveOut"),
+	"G3d": story("TestAMemberThatWakesAfterItsLeaseBeginsNoMoreEvents"),
 	"G3e": story("TestANewcomerWaitsForWhatAnEarlierWriterGaveOut"),
 	"G4":  story("TestAMemberThatWasFrozenAndReplacedMovesNoProgress"),
 	"A1a": story("TestNodesWithADirectoryEachEvictNothing"),

@@ -360,3 +360,16 @@ func TestANewcomersStreamsDoNotWaitForADeadMemberAfterAFailover(t *testing.T) {
 	handled, _ := s.handlers("b")
 	s.expect(len(handled) >= living, "only %d of the living members' %d streams went on", len(handled), living)
 }
+
+func TestAMemberThatWakesAfterItsLeaseBeginsNoMoreEvents(t *testing.T) {
+	s := beginGroup(t, sim.Config{}, 0, 2)
+	k := s.members[0]
+	k.Concurrency, k.Handle = 1, takes(time.Second)
+	s.appendToAll("a")
+	s.Run(10 * time.Millisecond)
+	thaw := s.machines[0].Freeze()
+	s.Run(3 * k.TTL)
+	thaw()
+	s.Run(3 * time.Second)
+	s.expect(len(k.Handled) == 1, "it handled %d events", len(k.Handled))
+}
