@@ -40,8 +40,42 @@ type Lock struct {
 //
 // A holder can be paused just after checking that it is one. So give Fence to whatever the lock protects.
 func (c *Client) Lock(ctx context.Context, name string, o LockOptions) (*Lock, error) {
-	for queued := false; ; queued = true {
-		lease, err := c.queue(ctx, name, o)
+	won, failed := make(chan *Lock), make(chan error, 1)
+	go func() {
+		l, err := c.contend(ctx, name, o)
+		if err == nil {
+			select {
+			case won <- l:
+				return
+			case <-ctx.Done():
+				_, err = l.Unlock(context.WithoutCancel(ctx)), ctx.Err()
+			}
+		}
+		failed <- err
+	}()
+	select {
+	case l := <-won:
+		return l, nil
+	case err := <-failed:
+		return nil, err
+	case <-ctx.Done():
+	}
+	select {
+	case <-failed:
+	case <-time.After(leavingPatience):
+	}
+	return nil, ctx.Err()
+}
+
+// leavingPatience is how long a Lock that is given up waits to have left the queue, since its
+// caller may be about to close the client. After that, leaving goes on in the background.
+const leavingPatience = 500 * time.Millisecond
+
+// contend is Lock, but doesn't fail until it has left the queue.
+func (c *Client) contend(ctx context.Context, name string, o LockOptions) (*Lock, error) {
+	for ctx.Err() == nil {
+		// A registration that is given up halfway would hold up the queue for a TTL.
+		lease, err := c.queue(context.WithoutCancel(ctx), name, o)
 		if err == nil {
 			var l *Lock
 			if l, err = c.hold(ctx, name, lease); err == nil {
@@ -49,10 +83,11 @@ func (c *Client) Lock(ctx context.Context, name string, o LockOptions) (*Lock, e
 			}
 			_, _ = lease.Deregister(context.WithoutCancel(ctx)) // If that fails, the lease expires.
 		}
-		if ctx.Err() != nil || !(queued || lease != nil) || !passing(err) {
+		if !passing(err) {
 			return nil, err
 		}
 	}
+	return nil, ctx.Err()
 }
 
 // passing reports whether a holder that has met err should register again.

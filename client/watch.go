@@ -327,6 +327,9 @@ func (w *Watcher) end(err error) {
 //
 // Next and Cursor are for one goroutine at a time.
 func (w *Watcher) Next(ctx context.Context) (Event, error) {
+	if err := ctx.Err(); err != nil {
+		return Event{}, err
+	}
 	for len(w.entries) == 0 {
 		if w.reading > 0 {
 			w.room.Give(w.reading)
