@@ -97,7 +97,11 @@ func getValue(ctx context.Context, in invocation) error {
 	if err != nil {
 		return err
 	}
-	return in.out.result(toValueJSON(v), "%s", v.Data)
+	if in.out.json || isTerminal(in.out.stdout) {
+		return in.out.result(toValueJSON(v), "%s", v.Data)
+	}
+	_, err = in.out.stdout.Write(v.Data)
+	return err
 }
 
 func listValues(ctx context.Context, in invocation) error {
@@ -109,7 +113,7 @@ func listValues(ctx context.Context, in invocation) error {
 }
 
 func newKVWatchCommand() *cobra.Command {
-	w := watchCommand{ofValues: true}
+	w := watchCommand{ofValues: true, listed: listed{}}
 	cmd := clientCommand(&cobra.Command{
 		Use:   "watch PREFIX",
 		Short: "Print the values under a prefix, and then each change",

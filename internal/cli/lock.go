@@ -53,6 +53,7 @@ func runLocked(ctx context.Context, in invocation, o client.LockOptions) error {
 	if !in.Flags().Changed("value") {
 		o.Value, _ = os.Hostname()
 	}
+	defer in.out.detach()()
 	deadlines := supervisor.NewDeadlines()
 	o.OnRenew = func(status client.LeaseStatus) { stopBeforeExpiry(deadlines, status, o.TTL) }
 	waiting := time.AfterFunc(time.Second, func() { in.out.note("waiting for the lock %s", in.args[0]) })

@@ -94,10 +94,13 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 	if in.Flags().Changed("linger") {
 		r.instance.Linger = &r.linger
 	}
+	flush := in.out.detach()
+	defer flush()
 	lease, err := r.register(ctx, in, nil)
 	if err != nil {
 		return err
 	}
+	flush() // The registration comes before COMMAND's own output.
 
 	// An interrupt ends offering first, and working only after the drain. The lease is kept until running has ended too.
 	offering, stopOffering := context.WithCancel(ctx)
@@ -172,10 +175,16 @@ func (r *registerCommand) regain(ctx context.Context, in invocation, cause error
 
 func (r *registerCommand) deregister(ctx context.Context, in invocation, lease *client.Lease) error {
 	ack, err := lease.Deregister(ctx)
-	if err != nil {
-		return fmt.Errorf("deregistering failed, so the instance will expire instead: %w", err)
+	if err == nil {
+		return r.print(in.out, client.Deregistered, ack)
 	}
-	return r.print(in.out, client.Deregistered, ack)
+	err = fmt.Errorf("deregistering failed, so the instance will expire instead: %w", err)
+	lost := errors.Is(err, client.ErrNoLease) || errors.Is(err, client.ErrReplaced) || errors.Is(err, client.ErrDenied)
+	if lost || len(in.args) == 2 {
+		return err
+	}
+	in.out.note("%v", err) // The exit code is COMMAND's.
+	return nil
 }
 
 func (r *registerCommand) print(out *output, change client.EventType, ack client.Ack) error {

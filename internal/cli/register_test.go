@@ -62,3 +62,31 @@ func TestRegisterTellsItsOwnUnknownTryFromASuccessor(t *testing.T) {
 		})
 	}
 }
+
+// conflictWith is a refusal that names the live incarnation.
+type conflictWith uint64
+
+func (conflictWith) Error() string { return "conflict" }
+func (c conflictWith) Unwrap() []error {
+	return []error{client.ErrConflict, &client.ConflictError{Incarnation: uint64(c)}}
+}
+
+func TestRegisterReplacesAPredecessorAndYieldsToASuccessor(t *testing.T) {
+	for live, want := range map[uint64]error{4: nil, 6: client.ErrConflict} {
+		synctest.Test(t, func(t *testing.T) {
+			_, err := regainer{
+				instance: client.Instance{Incarnation: 5},
+				out:      &output{stderr: io.Discard},
+				register: func(replaces uint64) (*client.Lease, error) {
+					if replaces != live {
+						return nil, conflictWith(live)
+					}
+					return new(client.Lease), nil
+				},
+			}.run(t.Context())
+			if !errors.Is(err, want) {
+				t.Errorf("with incarnation %d live it got %v, want %v", live, err, want)
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type watchCommand struct {
 	maxBatch                         int
 	verbose                          bool
 	subset                           subsetFlags
+	// listed is nil unless the watch is of instances or values.
+	listed listed
 	// resumed is set if the watch began with a cursor.
 	resumed bool
 	// warned is set from a note that expiry is on hold until a progress mark says that it isn't.
@@ -52,7 +55,8 @@ cursor, and needs the right to read only that prefix. -v or --json shows each ev
 
 Without --after the watch starts now, and one of the registry first prints the
 live instances. They are printed again after a resync, and replace all earlier
-ones of that shard.
+ones of that shard. Each change to a --subset is a resync. As text, a "removed" line
+follows it for each instance that this run has printed and that is no longer listed.
 
 With COMMAND, the lines go to that in batches. It is run once for each, with the
 batch as its input, and exit status 0 acknowledges the batch. Any other ends the
@@ -77,7 +81,7 @@ each save. A pipe or a terminal can't say what has been handled, so it is refuse
 	cmd.Flags().StringVar(&w.service, "service", "", "watch the instances of service `S`")
 	cmd.Flags().StringVar(&w.prefix, "prefix", "", "watch the instances of every service (not stream) whose name starts with `P`")
 	cmd.Flags().Uint32Var(&w.shard, "shard", 0, "watch everything in shard `N`")
-	cmd.Flags().StringVar(&w.after, "after", "", "start after `CURSOR`")
+	cmd.Flags().StringVar(&w.after, "after", "", "start after `CURSOR`; a saved cursor comes first")
 	cmd.Flags().String("since", "", "start at the first event from `TIME` on: RFC 3339, a duration ago, or oldest; a saved cursor comes first")
 	cmd.MarkFlagsMutuallyExclusive("since", "after")
 	// Lets a consumer go on where it left off. Off, since it writes to the cluster after each batch, and
@@ -102,6 +106,9 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 		Shard:   ifGiven(in.Command, "shard", &w.shard),
 	}
 	w.verbose = w.verbose || source.Shard != nil
+	if source.Service != nil || source.Prefix != nil {
+		w.listed = listed{}
+	}
 
 	if w.name == "" && in.Command.Flags().Changed("name") {
 		return usagef("--name is empty, so no cursor would be saved: give a name, or leave it out")
@@ -132,11 +139,15 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 			return fmt.Errorf("fencing the cursor %q: %w", w.name, err)
 		}
 	}
-	after := client.Cursor(w.after)
-	if w.name != "" && after == "" {
-		if after, err = in.client.LoadCursor(ctx, w.name); err != nil {
+	var saved client.Cursor
+	if w.name != "" {
+		if saved, err = in.client.LoadCursor(ctx, w.name); err != nil {
 			return fmt.Errorf("loading the cursor %q: %w", w.name, err)
 		}
+	}
+	after := cmp.Or(saved, client.Cursor(w.after))
+	if saved != "" && w.after != "" {
+		in.out.note("going on from the saved cursor, and not from --after: to go back, first run `tideline kv delete %s`", w.name)
 	}
 	w.resumed = after != ""
 	subset, err := w.subset.get(in.Command)
@@ -150,7 +161,7 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	defer f.Close()
 
 	saver := cursorSaver{client: in.client, name: w.name, fence: fence}
-	if !w.resumed || w.after != "" {
+	if saved == "" {
 		// Unless this is saved, the next run would start somewhere else, and could skip events.
 		if err := saver.save(ctx, f.Cursor()); err != nil {
 			return err
@@ -276,12 +287,20 @@ func (w *watchCommand) warnOfHold(out *output, e client.Event) {
 
 // print prints e, which moved the watch from one cursor to the next.
 func (w *watchCommand) print(out *output, e client.Event, before, after client.Cursor) error {
+	_, again := w.listed[e.Shard]
+	removed := w.listed.apply(e)
 	switch e.Type {
 	case client.Progress:
 		return out.progress(after, e.AsOf, e.ExpiryHeldReason)
 	case client.Snapshot, client.Resync:
-		if w.resumed {
+		if w.resumed || again {
 			e.Type = client.Resync // The consumer may hold part of an earlier snapshot, and must drop that.
+		}
+		if e.Type == client.Resync && w.listed != nil && !out.json {
+			if err := printRemovals(out, e.Shard, removed); err != nil {
+				return err
+			}
+			e.Type = client.Snapshot // That has said resync.
 		}
 		return printSnapshot(out, e, before, after)
 	case client.ValuePut, client.ValueDeleted:
