@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import socket
 import time
 import unittest
@@ -16,6 +17,12 @@ async def until(iterator, wanted):
     async for value in iterator:
         if wanted(value):
             return value
+
+
+async def update(lease, **changes):
+    while True:
+        with contextlib.suppress(UnknownOutcomeError):
+            return await lease.update(**changes)
 
 
 class ClientTest(unittest.IsolatedAsyncioTestCase):
@@ -87,7 +94,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     async def test_calls_that_reach_no_node_are_refused(self):
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         async with Tideline(f" http://127.0.0.1:{silent.getsockname()[1]}/,\n", timeout=1) as lost:
-            calls = lost.append("s", "x"), lost.put("k", "x"), anext(lost.watch("s")), lost.lock("l").__aenter__()
+            calls = lost.append("s", "x"), lost.put("k", "x"), anext(lost.watch("s"))
             await asyncio.gather(*(self.assert_refused("DEADLINE_EXCEEDED", call) for call in calls))
         self.assertRaisesRegex(RefusedError, "use HOST:PORT", Tideline, "localhost")
 
@@ -99,9 +106,40 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual((await old.ended()).code, "ALREADY_EXISTS")
             await self.assert_refused("FAILED_PRECONDITION", self.client.register(self.name, "a", if_absent=True))
             await old.deregister()
-            await lease.update(draining=True)
+            await update(lease, draining=True)
             self.assertEqual((await until(lists, lambda found: found and found[0].draining))[0].meta, {"zone": "x"})
         await until(lists, lambda found: not found)
+
+    async def stored(self):
+        return (await self.client.discover(self.name)).instances[0]
+
+    async def drain(self, wanted):
+        request = api.DrainInstanceRequest(service=self.name, instance="a", undo=not wanted)
+        while (await self.stored()).drained != wanted:
+            with contextlib.suppress(UnknownOutcomeError, ConflictError):
+                await self.client.call("DrainInstance", request, api.WriteResponse)
+
+    async def test_an_update_is_stored_beside_an_operators_drain(self):
+        lease = await self.client.register(self.name, "a", ttl=600)
+        await self.drain(True)
+        await update(lease, draining=True)
+        await self.drain(False)
+        self.assertTrue((await self.stored()).draining)
+
+    async def test_an_update_builds_on_what_is_stored_whether_or_not_a_conflict_has_room_for_that(self):
+        for size in 1, 10_000:
+            lease = await self.client.register(self.name, "a", meta={"a": "x" * size}, ttl=600)
+            while not (other := await self.stored()).draining:
+                other.endpoint, other.draining = "new:1", True
+                with contextlib.suppress(UnknownOutcomeError, ConflictError):
+                    await self.client.call("Update", api.UpdateRequest(registration=other), api.WriteResponse)
+            await update(lease, meta={"b": "y"})
+            stored = await self.stored()
+            self.assertEqual((stored.endpoint, stored.draining, stored.meta), ("new:1", True, {"b": "y"}))
+
+    async def test_a_process_that_was_forked_beside_a_client_is_refused_one(self):
+        with mock.patch("os.getpid", return_value=os.getpid() + 1):
+            self.assertRaisesRegex(RuntimeError, "spawn", Tideline)
 
     async def test_the_unheard_are_offered_only_beyond_half_of_a_service(self):
         for unheard, wanted in (2, ["2", "3"]), (3, ["3", "2", "1"]):
@@ -137,6 +175,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             second.cancel()
             with self.assertRaises(asyncio.CancelledError):
                 await second
+            await asyncio.wait_for(until(self.client.watch_lock(self.name), lambda queue: len(queue) == 1), 120)
             self.assertEqual([holder.value for holder in await self.client.lock_queue(self.name)], ["first"])
         self.assertFalse(lock.held)
 

@@ -51,7 +51,10 @@ export type WatchSource =
   { stream: string } | { streams: string } | { service: string } | { prefix: string } | { values: string };
 
 export interface WatchOptions extends CallOptions {
-  /** A cursor. The default is to start when the first event is asked for. */
+  /**
+   * A cursor. Without one, the watch misses nothing that anyone writes after its first event, a PROGRESS or SNAPSHOT
+   * that comes at once. Nor does it miss what this client appends after that event has been asked for.
+   */
   after?: string;
   /** For streams, without a cursor: start at "oldest", or at a time as in `read`. */
   since?: string;
@@ -136,6 +139,7 @@ export class Tideline implements AsyncDisposable {
   /**
    * Yields what is committed after a cursor: in order within each stream, service or key, once each, and with no
    * gap but after a RESYNC. Once it has begun it outlasts any outage. A PROGRESS comes every 2 s, with a newer cursor.
+   * It throws DATA_LOSS if it reaches lost records, until that loss is accepted.
    */
   watch(source: WatchSource, { after, since, signal }: WatchOptions = {}): AsyncGenerator<api.Event, never> {
     return watch(this.#cluster, { ...source, after, since }, signal);
@@ -225,7 +229,7 @@ export class Tideline implements AsyncDisposable {
   async close(): Promise<void> {
     const deadline = this.#cluster.deadline();
     while (!this.#cluster.producer.idle && now() < deadline) await pause(5);
-    this.#cluster.close();
+    await this.#cluster.close();
   }
 
   [Symbol.asyncDispose](): Promise<void> {

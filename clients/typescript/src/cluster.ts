@@ -18,6 +18,8 @@ const SETTLED_AFTER = 10_000;
 const STRANDED_AFTER = 1000;
 /** A spare connection takes new calls for so long, and is closed after twice that. So a dead one is soon replaced. */
 export const SPARE_LIFE = 5000;
+/** How long closing waits for what is being deregistered in the background. The rest expires. */
+const LONGEST_FAREWELL = 2000;
 
 export interface CallOptions {
   /** Gives up the call, which then throws the signal's reason. A write may still take effect. */
@@ -37,6 +39,7 @@ export class Cluster {
   /** Each client has an order of its own, so those that leave a node spread over all the others. */
   readonly #addrs: string[];
   readonly #spares = new Map<string, Connection>();
+  readonly #farewells = new Set<Promise<unknown>>();
   readonly #changed = new Condition();
   #current?: Connection;
   #visits = 0;
@@ -55,7 +58,15 @@ export class Cluster {
     return this.#life.signal;
   }
 
-  close(): void {
+  /** Lets a deregistration go on without its caller, and ignores a failure. */
+  farewell(work: Promise<unknown>): void {
+    this.#farewells.add(work);
+    void work.catch(() => undefined).then(() => this.#farewells.delete(work));
+  }
+
+  async close(): Promise<void> {
+    const deadline = now() + LONGEST_FAREWELL;
+    while (this.#farewells.size > 0 && this.#current && now() < deadline) await pause(5);
     this.#life.abort(new RefusedError("CANCELLED", "the client is closed"));
   }
 
@@ -153,9 +164,14 @@ export class Cluster {
     if (known) return known;
     const spare = new Connection(addr, this.config);
     this.#spares.set(addr, spare);
-    setTimeout(() => this.#spares.delete(addr), SPARE_LIFE).unref();
+    setTimeout(() => this.retire(spare), SPARE_LIFE).unref();
     setTimeout(() => spare.close(), 2 * SPARE_LIFE).unref();
     return spare;
+  }
+
+  /** Gives a spare no more calls. Behind a balancer, the next one to its address may reach another node. */
+  retire(spare: Connection): void {
+    if (this.#spares.get(spare.addr) === spare) this.#spares.delete(spare.addr);
   }
 
   /** Makes a call until it has a final answer, at whichever node the client is with. */

@@ -1,10 +1,9 @@
 import { createHash } from "node:crypto";
 import { setMaxListeners } from "node:events";
-import { isDeepStrictEqual } from "node:util";
 
 import { type CallOptions, type Cluster, SPARE_LIFE } from "./cluster.js";
-import { type Call, prepare } from "./connection.js";
-import { ConflictError, hasCode, lastAnswer, LeaseLostError, TidelineError } from "./errors.js";
+import { type Call, type Connection, prepare } from "./connection.js";
+import { ConflictError, hasCode, lastAnswer, LeaseLostError, TidelineError, UnknownOutcomeError } from "./errors.js";
 import { type FencingToken, Registration, WriteResponse } from "./generated/tideline.js";
 import { Condition, now, onAbort, pause, RETRY_PAUSE } from "./waiting.js";
 
@@ -67,7 +66,9 @@ export class Lease implements AsyncDisposable {
   readonly write: WriteResponse;
   readonly #cluster: Cluster;
   readonly #life = new AbortController();
+  /** As it was last acknowledged, and as it was last sent in an update that may have been stored. */
   #registration: Registration;
+  #asked: Registration;
   /** When the last acknowledged renewal, or the registration, was sent. */
   #renewed: number;
   #updating: Promise<unknown> = Promise.resolve();
@@ -76,7 +77,7 @@ export class Lease implements AsyncDisposable {
   constructor(cluster: Cluster, registration: Registration, write: WriteResponse, sent: number) {
     this.write = write;
     this.#cluster = cluster;
-    this.#registration = registration;
+    this.#registration = this.#asked = registration;
     this.#renewed = sent;
     setMaxListeners(0, this.signal);
     const end = (why: unknown) => this.#life.abort(why);
@@ -114,58 +115,84 @@ export class Lease implements AsyncDisposable {
     const renewal = prepare("renew", this.#registration);
     for (;;) {
       await new Condition().wait(this.#renewed + this.#registration.ttlMs / 3 - now(), this.signal);
-      for (let tries = 0; !(await this.#renew(renewal, tries)); tries++) await pause(RETRY_PAUSE, this.signal);
+      if (await this.#renew(renewal, 0, false, this.signal)) continue;
+      // The client's node may only look well, and a spare may reach a frozen one. So neither way waits for the other.
+      const race = new AbortController();
+      const unhook = onAbort([this.signal], (why) => race.abort(why));
+      const insist = async (detour: boolean) => {
+        let tries = 0;
+        do await pause(RETRY_PAUSE, race.signal);
+        while (!(await this.#renew(renewal, ++tries, detour, race.signal)));
+      };
+      try {
+        await Promise.race([insist(false), insist(true)]);
+      } finally {
+        unhook();
+        race.abort();
+      }
     }
   }
 
-  /** Each try after the first goes to another node, however well the client's own looks. */
-  async #renew(renewal: Call<unknown>, tries: number): Promise<boolean> {
+  /** Makes one try, at the client's node or on a detour to each of the others in turn. */
+  async #renew(renewal: Call<unknown>, tries: number, detour: boolean, signal: AbortSignal): Promise<boolean> {
     const cluster = this.#cluster;
-    const laps = Math.floor(tries / cluster.config.addrs.length);
+    // One address may stand for several nodes.
+    const laps = Math.floor(tries / Math.max(cluster.config.addrs.length, 3));
     const sent = now();
     const deadline = sent + Math.min((this.#registration.ttlMs / 6) * Math.min(1 + laps / 2, 3), SPARE_LIFE);
+    let node: Connection | undefined;
     try {
-      const node = tries === 0 ? await cluster.current(deadline) : cluster.spare(cluster.addrAfter(tries));
-      await node.unary(renewal, deadline - now(), this.signal);
+      node = detour ? cluster.spare(cluster.addrAfter(tries)) : await cluster.current(deadline, signal);
+      await node.unary(renewal, deadline - now(), signal);
     } catch (error) {
+      if (node && hasCode(error, "DEADLINE_EXCEEDED")) cluster.retire(node);
       if (!hasCode(error, "NOT_FOUND", "ALREADY_EXISTS", "UNAUTHENTICATED", "PERMISSION_DENIED")) return false;
       const { code, message } = error as TidelineError;
       throw new LeaseLostError(code, message);
     }
-    this.#renewed = sent;
+    this.#renewed = Math.max(this.#renewed, sent);
     return true;
   }
 
-  /** Changes what the registry says about the instance. What is left out stays as it is. */
-  update(changes: Description): Promise<void> {
+  /** Changes what the registry says about the instance. What is left out stays as it is. It is safe to repeat. */
+  update({ endpoint, meta, draining }: Description): Promise<void> {
+    const changes = { endpoint, meta: meta && { ...meta }, draining };
     const done = this.#updating.then(() => this.#update(changes));
     this.#updating = done.catch(() => undefined);
     return done;
   }
 
   async #update(changes: Description): Promise<void> {
-    const old = this.#registration;
-    const describe = ({ endpoint = old.endpoint, meta = old.meta, draining = old.draining }: Description) => ({
-      endpoint,
-      meta: { ...meta },
-      draining,
-    });
-    const registration = { ...old, ...describe(changes) };
-    const policy = { deadline: this.#cluster.deadline(), inDoubt: "repeat" } as const;
-    for (;;) {
+    const deadline = this.#cluster.deadline();
+    for (let base = this.#registration; ;) {
+      const { endpoint = base.endpoint, meta = base.meta, draining = base.draining } = changes;
+      const registration = { ...this.#registration, endpoint, meta, draining, revision: base.revision };
       try {
-        registration.revision = (await this.#cluster.call("update", { registration }, policy)).revision;
-        break;
+        const { revision } = await this.#cluster.call("update", { registration }, { deadline, inDoubt: "repeat" });
+        this.#registration = this.#asked = { ...registration, revision };
+        return;
       } catch (error) {
-        // The conflict is with an update whose answer was lost: this one, or an earlier one.
-        const answer = lastAnswer(error);
-        if (!(answer instanceof ConflictError && answer.found)) throw error;
-        registration.revision = answer.found.revision;
-        const present = answer.found.registration;
-        if (present && isDeepStrictEqual(describe(present), describe(registration))) break;
+        // A conflict after a try whose answer was lost leaves the outcome unknown: an equal state may be another's.
+        if (error instanceof UnknownOutcomeError) this.#asked = registration;
+        if (!(error instanceof ConflictError && error.found)) throw error;
+        const { revision, registration: stored = await this.#lookUp(deadline) } = error.found;
+        base = stored ?? { ...this.#asked, revision };
+        // An operator's drain hides what the holder has said.
+        if (base.drained) base.draining = this.#asked.draining;
       }
     }
-    this.#registration = registration;
+  }
+
+  /** Fetches a registration that is too large for a conflict, if it is live and the token may read it. */
+  async #lookUp(deadline: number): Promise<Registration | undefined> {
+    const { service, instance } = this.#registration;
+    try {
+      const pages = await this.#cluster.gather("discoverPages", { service, includeUnheard: true }, { deadline });
+      return pages.flatMap((page) => page.instances).find((one) => one.instance === instance);
+    } catch (error) {
+      if (!hasCode(error, "PERMISSION_DENIED")) throw error;
+      return undefined;
+    }
   }
 
   /** Stops renewing, and leaves the instance to expire. */

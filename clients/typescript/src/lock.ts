@@ -4,7 +4,7 @@ import type { CallOptions, Cluster } from "./cluster.js";
 import { hasCode, LeaseLostError } from "./errors.js";
 import type { FencingToken, LockQueue_Holder as Holder } from "./generated/tideline.js";
 import { type Lease, register } from "./lease.js";
-import { Condition, onAbort, pause, RETRY_PAUSE } from "./waiting.js";
+import { Condition, onAbort, pause, RETRY_PAUSE, unlessAborted } from "./waiting.js";
 import { watchRegistrations } from "./watch.js";
 
 export interface LockOptions extends CallOptions {
@@ -20,16 +20,18 @@ export async function acquire(
   name: string,
   { ttlMs, value = "", signal }: LockOptions,
 ): Promise<Lock> {
-  await cluster.call("getLock", { lock: name }, { signal }); // A bad name or a missing right must not join the queue.
   for (;;) {
-    let lease: Lease | undefined;
+    let registering: Promise<Lease> | undefined;
     try {
+      // A bad name or a missing right must not join the queue.
+      await cluster.call("getLock", { lock: name }, { signal });
       // This takes no signal: a registration that is given up halfway would hold up the queue for a TTL.
-      lease = await register(cluster, `${name}#lock`, crypto.randomUUID(), { ttlMs, lingerMs: 0, meta: { value } });
+      registering = register(cluster, `${name}#lock`, crypto.randomUUID(), { ttlMs, lingerMs: 0, meta: { value } });
+      const lease = await unlessAborted(registering, signal);
       await awaitTurn(cluster, name, lease, signal);
       return new Lock(name, lease);
     } catch (error) {
-      await lease?.[Symbol.asyncDispose]();
+      if (registering) cluster.farewell(registering.then((lease) => lease.deregister()));
       signal?.throwIfAborted();
       if (!hasCode(error, "NOT_FOUND", "DEADLINE_EXCEEDED", "UNKNOWN")) throw error;
     }

@@ -39,6 +39,9 @@ interface Append {
   reject(error: TidelineError): void;
 }
 
+/** Says whether a watch that has yet to start is of a stream. */
+type Hold = (stream: string) => boolean;
+
 /**
  * Holds appends until they have an outcome, through any number of AppendPipeline calls.
  * It follows PRODUCERS in `api/tideline.proto`, so each is stored at most once, and in order within its stream.
@@ -49,6 +52,9 @@ export class Producer {
   #sequence = 0;
   #mark?: Buffer;
   #pendingBytes = 0;
+  readonly #holds = new Set<Hold>();
+  /** The appends that wait for holds, oldest first. */
+  readonly #held = new Map<Append, Hold[]>();
   #unsent: Append[] = [];
   /** The present call's appends that have no outcome, by their index in it, oldest first. */
   readonly #sent = new Map<number, Append>();
@@ -86,8 +92,25 @@ export class Producer {
     this.#flushSoon();
     return new Promise((resolve, reject) => {
       const deadline = now() + this.#config.timeoutMs;
-      this.#unsent.push({ stream: request.stream, body, deadline, sequence: 0, mark: undefined, resolve, reject });
+      const append = { stream: request.stream, body, deadline, sequence: 0, mark: undefined, resolve, reject };
+      const holds = this.#holds.size > 0 ? [...this.#holds].filter((covers) => covers(append.stream)) : undefined;
+      if (holds?.length) this.#held.set(append, holds);
+      else this.#unsent.push(append);
     });
+  }
+
+  /** Keeps back later appends to some streams, until the function that it returns is called. */
+  hold(covers: Hold): () => void {
+    this.#holds.add(covers);
+    return () => {
+      this.#holds.delete(covers);
+      for (const [append, holds] of this.#held) {
+        if (holds.some((hold) => this.#holds.has(hold))) continue;
+        this.#held.delete(append);
+        this.#unsent.push(append);
+      }
+      this.#flushSoon();
+    };
   }
 
   /** Begins to use a new call. */
@@ -138,6 +161,12 @@ export class Producer {
 
   /** Fails the appends whose deadlines are before `time`. */
   expire(time: number, why: () => TidelineError): void {
+    for (const append of this.#held.keys()) {
+      if (append.deadline > time) break;
+      this.#held.delete(append);
+      const { code, message } = why();
+      this.#giveUp(append, new TidelineError(code, `${message}, while a watch of the stream had yet to start`));
+    }
     for (const [index, append] of this.#sent) {
       if (append.deadline + GRACE > time) break;
       this.#sent.delete(index);
@@ -187,7 +216,12 @@ export class Producer {
     let count = 0;
     for (let bytes = 0; count < MESSAGE_APPENDS && bytes < MESSAGE_BYTES; count++) {
       const append = this.#unsent[count];
-      if (!this.#maySend(append, oldest) || append.mark !== mark || append.deadline - deadline > MESSAGE_SPREAD) break;
+      if (
+        !this.#maySend(append, oldest) ||
+        append.mark !== mark ||
+        Math.abs(append.deadline - deadline) > MESSAGE_SPREAD
+      )
+        break;
       append.sequence ||= ++this.#sequence;
       append.mark ??= newestMark;
       this.#sent.set(this.#nextIndex++, append);

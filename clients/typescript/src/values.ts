@@ -35,7 +35,8 @@ export async function store(
   value: Buffer | undefined,
   options: PutOptions,
 ): Promise<bigint> {
-  const { ifRevision, fence, signal } = options;
+  const { ifRevision, signal } = options;
+  const fence = options.fence && { lock: options.fence.lock, token: options.fence.token };
   const policy = { signal, deadline: cluster.deadline() };
   // A token that may not read learns the revision from a conflict.
   let revision = ifRevision ?? (await get(cluster, key, policy).catch(unlessForbidden))?.revision ?? 0n;

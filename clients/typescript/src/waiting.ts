@@ -19,6 +19,11 @@ export function onAbort(signals: (AbortSignal | undefined)[], listener: (reason:
   };
 }
 
+/** Waits for work, or throws the signal's reason and lets the work go on. */
+export function unlessAborted<T>(work: Promise<T>, signal?: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => void work.then(resolve, reject).finally(onAbort([signal], reject)));
+}
+
 /** A condition variable. */
 export class Condition {
   readonly #waiters = new Set<() => void>();

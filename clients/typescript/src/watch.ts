@@ -1,6 +1,6 @@
 import type { Cluster } from "./cluster.js";
 import { Connection, prepare, type Request } from "./connection.js";
-import { hasCode, isTransient, TidelineError } from "./errors.js";
+import { hasCode, isTransient, RefusedError, TidelineError } from "./errors.js";
 import type { Event, Registration } from "./generated/tideline.js";
 import { onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
 
@@ -13,8 +13,26 @@ export function mayResume(error: unknown, begun: boolean): boolean {
   return isTransient(error) || (begun && hasCode(error, "RESOURCE_EXHAUSTED"));
 }
 
-/** Yields each event once and in order, through any number of calls. */
+/** A node fixes where a watch without a cursor starts. No append that the client makes meanwhile may overtake that. */
 export async function* watch(
+  cluster: Cluster,
+  request: Request<"watch">,
+  signal?: AbortSignal,
+): AsyncGenerator<Event, never> {
+  const { stream, streams, after, since } = request;
+  const events = follow(cluster, request, signal);
+  if (after || since || (stream ?? streams) === undefined) return yield* events;
+  const release = cluster.producer.hold((name) => (streams === undefined ? name === stream : name.startsWith(streams)));
+  try {
+    yield (await events.next().finally(release)).value;
+    return yield* events;
+  } finally {
+    await events.return(undefined as never);
+  }
+}
+
+/** Yields each event once and in order, through any number of calls. */
+async function* follow(
   cluster: Cluster,
   request: Request<"watch">,
   signal?: AbortSignal,
@@ -54,6 +72,7 @@ export async function* watch(
         watchdog.heard();
       }
     } catch (error) {
+      if (hasCode(error, "DATA_LOSS")) throw new RefusedError("DATA_LOSS", (error as TidelineError).message);
       if (!mayResume(error, begun)) throw error;
       silences = error === silent ? silences + 1 : 0;
     } finally {

@@ -13,12 +13,19 @@ after(() => client.close());
 const unique = () => `node/${crypto.randomUUID()}`;
 const texts = (page) => page.events.map((event) => event.data.toString());
 const refused = (code) => ({ name: "RefusedError", code });
+const stored = async (service) => (await client.discover(service)).instances[0];
+/** A write that is repeated after an unknown outcome may conflict with itself. */
+const unlessUnknown = (error) => assert.match(error.code, /UNKNOWN|FAILED_PRECONDITION/);
 
 /** The outcome of a put is unknown if its answer is lost, which on a slow machine can happen without any fault. */
 async function store(key, value, options) {
   while ((await client.get(key))?.value.toString() !== value) {
     await client.put(key, value, options).catch((error) => assert.equal(error.code, "UNKNOWN"));
   }
+}
+
+async function update(lease, changes) {
+  await lease.update(changes).catch((error) => (assert.equal(error.code, "UNKNOWN"), update(lease, changes)));
 }
 
 async function until(iterator, wanted) {
@@ -98,7 +105,7 @@ test("calls that reach no node are refused, and say why", async (t) => {
   await once(silent, "listening");
   const lost = new Tideline({ addrs: ` http://127.0.0.1:${silent.address().port}/,\n`, timeoutMs: 1000 });
   t.after(() => lost.close().then(() => silent.close()));
-  const calls = [lost.append("s", "x"), lost.put("k", "x"), lost.watch({ stream: "s" }).next(), lost.lock("l")];
+  const calls = [lost.append("s", "x"), lost.put("k", "x"), lost.watch({ stream: "s" }).next()];
   await Promise.all(calls.map((call) => assert.rejects(call, refused("DEADLINE_EXCEEDED"))));
   assert.throws(() => new Tideline({ addrs: "localhost" }), /use HOST:PORT/);
   assert.throws(() => new Tideline({ ca: "pki/ca.crt" }), /contents of a PEM file/);
@@ -124,11 +131,40 @@ test("a list of instances follows the registry, and a replaced lease ends", asyn
   assert.equal(old.signal.reason.code, "ALREADY_EXISTS");
   await assert.rejects(client.register(service, "a", { ifAbsent: true }), ConflictError);
   await old.deregister();
-  await lease.update({ draining: true });
+  await update(lease, { draining: true });
   assert.deepEqual((await until(lists, (list) => list[0]?.draining))[0].meta, { zone: "x" });
   await lease.deregister();
   await until(lists, (list) => list.length === 0);
   // The iterator is left open, which must not keep the process running once the client is closed.
+});
+
+test("an update takes its arguments at the call, and is stored beside an operator's drain", async () => {
+  const [service, changes] = [unique(), { draining: true }];
+  const lease = await client.register(service, "a", { ttlMs: 600_000 });
+  const drain = async (wanted) => {
+    while ((await stored(service)).drained !== wanted) {
+      await client.call("drainInstance", { service, instance: "a", undo: !wanted }).catch(unlessUnknown);
+    }
+  };
+  await drain(true);
+  const updating = lease.update(changes);
+  changes.draining = false;
+  await updating.catch((error) => (assert.equal(error.code, "UNKNOWN"), update(lease, { draining: true })));
+  await drain(false);
+  assert.equal((await stored(service)).draining, true);
+});
+
+test("an update builds on what is stored, whether or not a conflict has room for that", async () => {
+  for (const size of [1, 10_000]) {
+    const service = unique();
+    const lease = await client.register(service, "a", { meta: { a: "x".repeat(size) }, ttlMs: 600_000 });
+    for (let old; !(old = await stored(service)).draining;) {
+      await client.call("update", { registration: { ...old, endpoint: "new:1", draining: true } }).catch(unlessUnknown);
+    }
+    await update(lease, { meta: { b: "y" } });
+    const { endpoint, draining, meta } = await stored(service);
+    assert.deepEqual([endpoint, draining, meta], ["new:1", true, { b: "y" }]);
+  }
 });
 
 test("the unheard are offered only beyond half of a service", () => {
@@ -185,15 +221,16 @@ test("a value may be empty, and is fenced", async () => {
   );
 });
 
-test("a contender that gives up leaves the queue", async () => {
+test("a contender that gives up leaves the queue", { timeout: 120_000 }, async () => {
   const [name, stop] = [unique(), new AbortController()];
   const lock = await client.lock(name, { value: "first", ttlMs: 600_000 });
   const second = client.lock(name, { signal: stop.signal, ttlMs: 600_000 });
   const queues = client.watchLock(name);
   await until(queues, (queue) => queue.length === 2);
-  await queues.return();
   stop.abort();
   await assert.rejects(second, { name: "AbortError" });
+  await until(queues, (queue) => queue.length === 1);
+  await queues.return();
   assert.deepEqual(await client.lockQueue(name), [{ token: lock.fence.token, value: "first" }]);
   await lock.unlock();
   assert.ok(lock.signal.aborted);

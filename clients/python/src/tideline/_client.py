@@ -153,8 +153,11 @@ class Tideline:
     ) -> AsyncGenerator[api.Event]:
         """Follows one stream or service, or the `streams`, services (`prefix`) or `values` under a prefix.
 
-        It starts `after` a cursor, or when the first event is asked for. Events come in order within each stream,
-        service or key, once each, and with no gap but after a RESYNC. Once it has begun it outlasts any outage.
+        It starts `after` a cursor. Without one, it misses nothing that anyone writes after its first event, a PROGRESS
+        or SNAPSHOT that comes at once. Nor does it miss what this client appends while that event is awaited.
+
+        Events come in order within each stream, service or key, once each, and with no gap but after a RESYNC.
+        Once it has begun it outlasts any outage. It raises DATA_LOSS at lost records, until that loss is accepted.
         A PROGRESS comes every 2 s, with a newer cursor. Streams can also start `since` "oldest", or a time.
         """
         if [stream, streams, service, prefix, values].count(None) != 4:

@@ -1,7 +1,9 @@
 import asyncio
 import contextlib
 import math
+import os
 import random
+import weakref
 from collections.abc import Awaitable, Callable, Coroutine
 from time import monotonic
 from typing import Any, Literal, TypeVar
@@ -23,10 +25,15 @@ SETTLED_AFTER = 10
 STRANDED_AFTER = 1
 # A spare connection takes new calls for so long, and is closed after twice that. So a dead one is soon replaced.
 SPARE_LIFE = 5
+# How long closing waits for what is being deregistered in the background. The rest expires.
+LONGEST_FAREWELL = 2
 
 T = TypeVar("T")
 # What a write does after a try whose outcome is unknown. A read has None.
 InDoubt = Literal["repeat", "fail"] | None
+
+# The process that made each client that is still open.
+_open: "weakref.WeakKeyDictionary[Cluster, int]" = weakref.WeakKeyDictionary()
 
 
 def closed_error() -> RefusedError:
@@ -37,6 +44,11 @@ class Cluster:
     """Uses one node at a time, and leaves it when its pulse stops. See THE PULSE in api/tideline.proto."""
 
     def __init__(self, config: Config) -> None:
+        if any(pid != os.getpid() for pid in _open.values()):
+            raise RuntimeError(
+                "this process was forked while a Tideline client was open, and gRPC would stall both:"
+                ' start it with multiprocessing.get_context("spawn"), or before the first client'
+            )
         self.config = config
         self.producer = Producer(config.timeout, config.max_pending_bytes)
         self.closed = False
@@ -50,13 +62,19 @@ class Cluster:
         self._spares: dict[str, Connection] = {}
         self._connections: set[Connection] = set()
         self._tasks: set[asyncio.Task[None]] = set()
+        self._farewells: set[asyncio.Task[None]] = set()
         self._closings: set[asyncio.Task[None]] = set()
+        _open[self] = os.getpid()
         self.spawn(self._roam())
         self.spawn(self._sweep())
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Starts a task that ends with the client."""
         return _track(work, self._tasks)
+
+    def farewell(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Starts a deregistration that goes on without its caller."""
+        return _track(work, self._farewells)
 
     def dial(self, addr: str) -> Connection:
         if self.closed:
@@ -71,14 +89,23 @@ class Cluster:
             _track(channel.close(), self._closings)
 
     async def close(self) -> None:
+        deadline = monotonic() + LONGEST_FAREWELL
+        try:
+            while self._farewells and self._current and monotonic() < deadline:
+                await pause(0.005)
+        finally:
+            await self._end()
+
+    async def _end(self) -> None:
         self.closed = True
+        _open.pop(self, None)
         self._changed.set()
         self.producer.expire(math.inf, closed_error)
         for task in self._tasks:
             task.cancel()
         for connection in list(self._connections):
             connection.close()
-        await asyncio.gather(*self._tasks, *self._closings, return_exceptions=True)
+        await asyncio.gather(*self._tasks, *self._farewells, *self._closings, return_exceptions=True)
         await asyncio.sleep(0.05)  # gRPC's thread reports cancelled calls late, and complains if the loop has closed.
 
     def deadline(self) -> float:
@@ -172,9 +199,14 @@ class Cluster:
         """A connection that carries no appends, for one call of at most SPARE_LIFE."""
         if addr not in self._spares:
             self._spares[addr] = self.dial(addr)
-            asyncio.get_running_loop().call_later(SPARE_LIFE, self._spares.pop, addr)
+            asyncio.get_running_loop().call_later(SPARE_LIFE, self.retire, self._spares[addr])
             asyncio.get_running_loop().call_later(2 * SPARE_LIFE, self._spares[addr].close)
         return self._spares[addr]
+
+    def retire(self, spare: Connection) -> None:
+        """Gives a spare no more calls. Behind a balancer, the next one to its address may reach another node."""
+        if self._spares.get(spare.addr) is spare:
+            del self._spares[spare.addr]
 
     async def call(self, method: str, request: Message, _: type[T], in_doubt: InDoubt = None, deadline: float = 0) -> T:
         return await self.repeat(lambda node, seconds: node.unary(method, request, seconds), in_doubt, deadline)

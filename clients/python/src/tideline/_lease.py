@@ -10,7 +10,7 @@ from typing import Self
 
 from . import tideline_pb2 as api
 from ._cluster import SPARE_LIFE, Cluster
-from ._errors import ConflictError, LeaseLostError, TidelineError, last_answer
+from ._errors import ConflictError, LeaseLostError, TidelineError, UnknownOutcomeError, last_answer
 from ._waiting import pause
 
 MAX_NAME_BYTES = 255
@@ -38,10 +38,6 @@ async def register(cluster: Cluster, registration: api.Registration, if_absent: 
             return Lease(cluster, registration, response.write, sent)
 
 
-def _description(registration: api.Registration) -> object:
-    return registration.endpoint, dict(registration.meta), registration.draining
-
-
 class Lease:
     """A registration that renews itself, through any failover, until it ends. Leaving `async with` deregisters it."""
 
@@ -53,7 +49,8 @@ class Lease:
         self.error: LeaseLostError | None = None
         """Why the lease has ended for good, if it has. To come back, register again."""
         self._cluster = cluster
-        self._registration = registration
+        # As it was last acknowledged, and as it was last sent in an update that may have been stored.
+        self._registration = self._asked = registration
         self._name = api.LeaseRequest(
             service=registration.service, instance=registration.instance, incarnation=self.incarnation
         )
@@ -87,55 +84,95 @@ class Lease:
         return self.error
 
     async def _keep(self) -> None:
-        while not self._cluster.closed:
+        while not (self._cluster.closed or self.error):
             await asyncio.sleep(self._renewed + self._ttl / 3 - monotonic())
-            for tries in itertools.count():
-                try:
-                    await self._renew(tries)
-                    break
-                except TidelineError as error:
-                    if error.code in ("NOT_FOUND", "ALREADY_EXISTS", "UNAUTHENTICATED", "PERMISSION_DENIED"):
-                        self.error = LeaseLostError(error.code, error.message)
-                        return
-                await pause()
+            if await self._renew(0, detour=False):
+                continue
+            # The client's node may only look well, and a spare may reach a frozen one. So neither waits for the other.
+            ways = [self._cluster.spawn(self._insist(detour)) for detour in (False, True)]
+            try:
+                done, _ = await asyncio.wait(ways, return_when=asyncio.FIRST_COMPLETED)
+                done.pop().result()
+            finally:
+                for way in ways:
+                    way.cancel()
 
-    async def _renew(self, tries: int) -> None:
-        """Each try after the first goes to another node, however well the client's own looks."""
-        cluster, sent = self._cluster, monotonic()
-        laps = tries // len(cluster.config.addrs)
+    async def _insist(self, detour: bool) -> None:
+        for tries in itertools.count(1):
+            await pause()
+            if self._cluster.closed or await self._renew(tries, detour):
+                return
+
+    async def _renew(self, tries: int, detour: bool) -> bool:
+        """Makes one try, at the client's node or on a detour to each other in turn. Reports whether that settles it."""
+        cluster, sent, node = self._cluster, monotonic(), None
+        laps = tries // max(len(cluster.config.addrs), 3)  # One address may stand for several nodes.
         deadline = sent + min(self._ttl / 6 * min(1 + laps / 2, 3), SPARE_LIFE)
-        node = cluster.spare(cluster.addr_after(tries)) if tries else await cluster.current(deadline)
-        await node.unary("Renew", self._name, deadline - monotonic())
-        self._renewed = sent
+        try:
+            node = cluster.spare(cluster.addr_after(tries)) if detour else await cluster.current(deadline)
+            await node.unary("Renew", self._name, deadline - monotonic())
+            self._renewed = max(self._renewed, sent)
+        except TidelineError as error:
+            if node and error.code == "DEADLINE_EXCEEDED":
+                cluster.retire(node)
+            if error.code not in ("NOT_FOUND", "ALREADY_EXISTS", "UNAUTHENTICATED", "PERMISSION_DENIED"):
+                return False
+            self.error = self.error or LeaseLostError(error.code, error.message)
+        return True
 
     async def update(
         self, *, endpoint: str | None = None, meta: Mapping[str, str] | None = None, draining: bool | None = None
     ) -> None:
-        """Changes what the registry says about the instance. What is left out stays as it is."""
+        """Changes what the registry says about the instance. What is left out stays as it is. It is safe to repeat."""
+        meta = None if meta is None else dict(meta)
         async with self._updating:
-            new, deadline = deepcopy(self._registration), self._cluster.deadline()
-            new.endpoint = new.endpoint if endpoint is None else endpoint
-            new.draining = new.draining if draining is None else draining
-            if meta is not None:
+            base, deadline = self._registration, self._cluster.deadline()
+            while True:
+                new = deepcopy(self._registration)
+                new.revision = base.revision
+                new.endpoint = base.endpoint if endpoint is None else endpoint
+                new.draining = base.draining if draining is None else draining
                 new.meta.clear()
-                new.meta.update(meta)
-            while not await self._try_update(new, deadline):
-                pass
-            self._registration = new
+                new.meta.update(base.meta if meta is None else meta)
+                try:
+                    return await self._store(new, deadline)
+                except ConflictError as error:
+                    if not error.found:
+                        raise
+                    base = await self._stored(error.found, deadline)
 
-    async def _try_update(self, new: api.Registration, deadline: float) -> bool:
-        """Gives `new` the present revision, and reports whether the registry now agrees with it."""
+    async def _store(self, new: api.Registration, deadline: float) -> None:
+        """A conflict after a try whose answer was lost leaves the outcome unknown: an equal state may be another's."""
+        request = api.UpdateRequest(registration=new)
         try:
-            request = api.UpdateRequest(registration=new)
             new.revision = (await self._cluster.call("Update", request, api.WriteResponse, "repeat", deadline)).revision
+        except (UnknownOutcomeError, asyncio.CancelledError):
+            self._asked = new
+            raise
+        self._registration = self._asked = new
+
+    async def _stored(self, found: api.Conflict, deadline: float) -> api.Registration:
+        """Returns what an update must build on after a conflict."""
+        stored = found.registration if found.HasField("registration") else await self._look_up(deadline)
+        if not stored:
+            stored = deepcopy(self._asked)
+            stored.revision = found.revision
+        if stored.drained:  # An operator's drain hides what the holder has said.
+            stored.draining = self._asked.draining
+        return stored
+
+    async def _look_up(self, deadline: float) -> api.Registration | None:
+        """Fetches a registration that is too large for a conflict, if it is live and the token may read it."""
+        request = api.DiscoverRequest(service=self._name.service, include_unheard=True)
+        try:
+            pages = await self._cluster.repeat(
+                lambda node, seconds: node.pages("DiscoverPages", request, seconds), deadline=deadline
+            )
         except TidelineError as error:
-            # The conflict is with an update whose answer was lost: this one, or an earlier one.
-            answer = last_answer(error)
-            if not (isinstance(answer, ConflictError) and (found := answer.found)):
+            if error.code != "PERMISSION_DENIED":
                 raise
-            new.revision = found.revision
-            return found.HasField("registration") and _description(found.registration) == _description(new)
-        return True
+            return None
+        return next((one for page in pages for one in page.instances if one.instance == self._name.instance), None)
 
     def abandon(self) -> None:
         """Stops renewing, and leaves the instance to expire."""
@@ -154,6 +191,15 @@ class Lease:
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
+    async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        # A cancellation may be on its way to work that must stop before a lock passes on, so nothing may hold it up.
+        task = asyncio.current_task()
+        urgent = kind is asyncio.CancelledError or (task and task.cancelling()) or not self.remaining
+        self.abandon()
+        leaving = self._cluster.farewell(self._leave())
+        if not urgent:
+            await asyncio.shield(leaving)
+
+    async def _leave(self) -> None:
         with contextlib.suppress(TidelineError):
             await self.deregister()

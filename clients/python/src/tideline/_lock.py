@@ -70,16 +70,16 @@ async def hold(cluster: Cluster, name: str, ttl_ms: int, value: str) -> AsyncIte
 
 async def _acquire(cluster: Cluster, name: str, ttl_ms: int, value: str) -> Lease:
     """Each contender is an instance of the service NAME#lock, and the lowest incarnation holds the lock."""
-    # A bad name or a missing right must not join the queue.
-    await cluster.call("GetLock", api.GetLockRequest(lock=name), api.LockQueue)
     while True:
         place = api.Registration(
             service=f"{name}#lock", instance=str(uuid.uuid4()), ttl_ms=ttl_ms, linger_ms=0, meta={"value": value}
         )
         try:
-            async with contextlib.AsyncExitStack() as on_failure:
+            # A bad name or a missing right must not join the queue.
+            await cluster.call("GetLock", api.GetLockRequest(lock=name), api.LockQueue)
+            with contextlib.ExitStack() as on_failure:
                 registering = asyncio.create_task(register(cluster, place))
-                on_failure.push_async_callback(_leave_queue, registering)
+                on_failure.callback(lambda task: cluster.farewell(_leave_queue(task)), registering)
                 lease = await asyncio.shield(registering)
                 await _await_turn(cluster, name, lease)
                 on_failure.pop_all()

@@ -1,7 +1,8 @@
 import asyncio
+import contextlib
 import uuid
 from collections import OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from time import monotonic
 
@@ -24,6 +25,9 @@ MAX_EVENTS, MAX_HEADERS, MAX_APPEND_BYTES = 1000, 64, 5 << 20
 APPEND_OVERHEAD = 512
 # How long after its deadline a sent append still waits, since the node's own outcome may be a clear refusal.
 GRACE = 0.5
+
+# Says whether a watch that has yet to start is of a stream.
+Hold = Callable[[str], bool]
 
 
 @dataclass(slots=True)
@@ -52,6 +56,9 @@ class Producer:
         self._sequence = 0
         self._mark = b""
         self._changed = asyncio.Event()
+        self._holds: set[Hold] = set()
+        # The appends that wait for holds, oldest first.
+        self._held: deque[tuple[_Append, set[Hold]]] = deque()
         self._unsent: deque[_Append] = deque()
         # The present call's appends that have no outcome, by their index in it, oldest first.
         self._sent: OrderedDict[int, _Append] = OrderedDict()
@@ -73,9 +80,29 @@ class Producer:
             )
         else:
             self.pending_bytes += size + APPEND_OVERHEAD
-            self._unsent.append(_Append(request, size, monotonic() + self._timeout, outcome))
-            self._changed.set()
+            append = _Append(request, size, monotonic() + self._timeout, outcome)
+            if self._holds and (holds := {covers for covers in self._holds if covers(request.stream)}):
+                self._held.append((append, holds))
+            else:
+                self._unsent.append(append)
+                self._changed.set()
         return outcome
+
+    @contextlib.contextmanager
+    def hold(self, covers: Hold) -> Iterator[None]:
+        """Keeps back the appends to some streams that are made meanwhile."""
+        self._holds.add(covers)
+        try:
+            yield
+        finally:
+            self._holds.remove(covers)
+            held, self._held = self._held, deque()
+            for append, holds in held:
+                if holds.isdisjoint(self._holds):
+                    self._unsent.append(append)
+                else:
+                    self._held.append((append, holds))
+            self._changed.set()
 
     def receive(self, message: Outcomes) -> None:
         self._mark = message.mark or self._mark
@@ -122,6 +149,10 @@ class Producer:
 
     def expire(self, time: float, why: Callable[[], TidelineError]) -> None:
         """Fails the appends whose deadlines are before `time`."""
+        while self._held and self._held[0][0].deadline <= time:
+            error = why()
+            message = f"{error.message}, while a watch of the stream had yet to start"
+            self._give_up(self._held.popleft()[0], TidelineError(error.code, message))
         while self._sent and self._oldest().deadline + GRACE <= time:
             self._give_up(self._sent.popitem(last=False)[1], why())
         while self._unsent and self._unsent[0].deadline <= time:
@@ -162,7 +193,11 @@ class Producer:
         size = 0
         while self._unsent and len(requests) < MESSAGE_APPENDS and size < MESSAGE_BYTES:
             append = self._unsent[0]
-            if not self._may_send(append, oldest) or append.mark != mark or append.deadline - deadline > MESSAGE_SPREAD:
+            if (
+                not self._may_send(append, oldest)
+                or append.mark != mark
+                or abs(append.deadline - deadline) > MESSAGE_SPREAD
+            ):
                 break
             if not append.sequence:
                 self._sequence += 1

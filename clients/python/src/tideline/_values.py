@@ -1,3 +1,5 @@
+from copy import deepcopy
+
 from . import tideline_pb2 as api
 from ._cluster import Cluster
 from ._errors import ConflictError, RefusedError
@@ -21,7 +23,7 @@ async def store(
     undo a later write. Revision 0 comes round again, so a try with that also says what it has seen.
     A conflict after a try whose answer was lost leaves the outcome unknown: an equal value may be another's.
     """
-    deadline = cluster.deadline()
+    deadline, fence = cluster.deadline(), deepcopy(fence)
     revision = await _guess_revision(cluster, key, deadline) if if_revision is None else if_revision
     latest = 0
     while True:

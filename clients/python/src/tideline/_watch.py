@@ -6,7 +6,7 @@ from typing import TypeVar
 from . import tideline_pb2 as api
 from ._cluster import Cluster
 from ._connection import Connection, SilenceError
-from ._errors import TidelineError, may_resume
+from ._errors import RefusedError, TidelineError, may_resume
 from ._waiting import pause
 from .tideline_pb2 import Event
 
@@ -17,6 +17,21 @@ T = TypeVar("T")
 
 
 async def watch(cluster: Cluster, request: api.WatchRequest) -> AsyncGenerator[Event]:
+    """A node fixes where a watch without a cursor starts. No append that the client makes meanwhile may pass that."""
+
+    def covers(stream: str) -> bool:
+        return stream.startswith(request.streams) if request.HasField("streams") else stream == request.stream
+
+    async with contextlib.aclosing(_follow(cluster, request)) as events:
+        if request.WhichOneof("source") in ("stream", "streams") and not (request.after or request.since):
+            with cluster.producer.hold(covers):
+                first = await anext(events)
+            yield first
+        async for event in events:
+            yield event
+
+
+async def _follow(cluster: Cluster, request: api.WatchRequest) -> AsyncGenerator[Event]:
     """Yields each event once and in order, through any number of calls."""
     request.pages, begun, silences = True, False, 0
     while True:
@@ -32,6 +47,8 @@ async def watch(cluster: Cluster, request: api.WatchRequest) -> AsyncGenerator[E
                     request.after, begun, silences = event.cursor or request.after, True, 0
                     yield event
             except TidelineError as error:
+                if error.code == "DATA_LOSS":
+                    raise RefusedError(error.code, error.message) from None
                 if not may_resume(error, begun):
                     raise
                 silences = silences + 1 if isinstance(error, SilenceError) else 0
