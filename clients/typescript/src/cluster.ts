@@ -54,6 +54,11 @@ export class Cluster {
     void this.#roam();
   }
 
+  /** How many tries count as one at every node. One address may stand for several. */
+  get lap(): number {
+    return Math.max(this.#addrs.length, 3);
+  }
+
   get closed(): AbortSignal {
     return this.#life.signal;
   }
@@ -86,11 +91,9 @@ export class Cluster {
         continue;
       }
       this.producer.slowStart(now() - began >= STRANDED_AFTER);
-      if (++failures % this.#addrs.length === 0) {
-        // The whole cluster may be busy, with a crowd such as this client is part of.
-        await pause(silence / 8);
-        silence = Math.min(2 * silence, LONGEST_SILENCE);
-      }
+      // The whole cluster may be busy, with a crowd such as this client is part of.
+      if (++failures % this.#addrs.length === 0) await pause(silence / 8);
+      if (failures % this.lap === 0) silence = Math.min(2 * silence, LONGEST_SILENCE);
     }
     clearInterval(sweeper);
     this.producer.expire(Infinity, () => this.closed.reason as TidelineError);

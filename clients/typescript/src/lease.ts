@@ -136,8 +136,7 @@ export class Lease implements AsyncDisposable {
   /** Makes one try, at the client's node or on a detour to each of the others in turn. */
   async #renew(renewal: Call<unknown>, tries: number, detour: boolean, signal: AbortSignal): Promise<boolean> {
     const cluster = this.#cluster;
-    // One address may stand for several nodes.
-    const laps = Math.floor(tries / Math.max(cluster.config.addrs.length, 3));
+    const laps = Math.floor(tries / cluster.lap);
     const sent = now();
     const deadline = sent + Math.min((this.#registration.ttlMs / 6) * Math.min(1 + laps / 2, 3), SPARE_LIFE);
     let node: Connection | undefined;

@@ -54,6 +54,8 @@ class Cluster:
         self.closed = False
         # Each client has an order of its own, so those that leave a node spread over all the others.
         self._addrs = random.sample(config.addrs, len(config.addrs))
+        # How many tries count as one at every node. One address may stand for several.
+        self.lap = max(len(config.addrs), 3)
         self._visits = 0
         self._current: Connection | None = None
         # Why the last node was left, while there is no current one.
@@ -130,6 +132,7 @@ class Cluster:
             if failures % len(self._addrs) == 0:
                 # The whole cluster may be busy, with a crowd such as this client is part of.
                 await pause(silence / 8)
+            if failures % self.lap == 0:
                 silence = min(2 * silence, LONGEST_SILENCE)
 
     async def _visit(self, addr: str, silence: float) -> None:

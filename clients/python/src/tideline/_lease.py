@@ -106,7 +106,7 @@ class Lease:
     async def _renew(self, tries: int, detour: bool) -> bool:
         """Makes one try, at the client's node or on a detour to each other in turn. Reports whether that settles it."""
         cluster, sent, node = self._cluster, monotonic(), None
-        laps = tries // max(len(cluster.config.addrs), 3)  # One address may stand for several nodes.
+        laps = tries // cluster.lap
         deadline = sent + min(self._ttl / 6 * min(1 + laps / 2, 3), SPARE_LIFE)
         try:
             node = cluster.spare(cluster.addr_after(tries)) if detour else await cluster.current(deadline)
