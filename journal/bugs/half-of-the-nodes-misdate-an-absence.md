@@ -1,0 +1,9 @@
+# If a cluster is split in halves, and the cut then moves as a node restarts, the holders left with one node lose their leases
+
+**Open.** Rank 207: If a cluster is split in halves, and the cut then moves as a node restarts, the holders left with one node lose their leases.
+
+**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/half-of-the-nodes-misdate-an-absence.py).
+
+**Cause.** A node left with exactly half trusts its own date for another's absence (`silence/rollcall.go`).
+
+**Test.** `make test-open BUGS=half-of-the-nodes-misdate-an-absence` expects the script to fail.
