@@ -22,7 +22,7 @@ const (
 	RefuseDescendants = Descendants(api.Tokens_UNSAID)
 	// RevokeDescendants revokes them in the same step, with any that are made meanwhile.
 	RevokeDescendants = Descendants(api.Tokens_REVOKE)
-	// KeepDescendants lets them go on.
+	// KeepDescendants lets them go on. It gives ErrInvalid if the client's own token is the revoked one, or one of them.
 	KeepDescendants = Descendants(api.Tokens_KEEP)
 )
 

@@ -71,7 +71,7 @@ func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (t
 
 // TokenOptions are the rest of a new token.
 type TokenOptions struct {
-	// ExpiresAfter ends the token by itself, by the nodes' clocks. The tokens that it has made go on. 0 is never.
+	// ExpiresAfter ends the token by itself, by the nodes' clocks. 0 is never. It must not outlast the token that makes it.
 	//
 	// It bounds the harm of a leak. It is off because the token's clients stop at that time: set it for a person's
 	// token, or one that you rotate (journal/seeing-tenants.md).

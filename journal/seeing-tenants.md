@@ -12,6 +12,6 @@ No metric named a stream, a tenant or a group. Finding a hot stream took two sta
 | Hot streams from a sample, in 128 counters | A counter for each stream | A map lookup for each append, and memory for each of millions of streams. The sample is every append up to 2,560 a second, and that many beyond. |
 | A full namespace is advice and an alert | A problem | `status --check` gates rolling restarts, which a tenant must not be able to hold up. |
 | A token expires by the time of day | By the map's age | That stands still while the cluster is down or has no quorum. Each guard goes by its own clock, and the leader then revokes the token by a clock that another member bounds. |
-| A token's descendants outlive it | Their expiry is cut to its own | An operator's token for a day could then make no token for a service. The price is that an admin can outlast its own expiry by making another token, which `token list` shows. |
+| A token's descendants outlive it | Their expiry is cut to its own | An operator's token for a day could then make no token for a service. The price is that an admin can outlast its own expiry by making another token, which `token list` shows. That was [later refused](bugs/token-outlasts-its-maker.md). |
 
 Profiles were guarded by "whoever may see the status", so the first monitor's token could read the heap. The test that tries every way in with such a token found that.

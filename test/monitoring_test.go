@@ -60,7 +60,7 @@ func TestAMonitorSeesTenantsAndCanDoNothingElse(t *testing.T) {
 	}
 }
 
-func TestATokenExpiresAndThoseThatItMadeGoOn(t *testing.T) {
+func TestATokenExpiresAndNoneThatItMadeGoesOn(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
 	var lead, made string
@@ -73,10 +73,10 @@ func TestATokenExpiresAndThoseThatItMadeGoOn(t *testing.T) {
 		lead, err = c.admin.CreateTokenWith(deadline(t), "lead-"+life.String(), client.Rights{Admin: []string{"app/"}}, client.TokenOptions{ExpiresAfter: life})
 		check(t, err)
 		holder := c.connect(lead)
-		if made, err = holder.CreateToken(deadline(t), "worker-"+life.String(), writesApp); err == nil {
+		if made, err = holder.CreateTokenWith(deadline(t), "worker-"+life.String(), writesApp, client.TokenOptions{ExpiresAfter: life / 2}); err == nil {
 			watch, err = holder.WatchStream(deadline(t), "app/s", client.WatchOptions{})
 		}
-		if err != nil && time.Now().Before(earliestEnd) {
+		if err != nil && time.Until(earliestEnd) > life/2 {
 			t.Fatal(err)
 		}
 	}
@@ -89,12 +89,14 @@ func TestATokenExpiresAndThoseThatItMadeGoOn(t *testing.T) {
 	}
 	eventually(t, "the token leaves the list", func() bool {
 		tokens, err := c.admin.Tokens(deadline(t))
-		return err == nil && tokens[len(tokens)-2].Expires.IsZero()
+		return err == nil && tokens[len(tokens)-1].Expires.IsZero()
 	})
 	for node := range c.addrs {
 		if got := c.https(node, lead, "/v1/read?stream=app/s", "").StatusCode; got != http.StatusUnauthorized {
 			t.Errorf("node %d answered an expired token with %d", node, got)
 		}
 	}
-	check(t, errOf(c.connect(made).Append(deadline(t), "app/s", []byte("x"))))
+	if _, err := c.connect(made).Append(deadline(t), "app/s", []byte("x")); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("the token that it made got %v", err)
+	}
 }

@@ -292,7 +292,8 @@ func TestTokensFromTheCommandLine(t *testing.T) {
 	c.start("append", "team/jobs/1", "x").fails("needs TLS")
 	as(first, "backup", filepath.Join(t.TempDir(), "backup")).finish(0)
 
-	as(team, "token", "revoke", "team", "--descendants", "keep").finish(0)
+	as(team, "token", "revoke", "team", "--descendants", "keep").fails("another admin's token")
+	as(team, "token", "revoke", "team", "--descendants", "revoke").finish(0)
 	as(team, "token", "list").fails("revoked")
 }
 

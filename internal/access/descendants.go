@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // A Descent says what a revocation does with the tokens that the revoked one has made, directly or through others.
@@ -39,6 +40,31 @@ func (t Tokens) Descendants(serial TokenID) (found []Token) {
 func (t Token) mayHaveMade(other Token) bool {
 	return t.Maker == nil && t.Serial < other.Serial && t.Rights.Manage(other.Rights) == nil &&
 		(t.Rights.RunsCluster() || other.Sponsor == t.Tenant())
+}
+
+// CheckRevoker refuses to let a token or its descendants revoke it and keep those.
+// Otherwise a thief's tokens could part from the stolen one before its owner revokes them all.
+func (t Tokens) CheckRevoker(c Change, by TokenID) error {
+	kept := t.Descendants(c.Revoke)
+	isOwnLine := by == c.Revoke || slices.ContainsFunc(kept, func(token Token) bool { return token.Serial == by })
+	if c.Descendants != KeepDescendants || len(kept) == 0 || !isOwnLine {
+		return nil
+	}
+	return fmt.Errorf("nothing was revoked: neither token %q nor its descendants may choose to keep those. Use another admin's token, or a node's certificate with --certs",
+		t.Find(c.Revoke).Name)
+}
+
+// checkExpiry refuses a new token that would outlast its maker.
+func (t Tokens) checkExpiry(next Token) error {
+	if next.Maker == nil {
+		return nil
+	}
+	maker := t.Find(*next.Maker)
+	if maker == nil || maker.ExpiresMs == 0 || next.HasExpired(maker.ExpiresMs) {
+		return nil
+	}
+	return fmt.Errorf("token %q expires at %s, and can make none that outlasts it: give an earlier --expires, or use another admin's token or --certs",
+		maker.Name, time.UnixMilli(maker.ExpiresMs).UTC().Format(time.RFC3339))
 }
 
 func (t Tokens) revoke(serial TokenID, descent Descent) Tokens {

@@ -50,7 +50,7 @@ type Token struct {
 	// Maker is the nearest live token that this one descends from, or NoToken. It is nil if
 	// that is not known, because the token or one of its makers is from before makers were recorded.
 	Maker *TokenID `cbor:"5,keyasint,omitempty"`
-	// ExpiresMs is when it ends by itself, in Unix milliseconds, or 0. The tokens that it has made go on.
+	// ExpiresMs is when it ends by itself, in Unix milliseconds, or 0.
 	ExpiresMs int64 `cbor:"6,keyasint,omitempty"`
 }
 
@@ -142,7 +142,7 @@ func (t Tokens) CheckNext(next Token) error {
 	if len(next.Hash) != sha256.Size {
 		return errors.New("a token's hash must be SHA-256")
 	}
-	return cmp.Or(t.checkRoom(next), api.CheckName("token", next.Name), next.Rights.Check())
+	return cmp.Or(t.checkRoom(next), api.CheckName("token", next.Name), next.Rights.Check(), t.checkExpiry(next))
 }
 
 // checkRoom is the part of CheckNext that another creation can change.

@@ -66,7 +66,7 @@ PREFIX, which may be followed by '*'. By itself, '*' is every name.`,
 	// Prometheus and to the status page (journal/seeing-tenants.md).
 	cmd.Flags().BoolVar(&rights.Monitor, "monitor", false, "see the status, the metrics, top and the namespaces")
 	// For what this gains and when to use it, see client.TokenOptions.
-	cmd.Flags().DurationVar(&options.ExpiresAfter, "expires", 0, "end the token after so long, but not those that it has made (default: never)")
+	cmd.Flags().DurationVar(&options.ExpiresAfter, "expires", 0, "end the token after so long, and no later than the one that makes it (default: never)")
 	withoutEnv(cmd, "read", "write", "admin", "monitor", "expires")
 	return cmd
 }
@@ -154,7 +154,8 @@ the members, and most of the voters.
 
 If the token has made others, directly or through those, the command lists them and
 changes nothing until --descendants says what becomes of them. Revoke them if the
-token has leaked. A token whose MAKER is unknown is listed if it could be one of them.`,
+token has leaked. A token whose MAKER is unknown is listed if it could be one of them.
+To keep them, give --certs or an admin's token that is neither this one nor one of them.`,
 		Example: `  tideline token revoke billing
   tideline token revoke leaked-admin --descendants revoke`,
 		Args: arguments(1, 1),

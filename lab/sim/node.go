@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -33,6 +34,9 @@ type Node struct {
 	RanOut int
 	// ReadTime is added to each read of its disk.
 	ReadTime time.Duration
+	// HandshakeLag and TenantLags are how far it takes itself to be behind on TLS handshakes, and on each tenant's renewals.
+	HandshakeLag time.Duration
+	TenantLags   map[access.Tenant]time.Duration
 	// SlowSkims makes a search take a read of its disk for each epoch, as it may if they are large.
 	SlowSkims bool
 	// ClockError is how far its time of day is ahead. It may be changed at any time.

@@ -83,13 +83,15 @@ func newProcess(n *Node) *process {
 		Log:   c.logger(n),
 		Count: func(branch string) { c.reach(n, branch) },
 
-		Budget:     func(access.Tenant, func()) node.Budget { return node.Budget{Watches: &watches, Scans: &scans} },
-		TimeOfDay:  func() time.Time { return c.TimeOfDay().Add(n.ClockError) },
-		ClientLag:  p.clientLag,
-		WriteLag:   p.clientLag,
-		Inflow:     func(addr string, lane peer.Lane) peer.Inflow { return *p.inflow(c.nodeAt(addr), lane) },
-		Outflow:    p.outflow,
-		RenewalLag: func() (_, _ time.Duration, _ map[access.Tenant]time.Duration) { return p.clientLag(), 0, nil },
+		Budget:    func(access.Tenant, func()) node.Budget { return node.Budget{Watches: &watches, Scans: &scans} },
+		TimeOfDay: func() time.Time { return c.TimeOfDay().Add(n.ClockError) },
+		ClientLag: p.clientLag,
+		WriteLag:  p.clientLag,
+		Inflow:    func(addr string, lane peer.Lane) peer.Inflow { return *p.inflow(c.nodeAt(addr), lane) },
+		Outflow:   p.outflow,
+		RenewalLag: func() (_, _ time.Duration, _ map[access.Tenant]time.Duration) {
+			return p.clientLag(), n.HandshakeLag, n.TenantLags
+		},
 		Background: p.background,
 		Parallel:   c.parallel(),
 		Archive:    p.openArchive(),

@@ -45,10 +45,7 @@ func Run(test *testing.T, c *localcluster.Cluster, stop, resume func()) {
 	t.check(err)
 	defer own.Close()
 
-	for range 60 { // Eviction waits for a checkpoint, which this makes due.
-		t.append(100_000)
-	}
-	t.until("no disk has the first event", func() bool { return !t.anyDiskHas(t.events[0][:16]) })
+	t.evict()
 	t.untilArchived()
 	t.until("every node has the indexes", t.allHaveTheSameIndexes)
 
@@ -93,6 +90,22 @@ func Run(test *testing.T, c *localcluster.Cluster, stop, resume func()) {
 	if !slices.EqualFunc(read, t.events, bytes.Equal) {
 		t.Fatalf("the %d events that were read differ from the %d that were appended", len(read), len(t.events))
 	}
+}
+
+// Evict appends to the stream "orders", and returns its events once no disk has the first.
+func Evict(test *testing.T, c *localcluster.Cluster, own *client.Client) [][]byte {
+	ctx, cancel := context.WithTimeout(test.Context(), patience)
+	defer cancel()
+	t := &trial{T: test, ctx: ctx, cluster: c, client: own}
+	t.evict()
+	return t.events
+}
+
+func (t *trial) evict() {
+	for range 60 { // Eviction waits for a checkpoint, which this makes due.
+		t.append(100_000)
+	}
+	t.until("no disk has the first event", func() bool { return !t.anyDiskHas(t.events[0][:16]) })
 }
 
 func (t *trial) check(err error) {

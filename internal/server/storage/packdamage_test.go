@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -113,5 +114,30 @@ func TestALossThatHeldHasShownSurvivesAPowerCut(t *testing.T) {
 	m.fs, m.wrap = cut.Load(), nil
 	if m.restart(); !slices.Equal(m.store.Held(0, 1), held) {
 		t.Fatalf("after a power cut the disk holds %v, not %v", m.store.Held(0, 1), held)
+	}
+}
+
+func TestALossThatHeldHasShownOnAFullDiskSurvivesAPowerCut(t *testing.T) {
+	if knownbug.Expect(t, "full-disk-forgets-a-packs-loss", `after a power cut the disk holds`) {
+		return
+	}
+	var full atomic.Bool
+	m, runs, path := withOnePack(t)
+	device := m.fs.(*vfs.MemFS)
+	injecting(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, manifestName) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})(m)
+	m.flip(path, 100_000)
+	m.start()
+	if full.Store(true); len(m.lacking(runs)) == 0 {
+		t.Fatal("no read met the damage")
+	}
+	shown := m.store.Held(0, 1)
+	m.fs, m.wrap = device.CrashClone(vfs.CrashCloneCfg{}), nil
+	if m.restart(); !slices.Equal(m.store.Held(0, 1), shown) {
+		t.Fatalf("after a power cut the disk holds %v, not %v", m.store.Held(0, 1), shown)
 	}
 }

@@ -25,8 +25,6 @@ const (
 	copies = 3
 	// elementBytes is about what decoding takes for each element of a JSON list, however short.
 	elementBytes = 64
-	// maxDiscardBytes is how much more is read of a body that is too large.
-	maxDiscardBytes = 64 << 20
 )
 
 // A conn is one HTTP connection. Its requests come one at a time, so it needs no lock.
@@ -87,7 +85,7 @@ func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 // readRequest reads r's body, and charges what decoding and serving it will take until
 // release is called. It returns the request to serve, or an error with a gRPC code.
 func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.Pass) (charged *request, release func(), err error) {
-	if r.ContentLength > maxBodyBytes+maxDiscardBytes && r.Header.Get("Expect") != "" {
+	if r.ContentLength > maxBodyBytes && r.Header.Get("Expect") != "" {
 		// The caller waits to be asked for the body, so it will hear this.
 		return nil, nil, status.Errorf(codes.InvalidArgument, "reading the request: %v", &http.MaxBytesError{Limit: maxBodyBytes})
 	}
@@ -96,7 +94,7 @@ func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.P
 		// Closing with bytes unread sends a reset, which can overtake the refusal. These
 		// take no memory, so they aren't charged, and the server's ReadTimeout bounds the wait.
 		c.arrived()
-		_, _ = io.CopyN(io.Discard, r.Body, maxDiscardBytes)
+		_, _ = io.Copy(io.Discard, r.Body)
 		return nil, nil, status.Errorf(codes.InvalidArgument, "reading the request: %v", err)
 	}
 	if err != nil {

@@ -54,7 +54,7 @@ func TestARequestThatArrivesInPartIsNotCalledInvalid(t *testing.T) {
 
 func TestTheSenderOfATooLargeRequestHearsItsRefusal(t *testing.T) {
 	server := listen(t, serve(t, nil, func(grpc.ServerStream) error { return nil }))
-	const size = 5 * maxBodyBytes
+	const size = 16 * maxBodyBytes
 	body := strings.Repeat(" ", size)
 	for name, rest := range map[string]string{
 		"with a length":    fmt.Sprintf("Content-Length: %d\r\n\r\n%s", size, body),

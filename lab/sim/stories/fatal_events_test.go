@@ -1,0 +1,32 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+func TestAnEventThatCrashesEveryMemberIsParked(t *testing.T) {
+	if knownbug.Expect(t, "event-that-crashes-its-member-is-never-parked", `after \d\d+ crashes, 0 events are parked`) {
+		return
+	}
+	s := beginGroup(t, sim.Config{}, 3, 1)
+	member, crashes := s.members[0], 0
+	member.Handle = func(b *clientcore.Batch) (time.Duration, int) {
+		if string(b.Entries[0].Data) == "poison" {
+			crashes++
+			s.After(time.Millisecond, member.Kill)
+			s.After(time.Second, member.Start)
+		}
+		return 10 * time.Millisecond, 1
+	}
+	s.producer.Append(job(0), "poison").Must()
+	s.producer.Append(job(0), "next").Must()
+	s.Run(time.Minute)
+	_, times := s.handlers("next")
+	parked := s.producer.Lag(s.group).Parked
+	s.expect(parked == 1 && times == 1, "after %d crashes, %d events are parked, and the next was handled %d times", crashes, parked, times)
+}

@@ -1,0 +1,26 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/lab/sim"
+	"github.com/harborline/tideline/lab/sim/memdisk"
+)
+
+func TestADeletionLeavesTheRunningDisksInTimeThoughItsWriterCrashes(t *testing.T) {
+	if knownbug.Expect(t, "short-pack-after-purges-late", `the event left the running disks after`) {
+		return
+	}
+	s := begin(t, sim.Config{Retention: 24 * time.Hour})
+	s.save("secret")
+	s.client.Delete(orders, nil).Must()
+	began, writer := s.Now(), s.Writer(0)
+	writer.Crash()
+	s.until(func() bool {
+		return !slices.ContainsFunc(s.Others(writer), func(n *sim.Node) bool { return n.Disk.HasEvent(0, orders, 1) })
+	})
+	s.expect(s.Now()-began <= 12*memdisk.PacksWithin, "the event left the running disks after %v", s.Now()-began)
+}

@@ -1,0 +1,72 @@
+package stories
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// In these stories a stranger or a tenant takes what is meant for others.
+
+func TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting(t *testing.T) {
+	if knownbug.Expect(t, "handshakes-stop-all-expiry", `the dead lease has not expired`) {
+		return
+	}
+	const awayAfter = 6 * time.Second
+	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
+	s.WaivePromises() // The checkers know nothing of handshakes.
+	s.client.Register(billing, "dead", time.Second).Must()
+	s.Writer(0).HandshakeLag = time.Second
+	s.Run(20 * awayAfter)
+	s.expect(s.countExpiries() == 1, "the dead lease has not expired")
+}
+
+func TestOneTenantsFloodOfRenewalsPutsNoWarningOnAnothersService(t *testing.T) {
+	if knownbug.Expect(t, "one-tenants-flood-warns-all", `another service is warned of "overloaded"`) {
+		return
+	}
+	s := beginWithTenants(t, sim.Config{})
+	s.Run(10 * time.Second)
+	r := write(1, "")
+	r.Write.Name, r.Write.Events, r.Write.Register = "busy", nil, &api.Instance{Service: "busy", Instance: "dead", TtlMs: 1000}
+	s.expectCode(s.DialWithToken(s.Writer(0), busyTenant, busyTenant).Send(r), api.Code_OK)
+	s.client.Keep(s.client.Register(billing, "live", time.Second).Must())
+	s.Writer(0).TenantLags = map[access.Tenant]time.Duration{busyTenant: time.Second}
+	s.Run(10 * time.Second)
+	answer := s.client.Lookup(0, sim.Service(billing), 0).Must().Response
+	s.expect(!answer.ExpiryHeld, "another service is warned of %q", answer.ExpiryHeldReason)
+}
+
+func TestEveryWriteCountsTowardsItsNamespacesQuota(t *testing.T) {
+	name := "busy/" + strings.Repeat("n", 200)
+	for kind, send := range map[string]func(*sim.Client) *sim.Op{
+		"values":                      func(cl *sim.Client) *sim.Op { return cl.Write(&api.Write{Name: name, Cursor: []byte(cl.Unique())}) },
+		"registrations":               func(cl *sim.Client) *sim.Op { return cl.Register(name, "a", time.Minute) },
+		"refused conditional appends": func(cl *sim.Client) *sim.Op { return cl.AppendIf(name, 0, cl.Unique()) },
+	} {
+		t.Run(kind, func(t *testing.T) {
+			if knownbug.Expect(t, "writes-that-count-towards-no-quota", `bytes in the log, with a quota of`) {
+				return
+			}
+			const quota = 10_000
+			s := begin(t, sim.Config{})
+			s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: new(uint64(quota))})
+			s.client.Append(name, "first").Must()
+			for range 300 {
+				send(s.client).Wait()
+				s.Run(100 * time.Millisecond)
+			}
+			bytes := 0
+			for _, r := range s.Log(0)[s.Map().Shards[0].Horizon:] {
+				bytes += len(r.Record)
+			}
+			s.expect(bytes <= 2*quota, "the namespace has %d bytes in the log, with a quota of %d", bytes, quota)
+		})
+	}
+}
