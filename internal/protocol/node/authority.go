@@ -24,6 +24,8 @@ import (
 //
 // Members that are cut off don't count those that join meanwhile. So until a new member is introduced
 // to half of the older ones (shardmap/introduced.go), a revocation needs half of those as well.
+// A removed node may run on, and is never asked. So it counts as one that doesn't know until its removal
+// is announced, and every later revocation takes the whole wait.
 //
 // lab/model/authority has a model of these rules. Change that first.
 //
@@ -43,9 +45,10 @@ type authority struct {
 	// are established will join them at enforcedAt.
 	enforced, established uint64
 	enforcedAt            time.Duration
-	// introducing has the new members of the map's version introducingIn, while the leader waits for the others to get that.
-	introducing   []shardmap.NodeID
-	introducingIn uint64
+	// introducing and announcing have the new members and the removed ones of the map's version
+	// introducingIn, while the leader waits for the others to get that.
+	introducing, announcing []shardmap.NodeID
+	introducingIn           uint64
 }
 
 // checksTokens reports whether the node keeps a lease. A driver that checks tokens
@@ -167,14 +170,17 @@ func (n *Node) weighAnswers(now time.Duration) {
 			a.established, a.enforcedAt = known, now+timing.RevocationWait
 		}
 	}
-	a.enforced = max(a.enforced, reachedBy(len(members), members, spent))
+	if !m.HasRemovedAny() {
+		a.enforced = max(a.enforced, reachedBy(len(members), members, spent))
+	}
 }
 
 // reachedByHalf returns the highest value that half of the members have reached, by every list that most may still go by.
+// If most of a list have been removed, all the rest must do, or no revocation could ever return.
 func reachedByHalf(m *shardmap.Map, value func(shardmap.NodeID) uint64) uint64 {
-	reached := uint64(math.MaxUint64)
+	reached, removed := uint64(math.MaxUint64), len(m.Unannounced())
 	for _, list := range m.MemberLists() {
-		reached = min(reached, reachedBy((len(list)+1)/2, list, value))
+		reached = min(reached, reachedBy(min((len(list)+removed+1)/2, len(list)), list, value))
 	}
 	return reached
 }
@@ -192,11 +198,11 @@ func (n *Node) introduceMembers() {
 		return n.revocations.mapVersions[m.Addr(id)]
 	}
 	switch {
-	case a.introducing == nil:
-		a.introducing, a.introducingIn = m.Unintroduced(), m.Version
+	case a.introducing == nil && a.announcing == nil:
+		a.introducing, a.announcing, a.introducingIn = m.Unintroduced(), m.Unannounced(), m.Version
 	case reachedByHalf(m, versionAt) >= a.introducingIn:
-		n.store.Propose(shardmap.Command{Introduce: a.introducing})
-		a.introducing = nil
+		n.store.Propose(shardmap.Command{Introduce: a.introducing, Announce: a.announcing})
+		a.introducing, a.announcing = nil, nil
 	}
 }
 

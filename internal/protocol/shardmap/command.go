@@ -21,6 +21,8 @@ type Command struct {
 	Forks     []Fork         `cbor:"8,keyasint,omitempty"`
 	Upgrade   *Upgrade       `cbor:"9,keyasint,omitempty"`
 	Introduce []NodeID       `cbor:"18,keyasint,omitempty"`
+	// Announce needs api.ClusterVersionCertain.
+	Announce []NodeID `cbor:"181,keyasint,omitempty"`
 	// Floor, if set, is an offset that every shard must go on above.
 	Floor record.Offset `cbor:"200,keyasint,omitempty"`
 	// Restore and Inherit need api.ClusterVersionCertain.
@@ -146,6 +148,7 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 		next.swap(*c.Swap)
 	}
 	next.introduce(c.Introduce)
+	next.announce(c.Announce)
 	if c.Upgrade != nil {
 		next.upgrade(*c.Upgrade)
 	}

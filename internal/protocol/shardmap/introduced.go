@@ -5,6 +5,9 @@ import "slices"
 // Any number of nodes can join while most of the older members are cut off, and those then go on
 // counting majorities by their old list. A member is introduced once half of each earlier list are
 // known to have a map with it, so that no majority can still go by a list without it.
+//
+// Likewise, a removed node may be running among members that are cut off, which go on counting it.
+// Its removal is announced once half of each list that had it are known to have a map without it.
 
 // MemberLists returns each list of members that most of its members may still go by, less those that have left.
 func (m *Map) MemberLists() (lists [][]Member) {
@@ -38,5 +41,29 @@ func (m *Map) introduce(ids []NodeID) {
 	m.Members = slices.Clone(m.Members)
 	for i, n := range m.Members {
 		m.Members[i].Introduced = n.Introduced || slices.Contains(ids, n.ID)
+	}
+}
+
+// HasRemovedAny reports whether an operator has ever removed a node.
+func (m *Map) HasRemovedAny() bool {
+	return slices.ContainsFunc(m.Gone, func(t Tombstone) bool { return !t.Replaced })
+}
+
+// Unannounced returns the removed nodes that a majority may still count.
+func (m *Map) Unannounced() (ids []NodeID) {
+	for _, t := range m.Gone {
+		if t.Unannounced {
+			ids = append(ids, t.ID)
+		}
+	}
+	return ids
+}
+
+func (m *Map) announce(ids []NodeID) {
+	for i, t := range m.Gone {
+		if slices.Contains(ids, t.ID) {
+			m.Gone = slices.Clone(m.Gone)
+			m.Gone[i].Unannounced = false
+		}
 	}
 }

@@ -75,6 +75,8 @@ type Tombstone struct {
 	// Addr is where it was, which some node's --join may still say.
 	Addr string `cbor:"3,keyasint,omitempty"`
 	Zone string `cbor:"20,keyasint,omitempty"`
+	// Unannounced needs api.ClusterVersionCertain. See introduced.go.
+	Unannounced bool `cbor:"21,keyasint,omitempty"`
 }
 
 // Settings are chosen when the cluster is founded, and MaxEventBytes never changes.

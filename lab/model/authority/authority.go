@@ -85,6 +85,7 @@ func (c config) next(s state, steps *model.Steps[state]) {
 	if s.entries < maxEntries {
 		view.changeMap()
 		view.introduce()
+		view.announce()
 	}
 	view.wait()
 	for n := range id(maxNodes) {
@@ -140,7 +141,7 @@ func (c *cluster) judge(n id) {
 		return
 	}
 	next, aware := c.state, c.answering(c.knows)
-	if m.members&^aware == 0 {
+	if m.members&^aware == 0 && (m.members == firstNodes(m.joined) || flaw == noWaitForTheRemoved) {
 		next.phase = enforced
 		c.steps.Add(next, "%v hears that every member of its map knows, and the revocation returns", n)
 	}
@@ -154,14 +155,17 @@ func (c *cluster) judge(n id) {
 	}
 }
 
-// reachedByHalf reports whether the nodes are half of every list of members that most may still go by.
+// reachedByHalf reports whether the nodes are half of every list of members that most may still go by, or all that are left of it.
 func (c *cluster) reachedByHalf(m clusterMap, nodes set) bool {
 	size := m.shortestList()
 	if c.config.flaw == onlyTheNewestList {
 		size = m.joined
 	}
+	if c.config.flaw == forgetsTheRemoved {
+		m.unannounced = 0
+	}
 	for ; size <= m.joined; size++ {
-		if !nodes.isHalfOf(m.members & firstNodes(size)) {
+		if list := m.members & firstNodes(size); list&^nodes != 0 && !(nodes & list).isHalfOf(list|m.unannounced) {
 			return false
 		}
 	}

@@ -25,10 +25,7 @@ func (c *cluster) changeMap() {
 		if c.left.removals > 0 && m.members.has(n) && (!m.voters.has(n) || m.voters.size() > 2 && c.mayChangeVoters(m)) {
 			next := c.committing(remove, n)
 			next.left.removals--
-			if c.config.flaw != removedWhileRunning {
-				next.nodes[n] = node{}
-			}
-			c.steps.Add(next, "%v is removed", n)
+			c.steps.Add(next, "%v is removed, and runs on", n)
 		}
 	}
 }
@@ -69,6 +66,22 @@ func (c *cluster) introduce() {
 			next := c.committing(introduce, last)
 			next.left.introductions--
 			c.steps.Add(next, "the members up to %v are introduced", last)
+		}
+	}
+}
+
+// announce commits that a removal is announced, once half of each list have a map with it.
+func (c *cluster) announce() {
+	newest := c.newest()
+	for n := range id(maxNodes) {
+		if !newest.unannounced.has(n) || c.left.announcements == 0 {
+			continue
+		}
+		have := c.answering(func(other id) bool { return c.mapOf(other).unannounced.has(n) })
+		if c.reachedByHalf(newest, have) || c.config.flaw == announcedUnheard {
+			next := c.committing(announce, n)
+			next.left.announcements--
+			c.steps.Add(next, "the removal of %v is announced", n)
 		}
 	}
 }

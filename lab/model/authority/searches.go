@@ -19,8 +19,11 @@ const (
 	introducedUnheard
 	firstTokenIntroducesNobody
 	judgesByAnOldMap
-	// removedWhileRunning is an operator's mistake: the documents say to stop a node before it is removed.
-	removedWhileRunning
+	forgetsTheRemoved
+	announcedUnheard
+	noWaitForTheRemoved
+	// mostAreRemoved breaks no rule. It is an operator's mistake: the documents say to stop a node before it is removed.
+	mostAreRemoved
 )
 
 // Each flaw is searched within bounds in which the real rules are searched too, so it is the flaw that causes its violation.
@@ -29,11 +32,12 @@ var (
 	fiveNodes    = config{founders: 5, budget: budget{oldDisks: 1, questions: 1, relays: 1}}
 	smallJoin    = config{founders: 3, budget: budget{joins: 1, introductions: 1, oldDisks: 1, questions: 1, relays: 1}}
 	largeJoin    = config{founders: 5, budget: budget{joins: 1, introductions: 1, questions: 1}}
-	removal      = config{founders: 5, budget: budget{removals: 1, questions: 1}}
+	removal      = config{founders: 5, budget: budget{removals: 1, announcements: 1, questions: 1}}
 	movedVote    = config{founders: 4, budget: budget{voterChanges: 2, questions: 1}}
 	twoJoins     = config{founders: 4, budget: budget{joins: 2, introductions: 2, questions: 1}}
 	replacement  = config{founders: 5, budget: budget{joins: 1, removals: 1, introductions: 1, questions: 1}}
 	twoRemovals  = config{founders: 6, budget: budget{removals: 2, questions: 1}}
+	mostRemoved  = config{founders: 5, budget: budget{removals: 3, questions: 1}}
 	voteOfFive   = config{founders: 5, budget: budget{voterChanges: 2, questions: 1}}
 	joinAndDisks = config{founders: 5, budget: budget{joins: 1, introductions: 1, oldDisks: 1, questions: 1, relays: 1}}
 	newVoter     = config{founders: 3, budget: budget{joins: 2, voterChanges: 2, introductions: 1, questions: 1}}
@@ -66,7 +70,10 @@ var Searches = []model.Search{
 	largeJoin.search("flaw/introduced-unheard", introducedUnheard),
 	largeJoin.search("flaw/first-token-introduces-nobody", firstTokenIntroducesNobody),
 	smallJoin.search("flaw/judges-by-an-old-map", judgesByAnOldMap),
-	removal.search("beyond/removed-while-running", removedWhileRunning),
+	removal.search("flaw/forgets-the-removed", forgetsTheRemoved),
+	removal.search("flaw/announced-unheard", announcedUnheard),
+	removal.search("flaw/no-wait-for-the-removed", noWaitForTheRemoved),
+	mostRemoved.search("beyond/most-are-removed-while-running", mostAreRemoved),
 }
 
 func (c config) search(name string, f flaw) model.Search {

@@ -70,6 +70,8 @@ const (
 	demote
 	// introduce introduces the entry's node, and all that joined before it.
 	introduce
+	// announce says that no majority still counts the entry's node, which has been removed.
+	announce
 )
 
 // An entry is a committed change of the map.
@@ -95,11 +97,13 @@ type state struct {
 }
 
 // A budget is how many steps of each kind may still be taken.
-type budget struct{ joins, removals, voterChanges, introductions, oldDisks, questions, relays uint8 }
+type budget struct{ joins, removals, announcements, voterChanges, introductions, oldDisks, questions, relays uint8 }
 
 // A clusterMap is what a node reads from the first entries of the log.
 type clusterMap struct {
 	members, voters, introduced set
+	// unannounced has the removed nodes that a majority may still count.
+	unannounced set
 	// joined counts the nodes that have ever been members.
 	joined  int
 	revoked bool
@@ -116,6 +120,9 @@ func (m clusterMap) apply(e entry, version uint8) clusterMap {
 		m.members, m.joined = m.members|only(e.node), m.joined+1
 	case remove:
 		m.members, m.voters = m.members&^only(e.node), m.voters&^only(e.node)
+		m.unannounced |= only(e.node)
+	case announce:
+		m.unannounced &^= only(e.node)
 	case promote, demote:
 		m.voters ^= only(e.node)
 	case introduce:

@@ -467,6 +467,12 @@ var All = append([]Mutant{
 	{"22i", "the first token introduces no member", []Edit{
 		{"protocol/node/tokens.go", "command.Introduce = m.Unintroduced()", ""},
 	}},
+	{"22j", "a revocation forgets a removed node that others still count", []Edit{
+		{"protocol/node/authority.go", "(len(list)+removed+1)/2", "(len(list)+0*removed+1)/2"},
+	}},
+	{"22k", "a revocation doesn't wait for a removed node", []Edit{
+		{"protocol/node/authority.go", "!m.HasRemovedAny()", "true"},
+	}},
 	{"23a", "a lone survivor runs an epoch store", []Edit{
 		{"protocol/epochstore/check.go", " || s.host.Map.IsLone()", ""},
 	}},

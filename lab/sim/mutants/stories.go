@@ -119,6 +119,8 @@ var Stories = map[string]Test{
 	"22f": story("TestARevocationWaitsOutTheLeaseOfReplicasThatAreCutOff"),
 	"22h": story("TestANodeWithAnOldMapEnforcesNoRevocation"),
 	"22i": story("TestMembersThatAreCutOffJustAfterTheFirstTokenMissNoRevocation"),
+	"22j": story("TestMembersThatAreCutOffWithARemovedNodeMissNoRevocation"),
+	"22k": story("TestARevocationWaitsOutTheLeaseOfARemovedNode"),
 	"23a": story("TestACopyOfALoneSurvivorsDiskGoesOnWithNothingByItself"),
 	"23b": story("TestASurvivorOnADiskFromBeforeTheRecoveryFollowsItAndIsChecked"),
 	"23c": story("TestACursorFromASiblingHistoryGetsOneResyncWhateverTheClock"),

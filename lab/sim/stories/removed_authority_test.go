@@ -5,24 +5,64 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
-// Four of six nodes are cut off, and are still most of their own map when two of them are removed.
-func TestMembersThatAreCutOffWithRemovedNodesMissNoRevocation(t *testing.T) {
-	if knownbug.Expect(t, "removed-nodes-keep-a-revoked-token-working", `the revocation counts as enforced`) {
-		return
-	}
-	s := beginApart(t, sim.Config{}).withAdmins()
+// removeFromCutOff cuts all but two voters off, removes some of those, and revokes a token. It returns the last that is cut off.
+func (s *story) removeFromCutOff(count int) *sim.Node {
 	s.WaivePromises() // The operator is wrong that the disks are gone.
 	s.Run(time.Second)
-	member, a, b := s.cast()
-	s.revokeDuringCut(s.Others(s.Voters()[:2]...)...)
-	for _, n := range []*sim.Node{a, b} {
+	cutOff := append(s.Others(s.Voters()...), s.Voters()[2])
+	s.Isolate(cutOff...)
+	for _, n := range cutOff[:count] {
 		s.insist(&api.Admin{Remove: n.Addr, Force: true}, func() bool { return !s.Map().Has(n.ID()) })
 	}
+	s.revokeDuringCut(cutOff...)
 	s.Run(3 * timing.RevocationWait)
-	s.expect(!s.accepts(member, liveAdmin) || !enforces(2, s.Nodes...), "the revocation counts as enforced, and a member accepts the token")
+	return cutOff[len(cutOff)-1]
+}
+
+func TestMembersThatAreCutOffWithARemovedNodeMissNoRevocation(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{Nodes: 5})
+	member := s.removeFromCutOff(1)
+	s.expect(s.accepts(member, liveAdmin) && !enforces(2, s.Nodes...), "the revocation counts as enforced")
+	s.Heal()
+	s.until(func() bool { return enforces(2, s.Nodes...) })
+	s.expect(!s.accepts(member, liveAdmin), "the member still accepts the token")
+}
+
+func TestARevocationWaitsOutTheLeaseOfARemovedNode(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{Nodes: 4})
+	s.Run(time.Second)
+	n := s.Others(s.Voters()...)[0]
+	s.Isolate(n)
+	s.insist(&api.Admin{Remove: n.Addr, Force: true}, func() bool { return !s.Map().Has(n.ID()) })
+	s.ChangeTokens(access.Change{Revoke: liveAdmin}, n)
+	s.expect(s.accepts(n, liveAdmin), "the story is not staged")
+	s.until(func() bool { return enforces(2, s.Nodes...) })
+	s.expect(!s.accepts(n, liveAdmin), "the removed node accepts the token")
+}
+
+func TestARevocationNeedsOnlyHalfOfAClusterThatHasShrunk(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{Nodes: 5})
+	s.Run(time.Second)
+	spare := s.Others(s.Voters()...)
+	spare[0].Crash()
+	s.remove(spare[0])
+	s.Run(5 * time.Second)
+	s.revokeDuringCut(spare[1], s.Voters()[2])
+	s.RunUntil(timing.RevocationWait, func() bool { return enforces(2, s.Nodes...) })
+}
+
+func TestRemovedNodesThatWereMostOfTheClusterMissNoRevocation(t *testing.T) {
+	if knownbug.Expect(t, "removed-majority-keeps-a-revoked-token", `a removed node accepts the token`) {
+		return
+	}
+	s := beginWithAdmins(t, sim.Config{Nodes: 5})
+	removed := s.removeFromCutOff(3)
+	s.expect(enforces(2, s.Nodes...), "the members that are left can't revoke a token")
+	s.expect(!s.accepts(removed, liveAdmin), "a removed node accepts the token")
 }
