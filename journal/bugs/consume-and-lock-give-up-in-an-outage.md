@@ -1,6 +1,6 @@
-# In every client, a lock or a consumer that starts during an outage gives up after its timeout
+# A consumer that starts during an outage gives up after its timeout
 
-**Open.** Rank 323: In every client, a lock or a consumer that starts during an outage gives up after its timeout.
+**Open.** Rank 323: A consumer that starts during an outage gives up after its timeout.
 
 **How it showed.** An independent test of groups and commands showed it on real nodes, with [this script](../../test/open/testdata/groups/consume-and-lock-give-up-in-an-outage.py).
 

@@ -8,4 +8,4 @@
 
 **Cost.** On a server that sends its own 404s without a body, a read of a missing object fails as an outage.
 
-**Tests.** `TestAServersFaultIsNotDamage`. The case that showed it is now refused for its unclaimed restart alone, so it was also run with `--era`.
+**Tests.** `TestAServersFaultIsNotDamage`. The case that showed it is now refused for its unclaimed restart alone, so it was adapted: it restores without `--era`, and with it after a refusal. A first version that always gave `--era` [also passed on the old code](../reviews/tests-of-archive-fixes.md).

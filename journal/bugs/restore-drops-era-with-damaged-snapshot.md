@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestARestoreNoticesAnEraWithoutASoundSnapshot`. The case that showed it is now refused for its unclaimed restart alone, so it was also run with `--era`.
+**Tests.** `TestARestoreNoticesAnEraWithoutASoundSnapshot`. The case that showed it is now refused for its unclaimed restart alone, so it was adapted: it restores without `--era`, and with it after a refusal. A first version that always gave `--era` [also passed on the old code](../reviews/tests-of-archive-fixes.md).
