@@ -109,9 +109,7 @@ type Shard struct {
 	purging   purging
 	tallies   tallies
 	paused    map[pausedRead]record.Offset
-	// droppedStubs is set while the disk may give up all that is below the horizon.
-	droppedStubs bool
-	hadRoomAt    time.Duration
+	stubLeave stubLeave
 	// released is where the records end that the disk may drop since the homes have them, and
 	// holders has those that have said so of the epochs before the open one. See release.go.
 	released record.Offset

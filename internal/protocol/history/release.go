@@ -26,6 +26,8 @@ type keeping struct {
 	shards []bool
 	// calls counts the calls of Disk.Keep.
 	calls int
+	// due asks for another, though the shards are the same.
+	due bool
 }
 
 func (h *History) keptShards() []bool {
@@ -43,8 +45,8 @@ func (h *History) measuredAsKept(usage disk.Usage) bool {
 
 // tellKept must follow a Drop whose floors spare all that the node keeps now.
 func (h *History) tellKept() {
-	if kept := h.keptShards(); !slices.Equal(kept, h.keeping.shards) {
-		h.keeping = keeping{kept, h.keeping.calls + 1}
+	if kept := h.keptShards(); h.keeping.due || !slices.Equal(kept, h.keeping.shards) {
+		h.keeping = keeping{shards: kept, calls: h.keeping.calls + 1}
 		h.Disk.Keep(kept)
 	}
 }
@@ -57,9 +59,15 @@ func (s *Shard) reviewRelease(usage disk.Usage) {
 		s.released, s.inventory = 0, inventory{}
 	case !s.keeps() && (usage.NearLimit || s.mayHoldTrimmed()) && s.releaseIsDue():
 		s.holders, s.askedAt = nil, s.all.Now()
-		for _, home := range s.Info().Homes {
+		s.askHomes(peer.HistoryAsk{At: s.at(), Boot: s.all.From.Boot, Stamp: s.askedAt})
+	}
+}
+
+func (s *Shard) askHomes(ask peer.HistoryAsk) {
+	for _, home := range s.Info().Homes {
+		if home != s.all.ID() {
 			e := s.all.ToNode(home, peer.Bulk)
-			e.HistoryAsks = append(e.HistoryAsks, peer.HistoryAsk{At: s.at(), Boot: s.all.From.Boot, Stamp: s.askedAt})
+			e.HistoryAsks = append(e.HistoryAsks, ask)
 		}
 	}
 }
@@ -82,7 +90,7 @@ func (s *Shard) releaseHolds() bool {
 
 // onHistoryAsk answers only if this node is a home that lacks nothing before the epoch.
 func (s *Shard) onHistoryAsk(from peer.Sender, ask peer.HistoryAsk) {
-	if !s.IsHome() || s.segment.Epoch < ask.At.Epoch || s.LacksCheckpoint() {
+	if !s.IsHome() || s.segment.Epoch < ask.At.Epoch || s.LacksCheckpoint() || ask.Below > 0 && !s.keepsStubs(ask.Below) {
 		return
 	}
 	if gaps, more := s.gaps(); len(gaps) == 0 && !more {
@@ -94,6 +102,10 @@ func (s *Shard) onHistoryAsk(from peer.Sender, ask peer.HistoryAsk) {
 func (s *Shard) onHistoryHeld(from peer.Sender, ask peer.HistoryAsk) {
 	if ask.Boot != s.all.From.Boot {
 		return // Its time is on another clock.
+	}
+	if ask.Below > 0 {
+		s.onStubsKept(from, ask)
+		return
 	}
 	if ask.At != s.at() || s.all.Map.IsAhead(s.ID) || s.keeps() || s.all.keeping.shards == nil || s.all.keeping.shards[s.ID] || slices.Contains(s.holders, from.Node) {
 		return

@@ -125,7 +125,7 @@ func (s *Shard) gaps() (gaps []gap, more bool) {
 }
 
 func (s *Shard) closedGaps(retained record.Range) (gaps []gap, more bool) {
-	if s.released > 0 {
+	if s.released > 0 || s.stubLeave.usedAt > 0 {
 		return nil, true // The disk may still be deleting them.
 	}
 	looked := 0

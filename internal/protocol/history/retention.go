@@ -29,7 +29,8 @@ func (h *History) MoveHorizons(now time.Duration) {
 	floors := make([]disk.Floor, len(h.shards))
 	var reports []shardmap.Progress
 	for _, s := range h.shards {
-		floors[s.ID] = s.floor(usage)
+		s.reviewStubs(usage)
+		floors[s.ID] = s.floor()
 		report := s.replica.Report()
 		s.followRemovals(&report, usage, now)
 		if current {
@@ -100,20 +101,8 @@ func (h *History) logExcess(reports []shardmap.Progress, now time.Duration) {
 }
 
 // floor returns where the records begin that this node must keep.
-func (s *Shard) floor(usage disk.Usage) disk.Floor {
-	floor := disk.Floor{Offset: s.Info().OnDisksFrom()}
-	// A disk that stays without any room can't write stubs, and could then free nothing. Repair fetches them later.
-	const patience = 10 * timing.LongestMarkGap
-	if !usage.RanOut || s.hadRoomAt == 0 {
-		s.hadRoomAt = s.all.Now()
-	}
-	dropsStubs := s.all.Now()-s.hadRoomAt >= patience
-	if dropsStubs || s.droppedStubs {
-		s.inventory = inventory{}
-	}
-	if s.droppedStubs = dropsStubs; dropsStubs {
-		floor.Offset = max(floor.Offset, s.Horizon())
-	}
+func (s *Shard) floor() disk.Floor {
+	floor := disk.Floor{Offset: max(s.Info().OnDisksFrom(), s.mayDropBelow())}
 	if s.releaseHolds() {
 		floor.Offset = max(floor.Offset, s.released)
 	}

@@ -84,4 +84,6 @@ type HistoryAsk struct {
 	At    At
 	Boot  shardmap.Boot
 	Stamp time.Duration
+	// Below, if set, also asks whether the home has the stubs below it, and room to keep them. It needs api.ClusterVersionCertain.
+	Below record.Offset `cbor:",omitempty"`
 }
