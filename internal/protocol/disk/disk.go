@@ -47,6 +47,10 @@ type Checkpoints interface {
 	// Checkpointed returns the next of the shard's synced checkpoint, or 0 if
 	// it has none or that one is known to be damaged.
 	Checkpointed(shard record.ShardID) record.Offset
+	// SetsAside counts the sets of checkpoints that earlier members of this cluster have left on the disk. It never falls.
+	SetsAside() int
+	// LoadSetAside gives a shard's checkpoint in one of those, or nil if it has no good one.
+	LoadSetAside(set int, shard record.ShardID, done func(data []byte))
 }
 
 // Identity is who a data directory belongs to.

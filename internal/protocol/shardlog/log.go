@@ -145,6 +145,8 @@ type Log struct {
 	unconfirmed int
 
 	checkpointSender checkpointSender
+	// reclaiming is set while a checkpoint that was set aside is being looked at.
+	reclaiming bool
 
 	lastTick, lastSweep time.Duration
 	probes              probePace
@@ -255,6 +257,7 @@ func (l *Log) sweep(now time.Duration) {
 	for _, lane := range l.lanes {
 		lane.sharedBytes = 0
 	}
+	l.reclaimCheckpoints()
 	l.prefetchSweep()
 	budget := checkpointBytesPerSweep
 	for i := range l.shards {

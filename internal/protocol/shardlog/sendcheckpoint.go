@@ -34,6 +34,9 @@ type checkpointRequest struct {
 }
 
 func (s *Shard) onCheckpointRequest(from peer.Sender, m peer.Fetch) {
+	if s.awaitsReclaim() {
+		return // It will be asked again.
+	}
 	sender, request := &s.log.checkpointSender, checkpointRequest{s, from.Addr, m}
 	i := slices.IndexFunc(sender.waiting, func(r checkpointRequest) bool { return r.shard == s && r.from == from.Addr })
 	if i >= 0 {

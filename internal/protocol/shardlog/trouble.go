@@ -60,7 +60,7 @@ func (l *Log) confirmLoss(loss shardmap.Loss, done func(gone bool)) {
 	case in == 0:
 		s.fetchCheckpointFrom(s.Horizon(), func(_ []byte, err error) {
 			hasOwn := s.state.unusableOwn == nil && l.Disk.Checkpointed(s.ID) > loss.Range.From
-			done(errors.Is(err, history.ErrNowhere) && s.state.applied <= loss.Range.From && !hasOwn)
+			done(errors.Is(err, history.ErrNowhere) && s.state.applied <= loss.Range.From && !hasOwn && !s.awaitsReclaim())
 		})
 	default:
 		s.History.ConfirmLoss(in, loss.Range, done)

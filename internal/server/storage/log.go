@@ -111,6 +111,8 @@ type recordLog struct {
 	// A file goes only when all of its records may, so the two never share one.
 	live, backfill head
 	clock          clock
+	// asides has those whose logs were taken back.
+	asides atomic.Pointer[[]aside]
 }
 
 func (l *recordLog) heads() [2]*head { return [...]*head{&l.live, &l.backfill} }

@@ -8,12 +8,14 @@ import (
 	"strings"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // A directory that has lost its identity becomes a new member, and may go on to join any
 // cluster, where the same positions mean other records. So its data is set aside. An
 // empty file, the label, is named for the cluster, and is set aside with the rest. If the
 // node joins that cluster again it takes its log back, and needn't find room for a second copy.
+// Its checkpoints stay aside, and the node copies those that it can use (shardlog/reclaim.go).
 //
 // A bad inode can't be set aside, and may come back when the file system is mended. So the new
 // member then moves into a subdirectory, which is its data directory from there on.
@@ -120,7 +122,45 @@ func (l *recordLog) reclaimSetAside(root directory, suffix string) error {
 		}
 	}
 	l.clock.advance(l.packs.newest() + 1)
+	l.asides.Store(new(append(slices.Clip(l.setsAside()), aside{root, suffix})))
 	return root.remove(manifestName + suffix)
+}
+
+// An aside is where an earlier member of this cluster has left its files.
+type aside struct {
+	root   directory
+	suffix string
+}
+
+func (l *recordLog) setsAside() []aside {
+	if asides := l.asides.Load(); asides != nil {
+		return *asides
+	}
+	return nil
+}
+
+// SetsAside implements disk.Checkpoints.
+func (s *Store) SetsAside() int { return len(s.records.setsAside()) }
+
+// LoadSetAside implements disk.Checkpoints.
+func (s *Store) LoadSetAside(set int, shard record.ShardID, done func(data []byte)) {
+	s.checkpointers.submit(func() {
+		data := s.records.setsAside()[set].checkpoint(shard)
+		s.deliver(func() { done(data) })
+	})
+}
+
+// checkpoint returns the newest of a shard that can be read, under any of its names.
+func (a aside) checkpoint(shard record.ShardID) (newest []byte) {
+	var furthest record.Offset
+	for _, dir := range []string{checkpointsDir, checkpointsDir + spareSuffix} {
+		for _, name := range []string{checkpointName(shard), checkpointName(shard) + spareSuffix} {
+			if next, data, err := readCheckpoint(a.root.sub(dir+a.suffix), name, shard); err == nil && next > furthest {
+				furthest, newest = next, data
+			}
+		}
+	}
+	return newest
 }
 
 func (l *recordLog) reclaimFrom(orphans directory) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // orphaned returns a machine that was a member of cluster 5, and has lost its identity.
@@ -78,4 +79,34 @@ func TestAnotherClustersLogStaysAsideAndIsNamedOnceRoomIsShort(t *testing.T) {
 	}
 	m.fs.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 30})
 	m.eventually("it is named", func() bool { return slices.Contains(m.store.Usage().SetAside, aside) })
+}
+
+func TestADiskOffersItsOldCheckpointsOnlyToItsOwnCluster(t *testing.T) {
+	for cluster, want := range map[uint64][]string{5: {"old", "", ""}, 6: nil} {
+		m, _ := member(t)
+		for shard := range record.ShardID(2) {
+			m.await(func(done func()) { m.store.SaveCheckpoint(shard, 10, []byte("old"), done) })
+		}
+		m.stop()
+		m.flip(m.fs.PathJoin(checkpointsDir, checkpointName(1)), 9)
+		for _, name := range identityNames {
+			m.overwrite(name, nil)
+		}
+		m.start()
+		m.await(func(done func()) { m.store.SaveCluster(cluster, done) })
+		for range 2 {
+			var got []string
+			for set := range m.store.SetsAside() {
+				for shard := range record.ShardID(3) {
+					m.await(func(done func()) {
+						m.store.LoadSetAside(set, shard, func(data []byte) { got = append(got, string(data)); done() })
+					})
+				}
+			}
+			if !slices.Equal(got, want) {
+				t.Fatalf("cluster %d is offered %q, want %q", cluster, got, want)
+			}
+			m.PowerCut()
+		}
+	}
 }

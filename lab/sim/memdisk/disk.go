@@ -240,6 +240,16 @@ func (d *Disk) Checkpointed(shard record.ShardID) record.Offset {
 	return d.image.checkpoints[shard].next
 }
 
+func (d *Disk) SetsAside() int { return len(d.image.asides) }
+
+func (d *Disk) LoadSetAside(set int, shard record.ShardID, done func(data []byte)) {
+	c := d.image.asides[set][shard]
+	if c.damaged {
+		c.data = nil
+	}
+	d.driver.Perform(Reads, func() bool { return true }, func() { done(c.data) })
+}
+
 func (d *Disk) RaftLog() [][]byte { return d.raftLog }
 
 func (d *Disk) SaveRaft(item []byte, replace bool, done func()) {

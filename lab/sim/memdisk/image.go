@@ -31,6 +31,8 @@ type Image struct {
 	epochs      []*storedEpoch // In the order of their first runs.
 	index       map[epochKey]*storedEpoch
 	checkpoints map[record.ShardID]checkpoint
+	// asides has the checkpoints of earlier members. They never change.
+	asides []map[record.ShardID]checkpoint
 	// Retired counts the checkpoints that were kept for an operator.
 	Retired int
 	raft    [][]byte
@@ -97,6 +99,12 @@ func (im *Image) RenewIdentity() {
 	im.identity.Node = 0
 	im.LoseNote()
 	im.keepRaft(0)
+}
+
+// LoseIdentity is RenewIdentity, but sets the checkpoints aside, as a disk does that has lost its identity's files.
+func (im *Image) LoseIdentity() {
+	im.RenewIdentity()
+	im.asides, im.checkpoints = append(slices.Clip(im.asides), im.checkpoints), nil
 }
 
 // Intact returns the offsets of an epoch that can really be read back. Unlike
