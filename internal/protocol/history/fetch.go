@@ -35,7 +35,9 @@ type peerFetch struct {
 	unsure bool
 	// held is what those who said no have instead.
 	held record.Ranges
-	done func(peer.Fetched, error)
+	// stretches has each peer's answer, if the request is for those.
+	stretches [][]record.Stretch
+	done      func(peer.Fetched, error)
 }
 
 // FetchMissing gets records that this node is known to lack from a peer. Unless it fails, the page covers at least one offset.
@@ -248,6 +250,9 @@ func (h *History) onFetched(from peer.Sender, m peer.Fetched) {
 		c.done(m, nil)
 		return
 	}
+	if c.request.Stretches {
+		c.stretches = append(c.stretches, m.Stretches)
+	}
 	for _, r := range m.Held {
 		c.held = c.held.Add(r)
 	}
@@ -258,6 +263,10 @@ func (h *History) onFetched(from peer.Sender, m peer.Fetched) {
 func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
 	if m.Checkpoint {
 		s.replica.SendCheckpoint(from, m)
+		return
+	}
+	if m.Stretches {
+		s.all.Answer(from.Addr, m, peer.Fetched{Stretches: s.stretches()})
 		return
 	}
 	if m.Streams != nil {

@@ -110,6 +110,8 @@ type Shard struct {
 	tallies   tallies
 	paused    map[pausedRead]record.Offset
 	stubLeave stubLeave
+	// recalling is set while the members are asked which records they hold. See recall.go.
+	recalling bool
 	// released is where the records end that the disk may drop since the homes have them, and
 	// holders has those that have said so of the epochs before the open one. See release.go.
 	released record.Offset

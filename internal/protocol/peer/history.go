@@ -31,6 +31,8 @@ type Fetch struct {
 	Piece *PackPiece `cbor:"5,keyasint,omitempty"`
 	// Streams asks for the names of the streams that the query picks which come after this one, and for no records.
 	Streams *string `cbor:"40,keyasint,omitempty"`
+	// Stretches asks which of the shard's records the disk holds, and for none of them. It needs api.ClusterVersionCertain.
+	Stretches bool `cbor:"113,keyasint,omitempty"`
 }
 
 // StreamNames is what disk.History's Streams gives.
@@ -73,6 +75,8 @@ type Fetched struct {
 	Piece codec.Blob `cbor:"7,keyasint,omitempty"`
 	// Streams answers a Fetch's Streams, if the node holds all of that range.
 	Streams *StreamNames `cbor:"40,keyasint,omitempty"`
+	// Stretches answers a Fetch's Stretches.
+	Stretches []record.Stretch `cbor:"113,keyasint,omitempty"`
 	// Thinned says that some of the records are below a namespace's floor, by the map of MapVersion.
 	Thinned bool `cbor:"41,keyasint,omitempty"`
 	// InPack tells repair that its next page is in the same pack, which the peer has just had to load whole.

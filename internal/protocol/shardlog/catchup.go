@@ -124,7 +124,7 @@ func (s *Shard) takeFetched(c *decodedCheckpoint, unfetched, unusable error) {
 	case errors.Is(unfetched, history.ErrNowhere):
 		s.state.askedPeers = true
 		if from < replayFrom && !s.givenUp(from) {
-			s.log.History.NoteLoss(s.ID, 0, record.Range{From: from, To: replayFrom})
+			s.History.NoteLostCheckpoints(from)
 		}
 	default:
 		// The log will do instead, unless a silent peer may have what it lacks.

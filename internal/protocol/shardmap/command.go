@@ -28,6 +28,8 @@ type Command struct {
 	// Restore and Inherit need api.ClusterVersionCertain.
 	Inherit *Loss    `cbor:"158,keyasint,omitempty"`
 	Restore *Restore `cbor:"157,keyasint,omitempty"`
+	// Recall needs api.ClusterVersionCertain.
+	Recall *Recall `cbor:"113,keyasint,omitempty"`
 	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
 	By access.TokenID `cbor:"20,keyasint,omitempty"`
 	// UnixSeconds is the clock of the operator who accepted Losses. See floor.go.
@@ -131,6 +133,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	if c.Floor != 0 {
 		next.raiseFloor(c.Floor)
+	}
+	if c.Recall != nil {
+		next.recall(*c.Recall)
 	}
 	for _, f := range c.Forks {
 		next.fork(f)

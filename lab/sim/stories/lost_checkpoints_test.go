@@ -2,9 +2,11 @@ package stories
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -34,4 +36,49 @@ func TestADiskWithoutItsIdentityGivesBackTheLastCheckpoint(t *testing.T) {
 			s.expectList(s.client.Discover(billing), "old")
 		})
 	}
+}
+
+func (s *story) loseEveryCheckpointOfOldEpochs() {
+	s.Settle()
+	s.untilEpochsForgotten()
+	for _, n := range s.Nodes {
+		n.Crash()
+		n.Disk.DamageCheckpoint(0)
+	}
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+}
+
+func TestThreeLogsAreEnoughToReadForgottenEpochs(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "old", time.Hour).Must()
+	deposed := s.Writer(0)
+	events := s.strandAndCrash()
+	deposed.Start()
+	for _, epochs := range []int{150, 8} {
+		events = append(events, s.closeEpochs(epochs)...)
+		s.loseEveryCheckpointOfOldEpochs()
+		s.end(events...)
+		s.expectList(s.client.Discover(billing), "old")
+	}
+}
+
+func TestEventsFromBeforeAPurgeOutlastEveryCheckpoint(t *testing.T) {
+	if knownbug.Expect(t, "lost-checkpoints-lose-records-before-a-purge", `the event that three logs have is gone`) {
+		return
+	}
+	s := begin(t, sim.Config{})
+	s.save("kept")
+	s.client.Append("other", "deleted").Must()
+	s.client.Delete("other", nil).Must()
+	s.untilPurged("other", 2)
+	s.closeEpochs(8)
+	s.WaivePromises()
+	s.loseEveryCheckpointOfOldEpochs()
+	s.untilSaid("every copy", "accept-loss")
+	s.acceptLoss()
+	s.Settle()
+	entries, _ := s.readPastLosses(orders, true)
+	s.expect(slices.Contains(payloads(entries), "kept"), "the event that three logs have is gone")
 }

@@ -75,12 +75,25 @@ func TestOneCheckpointIsEnoughToReadForgottenEpochs(t *testing.T) {
 	s.end(events...)
 }
 
+// loseLastForgottenRecord keeps the logs from telling the epochs that the map has forgotten.
+func (s *story) loseLastForgottenRecord() {
+	last := s.Map().Shards[0].Start() - 1
+	for _, n := range s.Nodes {
+		n.Crash()
+		for epoch := range n.Disk.HeldOfShard(0) {
+			n.Disk.DamageRun(0, epoch, last)
+		}
+		n.Disk.Scrub()
+	}
+}
+
 func TestLosingEveryCheckpointOfForgottenEpochsIsReportedAsALoss(t *testing.T) {
 	s := begin(t, sim.Config{})
 	events := s.closeEpochs(8)
 	s.untilEpochsForgotten()
 	kept := events[s.Map().Shards[0].Start():]
 	s.WaivePromises()
+	s.loseLastForgottenRecord()
 	for _, n := range s.Nodes {
 		n.Crash()
 		n.Disk.DamageCheckpoint(0)
@@ -88,6 +101,8 @@ func TestLosingEveryCheckpointOfForgottenEpochsIsReportedAsALoss(t *testing.T) {
 	for _, n := range s.Nodes {
 		n.Start()
 	}
+	s.untilSaid("too many disks") // The damage also hides where the open epoch ends.
+	s.acceptLoss()
 	s.untilSaid("every copy", "accept-loss")
 	s.acceptLoss()
 	kept = append(kept, s.closeEpochs(8)...)
@@ -108,6 +123,7 @@ func TestAnOldCheckpointSavesItsRecordsWhenTheNewerOnesAreLost(t *testing.T) {
 	s.untilEpochsForgotten()
 	kept := slices.Concat(events[:1], events[s.Map().Shards[0].Start():])
 	s.WaivePromises()
+	s.loseLastForgottenRecord()
 	for _, n := range []*sim.Node{writer, a} {
 		n.Crash()
 		n.Disk.DamageCheckpoint(0)
@@ -115,6 +131,8 @@ func TestAnOldCheckpointSavesItsRecordsWhenTheNewerOnesAreLost(t *testing.T) {
 	for _, n := range s.Nodes {
 		n.Start()
 	}
+	s.untilSaid("too many disks") // The damage also hides where the open epoch ends.
+	s.acceptLoss()
 	s.untilSaid("every copy", "accept-loss")
 	s.Run(3 * time.Second)
 	s.acceptLoss()

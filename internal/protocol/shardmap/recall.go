@@ -1,0 +1,74 @@
+package shardmap
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// The map forgets old epochs once checkpoints have them. If those are all lost, the disks still tell. Every record
+// names its epoch, and no epoch reaches past a record of a later one (found.go). That alone would trust a stranded
+// tail whose successors have lost every copy, so a record counts only if it is on as many disks as history is.
+
+// A Recall gives the map back the epochs just before its first. It needs api.ClusterVersionCertain.
+type Recall struct {
+	Shard record.ShardID `cbor:"1,keyasint"`
+	// Epochs has a stretch for each, in order and without gaps.
+	Epochs []record.Stretch `cbor:"2,keyasint"`
+}
+
+// Recallable returns the forgotten epochs that the disks agree on, back to an offset at most. held has each member's records.
+func (s *Shard) Recallable(held [][]record.Stretch, from record.Offset) (epochs []record.Stretch) {
+	first, end := s.firstEpoch(), s.Start()
+	older := slices.DeleteFunc(slices.Concat(held...), func(h record.Stretch) bool { return h.Epoch >= first || h.Range.From >= end })
+	// copies[e][n] has the offsets of epoch e that are on more than n disks.
+	copies := map[record.Epoch][Copies]record.Ranges{}
+	for _, h := range older {
+		on := copies[h.Epoch]
+		for n := Copies - 1; n > 0; n-- {
+			for _, r := range on[n-1] {
+				on[n] = on[n].Add(record.Range{From: max(r.From, h.Range.From), To: min(r.To, h.Range.To)})
+			}
+		}
+		on[0] = on[0].Add(h.Range)
+		copies[h.Epoch] = on
+	}
+	for _, lost := range s.Lost { // Disks may have another history's records there.
+		if lost.From < end {
+			from = max(from, lost.To)
+		}
+	}
+	for _, f := range slices.Backward(chain(older, 0)) {
+		whole := copies[f.Epoch][Copies-1]
+		i := slices.IndexFunc(whole, func(r record.Range) bool { return r.From < end && end <= r.To })
+		if end <= from || i < 0 {
+			break
+		}
+		start := max(whole[i].From, from)
+		epochs, end = append(epochs, record.Stretch{Epoch: f.Epoch, Range: record.Range{From: start, To: end}}), start
+		if start > f.Range.From {
+			break
+		}
+	}
+	slices.Reverse(epochs)
+	return epochs
+}
+
+func (e *Epochs) firstEpoch() record.Epoch {
+	if len(e.Past) > 0 {
+		return e.Past[0].First
+	}
+	return e.Segments[0].Epoch
+}
+
+func (m *Map) recall(r Recall) {
+	if !m.HasShard(r.Shard) || len(r.Epochs) == 0 || r.Epochs[len(r.Epochs)-1].Range.To != m.Shards[r.Shard].Start() {
+		return
+	}
+	var recalled Epochs
+	for _, e := range r.Epochs {
+		recalled.pack(Segment{Epoch: e.Epoch}, e.Range)
+	}
+	s := m.edit(r.Shard)
+	s.Past = slices.Concat(recalled.Past, s.Past)
+}
