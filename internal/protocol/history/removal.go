@@ -21,6 +21,7 @@ type Trims interface {
 	Frozen() (of func(stream string) record.Trim)
 	End() record.Offset
 	All() map[string]record.Trim
+	Forgotten() record.Floors
 }
 
 // purging is what a node knows of a shard's trims on their way off the disks.
@@ -28,6 +29,9 @@ type purging struct {
 	// seen has when this node had first applied the trims below some offsets, and due is the highest whose wait is over.
 	seen []shardmap.Mark
 	due  record.Offset
+	// forgotten is what the trims' Forgotten was at forgottenAt.
+	forgotten   record.Floors
+	forgottenAt time.Duration
 	// told is what the disk was last given.
 	told *record.Removal
 }
@@ -155,7 +159,13 @@ func (s *Shard) Removal() *record.Removal {
 			removal.Purged = min(info.Purged, saved, progress.Applied)
 		}
 	}
-	if told := s.purging.told; told != nil && told.Purged == removal.Purged && slices.Equal(told.Floors, removal.Floors) {
+	told := s.purging.told
+	if removal.Floors.Reach(s.purging.forgotten) {
+		removal.Forgotten = s.purging.forgotten
+	} else if told != nil && removal.Floors.Reach(told.Forgotten) {
+		removal.Forgotten = told.Forgotten
+	}
+	if told != nil && told.Purged == removal.Purged && slices.Equal(told.Floors, removal.Floors) && slices.Equal(told.Forgotten, removal.Forgotten) {
 		return told
 	}
 	if removal.Purged > 0 {
@@ -179,6 +189,10 @@ func (s *Shard) followRemovals(report *shardmap.Progress, usage disk.Usage, now 
 	wait := packingTimes * usage.PacksWithin
 	if end, n := s.Trims.End(), len(p.seen); n == 0 && end > p.due || n > 0 && end > p.seen[n-1].Offset && now-p.seen[n-1].Age >= wait/batches {
 		p.seen = append(p.seen, shardmap.Mark{Age: now, Offset: end})
+	}
+	// A floor may rest inside a pack for long, so each batch of forgotten trims has that pack written again.
+	if f := s.Trims.Forgotten(); now-p.forgottenAt >= wait && !p.forgotten.Reach(f) && slices.Equal(p.told.Forgotten, p.forgotten) {
+		p.forgotten, p.forgottenAt = f, now
 	}
 	for len(p.seen) > 0 && now-p.seen[0].Age >= wait {
 		p.due, p.seen = p.seen[0].Offset, p.seen[1:]

@@ -84,6 +84,8 @@ type Removal struct {
 	// Trims count only as far as their records are below Purged.
 	Trims  map[string]Trim
 	Purged Offset
+	// Forgotten has floors that stand for trims which are no longer in Trims, so their events must go as soon as a trim's. Floors reaches them.
+	Forgotten Floors
 	// EndOf returns where an epoch's committed records end, if that is known. It may be nil.
 	EndOf func(Epoch) (end Offset, known bool)
 }

@@ -110,6 +110,9 @@ func (m *Machine) Frozen() (of func(stream string) record.Trim) {
 // End returns an offset above the records of all trims, or 0 if there has been none.
 func (m *Machine) End() record.Offset { return m.end }
 
+// Forgotten returns the floors that stand for the trims which were dropped. Nobody modifies the result.
+func (m *Machine) Forgotten() record.Floors { return m.forgotten }
+
 // All returns every trim. Nobody modifies the result.
 func (m *Machine) All() map[string]record.Trim {
 	m.shared = true

@@ -116,7 +116,7 @@ func (p *packer) isDue(f *file) bool { return p.waited(f) >= p.packAfter/2 }
 
 func (p *packer) closeOldFiles() {
 	for _, h := range p.records.heads() {
-		if f := h.active.Load(); f != nil && p.isDue(f) && !p.space.isFull() {
+		if f := h.active.Load(); f != nil && p.isDue(f) && (!p.space.isFull() || p.records.catalog.anySpan(f, p.records.mayBeTrimmed)) {
 			p.records.closeIfActive(f)
 		}
 	}
@@ -155,7 +155,7 @@ func (p *packer) choose(floors []disk.Floor) (chosen []*file, frees bool) {
 	}
 	p.closedAt, p.overdue = closedAt, len(waiting) > 0 && p.waited(waiting[0]) > p.packAfter
 	p.unpackedBytes.Store(uint64(backlog))
-	// Files that retention has passed go at once, and on a disk that is short of room so do those that it has reached.
+	// Files that retention has passed go at once, and on a disk that is short of room so do those that it or a trim has reached.
 	usage := p.space.usage()
 	short := usage.Tight || usage.NearLimit
 	expired := slices.DeleteFunc(slices.Clone(waiting), func(f *file) bool {
@@ -200,7 +200,7 @@ func (l *recordLog) retains(floors []disk.Floor) func(record.ShardID, entry) boo
 	}
 }
 
-// isExpiring reports whether every namespace's floor has reached a span, and isThinnable whether one has passed it.
+// isExpiring reports whether every namespace's floor has reached a span, and isThinnable whether one has passed it, or a trim may have.
 func (l *recordLog) isExpiring(shard record.ShardID, e entry) bool {
 	lowest, _ := l.packs.removalOf(shard).Floors.Under("")
 	return e.offset < lowest
@@ -208,7 +208,14 @@ func (l *recordLog) isExpiring(shard record.ShardID, e entry) bool {
 
 func (l *recordLog) isThinnable(shard record.ShardID, e entry) bool {
 	lowest, highest := l.packs.removalOf(shard).Floors.Under("")
-	return lowest < e.end() && e.end() <= highest
+	return lowest < e.end() && e.end() <= highest || l.mayBeTrimmed(shard, e)
+}
+
+// mayBeTrimmed reports whether a span begins before a trim or a deletion whose purge is due.
+func (l *recordLog) mayBeTrimmed(shard record.ShardID, e entry) bool {
+	removal := l.packs.removalOf(shard)
+	_, forgotten := removal.Forgotten.Under("")
+	return e.offset < max(removal.Purged, forgotten)
 }
 
 // pass packs some files, of which the first is the newest, and reports whether it has packed all of them.
@@ -337,7 +344,7 @@ func (c *cutter) replace(shard record.ShardID, floor disk.Floor, removal *record
 	old = append(old, c.absorb(shard, floor, removal)...)
 	checked, err := c.encode(shard)
 	if err == nil {
-		checked.thinned = thinningBy(removal, checked.Range().To)
+		checked.thinned = thinningBy(removal, checked.Range().From, checked.Range().To)
 		err = packs.store(checked, c.written, &c.pace)
 	}
 	if !packs.tolerate(err) {

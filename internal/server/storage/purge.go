@@ -23,18 +23,23 @@ const purgeShare = 0.2
 
 // A thinning says which removals a pack has been checked against. It is zero for one from a peer.
 type thinning struct {
-	// floors is a hash of the namespaces whose floors had passed its end, or 0 if none had.
+	// floors is a hash of the namespaces whose floors had passed its end, and of the forgotten floors inside it, or 0 if there were none.
 	floors uint64
 	purged record.Offset
 }
 
-// thinningBy returns that of a pack which ends at an offset. It counts only the namespaces that differ
+// thinningBy returns that of a pack between two offsets. It counts only the namespaces that differ
 // from the one around them, so that adding a namespace doesn't have every pack read again.
-func thinningBy(removal *record.Removal, end record.Offset) thinning {
+func thinningBy(removal *record.Removal, first, end record.Offset) thinning {
 	t := thinning{purged: removal.Purged}
 	for i, f := range removal.Floors {
 		if around := removal.Floors[:i].Of([]byte(f.Prefix)); (f.Offset >= end) != (around >= end) {
 			t.floors += xxhash.Sum64String(f.Prefix)
+		}
+	}
+	for _, f := range removal.Forgotten {
+		if first < f.Offset && f.Offset < end {
+			t.floors += (xxhash.Sum64String(f.Prefix) | 1) * uint64(f.Offset+1)
 		}
 	}
 	return t
@@ -45,7 +50,8 @@ func (s *Store) Remove(shard record.ShardID, removal *record.Removal) {
 	s.records.packs.inspect(shard, func(s *shardPacks) {
 		old := cmp.Or(s.removal, noRemoval)
 		// Trims that arrive late come with a higher Purged.
-		s.removal, s.purgeDue = removal, s.purgeDue || old.Purged != removal.Purged || !slices.Equal(old.Floors, removal.Floors)
+		s.removal, s.purgeDue = removal, s.purgeDue || old.Purged != removal.Purged ||
+			!slices.Equal(old.Floors, removal.Floors) || !slices.Equal(old.Forgotten, removal.Forgotten)
 	})
 }
 
@@ -85,11 +91,14 @@ func (p *purger) purgeShard(shard record.ShardID, floor disk.Floor) (whole bool)
 	packs := p.records.packs
 	removal := packs.removalOf(shard)
 	_, highest := removal.Floors.Under("")
+	_, forgotten := removal.Forgotten.Under("")
 	var due, unsure []packInfo
 	for info := range packs.of(shard) {
-		switch {
+		switch floors := thinningBy(removal, info.first.offset, info.end.offset).floors; {
 		case info.empty || floor.Above(info.end.epoch, info.end.offset):
-		case info.end.offset <= highest && thinningBy(removal, info.end.offset).floors != info.thinned.floors:
+		case info.damaged && info.first.offset < max(removal.Purged, forgotten): // Nothing tells whose events its bad blocks have.
+			due = append(due, info)
+		case (info.end.offset <= highest || floors != 0) && floors != info.thinned.floors:
 			due = append(due, info)
 		case max(info.thinned.purged, info.first.offset) < removal.Purged:
 			unsure = append(unsure, info)
@@ -209,7 +218,7 @@ func (p *purger) purge(info packInfo, floor disk.Floor, removal *record.Removal)
 	case err != nil:
 		return false
 	case !thinner.Changed && !info.damaged:
-		packs.noteThinned(info, thinningBy(removal, info.end.offset))
+		packs.noteThinned(info, thinningBy(removal, info.first.offset, info.end.offset))
 		return true
 	}
 	p.stretches, p.entries, p.written = opened.Stretches, thinner.Finish(), info.written
