@@ -11,6 +11,7 @@ package calls
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -57,11 +58,14 @@ func Of(method string) *Call {
 	return unlisted
 }
 
-// MightAllow is false if the rights cover no request of this call, whatever it names. Such a request needn't be decoded.
-func (c *Call) MightAllow(rights *access.Rights) bool {
+// MightAllow fails if the rights cover no request of this call, whatever it names. Such a request needn't be decoded.
+func (c *Call) MightAllow(rights *access.Rights) error {
 	overAll := func(prefixes []string) []string { return make([]string, min(len(prefixes), 1)) }
 	widened := access.Rights{Read: overAll(rights.Read), Write: overAll(rights.Write), Admin: overAll(rights.Admin), Monitor: rights.Monitor}
-	return c.Allow(&widened, c.NewRequest()) == nil
+	if err := c.Allow(&widened, c.NewRequest()); err != nil {
+		return fmt.Errorf("%w, and over any one", err)
+	}
+	return nil
 }
 
 // message is satisfied by a pointer to the generated struct T.

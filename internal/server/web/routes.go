@@ -57,14 +57,15 @@ func newRoutes(service api.TidelineServer) *routes {
 }
 
 func (rs *routes) serveCall(w http.ResponseWriter, r *request, kind *calls.Call) error {
-	switch {
-	case len(r.body) > 0 && !kind.MightAllow(&r.pass.Rights):
-		return status.Errorf(codes.PermissionDenied, "the token lacks the right to %s, over any name", kind.Route)
-	case kind.Unary != nil:
-		return rs.serveUnary(w, r, kind)
-	default:
-		return rs.serveEvents(w, r, kind)
+	if len(r.body) > 0 {
+		if err := kind.MightAllow(&r.pass.Rights); err != nil {
+			return status.Error(codes.PermissionDenied, err.Error())
+		}
 	}
+	if kind.Unary != nil {
+		return rs.serveUnary(w, r, kind)
+	}
+	return rs.serveEvents(w, r, kind)
 }
 
 func (rs *routes) add(route string, h handler) {
