@@ -109,7 +109,7 @@ func (r *lastReading) stretch(ctx context.Context, from, history *uint64) (last 
 func (r *lastReading) extend(last *Page, older Page) error {
 	last.Horizon = max(last.Horizon, older.Horizon)
 	for _, e := range older.Events {
-		if len(last.Events) == r.count || e.Type == Appended && e.Offset < last.Horizon {
+		if len(last.Events) == r.count || e.Offset < last.Horizon {
 			break
 		}
 		last.bytes += len(e.Data)

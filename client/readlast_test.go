@@ -113,3 +113,31 @@ func TestReadLastTakesNoHeadFromAReplicaThatIsBehindItsPage(t *testing.T) {
 		t.Errorf("the head is %d, in a page that ends at %d", last.Next[0], page.End)
 	}
 }
+
+// A deletingNode has a stream that is deleted, at offset 10, just after a reader's first page.
+type deletingNode struct{ laggingNode }
+
+func (n deletingNode) Send(r *api.Request) {
+	answer := &api.Response{Id: r.Id, Next: 11, End: 11, Horizon: 11, Applied: 11}
+	switch {
+	case r.Hello != nil:
+		n.laggingNode.Send(r)
+		return
+	case r.Scan == nil:
+	case r.Scan.From != nil:
+		answer.Next, answer.Entries = 10, []*api.Entry{{Offset: 10, Name: "s", Kind: api.Entry_DELETED}}
+	case r.Scan.To != nil:
+		answer.Next, answer.End = 9, 9
+	default:
+		answer = &api.Response{Id: r.Id, Next: 9, End: 10, Entries: []*api.Entry{{Offset: 9, Name: "s"}}}
+	}
+	n.laggingNode <- answer
+}
+
+func TestReadLastGivesNoDeletionThatFallsBetweenItsPages(t *testing.T) {
+	c := must(client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() clientcore.LocalConn { return deletingNode{make(laggingNode, 16)} }))
+	defer c.Close()
+	if page := must(c.ReadLast(t.Context(), "s", 5, 0)); len(page.Events) > 0 || page.Last != "" {
+		t.Errorf("the deleted stream has %+v, and the head %q", page.Events, page.Last)
+	}
+}
