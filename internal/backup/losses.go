@@ -3,10 +3,46 @@ package backup
 import (
 	"context"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 )
 
 // Where the old cluster had lost records, the new one gets a loss too. Otherwise a stream with a hole would read as whole.
+
+// restoreDueLosses comes before an old shard's event at an offset, and looks at all the old shards that have the same heirs.
+// A loss is due once its own shard's earlier events are in, or it would lie among the others' later ones. But it waits for
+// the others to reach theirs, as long as its own shard's next event allows, so that the losses of one recovery become one.
+func (r *restoring) restoreDueLosses(ctx context.Context, old uint32, offset uint64, inFlight *sync.WaitGroup) error {
+	r.upcoming[old] = offset
+	var due []uint32
+	waits, step := false, commonDivisor(len(r.shards), len(r.ends))
+	for id := old % step; id < uint32(len(r.shards)); id += step {
+		switch losses := r.shards[id].losses; {
+		case len(losses) == 0:
+		case losses[0] <= r.nextEventOf(id):
+			due = append(due, id)
+		default:
+			waits = true
+		}
+	}
+	if waits && !slices.Contains(due, old) {
+		return nil
+	}
+	for _, id := range due {
+		if err := r.restoreLosses(ctx, id, r.nextEventOf(id), inFlight); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *restoring) nextEventOf(old uint32) uint64 {
+	if offset, ok := r.upcoming[old]; ok {
+		return offset
+	}
+	return math.MaxUint64
+}
 
 // restoreLosses gives the new shards those of an old one's losses that lie before an offset.
 func (r *restoring) restoreLosses(ctx context.Context, old uint32, before uint64, inFlight *sync.WaitGroup) error {
@@ -30,12 +66,16 @@ func (r *restoring) restoreLosses(ctx context.Context, old uint32, before uint64
 
 // heirsOf returns the new shards that the streams of an old one can go to.
 func heirsOf(old uint32, oldShards, newShards int) (heirs []uint32) {
-	divisor, rest := uint32(oldShards), uint32(newShards)
-	for rest != 0 {
-		divisor, rest = rest, divisor%rest
-	}
+	divisor := commonDivisor(oldShards, newShards)
 	for shard := old % divisor; shard < uint32(newShards); shard += divisor {
 		heirs = append(heirs, shard)
 	}
 	return heirs
+}
+
+func commonDivisor(a, b int) uint32 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return uint32(a)
 }

@@ -17,9 +17,10 @@ import (
 
 // A spool keeps each old shard's pages of events.
 type spool struct {
-	file   *os.File
-	size   int64
-	shards map[uint32]*spooledShard
+	file     *os.File
+	size     int64
+	shards   map[uint32]*spooledShard
+	upcoming map[uint32]uint64
 }
 
 type spooledShard struct {
@@ -32,15 +33,16 @@ type spooledShard struct {
 type extent struct{ at, size int64 }
 
 // mergedByTime yields a backup's other parts, and then its events in order of time. Each shard's keep their order.
-func mergedByTime(all Parts) Parts {
+// Meanwhile upcoming has the offset of the next event of each shard that has one left.
+func mergedByTime(all Parts, upcoming map[uint32]uint64) Parts {
 	return func(yield func(*api.BackupPart, error) bool) {
-		if err := merge(all, func(part *api.BackupPart) bool { return yield(part, nil) }); err != nil {
+		if err := merge(all, upcoming, func(part *api.BackupPart) bool { return yield(part, nil) }); err != nil {
 			yield(nil, fmt.Errorf("ordering the events by time: %w", err))
 		}
 	}
 }
 
-func merge(all Parts, yield func(*api.BackupPart) bool) error {
+func merge(all Parts, upcoming map[uint32]uint64, yield func(*api.BackupPart) bool) error {
 	file, err := os.CreateTemp("", "tideline-restore-")
 	if err != nil {
 		return err
@@ -49,7 +51,7 @@ func merge(all Parts, yield func(*api.BackupPart) bool) error {
 		defer os.Remove(file.Name())
 	}
 	defer file.Close()
-	s := spool{file: file, shards: map[uint32]*spooledShard{}}
+	s := spool{file: file, shards: map[uint32]*spooledShard{}, upcoming: upcoming}
 	for part, err := range all {
 		if page := part.GetPage(); err == nil && len(page.GetEvents()) > 0 {
 			part, err = new(api.BackupPart), s.add(page) // The caller still gets its turn, in which it may stop.
@@ -97,6 +99,7 @@ func (s *spool) drain(yield func(*api.BackupPart) bool) (err error) {
 func (s *spool) enqueue(queue []*spooledShard, shard *spooledShard) ([]*spooledShard, error) {
 	if len(shard.events) == 0 {
 		if len(shard.pages) == 0 {
+			delete(s.upcoming, shard.id)
 			return queue, nil
 		}
 		page, compressed := new(api.BackupPart_Page), make([]byte, shard.pages[0].size)
@@ -107,6 +110,7 @@ func (s *spool) enqueue(queue []*spooledShard, shard *spooledShard) ([]*spooledS
 		}
 		shard.events, shard.pages = page.Events, shard.pages[1:]
 	}
+	s.upcoming[shard.id] = shard.events[0].Offset
 	i, _ := slices.BinarySearchFunc(queue, shard, func(a, b *spooledShard) int {
 		return cmp.Or(cmp.Compare(a.events[0].TimeMs, b.events[0].TimeMs), cmp.Compare(a.id, b.id))
 	})

@@ -45,3 +45,42 @@ func TestALossGoesToEveryShardThatGetsStreamsOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+// Each old shard has its events at the offsets that are also their times. The stream is in the first.
+func TestOtherShardsPutALossNoLaterThanItWas(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		offsets   [3][]uint64
+		lostUntil [3]uint64
+		// The cursor is after b.
+		whole, afterCursor string
+		overtaken          int
+	}{
+		"one recovery":             {[3][]uint64{{5, 30, 40}, {1}, {7}}, [3]uint64{20, 20, 20}, "a?bc", "c", 0},
+		"a quiet shard's alone":    {[3][]uint64{{25, 30, 40}, {1, 50}, {}}, [3]uint64{0, 20, 0}, "?abc", "c", 0},
+		"just after the cursor":    {[3][]uint64{{2, 3, 40}, {9}, {}}, [3]uint64{0, 20, 0}, "ab?c", "c", 0},
+		"beyond the cursor's next": {[3][]uint64{{2, 3, 4}, {9}, {}}, [3]uint64{0, 20, 0}, "abc?", "?c?", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			all := []*api.BackupPart{
+				{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 3}}},
+				{Part: &api.BackupPart_Cursor{Cursor: &api.BackupPart_SavedCursor{Name: "reader", Next: new(test.offsets[0][1] + 1)}}},
+			}
+			end := new(api.BackupPart_End)
+			for shard, offsets := range test.offsets {
+				page := &api.BackupPart_Page{Shard: uint32(shard), LostUntil: test.lostUntil[shard]}
+				for i, at := range offsets {
+					page.Events = append(page.Events, &api.Event{Stream: "stu"[shard : shard+1], Offset: at, TimeMs: int64(at), Data: []byte{"abc"[i]}})
+					end.Events++
+				}
+				all = append(all, &api.BackupPart{Part: &api.BackupPart_Page_{Page: page}})
+			}
+			c, _, restored := restore(t, fileOf(t, append(all, &api.BackupPart{Part: &api.BackupPart_End_{End: end}})))
+			after, err := c.LoadCursor(t.Context(), "reader")
+			check(t, err)
+			if whole, rest := read(t, c, ""), read(t, c, after); whole != test.whole || rest != test.afterCursor || len(restored.OvertakenCursors) != test.overtaken {
+				t.Errorf("the stream has %q, and %q after the cursor, and %v are overtaken; want %+v", whole, rest, restored.OvertakenCursors, test)
+			}
+		})
+	}
+}

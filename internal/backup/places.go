@@ -52,6 +52,7 @@ func (r *restoring) target(shard uint32) uint32 {
 
 func (r *restoring) followPlaces(floor uint64) {
 	r.shards, r.ends = make([]restoringShard, r.contents.Shards), slices.Repeat([]*uint64{&floor}, r.cluster.Shards)
+	r.lastLoss = make([]*uint64, r.cluster.Shards)
 	var places []*api.BackupPart_Place
 	for _, cursor := range r.contents.Cursors {
 		places = append(places, placesOf(cursor)...)
@@ -133,7 +134,12 @@ func (r *restoring) moveCursor(old *api.BackupPart_SavedCursor) movedCursor {
 	}
 	if r.reshards() {
 		moved.first, moved.nexts = 0, nil
-		for shard := range r.ends {
+		for shard, loss := range r.lastLoss {
+			if loss != nil && unpassed[shard] < *loss {
+				moved.overtaken = true
+			} else if loss != nil { // It has passed its own shards' losses, and need not meet another's.
+				passed[shard] = max(passed[shard], *loss)
+			}
 			moved.nexts, moved.repeats = append(moved.nexts, min(passed[shard], unpassed[shard])), moved.repeats || passed[shard] > unpassed[shard]
 		}
 	}

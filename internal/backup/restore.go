@@ -89,13 +89,13 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 	if err != nil {
 		return Restored{}, err
 	}
-	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: o.Unsure, room: semaphore.NewWeighted(bytesInFlight), writes: map[string]uint64{}}
+	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: o.Unsure, room: semaphore.NewWeighted(bytesInFlight), writes: map[string]uint64{}, upcoming: map[uint32]uint64{}}
 	if cluster.Shards != int(contents.Shards) {
 		if err := r.followGroups(); err != nil {
 			return Restored{}, err
 		}
 	}
-	r.id, r.lastLoss = rand.Uint64()|1, make([]*uint64, cluster.Shards)
+	r.id = rand.Uint64() | 1
 	floor, err := claimTarget(ctx, c, cluster, contents, r.id, o.Above)
 	if err != nil {
 		return Restored{}, err
@@ -149,6 +149,8 @@ type restoring struct {
 	// id is that of its claim. lastLoss has, for each new shard, the offset after the last loss that it was given.
 	id       uint64
 	lastLoss []*uint64
+	// upcoming has the offset of each old shard's next event. See mergedByTime.
+	upcoming map[uint32]uint64
 	// writes counts the appends to each namespace.
 	writes map[string]uint64
 	result Restored
@@ -165,7 +167,7 @@ func (r *restoring) appendEvents(ctx context.Context, file Parts, progress func(
 	var lastShard uint32
 	merges := len(r.shards) > 0 && len(r.ends)%len(r.shards) != 0
 	if merges {
-		file = mergedByTime(file)
+		file = mergedByTime(file, r.upcoming)
 	}
 	for part, err := range file {
 		if end := part.GetEnd(); end != nil && end.Events != r.contents.Events {
@@ -202,7 +204,7 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 		return r.contents.isVoid(page.Shard, e) || e.Unsure && r.unsure == DropUnsure
 	})
 	for len(events) > 0 {
-		if err := r.restoreLosses(ctx, page.Shard, events[0].Offset, inFlight); err != nil {
+		if err := r.restoreDueLosses(ctx, page.Shard, events[0].Offset, inFlight); err != nil {
 			return err
 		}
 		n, weight := firstBatch(events)
