@@ -40,6 +40,7 @@ func TestWhatIsTrimmedDuringABackupLeavesNoGapAndWhatWasDeletedStaysSo(t *testin
 		return all
 	}
 
+	kept, fit := events, int(1000*events/counted(t, c, "ring").UsedBytes)
 	var parts []*api.BackupPart
 	check(t, Take(ctx, c, func(part *api.BackupPart) error {
 		if parts = append(parts, part); len(part.GetPage().GetEvents()) == 0 || trimAt == "" {
@@ -47,7 +48,10 @@ func TestWhatIsTrimmedDuringABackupLeavesNoGapAndWhatWasDeletedStaysSo(t *testin
 		}
 		_, err := c.TrimStream(ctx, "trimmed", trimAt)
 		check(t, c.SetNamespace(ctx, "ring", client.NamespaceOptions{Quota: new(uint64(1000)), Confirm: true}))
-		for end := time.Now().Add(time.Minute); len(eventsOf(c, "ring")) > events/2 && time.Now().Before(end); {
+		for end := time.Now().Add(time.Minute); kept > fit; kept = len(eventsOf(c, "ring")) {
+			if time.Now().After(end) {
+				t.Fatalf("the ring still has %d events, and %d fit its quota", kept, fit)
+			}
 			time.Sleep(50 * time.Millisecond)
 		}
 		trimAt = ""
@@ -58,7 +62,7 @@ func TestWhatIsTrimmedDuringABackupLeavesNoGapAndWhatWasDeletedStaysSo(t *testin
 	if contents.Overtaken > 0 {
 		t.Error("the trims have failed the backup")
 	}
-	for stream, want := range map[string][2]int{"deleted": {0, 0}, "ring": {1, events / 2}, "whole": {events, events}, "trimmed": {events - trimmed - 1, events - trimmed}} {
+	for stream, want := range map[string][2]int{"deleted": {0, 0}, "ring": {max(kept, 1), kept}, "whole": {events, events}, "trimmed": {events - trimmed - 1, events - trimmed}} {
 		got := eventsOf(restored, stream)
 		if len(got) < want[0] || len(got) > want[1] {
 			t.Errorf("%s has %d events, want %d to %d", stream, len(got), want[0], want[1])
