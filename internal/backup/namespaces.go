@@ -53,6 +53,10 @@ func (r *restoring) restoreLimits(ctx context.Context) error {
 	}
 	for _, n := range r.contents.Namespaces {
 		quota := quotaFor(n.QuotaBytes, used[n.Prefix], r.writes[n.Prefix])
+		if quota > 0 && n.WhenFull == api.WhenFull_TRIM {
+			// The old cluster kept these events: its trim was yet to come, or a recovery had left the quota in doubt.
+			quota = max(quota, used[n.Prefix]+1)
+		}
 		if quota != n.QuotaBytes {
 			r.result.RaisedQuotas[n.Prefix] = quota
 		}

@@ -55,3 +55,21 @@ func TestAQuotaIsRaisedOnlyForWhatTheRestoreAdded(t *testing.T) {
 		}
 	}
 }
+
+// The old cluster may have been about to trim, or have held back after a recovery.
+func TestARestoreRaisesAQuotaThatWouldTrimItsEvents(t *testing.T) {
+	t.Parallel()
+	page := new(api.BackupPart_Page)
+	for i := range uint64(50) {
+		page.Events = append(page.Events, &api.Event{Stream: "q/a", Offset: 2 * i, Data: make([]byte, 100)})
+	}
+	namespaces := []*api.Namespace{{Prefix: "q/", QuotaBytes: 1000, WhenFull: api.WhenFull_TRIM}}
+	c, _, restored := restore(t, fileOf(t, []*api.BackupPart{
+		{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}},
+		{Part: &api.BackupPart_Page_{Page: page}},
+		{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: 50, Namespaces: namespaces}}},
+	}))
+	if n := counted(t, c, "q/"); n.UsedBytes < 5000 || n.UsedBytes >= n.QuotaBytes || n.QuotaBytes != restored.RaisedQuotas["q/"] {
+		t.Errorf("it uses %d of %d bytes, and the raised quotas are %v", n.UsedBytes, n.QuotaBytes, restored.RaisedQuotas)
+	}
+}

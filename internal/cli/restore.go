@@ -144,7 +144,7 @@ func (r *restoreCommand) restore(ctx context.Context, in invocation, name string
 		in.out.note("These saved cursors and groups were behind, so in the new shards they will get some events again: %s", strings.Join(done.Repeating, " "))
 	}
 	for _, prefix := range slices.Sorted(maps.Keys(done.RaisedQuotas)) {
-		in.out.note("Warning: the events of namespace %q take a little more room here, so its quota is now %d bytes.", prefix, done.RaisedQuotas[prefix])
+		in.out.note("Warning: the events of namespace %q would not have fitted its quota, so that is now %d bytes, and all but full.", prefix, done.RaisedQuotas[prefix])
 	}
 	cluster := fmt.Sprintf("%016x", done.Cluster)
 	err = in.out.result(map[string]any{
