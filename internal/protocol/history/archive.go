@@ -68,6 +68,11 @@ type ArchivedShard struct {
 	History uint64
 	// Unnoticed is set while an original, of which this may be a copy, may have yet to find its objects.
 	Unnoticed bool
+	// Lost and Fork are as in the map.
+	Lost record.Ranges
+	Fork shardmap.Fork
+	// All has every shard of the cluster, for a collection.
+	All []ArchivedShard
 }
 
 // Collected is what a collection has found.
@@ -135,6 +140,7 @@ func (s *Shard) archived() ArchivedShard {
 	return ArchivedShard{
 		Archive: s.Info().Archive, Eras: s.all.Map.Eras, Cluster: s.all.Map.Cluster, Shard: s.ID,
 		Node: s.all.ID(), End: s.archivedEnd(), Floor: s.Info().ArchiveFloor(), Horizon: s.Info().Horizon, History: s.all.Map.History(),
+		Lost: s.Info().Lost, Fork: s.Info().Fork,
 	}
 }
 

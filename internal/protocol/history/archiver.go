@@ -54,6 +54,9 @@ type shardArchiver struct {
 	// Some records have waited to be archived since backlogSince, and been due since dueSince. Either may be 0.
 	backlogSince, dueSince time.Duration
 	collectAt, evictAt     time.Duration
+	// The records below agedTo are at least agedBy old. A look for evictable ones ended there, inside an archived pack.
+	agedTo record.Offset
+	agedBy time.Duration
 	// mirrored has the volumes whose indexes this node has, or has found damaged.
 	mirrored []shardmap.Volume
 	// damage is the latest that a job has found. unmendable is set once mending it has been tried.

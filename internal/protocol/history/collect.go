@@ -44,6 +44,9 @@ func (s *Shard) collect() {
 	if of.Unnoticed = wait > 0; of.Unnoticed {
 		s.collectWithin(wait)
 	}
+	for _, shard := range s.all.shards {
+		of.All = append(of.All, shard.archived())
+	}
 	s.runArchiveJob(of, func(archive Archive, of ArchivedShard) (err error) {
 		result, err = archive.Collect(of, suspects)
 		return err

@@ -150,8 +150,12 @@ func (s *Shard) extend(u *upload) {
 
 // evictable returns the archived records that the disks have kept for long enough.
 func (s *Shard) evictable() record.Range {
-	info := s.Info()
-	end := min(s.packedFrom(info.OnDisksFrom(), s.all.Map.LocalRetention()), info.Archived().To, info.Saved)
+	info, age := s.Info(), s.all.Map.LocalRetention()
+	from := info.OnDisksFrom()
+	if age <= s.archiver.agedBy {
+		from = max(from, s.archiver.agedTo)
+	}
+	end := min(s.packedFrom(from, age), info.Archived().To, info.Saved)
 	return record.Range{From: info.OnDisksFrom(), To: end}
 }
 
@@ -175,12 +179,15 @@ func (s *Shard) evictionIsDue(now time.Duration) bool {
 func (s *Shard) evict() {
 	span, end, witnesses := s.evictable(), record.Offset(0), s.all.witnesses()
 	span.To = min(span.To, s.archiver.snapshotEnd)
+	age := s.all.Map.LocalRetention()
 	s.runArchiveJob(s.archived(), func(a Archive, of ArchivedShard) (err error) {
 		end, err = a.Confirm(of, span, witnesses)
 		return err
 	}, func(err error) error {
 		if end > span.From {
 			s.takeStep(shardmap.ArchiveStep{Evict: end})
+		} else if err == nil {
+			s.archiver.agedTo, s.archiver.agedBy = span.To, age
 		}
 		if err = s.noteDamage(err); err != nil || span.From < end && end < span.To {
 			s.archiver.evictAt = 0

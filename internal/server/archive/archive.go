@@ -31,6 +31,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -61,6 +62,8 @@ type Archive struct {
 	computing sync.Mutex
 	// loading bounds the packs that are being read whole, and so the memory that is not yet in the cache.
 	loading chan struct{}
+	// lastSurvey spares each shard's collection a listing of all the others.
+	lastSurvey atomic.Pointer[survey]
 }
 
 // New returns an Archive that keeps copies of indexes in mirror, which should be on this node's disk.

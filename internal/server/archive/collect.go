@@ -42,11 +42,16 @@ func (a *Archive) Collect(of history.ArchivedShard, suspects []shardmap.Object) 
 			return result, err
 		}
 	}
-	held := of.Eras.Held || of.Unnoticed || len(result.Others) > 0
+	var unsurveyed error
+	if !of.Eras.Held && !of.Unnoticed && len(result.Others) == 0 {
+		result.Others, unsurveyed = c.othersElsewhere()
+	}
+	held := of.Eras.Held || of.Unnoticed || unsurveyed != nil || len(result.Others) > 0
 	result.Undeleted = c.deleteGarbage(slices.DeleteFunc(names, func(base string) bool {
 		o, k, ours := parseName(base)
 		return !ours || held && mayBeShared(of, o, k)
 	}))
+	result.Undeleted = cmp.Or(result.Undeleted, unsurveyed)
 	for _, d := range c.damage {
 		if slices.Contains(suspects, d.Object) && !slices.Contains(result.Suspects, d.Object) {
 			result.Suspects = append(result.Suspects, d.Object)

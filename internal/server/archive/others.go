@@ -77,11 +77,56 @@ func (f Folder) tookOver(era shardmap.EraID, of history.ArchivedShard, o shardma
 	return false
 }
 
+// hasLostState reports whether an era's snapshot has the effects of records that the cluster has since gone on without.
+func (f Folder) hasLostState(era shardmap.EraID, of history.ArchivedShard) bool {
+	s := f.Snapshots[era]
+	if s == nil || s.Shard.Fork == of.Fork {
+		return false
+	}
+	return slices.ContainsFunc(s.Shard.Lost.Gaps(record.Range{To: min(s.State.Next, of.Fork.At)}), of.Lost.Overlaps)
+}
+
+// A survey is a search of the shards' folders for another history.
+type survey struct {
+	// era and copies tell the hold that it followed.
+	era    shardmap.EraID
+	copies int
+	// It stopped at a shard, unless all were clear.
+	shard int
+	clear bool
+}
+
+// othersElsewhere returns the other histories of the first shard that shows any. Each needs its objects in every shard, also
+// where it has added none. Once no shard shows any, only a new era or a new copy can bring one, and those begin a new hold.
+func (c *collection) othersElsewhere() (others []shardmap.EraID, err error) {
+	s := survey{era: c.of.Eras.Present(), copies: len(c.of.Eras.Copies)}
+	if last := c.lastSurvey.Load(); last != nil && last.era == s.era && last.copies == s.copies {
+		s = *last
+	}
+	if s.clear || len(c.of.Eras.Line)+s.copies <= 1 {
+		return nil, nil
+	}
+	defer c.lastSurvey.Store(&s)
+	for range c.of.All {
+		if there := (collection{Archive: c.Archive, of: c.of.All[s.shard]}); there.of.Shard != c.of.Shard {
+			if there.folder, err = c.Folder(there.of); err == nil {
+				others, err = there.otherHistories()
+			}
+			if err != nil || len(others) > 0 {
+				return others, err
+			}
+		}
+		s.shard = (s.shard + 1) % len(c.of.All)
+	}
+	s.clear = true
+	return nil, nil
+}
+
 // otherHistories returns the eras in which any has left objects.
 func (c *collection) otherHistories() (others []shardmap.EraID, _ error) {
 	f := c.folder
 	for _, era := range f.Eras() {
-		isOther := !c.of.Eras.InLine(era) || f.unread[era] != "" || f.wentOn(era, c.of)
+		isOther := !c.of.Eras.InLine(era) || f.unread[era] != "" || f.wentOn(era, c.of) || f.hasLostState(era, c.of)
 		for _, o := range f.packs {
 			if !isOther && o.Era == era && isForeign(c.of, o) {
 				spare, err := c.addsNothing(o)

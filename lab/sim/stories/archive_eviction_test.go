@@ -121,3 +121,24 @@ func TestDamageToAnOnlyCopyShowsWithoutARead(t *testing.T) {
 	s.Bucket.Objects[name] = sound
 	s.AwaitCleanStatus()
 }
+
+func TestAPackOfHundredsOfEpochsIsEvicted(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	s.Bucket.Down = true
+	var events []string
+	for range 300 {
+		events = append(events, s.client.Unique())
+		s.save(events[len(events)-1])
+		epoch := s.Epoch(0)
+		s.Seal(0)
+		s.untilClosed(epoch)
+	}
+	s.Run(40 * time.Second)
+	s.Bucket.Down = false
+	s.untilAllArchived()
+	end := s.archived()
+	events = append(events, s.archiveMany(1)...)
+	s.Run(time.Minute)
+	s.expect(s.evicted() >= end, "the disks have given up %d of %d records", s.evicted(), end)
+	s.end(events...)
+}

@@ -51,19 +51,6 @@ func (s *story) loseAtRandom(l ledger) {
 	}
 }
 
-// acceptUntilServed accepts each loss that status reports.
-func (s *story) acceptUntilServed() {
-	s.t.Helper()
-	for end := s.Now() + 2*time.Minute; ; {
-		if s.Run(3 * time.Second); len(s.Losses()) > 0 {
-			s.acceptLoss()
-		} else if s.Exposed() == nil && s.Writer(0).Status().Shards[0].Serving {
-			return
-		}
-		s.expect(s.Now() < end, "the shard stays down: %v, %q", s.Exposed(), s.StatusProblems())
-	}
-}
-
 // disturbForks does something to the cluster about when each of the next few forks is proposed.
 func (s *story) disturbForks(old map[*sim.Node]*memdisk.Image) *sim.Rule {
 	left := s.Rand.IntN(4)

@@ -28,6 +28,19 @@ func (s *story) acceptLoss(unlisted ...*api.Loss) {
 	s.Run(time.Second)
 }
 
+// acceptUntilServed accepts each loss that status reports.
+func (s *story) acceptUntilServed() {
+	s.t.Helper()
+	for end := s.Now() + 2*time.Minute; ; {
+		if s.Run(3 * time.Second); len(s.Losses()) > 0 {
+			s.acceptLoss()
+		} else if s.Exposed() == nil && s.Writer(0).Status().Shards[0].Serving {
+			return
+		}
+		s.expect(s.Now() < end, "the shard stays down: %v, %q", s.Exposed(), s.StatusProblems())
+	}
+}
+
 // surviving is what an ordinary reader gets of a stream. None of its events may be unsure.
 func (s *story) surviving(stream string) (entries []*api.Entry, gaps int) {
 	s.t.Helper()

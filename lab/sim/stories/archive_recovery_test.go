@@ -1,0 +1,102 @@
+package stories
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+func TestAnotherHistoryInOneShardHoldsThemAll(t *testing.T) {
+	config := archiving(0)
+	config.Shards, config.ArchiveAfter = 4, 2*time.Second
+	s := begin(t, config)
+	const streams = 12
+	for i := range streams {
+		s.client.Append(fmt.Sprint("deleted", i), secret).Must()
+	}
+	s.Run(30 * time.Second)
+	era := s.Map().Eras.Present()
+	_, _, survivor := s.cast()
+	s.Isolate(survivor)
+	s.client.Append("late", otherSecret).Must()
+	s.Run(30 * time.Second)
+	events, _ := s.salvageEra(era)
+	s.expect(len(events) == streams+1, "the archive has %v", events)
+	survivor.Restart()
+	s.rebuildFrom(survivor)
+	for i := range streams {
+		s.client.Delete(fmt.Sprint("deleted", i), nil).Must()
+	}
+	s.Run(time.Minute)
+	s.claimArchive()
+	s.Run(time.Minute)
+	restored, contents := s.salvageEra(era)
+	s.expect(slices.Equal(restored, events) && contents.Losses == 0, "the lost nodes' history has %v, and %d losses", restored, contents.Losses)
+
+	s.discardOthers()
+	s.expect(!s.bucketHas(secret) && !s.bucketHas(otherSecret), "events have outlived the discard of their history")
+}
+
+// beginWithAnOldValue leaves it only in the checkpoints of three of five nodes, and in the archive's snapshots.
+func beginWithAnOldValue(t *testing.T) (s *story, homes, rest []*sim.Node) {
+	config := archiving(0)
+	config.Nodes, config.ArchiveAfter, config.Retention = 5, time.Second, 10*time.Second
+	s = begin(t, config)
+	s.putJob(secret)
+	s.Run(time.Minute)
+	for _, home := range s.Map().Shards[0].Homes {
+		homes = append(homes, s.NodeOf(home))
+	}
+	return s, homes, slices.DeleteFunc(slices.Clone(s.Nodes), func(n *sim.Node) bool { return slices.Contains(homes, n) })
+}
+
+func TestAClaimKeepsTheSnapshotOfAStateThatARecoveryLost(t *testing.T) {
+	s, _, rest := beginWithAnOldValue(t)
+	era := s.Map().Eras.Present()
+	s.WaivePromises()
+	replaceDisks(s.Others(rest[0])...)
+	s.untilSaid(noQuorum)
+	s.recover()
+	s.acceptUntilServed()
+	s.Run(time.Minute)
+	s.claimArchive()
+	s.Run(time.Minute)
+	_, contents := s.salvageEra(era)
+	s.expect(len(contents.Cursors) == 1 && contents.Losses == 0, "the old era has the values %v, and %d losses", contents.Cursors, contents.Losses)
+
+	s.discardOthers()
+	s.expect(!s.bucketHas(secret), "the value has outlived the discard of its history")
+}
+
+func TestARecoveryThatLostNoStateLeavesNoOtherHistory(t *testing.T) {
+	s, homes, _ := beginWithAnOldValue(t)
+	s.rebuildFrom(homes[0])
+	s.Run(time.Minute)
+	s.claimArchive()
+	s.Run(time.Minute)
+	s.expect(len(s.otherHistories()) == 0, "the archive is still held")
+}
+
+func TestAnAcceptedLossKeepsTheSnapshotOfTheLostState(t *testing.T) {
+	if knownbug.Expect(t, "accepted-loss-displaces-the-last-snapshot", `no snapshot has the value`) {
+		return
+	}
+	s, homes, _ := beginWithAnOldValue(t)
+	s.WaivePromises()
+	for _, n := range homes {
+		n.Crash()
+		n.Disk.DamageCheckpoint(0)
+	}
+	for _, n := range homes {
+		n.Start()
+	}
+	s.expect(s.bucketHas(secret), "the value was never archived")
+	s.acceptUntilServed()
+	s.save("after")
+	s.Run(time.Minute)
+	s.expect(s.bucketHas(secret), "no snapshot has the value")
+}
