@@ -44,7 +44,8 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 // RevokeTokenWith ends a token, and its open watches and connections. It returns the descendants that
 // it last saw, once no node accepts the token. That takes two seconds if a node doesn't answer, and it
 // needs half of the members and most of the voters: without them the call ends with ErrOutcomeUnknown.
-// A token that revokes itself can ask nothing afterwards, so it gives that if any two nodes don't answer it directly.
+// A token that revokes itself can ask nothing afterwards, so it gives that if any two nodes don't answer it directly,
+// or if it revokes descendants too.
 func (c *Client) RevokeTokenWith(ctx context.Context, name string, descendants Descendants) ([]Token, error) {
 	ctx, cancel := c.until(ctx, c.deadline(ctx))
 	defer cancel()
@@ -142,9 +143,20 @@ func (r *revocation) judge(lists []*api.TokenList) (done bool, err error) {
 	return r.spent != 0 && slices.ContainsFunc(lists, func(l *api.TokenList) bool { return l.Enforced >= r.spent }), nil
 }
 
+// mayLeaveDescendants reports whether tokens that should go too have not been seen to. A denial speaks only of the client's own.
+func (r *revocation) mayLeaveDescendants() bool {
+	_, own := access.Parse(r.client.config.Token)
+	return r.request.Descendants == api.Tokens_REVOKE && r.spent == 0 &&
+		slices.ContainsFunc(r.descendants, func(t access.Token) bool { return t.Serial != own })
+}
+
 // awaitUnasked ends a revocation of the client's own token. If only one node has not denied
 // it, then half of the members and most of the voters have, and that node's lease runs out.
 func (r *revocation) awaitUnasked(ctx context.Context, absent []string) error {
+	if r.mayLeaveDescendants() {
+		return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: errors.New("the caller's own token has ended, and so it can't ask further"), Detail: fmt.Sprintf(
+			"the tokens that %q made are revoked too, unless it expired or was revoked without them first: list the tokens with another one to be sure", r.name)}
+	}
 	switch len(absent) {
 	case 0:
 		return nil

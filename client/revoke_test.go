@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/harborline/tideline/api"
@@ -34,4 +35,13 @@ func TestDescendantsAreRevokedThoughARivalRevocationHasKeptThem(t *testing.T) {
 		tokens = tokens.Apply(access.Change{Revoke: access.TokenID(r.request.Revoke), Descendants: access.RevokeDescendants})
 	}
 	t.Error("the revocation never ended")
+}
+
+func TestATokenThatIsDeniedDoesNotTakeItsDescendantsForRevoked(t *testing.T) {
+	for how, want := range map[api.Tokens_Descendants]error{api.Tokens_REVOKE: ErrOutcomeUnknown, api.Tokens_KEEP: nil} {
+		r := &revocation{client: new(Client), request: &api.Tokens{Revoke: 1, Descendants: how}, descendants: []access.Token{{Serial: 2}}}
+		if err := r.awaitUnasked(t.Context(), nil); !errors.Is(err, want) {
+			t.Errorf("%v gave %v, not %v", how, err, want)
+		}
+	}
 }
