@@ -144,7 +144,7 @@ func (c *Client) AppendAsyncWith(ctx context.Context, stream string, o AppendOpt
 		return unsent(o.IdempotencyKey, err)
 	}
 	a.done, a.write.WaitForKey = done, o.IdempotencyKey != ""
-	if err := c.lockToWrite(&a.write); err != nil {
+	if err := c.lockToWrite(ctx, &a.write); err != nil {
 		c.pending.Release(a.weight)
 		return err
 	}
@@ -276,7 +276,7 @@ func weigh(events [][]byte, headers []byte) int {
 
 // write makes one write for a call that began at called, which matters only with an idempotency key.
 func (c *Client) write(ctx context.Context, w *api.Write, called, deadline time.Duration) clientcore.Result {
-	if err := c.lockToWrite(w); err != nil {
+	if err := c.lockToWrite(ctx, w); err != nil {
 		return clientcore.Result{Err: err}
 	}
 	return c.unlockAndAwait(ctx, func(done func(clientcore.Result)) clientcore.Op {
@@ -285,8 +285,8 @@ func (c *Client) write(ctx context.Context, w *api.Write, called, deadline time.
 }
 
 // lockToWrite is lock for a write that is about to start.
-func (c *Client) lockToWrite(w *api.Write) error {
-	if err := c.lock(); err != nil {
+func (c *Client) lockToWrite(ctx context.Context, w *api.Write) error {
+	if err := c.lockInTurn(ctx, w); err != nil {
 		return unsent(string(w.IdempotencyKey), err)
 	}
 	err := c.session.AdmitWrite(w)

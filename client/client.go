@@ -39,6 +39,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/protocol/giveway"
 )
 
 // A Client is safe for concurrent use. It makes no decisions itself: it connects a
@@ -63,7 +64,8 @@ type Client struct {
 	timer       *time.Timer
 	timerAt     time.Duration
 	callbacks   []callback
-	spare       []callback // the last batch, for reuse
+	spare       []callback               // the last batch, for reuse
+	contests    map[giveway.Key]*contest // only in a gateway
 	dispatching bool
 	closed      bool
 }

@@ -20,10 +20,7 @@ func (c *Client) Command(ctx context.Context, operation, name string, args []byt
 		return Ack{}, refused(err)
 	}
 	w := &api.Write{Name: name, Command: &api.Command{Operation: operation, Args: bytes.Clone(args)}}
-	if operation != api.OpCreateGroup { // It replaces nothing.
-		clientcore.Replacing(w)
-	}
-	return c.ack(c.replace(ctx, w, c.now(), deadline), 1)
+	return c.ack(c.replace(ctx, clientcore.Replacing(w), c.now(), deadline), 1)
 }
 
 // Query is Command for a look-up. It is linearizable.
@@ -82,6 +79,9 @@ func (c *Client) lookUpIn(ctx context.Context, shard uint32, operation, name str
 // commandShard is the same for Command.
 func (c *Client) commandShard(ctx context.Context, shard uint32, operation, name string, args []byte) error {
 	w := &api.Write{Name: name, Command: &api.Command{Operation: operation, Args: args}}
+	if operation == api.OpDiscardParked || operation == api.OpRetryParked {
+		clientcore.Replacing(w)
+	}
 	return c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
 		return c.session.WriteTo(shard, w, deadline, done)
 	}).Err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/giveway"
 )
 
 // A ConflictError says what a refused write found. It matches ErrConflict or ErrFenced.
@@ -54,7 +55,14 @@ func withConflict(r clientcore.Result, code api.Code) error {
 // replace is write for one that replaces or destroys, for which a gateway's caller may have said what it had seen.
 func (c *Client) replace(ctx context.Context, w *api.Write, called, deadline time.Duration) clientcore.Result {
 	relayed := clientcore.Relay(ctx, w).Relayed
+	key, contends := giveway.KeyOf(w), needsWay(w)
+	if contends {
+		c.noteAttempt(key)
+	}
 	r := c.write(ctx, w, called, deadline)
+	if contends && r.Response.GetCode() != api.Code_CONFLICT {
+		c.endContest(key)
+	}
 	if failure, ok := errors.AsType[*clientcore.Error](r.Err); ok && relayed && r.Response.GetCode() == api.Code_CONFLICT {
 		advice := fmt.Sprintf("the name may have been written since: if you still want this, give seen as %d", r.Response.Next)
 		failure.Detail = strings.TrimPrefix(failure.Detail+"; "+advice, "; ")

@@ -54,7 +54,7 @@ func checkParkAfter(failures int) error {
 func (c *Client) CreateGroup(ctx context.Context, g Group, start Start) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	defined, err := c.ensureGroup(ctx, g, start)
+	defined, err := c.ensureGroup(ctx, g, start, true)
 	if err == nil {
 		// An earlier call may have failed before the shards began, and they would then miss what retention removes.
 		_, err = c.lag(ctx, defined)
@@ -62,15 +62,16 @@ func (c *Client) CreateGroup(ctx context.Context, g Group, start Start) error {
 	return err
 }
 
-func (c *Client) ensureGroup(ctx context.Context, want Group, start Start) (*api.GroupDefinition, error) {
+// ensureGroup creates a group, unless it exists. With confirm it asks for that even so, and thus overtakes a deletion that was given up.
+func (c *Client) ensureGroup(ctx context.Context, want Group, start Start, confirm bool) (*api.GroupDefinition, error) {
 	if err := cmp.Or(checkPrefix(want.Streams), checkParkAfter(want.ParkAfter)); err != nil {
 		return nil, err
 	}
 	g, err := c.findGroup(ctx, want.Name)
-	if errors.Is(err, ErrNoGroup) {
+	if errors.Is(err, ErrNoGroup) || err == nil && confirm && g.Streams == want.Streams {
 		g = &api.GroupDefinition{Name: want.Name, Streams: want.Streams, ParkAfter: uint32(want.ParkAfter)}
 		if err = c.startGroup(ctx, api.OpCreateGroup, g, start); errors.Is(err, ErrConflict) {
-			g, err = c.findGroup(ctx, want.Name) // Another member was first.
+			g, err = c.findGroup(ctx, want.Name) // It exists, or another member was first.
 		}
 	}
 	switch {

@@ -37,6 +37,12 @@ func TestGoSaysWhatItHasSeenWheneverItReplacesOrDestroys(t *testing.T) {
 		later func() (stands func() bool)
 	}
 	failure := func(_ client.Ack, err error) error { return err }
+	discard := func(c *client.Client, group string) func(context.Context) error {
+		return func(ctx context.Context) error {
+			_, err := c.DiscardParked(ctx, group, client.ParkedFilter{})
+			return err
+		}
+	}
 	for what, begin := range map[string]func(c *client.Client, name string) story{
 		"a deletion": func(c *client.Client, name string) story {
 			return story{func(ctx context.Context) error { return failure(c.DeleteStream(ctx, name, nil)) }, func() func() bool {
@@ -75,6 +81,36 @@ func TestGoSaysWhatItHasSeenWheneverItReplacesOrDestroys(t *testing.T) {
 				return func() bool { return must(other.GroupStatus(ctx, name)).ParkAfter == 0 }
 			}}
 		},
+		"a group's creation": func(c *client.Client, name string) story {
+			g := client.Group{Name: name, Streams: name}
+			return story{func(ctx context.Context) error { return c.CreateGroup(ctx, g, client.Start{}) }, func() func() bool {
+				must(0, other.CreateGroup(ctx, g, client.Start{}))
+				must(0, other.DeleteGroup(ctx, name))
+				return func() bool { return len(must(other.Groups(ctx, name))) == 0 }
+			}}
+		},
+		"a group's deletion": func(c *client.Client, name string) story {
+			g := client.Group{Name: name, Streams: name}
+			must(0, c.CreateGroup(ctx, g, client.Start{}))
+			t.Cleanup(func() { _ = other.DeleteGroup(ctx, name) }) // It is gone if the test has failed.
+			return story{func(ctx context.Context) error { return c.DeleteGroup(ctx, name) }, func() func() bool {
+				must(0, other.CreateGroup(ctx, g, client.Start{}))
+				return func() bool { return len(must(other.Groups(ctx, name))) == 1 }
+			}}
+		},
+		"a discard before a retry": func(c *client.Client, name string) story {
+			parked := func() []*api.ParkedEvent { return must(other.Parked(ctx, name, client.ParkedFilter{})) }
+			stop := consume(ctx, t, other, name, client.ConsumeOptions{ParkAfter: 1}, func(context.Context, client.Event) error { return errors.New("bad") })
+			must(0, other.CreateGroup(ctx, client.Group{Name: name, Streams: name, ParkAfter: 1}, client.Start{}))
+			for must(other.Append(ctx, name, []byte("bad"))); len(parked()) == 0; {
+				time.Sleep(10 * time.Millisecond)
+			}
+			stop()
+			return story{discard(c, name), func() func() bool {
+				must(other.RetryParked(ctx, name, client.ParkedFilter{}))
+				return func() bool { return len(parked()) == 1 }
+			}}
+		},
 		"a discard": func(c *client.Client, name string) story {
 			handled := make(chan struct{}, 100)
 			t.Cleanup(consume(ctx, t, other, name, client.ConsumeOptions{ParkAfter: 1}, func(_ context.Context, e client.Event) error {
@@ -93,10 +129,7 @@ func TestGoSaysWhatItHasSeenWheneverItReplacesOrDestroys(t *testing.T) {
 				return isParked
 			}
 			park()
-			return story{func(ctx context.Context) error {
-				_, err := c.DiscardParked(ctx, name, client.ParkedFilter{})
-				return err
-			}, park}
+			return story{discard(c, name), park}
 		},
 	} {
 		t.Run(what, func(t *testing.T) {

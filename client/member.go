@@ -77,7 +77,7 @@ func (c *Client) groupToJoin(ctx context.Context, group, streams string, o Consu
 		return nil, err
 	}
 	if o.Generation == 0 {
-		return c.ensureGroup(ctx, Group{group, streams, o.ParkAfter}, o.Start)
+		return c.ensureGroup(ctx, Group{group, streams, o.ParkAfter}, o.Start, false)
 	}
 	g, err := c.findGroup(ctx, group)
 	if errors.Is(err, ErrNoGroup) || err == nil && (g.Generation != o.Generation || g.Streams != streams) {

@@ -29,6 +29,8 @@ A stream that changes in every round trip would overtake its deletion for ever. 
 | Trust an attempt until its deadline | A caller can cancel, or be killed, before that. |
 | **Have the other appends wait** | Chosen. Only that guarantees progress. Claims on names once [held up a gateway](bugs/contested-name-holds-up-a-gateway.md), so the wait begins only at a second refusal within 0.4 s, ends with the deletion or after 0.4 s, and can't begin again for as long. Safety doesn't depend on it. |
 
+Those fixed times starved [a far client](bugs/far-client-cannot-delete-a-stream.md), and now follow its round trip. A gateway [holds back its own callers](bugs/package-cannot-delete-a-busy-stream.md), and [updates wait for a registration](bugs/register-starves-behind-updates.md).
+
 ## Callers of a gateway
 
 They give `seen`, which begins at 0 and comes from the last conflict. It is the Go client's `max_revision`, with the loop in the caller. A mark would have done, but costs a call even where the first try would succeed.
@@ -39,4 +41,4 @@ A producer's own writes don't overtake each other, since they are numbered in or
 
 - A gRPC or HTTP call that names nothing applies to what it finds, unless it would shorten a retention or free a lock.
 - A writer of the last release ignores the bound on a stream, a fence or a group.
-- The pause spares the deleting producer, whose queue it would block. So a relayed deletion can still starve beside dense single appends by the same token at the same node. It then fails at its deadline.
+- Nothing waits for a caller whose round trip is over 1.6 s.

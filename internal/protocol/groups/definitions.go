@@ -97,6 +97,11 @@ func (m *definitions) replace(w machine.Write, g *api.GroupDefinition) machine.P
 	return machine.Proposal{Kind: record.Command, Data: data}
 }
 
+// Confirms reports whether w would create a group that exists. A deletion that was sent before it must then fail.
+func (m *definitions) Confirms(w machine.Write) bool {
+	return w.Command.Operation == api.OpCreateGroup && len(m.current(w.Name)) > 0
+}
+
 // Frees implements machine.Freer.
 func (m *definitions) Frees(w machine.Write) bool {
 	return w.Command.Operation == api.OpDeleteGroup && definition(w.Command.Args).decode().Generation == m.current(w.Name).decode().Generation

@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/cursors"
 	"github.com/harborline/tideline/internal/protocol/fences"
+	"github.com/harborline/tideline/internal/protocol/giveway"
 	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/operation"
@@ -54,7 +55,7 @@ type shard struct {
 	// heads has those of the streams that take conditional appends. They follow the state, and go when it is replaced.
 	heads map[string]*head
 	// targets has the names that the writer of this epoch follows. See overtaking.go.
-	targets map[string]*target
+	targets map[giveway.Key]*target
 	// unsearched says how far the searches before accepted losses had got when they paused.
 	unsearched  map[searchBeforeLoss]record.Offset
 	knownLosses knownLosses

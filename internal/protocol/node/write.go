@@ -98,6 +98,7 @@ func (s *shard) propose(w *write) (machine.Proposal, verdict) {
 		return proposal, refuse(proposal.Refusal)
 	}
 	s.node.host.Count(coverage.Overtaken)
+	s.noteOvertaken(w)
 	if w.MaxRevision == nil { // It has seen in place of that.
 		return proposal, verdict{code: api.Code_RETRY, message: "the name has just been written", then: sayNext}
 	}

@@ -39,5 +39,5 @@ func definesGroup(name, command string) *Operation {
 
 func unparks(name, command string) *Operation {
 	return &Operation{Name: name, Is: Command(command), Machine: groups.Ledgers, Since: groupsSince, Check: groups.CheckRef,
-		About: Prefix, Right: access.Write, Reads: groups.StreamsReferred, Priority: Changes}
+		About: Prefix, Right: access.Write, Reads: groups.StreamsReferred, Priority: Changes, Unrevised: true}
 }

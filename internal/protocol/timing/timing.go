@@ -340,9 +340,11 @@ const (
 	// LongestScan is when a client's read is answered with how far it has got, or its
 	// conditional append is told to retry. If the client is still there it asks again.
 	LongestScan = 2 * time.Second
-	// LongestYield is how long a stream's appends wait for a deletion that they keep overtaking.
-	// It covers a client's round trip, and ends before a gateway would call the shard silent.
+	// LongestYield is how long a stream's appends wait for a deletion that they keep overtaking, beyond its client's
+	// round trip. For a near client, it ends before a gateway would call the shard silent.
 	LongestYield = 400 * time.Millisecond
+	// SlowestRepeat is the longest round trip that they wait for, which makes two seconds in all.
+	SlowestRepeat = 2*time.Second - LongestYield
 	// RepairPlanGap is how often a node looks for history that it should have and lacks.
 	RepairPlanGap = 500 * time.Millisecond
 	// RepairBurst is how much unused time repair may make up. Without it, the

@@ -1,0 +1,28 @@
+package giveway
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAPauseCoversTheNextAttemptAndHalfOfTheTimeAtMost(t *testing.T) {
+	const step, total = 10 * time.Millisecond, time.Minute
+	for roundTrip := step; roundTrip <= 1500*time.Millisecond; roundTrip += step {
+		var p Pause
+		var paused time.Duration
+		for now := time.Duration(0); now < total; now += step {
+			if now == roundTrip && p.Left(now) > 0 || now == 2*roundTrip && p.Left(now) <= 0 || p.Left(now) > 2*time.Second {
+				t.Fatalf("with attempts every %v, %v is left at %v", roundTrip, p.Left(now), now)
+			}
+			if now%roundTrip == 0 {
+				p.Attempt(now)
+			}
+			if p.Left(now) > 0 {
+				paused += step
+			}
+		}
+		if paused > total/2+time.Second {
+			t.Errorf("attempts every %v paused it for %v of %v", roundTrip, paused, total)
+		}
+	}
+}
