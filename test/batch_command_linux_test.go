@@ -136,7 +136,68 @@ func TestAnEventOfTwoLinesGoesToACommandOnlyAsJSON(t *testing.T) {
 	c.eachConsumer("s", func(t *testing.T, stream string, args ...string) {
 		sh := c.in(t)
 		ack := sh.run("append", stream, event)[0]
-		sh.start(append(args, "--json=false", "--", "cat")...).fails(fmt.Sprintf("offset %d of %s has a line break", ack.Offset, stream))
+		asText, refusal := append(args, "--json=false", "--", "cat"), fmt.Sprintf("offset %d of %s has a line break", ack.Offset, stream)
+		if args[0] == "watch" {
+			sh.start(asText...).fails(refusal)
+		} else {
+			member, said := sh.startJob(asText...)
+			said(refusal)
+			check(t, member.Process.Signal(syscall.SIGTERM))
+			check(t, member.Wait())
+		}
 		sh.expectToBeGiven(event, args)
 	})
+}
+
+func TestAnEventOfTwoLinesHoldsUpOnlyItsStream(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s/odd", "two\nlines")
+	_, said := c.startJob("consume", "g", "--streams", "s/", "--", "sh", "-c", "cat >&2")
+	said("of s/odd has a line break")
+	c.run("append", "s/plain", "one line")
+	said("one line")
+}
+
+func TestABatchWaitsForTheChildrenOfItsCommand(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.eachConsumer("s", func(t *testing.T, stream string, args ...string) {
+		c.in(t).run("append", stream, "a")
+		gate := filepath.Join(t.TempDir(), "gate")
+		_, said := c.in(t).startJob(append(args, "--", "sh", "-c", `(until [ -e "$0" ]; do sleep 0.05; done; echo written >&2) &`, gate)...)
+		said("waits for the processes")
+		check(t, os.WriteFile(gate, nil, 0o600))
+		said("written")
+	})
+}
+
+func TestAStoppedMembersCommandEndsWithItsLease(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s", "a")
+	member, said := c.startJob("consume", "g", "--streams", "s", "--ttl", "3s", "--", "sh", "-c", `echo "busy $$" >&2; exec sleep 600`)
+	command, err := strconv.Atoi(said("busy "))
+	check(t, err)
+	check(t, syscall.Kill(-member.Process.Pid, syscall.SIGSTOP))
+	eventually(t, "COMMAND has gone", func() bool { return syscall.Kill(command, 0) == syscall.ESRCH })
+	check(t, syscall.Kill(-member.Process.Pid, syscall.SIGCONT))
+	said("busy ")
+}
+
+func TestACommandInheritsEveryDescriptor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s", "a")
+	for _, fd := range []string{"3", "4", "5"} {
+		out := filepath.Join(t.TempDir(), "out")
+		script := fmt.Sprintf(`exec "$0" consume g%[1]s --addr "$1" --timeout "$2" --streams s -- sh -c 'cat >&%[1]s' %[1]s>"$3"`, fd)
+		member := exec.CommandContext(deadline(t), "sh", "-c", script, c.Binary(), strings.Join(c.addrs, ","), patience.String(), out)
+		check(t, member.Start())
+		t.Cleanup(func() { _ = member.Wait() }) // By now the context has killed it.
+		eventually(t, "COMMAND has written to descriptor "+fd, func() bool {
+			written, _ := os.ReadFile(out)
+			return strings.HasPrefix(string(written), "a\n")
+		})
+	}
 }

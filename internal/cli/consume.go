@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,8 @@ type consumeCommand struct {
 	// leave ends the member, and gives its events back untried. refusal is why, if it has left by itself.
 	leave   context.CancelFunc
 	refusal error
+	// named has the offset of the event that setAside has last named in each stream.
+	named map[string]uint64
 }
 
 func newConsumeCommand() *cobra.Command {
@@ -65,7 +68,7 @@ func (c *consumeCommand) run(ctx context.Context, in invocation) (err error) {
 	if c.command, err = newBatchCommand(in.args[1:], in.out.stdout, in.out.stderr); err != nil {
 		return err
 	}
-	c.out = in.out
+	c.out, c.named = in.out, make(map[string]uint64)
 	ctx, c.leave = context.WithCancel(ctx)
 	defer c.leave()
 	err = in.client.ConsumeBatches(ctx, in.args[0], c.streams, c.options, c.serve)
@@ -74,6 +77,8 @@ func (c *consumeCommand) run(ctx context.Context, in invocation) (err error) {
 
 // serve runs COMMAND until the member ends.
 func (c *consumeCommand) serve(ctx context.Context, m *client.Member) error {
+	c.command.leaseEnd = func() time.Time { return m.LeaseStatus().Until }
+	hasLineBreak := func(e client.Event) bool { return checkOneLine(c.out, e) != nil }
 	for {
 		batches, err := c.gather(ctx, m)
 		if len(batches) == 0 {
@@ -82,7 +87,7 @@ func (c *consumeCommand) serve(ctx context.Context, m *client.Member) error {
 		// An event that has failed before would probably fail the whole batch again.
 		var fresh []*client.Batch
 		for _, b := range batches {
-			if b.Failures > 0 || b.WasParked {
+			if b.Failures > 0 || b.WasParked || slices.ContainsFunc(b.Events, hasLineBreak) {
 				c.tryEach(ctx, b)
 			} else {
 				fresh = append(fresh, b)
@@ -125,13 +130,36 @@ func (c *consumeCommand) gather(ctx context.Context, m *client.Member) (batches 
 
 // tryEach finds the event that fails, so that no other is blamed or held up for it.
 func (c *consumeCommand) tryEach(ctx context.Context, b *client.Batch) {
-	for i := range b.Events {
+	for i, e := range b.Events {
+		if err := checkOneLine(c.out, e); err != nil {
+			c.setAside(ctx, b, i, err)
+			return
+		}
 		if err := c.try(ctx, b.Context(), b.Events[i:i+1]); err != nil {
 			c.fail(ctx, b, i, err)
 			return
 		}
 	}
 	b.Ack()
+}
+
+// setAside gives back an event that COMMAND can't be given, neither acknowledged nor failed.
+// It would come again at once, so its stream first waits a while, and the others go on.
+func (c *consumeCommand) setAside(ctx context.Context, b *client.Batch, handled int, why error) {
+	if handled > 0 {
+		b.Release(handled)
+		return
+	}
+	e := b.Events[0]
+	if offset, ok := c.named[e.Name]; !ok || offset != e.Offset {
+		c.named[e.Name] = e.Offset
+		c.out.note("%v; its stream waits", why)
+	}
+	pause, cancel := context.WithTimeout(ctx, noVerdictPause)
+	context.AfterFunc(pause, func() {
+		cancel()
+		b.Release(0)
+	})
 }
 
 func (c *consumeCommand) fail(ctx context.Context, b *client.Batch, handled int, why error) {
@@ -152,9 +180,6 @@ func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) e
 	var lines bytes.Buffer
 	out := &output{json: c.out.json, stdout: &lines, stderr: c.out.stderr}
 	for _, e := range events {
-		if err := checkOneLine(out, e); err != nil {
-			return c.refuse(err)
-		}
 		// Writing to memory can't fail.
 		if e.Type == client.Resync {
 			_ = out.resync(e.Shard, e.Offset, e.Cursor(), time.Time{})

@@ -39,6 +39,8 @@ type batchCommand struct {
 	// env is added to this process's environment.
 	args, env      []string
 	stdout, stderr io.Writer
+	// leaseEnd is nil unless the batches are held under a lease.
+	leaseEnd func() time.Time
 }
 
 func newBatchCommand(args []string, stdout, stderr io.Writer) (batchCommand, error) {
@@ -81,7 +83,7 @@ func (c batchCommand) supervise(ctx, allowed context.Context, batch []byte) (sup
 		time.AfterFunc(consumerGrace, terminate)
 		time.AfterFunc(2*consumerGrace, kill)
 	})()
-	return supervisor.RunBatch(overdue, allowed, supervisor.Command{Args: c.args, Env: append(os.Environ(), c.env...), Stdin: input, Stdout: c.stdout, Stderr: c.stderr})
+	return supervisor.RunBatch(overdue, allowed, supervisor.Command{Args: c.args, Env: append(os.Environ(), c.env...), Stdin: input, Stdout: c.stdout, Stderr: c.stderr}, c.leaseEnd)
 }
 
 // checkOneLine refuses an event that COMMAND would take for several, if it got it as text.

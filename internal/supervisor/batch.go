@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"syscall"
+	"time"
 )
 
 // A command that takes a batch of events says by its exit status whether it has handled them. That is its verdict
@@ -16,6 +17,13 @@ import (
 
 // BatchSubcommand is Subcommand for RunBatch.
 const BatchSubcommand = "supervise-batch"
+
+const (
+	// quietWait is how long a batch waits for its command's children before it says so.
+	quietWait = 2 * time.Second
+	// shortestLook paces the looks at a lease that is about to end.
+	shortestLook = 10 * time.Millisecond
+)
 
 // An Outcome is how the run of a batch has ended. It is the first byte of the supervisor's report.
 type Outcome byte
@@ -33,8 +41,9 @@ const (
 )
 
 // RunBatch runs command, and returns when it and its descendants are all gone. They get SIGTERM when
-// terminate ends, and SIGKILL when kill does. The error explains any outcome but Succeeded.
-func RunBatch(terminate, kill context.Context, command Command) (Outcome, error) {
+// terminate ends, and SIGKILL when kill does. If leaseEnd is not nil they also get it at that time,
+// even if this process is stopped. The error explains any outcome but Succeeded.
+func RunBatch(terminate, kill context.Context, command Command, leaseEnd func() time.Time) (Outcome, error) {
 	child, err := newSupervisor(terminate, BatchSubcommand, command)
 	if err != nil {
 		return NoVerdict, err
@@ -43,7 +52,11 @@ func RunBatch(terminate, kill context.Context, command Command) (Outcome, error)
 	if running, err := exec.LookPath("/proc/self/exe"); err == nil {
 		child.Path = running // An upgrade may replace or remove this program's file between two batches.
 	}
-	report, err := awaitReport(kill, child, NewDeadlines(), func(*os.Process) func() { return func() {} })
+	deadlines := NewDeadlines()
+	if leaseEnd != nil {
+		defer deadlines.follow(leaseEnd)()
+	}
+	report, err := awaitReport(kill, child, deadlines, func(*os.Process) func() { return func() {} })
 	switch {
 	case len(report) == 0:
 		return NoVerdict, cmp.Or(err, errors.New("its supervisor gave no report"))
@@ -53,15 +66,42 @@ func RunBatch(terminate, kill context.Context, command Command) (Outcome, error)
 	return Outcome(report[0]), errors.New(string(report[1:]))
 }
 
+// follow keeps both deadlines at a lease's end, until stop is called. It looks again when half of the time has gone.
+func (c *Deadlines) follow(leaseEnd func() time.Time) (stop func()) {
+	end, stopped := leaseEnd(), make(chan struct{})
+	c.Set(end, end)
+	go func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(max(time.Until(end)/2, shortestLook)):
+				end = leaseEnd()
+				c.Set(end, end)
+			}
+		}
+	}()
+	return func() { close(stopped) }
+}
+
 // BatchMain is Main for BatchSubcommand.
 func BatchMain(ctx context.Context, command []string) {
 	deadlines, report := meetHolder()
 	wasSignalled := witnessSignals()
-	err := supervise(ctx, command, deadlines)
+	err := supervise(ctx, command, deadlines, true)
 	if wasSignalled() || ctx.Err() != nil {
 		err = errInterrupted
 	}
 	_, _ = report.Write(fmt.Append([]byte{byte(outcomeOf(err))}, err)) // It fails only if the holder has died.
+}
+
+// awaitChildren follows an exit with status 0. What the command has left running may still be
+// writing the batch, as in `tee >(writer)`. So if that has to be stopped, there is no verdict.
+func (s *supervisor) awaitChildren(ctx context.Context, name string) error {
+	defer time.AfterFunc(quietWait, func() {
+		fmt.Fprintf(os.Stderr, "tideline: %s has exited, and its batch waits for the processes that it left running\n", name)
+	}).Stop()
+	return s.awaitEnd(ctx, s.allGone)
 }
 
 func outcomeOf(err error) Outcome {

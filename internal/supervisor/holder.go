@@ -138,8 +138,7 @@ func awaitReport(kill context.Context, child *exec.Cmd, deadlines *Deadlines, re
 	}
 	defer failureIn.Close()
 
-	child.ExtraFiles = []*os.File{deadlinesIn, failureOut}
-	err = child.Start()
+	err = startWithPipes(child, deadlinesIn, failureOut)
 	failureOut.Close()
 	if err != nil {
 		return nil, err

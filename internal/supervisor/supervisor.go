@@ -18,8 +18,6 @@ import (
 const Subcommand = "supervise"
 
 const (
-	// The descriptors of the pipes that Run passes.
-	deadlinesFD, failureFD = 3, 4
 	// commandGrace is the longest that COMMAND has between SIGTERM and SIGKILL.
 	commandGrace = 10 * time.Second
 	// killAgainAfter paces the search for processes that were forked during a kill.
@@ -35,7 +33,7 @@ var (
 // Subcommand, with the arguments that follow. It reports a failure to Run, in the holder.
 func Main(ctx context.Context, command []string) {
 	deadlines, report := meetHolder()
-	if err := supervise(ctx, command, deadlines); err != nil {
+	if err := supervise(ctx, command, deadlines, false); err != nil {
 		status, _ := errors.AsType[ExitStatus](err)
 		// The first byte is the command's status, or 0 for any other failure.
 		_, _ = report.Write(fmt.Append([]byte{byte(status)}, err)) // It fails only if the holder has died.
@@ -44,10 +42,9 @@ func Main(ctx context.Context, command []string) {
 
 // meetHolder begins a supervisor's process, and returns its ends of the two pipes.
 func meetHolder() (<-chan deadline, *os.File) {
-	syscall.CloseOnExec(deadlinesFD)
-	syscall.CloseOnExec(failureFD)
+	deadlines, failure := takePipes()
 	outliveSignals()
-	return readDeadlines(os.NewFile(deadlinesFD, "deadlines")), os.NewFile(failureFD, "failure")
+	return readDeadlines(deadlines), failure
 }
 
 // outliveSignals keeps a signal to many processes, such as a second Ctrl-C or a Ctrl-Z, from
@@ -78,8 +75,8 @@ func readDeadlines(pipe io.Reader) <-chan deadline {
 }
 
 // supervise runs a command, and returns when it and its descendants are all gone.
-func supervise(ctx context.Context, command []string, deadlines <-chan deadline) error {
-	s := supervisor{deadlines: deadlines, deadline: <-deadlines, ended: make(chan error, 1), allGone: make(chan struct{})}
+func supervise(ctx context.Context, command []string, deadlines <-chan deadline, isBatch bool) error {
+	s := supervisor{isBatch: isBatch, deadlines: deadlines, deadline: <-deadlines, ended: make(chan error, 1), allGone: make(chan struct{})}
 	if systemClock() >= s.deadline.Terminate {
 		return errLeaseAtRisk
 	}
@@ -87,7 +84,10 @@ func supervise(ctx context.Context, command []string, deadlines <-chan deadline)
 		return err
 	}
 	defer relaySignals(s.command)()
-	err := s.awaitEnd(ctx)
+	err := s.awaitEnd(ctx, nil)
+	if err == nil && isBatch {
+		err = s.awaitChildren(ctx, command[0])
+	}
 	go terminateDescendants(s.command) // However long that takes, SIGKILL must not wait for it.
 	s.awaitGrace()
 	go func() { // A process may be slow to die, and no fuse must stop the holder's renewals meanwhile.
@@ -99,7 +99,7 @@ func supervise(ctx context.Context, command []string, deadlines <-chan deadline)
 	if s.fuses != nil {
 		s.fuses.putOut()
 	}
-	if err == errInterrupted {
+	if err == errInterrupted && !isBatch {
 		if status, exited := errors.AsType[ExitStatus](<-s.ended); exited {
 			return status
 		}
@@ -108,6 +108,7 @@ func supervise(ctx context.Context, command []string, deadlines <-chan deadline)
 }
 
 type supervisor struct {
+	isBatch   bool
 	deadlines <-chan deadline
 	deadline  deadline // the latest; zero, and so past, once the holder has died
 	command   *os.Process
@@ -126,7 +127,7 @@ func (s *supervisor) start(command []string) error {
 	child := exec.Command(command[0], command[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.SysProcAttr = dieWithParent()
-	if s.deadline != never {
+	if s.deadline != never && !s.isBatch {
 		if s.fuses, s.unlit = newFuses(child.SysProcAttr, s.deadline); s.unlit != nil {
 			return fmt.Errorf("not started: %w", s.unlit)
 		}
@@ -166,8 +167,8 @@ func (s *supervisor) setDeadline(d deadline) {
 	s.deadline = d
 }
 
-// awaitEnd waits until the command has ended or must be stopped.
-func (s *supervisor) awaitEnd(ctx context.Context) error {
+// awaitEnd waits until the command has ended or must be stopped, or done is closed.
+func (s *supervisor) awaitEnd(ctx context.Context, done <-chan struct{}) error {
 	for {
 		select {
 		case d := <-s.deadlines:
@@ -183,6 +184,8 @@ func (s *supervisor) awaitEnd(ctx context.Context) error {
 			return errInterrupted
 		case err := <-s.ended:
 			return err
+		case <-done:
+			return nil
 		}
 	}
 }

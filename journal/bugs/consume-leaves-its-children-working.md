@@ -6,6 +6,6 @@
 
 **Cause.** Only COMMAND itself was killed.
 
-**Cost.** Whatever COMMAND leaves running is stopped when it exits.
+**Cost.** Whatever COMMAND leaves running is stopped if it fails, and [waited for](batch-acknowledged-though-its-writer-is-killed.md) if it succeeds.
 
 **Test.** `TestACommandsChildrenStopWithItsConsumer`.

@@ -63,6 +63,26 @@ func TestCallersBehindNginxOutlastARollingRestart(t *testing.T) {
 	c.restartUnderCallers(c.startNginx())
 }
 
+func TestAMemberBehindNginxJoinsAgainAtAnotherNode(t *testing.T) {
+	t.Parallel()
+	_, addr := startCluster(t).startNginx()
+	await(t, func() string { return attempt(t, "curl", "-s", "http://"+addr+"/servingz") }, "serving")
+	if first, second := joinOverHTTP(t, addr, "node"), joinOverHTTP(t, addr, "node"); first == second {
+		t.Errorf("both calls reached %s, which may be frozen", first)
+	}
+}
+
+// joinOverHTTP makes a member that lasts until the test ends, and returns one field of its first batch, as JSON.
+func joinOverHTTP(t *testing.T, addr, field string) (found string) {
+	events, err := http.Post("http://"+addr+"/v1/consume", "application/json", strings.NewReader(`{"group": "g", "streams": "s", "ttl_ms": 120000}`))
+	check(t, err)
+	t.Cleanup(func() { events.Body.Close() })
+	for lines := bufio.NewScanner(events.Body); found == "" && lines.Scan(); {
+		found = regexp.MustCompile(`"` + field + `": ?"[^"]*"`).FindString(lines.Text())
+	}
+	return found
+}
+
 func TestAMemberBehindNginxAcknowledgesAtItsOwnNode(t *testing.T) {
 	t.Parallel()
 	grpcAddr, httpAddr := startCluster(t).startNginx()
@@ -80,13 +100,7 @@ func TestAMemberBehindNginxAcknowledgesAtItsOwnNode(t *testing.T) {
 		check(t, err)
 	}
 
-	events, err := http.Post("http://"+httpAddr+"/v1/consume", "application/json", strings.NewReader(`{"group": "g", "streams": "s", "ttl_ms": 120000}`))
-	check(t, err)
-	defer events.Body.Close()
-	member := ""
-	for lines := bufio.NewScanner(events.Body); member == "" && lines.Scan(); {
-		member = regexp.MustCompile(`"member": ?"[^"]*"`).FindString(lines.Text())
-	}
+	member := joinOverHTTP(t, httpAddr, "member")
 	for range 10 {
 		if answer := run(t, "curl", "-s", "http://"+httpAddr+"/v1/acknowledge", "-d", "{"+member+"}"); !strings.Contains(answer, "valid_ms") {
 			t.Fatalf("the answer to {%s} was %s", member, answer)
