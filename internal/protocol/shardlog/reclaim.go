@@ -15,11 +15,12 @@ import (
 func (s *Shard) awaitsReclaim() bool { return s.reclaimed < s.log.Disk.SetsAside() }
 
 // reclaimCheckpoints goes through them one at a time. A map that has this member is newer than them all.
+// But it says where a shard left the parent history only once the rebuilt epoch has ended, which needs no checkpoint.
 func (l *Log) reclaimCheckpoints() {
 	if l.reclaiming || l.Disk.SetsAside() == 0 || !l.Map.Has(l.ID()) {
 		return
 	}
-	i := slices.IndexFunc(l.shards, func(s *Shard) bool { return s.awaitsReclaim() && !s.state.saving })
+	i := slices.IndexFunc(l.shards, func(s *Shard) bool { return s.awaitsReclaim() && !s.state.saving && !l.Map.IsRebuilding(s.ID) })
 	if i < 0 {
 		return
 	}

@@ -116,6 +116,12 @@ func (m *Map) endsOnAGuess(s *Shard) bool {
 	return s.IsAbandoned() || s.Open().Epoch == 0 && m.Term > raftMargin
 }
 
+// IsRebuilding reports whether a shard's open epoch is still the one that a recovery gave up.
+func (m *Map) IsRebuilding(id record.ShardID) bool {
+	s := m.Shards[id]
+	return m.endsOnAGuess(s) && s.RebuiltIn == s.Open().Epoch
+}
+
 // afterGuess returns where a shard goes on after an end that is a guess. It goes no further
 // than the Floor where that is ahead, or a recovery that had forgotten this could land below it.
 // A second's worth is always skipped, which the clock makes up before any recovery.

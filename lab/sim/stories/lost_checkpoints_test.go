@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -81,4 +82,31 @@ func TestEventsFromBeforeAPurgeOutlastEveryCheckpoint(t *testing.T) {
 	s.Settle()
 	entries, _ := s.readPastLosses(orders, true)
 	s.expect(slices.Contains(payloads(entries), "kept"), "the event that three logs have is gone")
+}
+
+// They are members before the rebuilt epoch has ended, when the map has yet to say where the histories part.
+func TestDisksThatAreAddedAgainBringNoStateFromBeyondTheFork(t *testing.T) {
+	s := begin(t, sim.Config{})
+	a, b, survivor := s.cast()
+	s.client.Register(billing, "before", time.Hour).Must()
+	s.Run(time.Second)
+	s.Isolate(survivor) // The others go on in the same epoch.
+	s.client.Register(billing, "beyond", time.Hour).Must()
+	s.Run(2 * timing.CheckpointAfter)
+
+	s.WaivePromises()
+	a.Crash()
+	b.Crash()
+	s.Heal()
+	s.recover(a, b)
+	s.Drop(func(m sim.Message) bool { return len(m.Sealed) > 0 })
+	for _, n := range []*sim.Node{a, b} {
+		n.Disk.LoseIdentity()
+		n.Start()
+	}
+	s.until(func() bool { return a.Map() != nil && a.Map().Has(a.ID()) && b.Map() != nil && b.Map().Has(b.ID()) })
+	s.Run(2 * time.Second)
+	s.Heal()
+	s.Settle()
+	s.expectList(s.NewClient().Discover(billing), "before")
 }
