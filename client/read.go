@@ -128,6 +128,9 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 		scan.From, scan.History = &from, new(historyOf(o.After))
 	}
 	page, err := c.scan(ctx, deadline, shard, scan)
+	if gap, ok := errors.AsType[*GapError](err); ok {
+		gap.Resume = gap.Resume.notBefore(after.NotBefore)
+	}
 	if err != nil {
 		return Page{}, err
 	}

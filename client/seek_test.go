@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -45,5 +46,23 @@ func TestAnEventWithoutATimeHidesNoEarlierOneFromSince(t *testing.T) {
 	must(c.AppendWith(ctx, name, client.AppendOptions{Time: new(time.Time)}, []byte("copied")))
 	if got := must(c.Read(ctx, name, client.ReadOptions{Since: time.Now().Add(-time.Hour)})).Events; len(got) != 2 {
 		t.Errorf("the read got %v", got)
+	}
+}
+
+func TestAGapKeepsAStartThatIsStillAhead(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name := newName()
+	must(c.Append(ctx, name, []byte("first")))
+	start := must(c.Read(ctx, name, client.ReadOptions{Since: time.Now().Add(time.Hour)})).Cursor()
+	must(c.TrimStream(ctx, name, must(c.Append(ctx, name, []byte("trimmed"))).Cursor()))
+	must(c.Append(ctx, name, []byte("early")))
+	_, err := c.Read(ctx, name, client.ReadOptions{After: start})
+	gap, ok := errors.AsType[*client.GapError](err)
+	if !ok {
+		t.Fatalf("the read past a trim gave %v", err)
+	}
+	if got := must(c.Read(ctx, name, client.ReadOptions{After: gap.Resume})).Events; len(got) > 0 {
+		t.Errorf("the read after the gap got %v", got)
 	}
 }

@@ -42,15 +42,19 @@ func (t Token) mayHaveMade(other Token) bool {
 		(t.Rights.RunsCluster() || other.Sponsor == t.Tenant())
 }
 
-// CheckRevoker refuses to let a token or its descendants revoke it and keep those.
+// AsRevokedBy returns the change to propose for a revoker. Neither a token nor its descendants may revoke it and keep those.
 // Otherwise a thief's tokens could part from the stolen one before its owner revokes them all.
-func (t Tokens) CheckRevoker(c Change, by TokenID) error {
+func (t Tokens) AsRevokedBy(c Change, by TokenID) (Change, error) {
 	kept := t.Descendants(c.Revoke)
 	isOwnLine := by == c.Revoke || slices.ContainsFunc(kept, func(token Token) bool { return token.Serial == by })
-	if c.Descendants != KeepDescendants || len(kept) == 0 || !isOwnLine {
-		return nil
+	if c.Descendants != KeepDescendants || !isOwnLine {
+		return c, nil
 	}
-	return fmt.Errorf("nothing was revoked: neither token %q nor its descendants may choose to keep those. Use another admin's token, or a node's certificate with --certs",
+	if len(kept) == 0 {
+		c.Descendants = OnlyWithoutDescendants // This node may be behind.
+		return c, nil
+	}
+	return c, fmt.Errorf("nothing was revoked: neither token %q nor its descendants may choose to keep those. Use another admin's token, or a node's certificate with --certs",
 		t.Find(c.Revoke).Name)
 }
 

@@ -76,3 +76,16 @@ func TestRevokingTheTokenBetweenHidesNoDescendant(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenKeepsNoDescendantThatItsNodeHasYetToSee(t *testing.T) {
+	const intern = TokenID(10)
+	behind := lineage()
+	change, err := behind.AsRevokedBy(Change{Revoke: intern, Descendants: KeepDescendants}, intern)
+	if err != nil || behind.Apply(change).Find(intern) != nil {
+		t.Fatalf("a token without descendants can't revoke itself: %v", err)
+	}
+	child := Token{Serial: behind.Issued + 1, Name: "child", Rights: Rights{Read: []string{"other/"}}, Maker: new(intern), Sponsor: 8}
+	if behind.Apply(Change{Create: &child}).Apply(change).Find(intern) == nil {
+		t.Error("the token revoked itself, and kept its child")
+	}
+}

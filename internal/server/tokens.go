@@ -67,7 +67,8 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 		if made := tokens.Descendants(token.Serial); len(made) > 0 && change.Descendants == access.OnlyWithoutDescendants {
 			return refuse(api.Code_INVALID, errors.New(access.DescribeDescendants(token.Name, made)))
 		}
-		if err := tokens.CheckRevoker(change, s.pass.Serial); err != nil {
+		var err error
+		if change, err = tokens.AsRevokedBy(change, s.pass.Serial); err != nil {
 			return refuse(api.Code_INVALID, err)
 		}
 	}

@@ -4,7 +4,7 @@
 
 **How it shows.** A reading of the code found it. A node is killed while a namespace keeps events for 2 s, and the others raise that to 90 days. A cluster that is restored from the dead node's directory drops the event within seconds, unasked.
 
-**Cause.** `salvage/disks.go` takes the namespaces from the newest map that it was given, and the restore confirms them itself. A quota that trims takes the same way.
+**Cause.** `salvage/disks.go` takes the namespaces from the newest map that it was given, and the restore confirms them itself. By a reading of the code, a backup between `recover` and `confirm-recovery` does the same.
 
 **What could be done.** Mark such a backup's namespaces as unconfirmed, and have the restore hold them as `recover` does (`shardmap/unconfirmed.go`).
 

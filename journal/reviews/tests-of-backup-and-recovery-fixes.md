@@ -19,3 +19,13 @@ I read each diff. I ran the tests of internal/backup, internal/salvage and inter
 | Promise 64 | Stronger. |
 | The script for heads after `recover --above` | It only adds `confirm-recovery --yes`. It passes. With that step allowed to fail, a2e46cfa begins 19 of 19 streams again. |
 | The script for a watcher after a mistaken recovery | It only adds a wait for three voters. It passes, and still fails on a2e46cfa. |
+
+## Review of the test of a quota's trim during a backup
+
+`TestWhatIsTrimmedDuringABackupLeavesNoGapAndWhatWasDeletedStaysSo` was changed by "backup: expect exactly the events that a quota kept".
+
+**The old test was wrong.** It allowed half of 64 events, which no promise says. The docs say that a trim goes down to about fifteen sixteenths of the quota and rounds towards keeping, and that leaves 33. On the present code it waited its whole minute, and failed with "ring has 33 events, want 1 to 32".
+
+**The new one is stricter.** It takes its bound from the quota and the counted bytes, fails if the trim never comes, and wants the restored stream to have exactly as many events as the old cluster kept, where any from 1 to 32 passed. An empty stream still fails, and the checks of order and of the other streams are unchanged. It passed 20 runs of 20.
+
+Neither version notices a quota that trims too much but leaves one event. That is not this test's subject.

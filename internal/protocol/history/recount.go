@@ -41,6 +41,7 @@ func (s *Shard) Cuts(prefix string, from record.Offset) (cuts []Cut, at time.Dur
 	case t.measuring:
 		return nil, 0
 	case exact && !t.stale:
+		t.overtaken = 0
 		if cuts, fine := t.cuts(record.Range{From: from, To: s.tallies.next}); fine {
 			return cuts, now
 		}
@@ -78,9 +79,7 @@ func (s *Shard) recount(t *tally, from record.Offset) {
 			t.stale = true
 			return
 		}
-		if t.overtaken++; !t.stale {
-			t.overtaken = 0
-		}
+		t.overtaken++
 		t.replaceBelow(end, counted.all())
 		t.estimated, t.measuredAt, t.measuredTo, t.recountedAt = false, began, end.offset, s.all.Now()
 	})

@@ -27,7 +27,7 @@ type tally struct {
 	// The last recount ran from measuredAt to recountedAt, and covered the records below measuredTo.
 	measuredAt, recountedAt time.Duration
 	measuredTo              record.Offset
-	// overtaken is how many recounts in a row were stale by their end.
+	// overtaken is how many recounts in a row were stale before they could be used.
 	overtaken int
 }
 

@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -11,11 +10,16 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// surveysAtOnce bounds the work that one report costs a writer. The namespaces that are furthest over go first.
+// surveysAtOnce bounds the work that one report costs a writer.
 const surveysAtOnce = 4
 
 // A Ledger adds up the writers' reports, on the epoch store's leader.
-type Ledger struct{ reports []heardReport }
+type Ledger struct {
+	reports []heardReport
+	// Surveys begin at the namespace with limits whose index is turn, and have since turnSince.
+	turn      int
+	turnSince time.Duration
+}
 
 type heardReport struct {
 	*peer.UseReport
@@ -43,7 +47,7 @@ func (l *Ledger) Answer(now time.Duration, m *shardmap.Map, send func(shardmap.N
 	for i := range l.reports {
 		if r := &l.reports[i]; !r.answered {
 			if totals == nil {
-				totals = l.add(m, limited)
+				totals = l.add(now, m, limited)
 			}
 			r.answered = true
 			send(r.from, &peer.UseTotals{Revision: r.Revision, At: r.At, Totals: totals})
@@ -51,7 +55,7 @@ func (l *Ledger) Answer(now time.Duration, m *shardmap.Map, send func(shardmap.N
 	}
 }
 
-func (l *Ledger) add(m *shardmap.Map, limited shardmap.Namespaces) []peer.UseTotal {
+func (l *Ledger) add(now time.Duration, m *shardmap.Map, limited shardmap.Namespaces) []peer.UseTotal {
 	// A shard that has moved would count twice, and events that fit the quota would be trimmed.
 	current, shards := slices.DeleteFunc(slices.Clone(l.reports), func(r heardReport) bool {
 		return slices.ContainsFunc(r.Shards, func(id record.ShardID) bool { return !m.HasShard(id) || m.Shards[id].Open().Writer().Node != r.from })
@@ -78,10 +82,20 @@ func (l *Ledger) add(m *shardmap.Map, limited shardmap.Namespaces) []peer.UseTot
 			}
 		}
 	}
-	fullness := func(i int) float64 { return float64(totals[i].Bytes) / float64(limited[i].Quota) }
-	slices.SortStableFunc(over, func(a, b int) int { return cmp.Compare(fullness(b), fullness(a)) })
-	for _, i := range over[:min(len(over), surveysAtOnce)] {
+	for _, i := range l.toSurvey(now, over) {
 		totals[i].Survey = true
 	}
 	return totals
+}
+
+// toSurvey has the namespaces that are over take turns. Some may stay over for good, since a trim divides no write.
+func (l *Ledger) toSurvey(now time.Duration, over []int) []int {
+	first, _ := slices.BinarySearch(over, l.turn)
+	over = slices.Concat(over[first:], over[:first])
+	if len(over) <= surveysAtOnce {
+		l.turnSince = now
+	} else if now-l.turnSince >= timing.UseReportTimeout {
+		l.turn, l.turnSince = over[surveysAtOnce], now
+	}
+	return over[:min(len(over), surveysAtOnce)]
 }

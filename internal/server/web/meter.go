@@ -25,6 +25,8 @@ const (
 	copies = 3
 	// elementBytes is about what decoding takes for each element of a JSON list, however short.
 	elementBytes = 64
+	// maxInvitedBytes is the largest body that is taken, only to be refused, from a caller that offers to wait. Some don't wait.
+	maxInvitedBytes = 9 * maxBodyBytes
 )
 
 // A conn is one HTTP connection. Its requests come one at a time, so it needs no lock.
@@ -85,8 +87,8 @@ func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 // readRequest reads r's body, and charges what decoding and serving it will take until
 // release is called. It returns the request to serve, or an error with a gRPC code.
 func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.Pass) (charged *request, release func(), err error) {
-	if r.ContentLength > maxBodyBytes && r.Header.Get("Expect") != "" {
-		// The caller waits to be asked for the body, so it will hear this.
+	if r.ContentLength > maxInvitedBytes && r.Header.Get("Expect") != "" {
+		// A caller that waits to be asked for the body will hear this.
 		return nil, nil, status.Errorf(codes.InvalidArgument, "reading the request: %v", &http.MaxBytesError{Limit: maxBodyBytes})
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))

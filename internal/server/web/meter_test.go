@@ -59,6 +59,7 @@ func TestTheSenderOfATooLargeRequestHearsItsRefusal(t *testing.T) {
 	for name, rest := range map[string]string{
 		"with a length":    fmt.Sprintf("Content-Length: %d\r\n\r\n%s", size, body),
 		"in chunks":        fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", size, body),
+		"not waiting":      fmt.Sprintf("Content-Length: %d\r\nExpect: 100-continue\r\n\r\n%s", size/2, body[:size/2]),
 		"waiting to begin": "Content-Length: 1000000000\r\nExpect: 100-continue\r\n\r\n",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,7 +73,11 @@ func TestTheSenderOfATooLargeRequestHearsItsRefusal(t *testing.T) {
 			if _, err := io.WriteString(conn, "POST /v1/append HTTP/1.1\r\nHost: node\r\n"+rest); err != nil {
 				t.Fatal(err)
 			}
-			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			answers := bufio.NewReader(conn)
+			response, err := http.ReadResponse(answers, nil)
+			if err == nil && response.StatusCode == http.StatusContinue && name == "not waiting" {
+				response, err = http.ReadResponse(answers, nil)
+			}
 			if err != nil {
 				t.Fatal(err)
 			}

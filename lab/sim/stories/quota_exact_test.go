@@ -123,3 +123,30 @@ func TestAQuotaCountsTheFirstWritesAfterAPause(t *testing.T) {
 	}
 	s.expect(stored >= 3 && stored <= 5, "%d events were stored, of which four fill the quota", stored)
 }
+
+// Each recount is over before the next deletion, and out of date by the next report.
+func TestAQuotaTrimsThoughEachQuickRecountIsSoonOutOfDate(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.trimAtTheQuota()
+	s.Every(100*time.Millisecond, func() { s.client.Delete("busy/"+s.client.Unique(), nil) })
+	for range 5 {
+		s.appendKilobytes("busy/big", 2*quotaEvents)
+		s.Run(4 * time.Second)
+		left := len(s.client.Read("busy/big"))
+		s.expect(left <= quotaEvents && left >= quotaEvents*91/100, "%d events are left", left)
+	}
+}
+
+func TestNamespacesThatStayOverTheirQuotasKeepNoOtherFromTrimming(t *testing.T) {
+	s := begin(t, sim.Config{})
+	for i := range 6 {
+		prefix := fmt.Sprint("a", i, "/")
+		s.SetNamespace(&api.SetNamespaceRequest{Prefix: prefix, QuotaBytes: new(uint64(100)), WhenFull: api.WhenFull_TRIM, Confirm: true})
+		s.appendKilobytes(prefix+"large", 1)
+	}
+	s.trimAtTheQuota()
+	s.appendKilobytes("busy/big", 2*quotaEvents)
+	s.Run(15 * time.Second)
+	left := len(s.client.Read("busy/big"))
+	s.expect(left <= quotaEvents && left >= quotaEvents*91/100, "%d events are left", left)
+}
