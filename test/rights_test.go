@@ -293,8 +293,9 @@ func TestTokensFromTheCommandLine(t *testing.T) {
 	as(first, "backup", filepath.Join(t.TempDir(), "backup")).finish(0)
 
 	as(team, "token", "revoke", "team", "--descendants", "keep").fails("another admin's token")
-	as(team, "token", "revoke", "team", "--descendants", "revoke").finish(0)
+	as(first, "token", "revoke", "team", "--descendants", "revoke").finish(0)
 	as(team, "token", "list").fails("revoked")
+	as(worker, "append", "team/jobs/1", "x").fails("revoked")
 }
 
 func TestARebuildRevokesEveryTokenUnlessToldToKeepThem(t *testing.T) {
