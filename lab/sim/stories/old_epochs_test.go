@@ -67,7 +67,10 @@ func TestOneCheckpointIsEnoughToReadForgottenEpochs(t *testing.T) {
 	s := begin(t, sim.Config{})
 	events := s.closeEpochs(8)
 	s.untilEpochsForgotten()
+	start := s.Map().Shards[0].Start()
 	for _, n := range s.Nodes {
+		// Sound logs can tell the epochs too, so the read alone would not show this.
+		s.expect(n.Disk.IntactCheckpoint(0) >= start, "the map starts at %d, and a checkpoint ends at %d", start, n.Disk.IntactCheckpoint(0))
 		n.Crash()
 	}
 	s.Nodes[0].Disk.DamageCheckpoint(0)
