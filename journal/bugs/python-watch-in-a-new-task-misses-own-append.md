@@ -1,11 +1,9 @@
-# A Python watch in a new task missed the client's own append
+# A Python watch from now, begun in a new task, can miss an append that the same client makes before that task first runs
 
-**Fixed.** An append is queued one turn of the event loop after its call. By then each task that was made before it has taken its first step.
+**Open.** Rank 160: A Python watch from now, begun in a new task, can miss an append that the same client makes before that task first runs. Put `await asyncio.sleep(0)` between them.
 
-**How it showed.** An independent test of the fixes to consumers found it. After `ensure_future(anext(watch))` and an append, 57 of 300 watches missed the event.
+**How it showed.** An independent test of the fixes showed it on real nodes, with [this script](../../test/open/testdata/members/python-watch-in-a-new-task-misses-own-append.py).
 
-**Cause.** The watch holds appends back only once its task runs, and the append was queued before that.
+**Cause.** The watch holds appends back only once its generator runs. Queueing each append one turn of the loop later closed the gap, but was taken back: a program whose loop takes a second for a turn then timed out on its first append.
 
-**Cost.** One `call_soon` for each append.
-
-**Test.** `test_a_watch_in_a_new_task_gets_the_clients_next_append`.
+**Test.** `make test-open BUGS=python-watch-in-a-new-task-misses-own-append` expects the script to fail.

@@ -203,19 +203,6 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             with self.assertRaises(asyncio.CancelledError):
                 await asyncio.create_task(interrupted(call))
 
-    async def test_a_watch_in_a_new_task_gets_the_clients_next_append(self):
-        for i in range(100):
-            stream = f"{self.name}/{i}/s"
-            watch = self.client.watch(streams=stream)
-            first = asyncio.ensure_future(anext(watch))
-            await self.client.append(stream, "1")
-            event = await first
-            await self.client.append(stream, "2")
-            while not event.data:
-                event = await anext(watch)
-            await watch.aclose()
-            self.assertEqual(event.data, b"1")
-
     async def test_more_watches_than_a_connection_takes_hold_up_no_call(self):
         watches = [self.client.watch(self.name) for _ in range(4200)]
         for first in range(0, len(watches), 200):

@@ -57,7 +57,6 @@ class Producer:
         self._mark = b""
         self._changed = asyncio.Event()
         self._holds: set[Hold] = set()
-        self._new: deque[_Append] = deque()
         # The appends that wait for holds, oldest first.
         self._held: deque[tuple[_Append, set[Hold]]] = deque()
         self._unsent: deque[_Append] = deque()
@@ -81,20 +80,13 @@ class Producer:
             )
         else:
             self.pending_bytes += size + APPEND_OVERHEAD
-            self._new.append(_Append(request, size, monotonic() + self._timeout, outcome))
-            self._loop.call_soon(self._admit)
+            append = _Append(request, size, monotonic() + self._timeout, outcome)
+            if self._holds and (holds := {covers for covers in self._holds if covers(request.stream)}):
+                self._held.append((append, holds))
+            else:
+                self._unsent.append(append)
+                self._changed.set()
         return outcome
-
-    def _admit(self) -> None:
-        """Queues the oldest new append. By now a watch in a task that was made before it has taken its hold."""
-        if not self._new:
-            return  # Its time ran out.
-        append = self._new.popleft()
-        if self._holds and (holds := {covers for covers in self._holds if covers(append.request.stream)}):
-            self._held.append((append, holds))
-        else:
-            self._unsent.append(append)
-            self._changed.set()
 
     @contextlib.contextmanager
     def hold(self, covers: Hold) -> Iterator[None]:
@@ -165,8 +157,6 @@ class Producer:
             self._give_up(self._sent.popitem(last=False)[1], why())
         while self._unsent and self._unsent[0].deadline <= time:
             self._give_up(self._unsent.popleft(), why())
-        while self._new and self._new[0].deadline <= time:
-            self._give_up(self._new.popleft(), why())
 
     def _give_up(self, append: _Append, why: TidelineError) -> None:
         self._settle(append, unknown(why) if append.sequence else RefusedError(why.code, why.message))
