@@ -1,9 +1,9 @@
-# A log at `--max-bytes` takes another eighth of that after each rolling restart
+# A log at `--max-bytes` took another eighth after each rolling restart
 
-**Open.** Rank 308: A log at `--max-bytes` takes another eighth of that after each rolling restart.
+**How it showed.** An independent test of storage found 48 MB under a limit of 32, after four restarts.
 
-**How it showed.** An independent test of storage showed it on real nodes, with [this script](../../test/open/testdata/storage/max-bytes-grows-with-each-restart.py).
+**Cause.** A node always offered an eighth, and what had been taken of that was only in the writers' memory.
 
-**Cause.** A restarted node has forgotten that it was full.
+**Fix.** [The node says what is used](max-bytes-refuses-after-room-is-freed.md). A new writer can't tell whose that is, so a tenant that floods may take half of the rest again.
 
-**Test.** `make test-open BUGS=max-bytes-grows-with-each-restart` expects the script to fail.
+**Test.** `TestRestartsLetALogGrowNoFurtherThanItsLimit`.

@@ -43,16 +43,16 @@ type Usage struct {
 	// Low is set well before Full, and whenever Full is. Repair waits meanwhile, so
 	// that copies of old records never take the room that new ones need.
 	Low bool
-	// LowRoom is how much lies between Low and Full.
-	LowRoom uint64
+	// LowRoom is how much lies between Low and Full, and LowUsed how much of that is gone.
+	LowRoom, LowUsed uint64
 	// Tight is set well before Low, and whenever Low is. Copies for a node that is away
 	// wait meanwhile, so that they never take the room that this node's own repair needs.
 	Tight bool
 	// SetAside names, while the disk is Low, the directories whose data it has stopped
 	// using, but leaves for an operator to delete.
 	SetAside []string
-	// Limit is the log's limit on retained bytes, or 0.
-	Limit uint64
+	// Limit is the log's limit on retained bytes, or 0. LogBytes is the part of Bytes that it limits.
+	Limit, LogBytes uint64
 	// NearLimit is set while the log,
 	// with all that is no history, is within an eighth of that or over it.
 	// BeyondLimit is set while it is over by more than an eighth.

@@ -73,6 +73,17 @@ func (a *Shares[Holder]) Take(holder Holder, n, limit int) bool {
 	return true
 }
 
+// Shrink takes the same part from each holder, so that together they hold at most total.
+func (a *Shares[Holder]) Shrink(total int) {
+	if a.total <= total {
+		return
+	}
+	part := float64(total) / float64(a.total)
+	for holder, held := range a.byHolder {
+		a.Add(holder, int(float64(held)*part)-held)
+	}
+}
+
 // Merge adds all that the holders have in another account.
 func (a *Shares[Holder]) Merge(other *Shares[Holder]) {
 	for holder, n := range other.byHolder {

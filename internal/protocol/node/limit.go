@@ -1,7 +1,11 @@
 package node
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/health"
@@ -24,40 +28,59 @@ const (
 
 // margins is what a writer knows of the nodes that are running out of room, as of the last tick.
 type margins struct {
-	// scarce says that some node has a margin.
-	scarce bool
 	// shards counts those that this node writes. Each writer may use that part of a margin.
 	shards int
-	// written has what each tenant has appended to shards with such a node.
-	written fairshare.Account
+	of     map[shardmap.NodeID]*margin
 }
 
-// ownMargin returns the room that this node wants shared out, or 0, and whether its limit is the reason.
-func (n *Node) ownMargin(usage disk.Usage) (bytes uint64, ofLimit bool) {
+// A margin is a writer's account of one node's last room.
+type margin struct {
+	// The node has said these.
+	size, used int
+	ofLimit    bool
+	// taken has who is taken to have used the room. access.NoTenant has what this writer can't account for.
+	taken fairshare.Account
+	// unmeasured is what has been admitted since the node last said something new.
+	unmeasured int
+}
+
+// settle brings the account into line with what the node says is used. Room that has been
+// freed goes back to the tenants alike, since nobody knows whose events had it.
+func (m *margin) settle(used int) {
+	if used == m.used {
+		return
+	}
+	total := min(max(m.taken.Total(), used), used+m.unmeasured)
+	unknown, _ := m.taken.Share(access.NoTenant, m.size)
+	m.taken.Add(access.NoTenant, max(total-m.taken.Total(), -unknown))
+	m.taken.Shrink(total)
+	m.used, m.unmeasured = used, 0
+}
+
+// ownMargin returns the room that this node wants shared out, or 0, how much of that is used, and whether its limit is the reason.
+func (n *Node) ownMargin(usage disk.Usage) (bytes, used uint64, ofLimit bool) {
 	m := n.host.Map
 	if usage.NearLimit && !m.MayShorten() {
-		return usage.Limit / 8, true
+		return usage.Limit / 8, usage.LogBytes - max(usage.Limit-usage.Limit/8, min(n.ringBytes, usage.LogBytes)), true
 	}
 	// While other nodes have room, the shards move there once this disk is full, and nobody need be refused.
 	roomy := func(other *health.Member) bool { return other.ID != n.host.ID() && other.Reachable && !other.Said.Low }
-	if usage.Low && n.detector.View().Count(roomy) < 2 && m.Tokens.SeveralTenants() {
-		return usage.LowRoom, false
+	if usage.Low && !usage.Full && n.detector.View().Count(roomy) < 2 && m.Tokens.SeveralTenants() {
+		return usage.LowRoom, usage.LowUsed, false
 	}
-	return 0, false
+	return 0, 0, false
 }
 
 // checkLimit refuses a tenant's events once it has used its share of a margin.
 func (s *shard) checkLimit(w *write) verdict {
 	n := s.node
-	if !n.margins.scarce || len(w.Events) == 0 {
+	if len(n.margins.of) == 0 || len(w.Events) == 0 {
 		return admitted
 	}
-	least, reason := uint64(0), ""
+	var scarce []*margin
 	consider := func(id shardmap.NodeID) {
-		if m := n.detector.View().Member(id); hasMargin(m) && (least == 0 || m.Said.Margin < least) {
-			if least, reason = m.Said.Margin, lowDiskReason; m.Said.MarginOfLimit {
-				reason = limitReason
-			}
+		if m := n.margins.of[id]; m != nil && !slices.Contains(scarce, m) {
+			scarce = append(scarce, m)
 		}
 	}
 	for _, r := range s.Info().Open().Replicas {
@@ -66,10 +89,22 @@ func (s *shard) checkLimit(w *write) verdict {
 	for _, home := range s.Info().Homes {
 		consider(home)
 	}
-	if least == 0 || n.margins.written.Take(w.session.tenant, w.SizeVT()+writeOverhead, int(least)*max(n.margins.shards, 1)/len(n.shards)) {
-		return admitted
+	// Until the node has measured it, every other writer is taken to have written as much for each of its shards.
+	bytes := (w.SizeVT() + writeOverhead) * len(n.shards) / max(n.margins.shards, 1)
+	for _, m := range scarce {
+		switch {
+		case m.taken.Fits(w.session.tenant, bytes, m.size):
+		case m.ofLimit:
+			return turnAway(api.Code_FULL, limitReason)
+		default:
+			return turnAway(api.Code_FULL, lowDiskReason)
+		}
 	}
-	return turnAway(api.Code_FULL, reason)
+	for _, m := range scarce {
+		m.taken.Add(w.session.tenant, bytes)
+		m.unmeasured += bytes
+	}
+	return admitted
 }
 
 // knowsOfALimit reports whether this node has a limit on retained bytes, or another says that it has reached its own.
@@ -77,15 +112,29 @@ func (n *Node) knowsOfALimit() bool {
 	return n.host.Disk.Usage().Limit > 0 || n.detector.View().Count(func(m *health.Member) bool { return m.Said.MarginOfLimit }) > 0
 }
 
-func hasMargin(m *health.Member) bool { return m.Reachable && m.Said.Margin > 0 }
-
-// tickMargins shares the room out afresh once no node has a margin.
+// tickMargins goes by what the nodes now say of their room.
 func (n *Node) tickMargins() {
-	if n.detector.View().Count(hasMargin) == 0 {
-		n.margins = margins{}
+	if usage := n.host.Disk.Usage(); n.host.Map.MayShorten() || usage.LogBytes < n.ringBytes {
+		n.ringBytes = min(usage.LogBytes, usage.Limit)
+	}
+	before := n.margins.of
+	n.margins = margins{}
+	for _, member := range n.host.Map.Members {
+		seen := n.detector.View().Member(member.ID)
+		if !seen.Reachable || seen.Said.Margin == 0 {
+			continue
+		}
+		m := cmp.Or(before[member.ID], &margin{})
+		m.size, m.ofLimit = int(seen.Said.Margin), seen.Said.MarginOfLimit
+		m.settle(int(seen.Said.MarginUsed))
+		if n.margins.of == nil {
+			n.margins.of = map[shardmap.NodeID]*margin{}
+		}
+		n.margins.of[member.ID] = m
+	}
+	if n.margins.of == nil {
 		return
 	}
-	n.margins.scarce, n.margins.shards = true, 0
 	for _, s := range n.shards {
 		if s.IsWriter() {
 			n.margins.shards++

@@ -103,6 +103,9 @@ type Node struct {
 	loads     loads
 	quotas    quotas
 	margins   margins
+	// ringBytes is the least that the log has had since its limit could last drop events. A ring is
+	// always full, so the margin begins there, or a new namespace would stop all tenants at once.
+	ringBytes uint64
 
 	// clearingDamage is set while the disk has a ClearDamage under way.
 	clearingDamage bool
@@ -357,7 +360,7 @@ func (n *Node) health(now time.Duration) peer.Health {
 	usage := n.host.Disk.Usage()
 	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0, NewestVersion: n.config.Tuning.NewestVersion}
 	h.Low = usage.Low
-	h.Margin, h.MarginOfLimit = n.ownMargin(usage)
+	h.Margin, h.MarginUsed, h.MarginOfLimit = n.ownMargin(usage)
 	for _, since := range [...]time.Duration{n.log.SyncingSince(), n.store.SavingSince()} {
 		// After a pause of the whole node, a finished sync is just waiting to be noticed.
 		if since != 0 && now-max(since, n.detector.AwakeSince()) > timing.StuckAfter {

@@ -77,7 +77,7 @@ func (n *Node) Status() *api.NodeStatus {
 	if status.RefusingAtLimit = usage.NearLimit && !m.MayShorten(); status.RefusingAtLimit {
 		status.Report(api.ProblemAtMaxBytes.New(limitProblem))
 	}
-	if margin, ofLimit := n.ownMargin(usage); margin > 0 && !ofLimit && !usage.Full {
+	if margin, _, ofLimit := n.ownMargin(usage); margin > 0 && !ofLimit {
 		status.Report(api.ProblemDiskFull.New(lowDiskProblem))
 	}
 	if usage.Low && len(usage.SetAside) > 0 {

@@ -85,6 +85,8 @@ type Health struct {
 	Margin        uint64 `cbor:"84,keyasint,omitempty"`
 	MarginOfLimit bool   `cbor:"130,keyasint,omitempty"`
 	Low           bool   `cbor:"131,keyasint,omitempty"`
+	// MarginUsed is how much of the Margin is gone, which may be more than all. Cluster version 2's binaries don't say.
+	MarginUsed uint64 `cbor:"132,keyasint,omitempty"`
 }
 
 // An Echo names the last heartbeat that the sender has had from the receiver. It

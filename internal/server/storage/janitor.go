@@ -75,7 +75,7 @@ func (s *Store) measure() {
 	nearLimit := s.maxBytes > 0 && logBytes > s.maxBytes-s.maxBytes/8
 	beyondLimit := s.maxBytes > 0 && logBytes-logBytes/9 > s.maxBytes
 	s.space.update(disk.Usage{
-		Bytes: logBytes + checkpointBytes, Limit: s.maxBytes, NearLimit: nearLimit, BeyondLimit: beyondLimit,
+		Bytes: logBytes + checkpointBytes, Limit: s.maxBytes, LogBytes: logBytes, NearLimit: nearLimit, BeyondLimit: beyondLimit,
 		Keeps: keeps, Excess: excess,
 	})
 }

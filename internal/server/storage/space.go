@@ -41,7 +41,7 @@ type space struct {
 	pause                  func() bool
 	measured               atomic.Pointer[disk.Usage]
 	tight, low, full, none atomic.Bool
-	lowRoom                atomic.Uint64
+	lowRoom, lowUsed       atomic.Uint64
 
 	mu sync.Mutex
 	// ballast is the size of the ballast file, if this Store has made one.
@@ -63,7 +63,7 @@ func (s *space) usage() disk.Usage {
 	u := *s.measured.Load()
 	u.Full = s.full.Load()
 	u.RanOut = s.none.Load()
-	u.Low, u.LowRoom = u.Full || s.low.Load(), s.lowRoom.Load()
+	u.Low, u.LowRoom, u.LowUsed = u.Full || s.low.Load(), s.lowRoom.Load(), s.lowUsed.Load()
 	u.Tight = u.Low || s.tight.Load()
 	return u
 }
@@ -115,6 +115,7 @@ func (s *space) poll() {
 
 	low := reserve + max(reserve/2, size/10)
 	s.lowRoom.Store(low - reserve)
+	s.lowUsed.Store(low - min(low, free.AvailBytes))
 	s.tight.Store(free.AvailBytes < low+low/2)
 	if free.AvailBytes < low {
 		s.low.Store(true)

@@ -62,9 +62,9 @@ func (d *Disk) Usage() disk.Usage {
 	u.RanOut = d.volume.RanOut
 	u.Full = below(reserve, u.Full)
 	low := reserve + max(reserve/2, u.Bytes/10)
-	u.Low, u.LowRoom = u.Full || below(low, u.Low), low-reserve
+	u.Low, u.LowRoom, u.LowUsed = u.Full || below(low, u.Low), low-reserve, low-min(low, free)
 	u.Tight = u.Low || free < low+low/2
-	u.Limit = limit
+	u.Limit, u.LogBytes = limit, d.image.logBytes
 	u.NearLimit = limit > 0 && d.image.logBytes > limit-limit/8
 	d.wasNearLimit = d.wasNearLimit || u.NearLimit
 	u.BeyondLimit = limit > 0 && d.image.logBytes-d.image.logBytes/9 > limit
