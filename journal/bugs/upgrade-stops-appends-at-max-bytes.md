@@ -1,9 +1,9 @@
-# A b18acb5 cluster whose epoch store was once rebuilt refuses appends at `--max-bytes` after its upgrade
+# A b18acb5 cluster whose epoch store was once rebuilt refused appends at `--max-bytes` after its upgrade
 
-**Open.** Rank 307: A b18acb5 cluster whose epoch store was once rebuilt refuses appends at `--max-bytes` after its upgrade. Set `--when-full trim` on the default namespace.
+**How it showed.** An independent test of the operator's tools found it. Before the upgrade, the oldest events went instead.
 
-**How it showed.** An independent test of the operator's tools showed it on real nodes, with [this script](../../test/open/testdata/operations/upgrade-stops-appends-at-max-bytes.py).
+**Cause.** The rebuild passed over 2^20 serials, so the cluster passed for one that had had tokens.
 
-**Cause.** The rebuild left serials spent, so the cluster passes for one that has had tokens.
+**Fix.** An upgrade from cluster version 1 counts whole multiples of that as skipped. One from version 2 does not, since a cluster that refuses today must not begin to drop events unasked.
 
-**Test.** `make test-open BUGS=upgrade-stops-appends-at-max-bytes` expects the script to fail.
+**Test.** `TestSerialsThatTheFirstVersionSkippedAreNoTenants`.

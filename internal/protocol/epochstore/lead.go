@@ -102,16 +102,18 @@ func (s *Store) lead() {
 		s.raft.Tick()
 	}
 	s.shedFourthVoter()
-	if now-s.lastDuty < timing.LeaderDutyGap || s.Leader() != s.host.ID() {
+	m := s.host.Map
+	// A step of the age doesn't wait for the next round of duties, or those waits would add up.
+	stepAt := s.agedAt + host.Padded(m.AgeStep())
+	if justDue := s.lastDuty < stepAt && stepAt <= now; now-s.lastDuty < timing.LeaderDutyGap && !justDue || s.Leader() != s.host.ID() {
 		return
 	}
 	s.lastDuty = now
-	m := s.host.Map
 	// A change that can't be committed would only make the keepers forget their farewells.
 	if change, ok := s.nextMemberChange(); ok && m.Allows(change) && s.view().Majority(votes, canSync) {
 		s.Propose(shardmap.Command{Member: &change})
 	}
-	if now-s.agedAt >= host.Padded(m.AgeStep()) && m.Aging() && m.UnconfirmedRecovery() == 0 {
+	if now >= stepAt && m.Aging() && m.UnconfirmedRecovery() == 0 {
 		s.Propose(shardmap.Command{Advance: &shardmap.Advance{From: m.Age, Waited: m.AgeStep()}})
 	}
 }

@@ -18,6 +18,10 @@ import (
 // marksPerRetention trades the map's size against records kept too long.
 const marksPerRetention = 16
 
+// stepsPerRetention is more, since a record waits for a mark and then for up to three steps of
+// rounding, which together must stay within an eighth of the retention.
+const stepsPerRetention = 64
+
 // A Mark says that the records below Offset were committed by Age.
 type Mark struct {
 	Age    time.Duration `cbor:"1,keyasint"`
@@ -51,7 +55,11 @@ type Advance struct {
 
 // AgeStep is how much the map's age grows at a time.
 func (m *Map) AgeStep() time.Duration {
-	return min(max(m.ShortestRetention()/marksPerRetention, timing.ShortestAgeStep), timing.LongestAgeStep)
+	steps := time.Duration(stepsPerRetention)
+	if m.ClusterVersion() < api.ClusterVersionCertain {
+		steps = marksPerRetention
+	}
+	return min(max(m.ShortestRetention()/steps, timing.ShortestAgeStep), timing.LongestAgeStep)
 }
 
 // Aging reports whether any mark or hold is waiting to grow old.

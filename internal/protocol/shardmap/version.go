@@ -31,7 +31,14 @@ type Upgrade struct {
 
 func (m *Map) upgrade(u Upgrade) {
 	unasked := func(n Member) bool { return !slices.Contains(u.Members, n.ID) }
-	if u.To > m.ClusterVersion() && !slices.ContainsFunc(m.Members, unasked) {
-		m.Settings.Version = u.To
+	if u.To <= m.ClusterVersion() || slices.ContainsFunc(m.Members, unasked) {
+		return
 	}
+	if m.ClusterVersion() == api.FirstClusterVersion && u.To >= api.ClusterVersionCertain {
+		// That version's rebuilds kept no count of the serials that they passed over.
+		m.SkippedTokens = max(m.SkippedTokens, m.Tokens.Issued-m.Tokens.Issued%forgottenTokens)
+	}
+	step := m.AgeStep()
+	m.Settings.Version = u.To
+	m.shortenStep(step - m.AgeStep())
 }
