@@ -1,11 +1,9 @@
-# A full disk claims a pack's lost records again after a restart
+# A disk with no room forgot which records a pack had lost, if it restarted
 
-**Open.** Rank 172: A disk that has no room at all when it finds damage in a pack forgets which records it lost, if it restarts first. They count as a copy until a read or the scrub meets them again. No read gives wrong data.
+**How it showed.** The author of [an earlier fix](a-packs-loss-was-shown-before-it-was-saved.md) found it. `Held` showed the holes, and after a power cut listed the whole pack.
 
-**How it shows.** The author of [an earlier fix](a-packs-loss-was-shown-before-it-was-saved.md) found it. `Held` shows the holes, and after a power cut lists the whole pack.
+**Cause.** `recheck` narrowed the pack in memory though the manifest could not be saved.
 
-**Cause.** `recheck` narrows the pack in memory though the manifest could not be saved.
+**Fix.** It then makes an empty file as a flag, which needs no block, and a start checks each flagged pack before it says what the disk holds. Removing the manifest would have forgotten the other packs' losses too. A file system that can't even make an empty file leaves the damage to the scrub, as [any rot](status-clean-beside-rot.md).
 
-**What could be done.** Keep room for one manifest, or check every pack before a disk that starts damaged is called whole. Hiding the loss until there is room would count the bad copy for longer.
-
-**Test.** `TestALossThatHeldHasShownOnAFullDiskSurvivesAPowerCut` is expected to fail.
+**Test.** `TestALossThatHeldHasShownOnAFullDiskSurvivesAPowerCut`.

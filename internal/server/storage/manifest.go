@@ -55,6 +55,8 @@ func (p *packs) saveManifestWith(loss packLoss) error {
 	}
 	if err != nil {
 		p.setUnsaved(true)
+	} else {
+		p.dropFlags()
 	}
 	p.hasManifest = p.hasManifest || err == nil
 	return err

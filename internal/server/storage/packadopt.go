@@ -34,6 +34,7 @@ func openPacks(e *env, h *handles) (*packs, error) {
 			return nil, err
 		}
 	}
+	others := slices.DeleteFunc(slices.Clone(folders), isFolder)
 	folders = slices.DeleteFunc(folders, func(name string) bool { return !isFolder(name) })
 	switch err := p.loadManifest(); {
 	case err == nil, errors.Is(err, fs.ErrNotExist) && len(folders) == 0:
@@ -51,6 +52,7 @@ func openPacks(e *env, h *handles) (*packs, error) {
 	if err := p.adoptNewest(folders); err != nil {
 		return nil, err
 	}
+	p.recheckFlagged(others)
 	return p, p.removeStrayTables()
 }
 

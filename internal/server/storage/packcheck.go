@@ -66,7 +66,9 @@ func (p *packs) recheck(f packFile, why error) (checked bool) {
 	return p.attempt(func() error {
 		return p.cureDamage(p.dir.join(f.name()), cmp.Or(err, why), func() error {
 			// The loss is saved before Held shows it, or a power cut could make the disk claim the records again.
-			p.tolerate(p.saveManifestWith(packLoss{info.id, left}))
+			if !p.tolerate(p.saveManifestWith(packLoss{info.id, left})) {
+				p.tolerate(p.flag(info.id))
+			}
 			p.narrow(info, left)
 			return nil
 		})

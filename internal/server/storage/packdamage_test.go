@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -118,9 +117,6 @@ func TestALossThatHeldHasShownSurvivesAPowerCut(t *testing.T) {
 }
 
 func TestALossThatHeldHasShownOnAFullDiskSurvivesAPowerCut(t *testing.T) {
-	if knownbug.Expect(t, "full-disk-forgets-a-packs-loss", `after a power cut the disk holds`) {
-		return
-	}
 	var full atomic.Bool
 	m, runs, path := withOnePack(t)
 	device := m.fs.(*vfs.MemFS)

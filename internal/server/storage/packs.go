@@ -119,6 +119,8 @@ type packs struct {
 	work        sync.Mutex
 	nextID      packID
 	hasManifest bool
+	// flags names the files that stand for losses which the manifest may lack (packflags.go).
+	flags []string
 
 	// mu is shared with the node's turns, so it is never held across I/O.
 	mu     sync.Mutex
