@@ -1,9 +1,9 @@
-# Replacing the certificate authority cuts off running TypeScript and Python programs, which lose their leases
+# Replacing the certificate authority cut off running TypeScript and Python programs
 
-**Open.** Rank 203: Replacing the certificate authority cuts off running TypeScript and Python programs, which lose their leases. Restart them once `ca.crt` has both authorities.
+**How it showed.** An independent test of the operator's tools followed the runbook. After the rolling restart, a program's appends got no answer, and it lost its lease.
 
-**How it showed.** An independent test of the operator's tools showed it on real nodes, with [this script](../../test/open/testdata/operators/new-authority-cuts-off-the-packages.py).
+**Cause.** The packages read the file once.
 
-**Cause.** The packages read the file once. The Go client reads it at each dial.
+**Fix.** They read it for each new connection, as the Go client does, and keep the last good one meanwhile.
 
-**Test.** `make test-open BUGS=new-authority-cuts-off-the-packages` expects the script to fail.
+**Test.** `TestPackages`, "new authority".

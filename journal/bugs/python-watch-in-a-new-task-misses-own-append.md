@@ -1,9 +1,9 @@
-# A Python watch from now, begun in a new task, can miss an append that the same client makes before that task first runs
+# A Python watch that was asked for in a new task missed its client's append
 
-**Open.** Rank 160: A Python watch from now, begun in a new task, can miss an append that the same client makes before that task first runs. Put `await asyncio.sleep(0)` between them.
+**How it showed.** An independent test of the fixes found it. After `ensure_future(anext(watch))`, 57 of 300 watches missed the next append.
 
-**How it showed.** An independent test of the fixes showed it on real nodes, with [this script](../../test/open/testdata/members/python-watch-in-a-new-task-misses-own-append.py).
+**Cause.** The watch held appends back only once its generator's body ran.
 
-**Cause.** The watch holds appends back only once its generator runs. Queueing each append one turn of the loop later closed the gap, but was taken back: a program whose loop takes a second for a turn then timed out on its first append.
+**Fix.** The hold begins in the call of `anext` itself. An earlier try queued every append one turn later, and was taken back: a program whose loop takes a second for a turn then timed out. A task that has not run yet has asked for nothing, so no hold can cover that.
 
-**Test.** `make test-open BUGS=python-watch-in-a-new-task-misses-own-append` expects the script to fail.
+**Test.** `TestPackages`, in the Python package's own tests: `test_a_watch_that_is_asked_for_in_a_new_task_misses_no_append`.

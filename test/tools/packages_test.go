@@ -115,6 +115,7 @@ func TestPackages(t *testing.T) {
 				run(t, "env", script(dirs[l.name], l.exec(l.tests), addrVariable(startCluster(t).Addrs()...))...)
 			})
 			t.Run(l.name+"/credentials", func(t *testing.T) { checkCredentials(t, l, dirs[l.name]) })
+			t.Run(l.name+"/new authority", func(t *testing.T) { checkNewAuthority(t, l, dirs[l.name]) })
 			t.Run(l.name+"/late and lost writes", func(t *testing.T) { checkLateAndLostWrites(t, l, dirs[l.name]) })
 			t.Run(l.name+"/awkward node", func(t *testing.T) { checkAwkwardNode(t, l, dirs[l.name]) })
 			t.Run(l.name+"/detours", func(t *testing.T) {

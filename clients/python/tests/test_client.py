@@ -56,6 +56,21 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.texts(), ["one", "två", "three"])
         self.assertEqual((await self.client.read_last(self.name, 2)).events[0].headers, {"type": "a"})
 
+    async def test_a_watch_that_is_asked_for_in_a_new_task_misses_no_append(self):
+        for i in range(100):
+            async with contextlib.aclosing(self.client.watch(f"{self.name}/{i}")) as events:
+                first = asyncio.ensure_future(anext(events))
+                await self.client.append(f"{self.name}/{i}", "early")
+                await first
+                await self.client.append(f"{self.name}/{i}", "late")
+                self.assertEqual((await until(events, lambda event: event.type == Event.APPENDED)).data, b"early")
+
+    async def test_a_watch_that_is_cancelled_before_it_runs_holds_no_append(self):
+        events = self.client.watch(self.name)
+        asyncio.ensure_future(anext(events)).cancel()
+        await self.client.append(self.name, "stored")
+        self.assertEqual(await self.texts(), ["stored"])
+
     async def test_streams_are_listed_beyond_one_page_trimmed_and_deleted(self):
         names = [f"{self.name}/{1000 + i}" for i in range(1001)]
         first, *_ = await asyncio.gather(*(self.client.append(name, "old") for name in names))

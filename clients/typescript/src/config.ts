@@ -21,7 +21,8 @@ export interface ClientOptions {
 
 export interface Config {
   addrs: string[];
-  tls?: SecureContext;
+  /** Called for each new connection. */
+  tls?: () => SecureContext;
   token: string;
   timeoutMs: number;
   maxPendingBytes: number;
@@ -39,17 +40,39 @@ function parseAddr(text: string): string {
   return match[1];
 }
 
+function trust(ca?: string | Buffer): SecureContext {
+  if (ca?.includes("-----BEGIN CERTIFICATE-----") === false) {
+    throw invalid("the CA has no certificate: give the contents of a PEM file");
+  }
+  return createSecureContext({ ca });
+}
+
+/** Follows a file when that is replaced, so that a new authority needs no restart. */
+function trustFile(path: string): () => SecureContext {
+  let last = trust(readFileSync(path));
+  return () => {
+    try {
+      last = trust(readFileSync(path));
+    } catch {
+      // While the file is being replaced, the last good one stands.
+    }
+    return last;
+  };
+}
+
+function trustOnly(ca?: string | Buffer): () => SecureContext {
+  const context = trust(ca);
+  return () => context;
+}
+
 export function configure(options: ClientOptions): Config {
   const env: NodeJS.ProcessEnv = options.addrs === undefined ? process.env : {};
   const list = options.addrs ?? (env.TIDELINE_ADDR?.trim() || "127.0.0.1:7400");
   const given = [list].flat().flatMap((text) => text.match(/[^\s,]+/g) ?? []);
   if (given.length === 0) throw invalid("there is no address: use HOST:PORT");
 
-  const caFile = env.TIDELINE_CA?.trim();
-  const ca = options.ca ?? (caFile ? readFileSync(caFile) : undefined);
-  if (ca?.includes("-----BEGIN CERTIFICATE-----") === false) {
-    throw invalid("the CA has no certificate: give the contents of a PEM file");
-  }
+  const ca = options.ca ?? undefined;
+  const caFile = ca === undefined ? env.TIDELINE_CA?.trim() : undefined;
   const token = (options.token ?? env.TIDELINE_TOKEN ?? "").trim();
   if (/[^!-~]/.test(token)) throw invalid("the token has a space, or a character that is not ASCII");
   const secure = ca !== undefined || token !== "" || given.some((addr) => /^https:/i.test(addr));
@@ -59,7 +82,7 @@ export function configure(options: ClientOptions): Config {
   if (!(timeoutMs > 0 && timeoutMs <= 60_000)) throw invalid("timeoutMs must be above 0, and at most 60000");
   return {
     addrs: [...new Set(given.map(parseAddr))],
-    tls: secure ? createSecureContext({ ca }) : undefined,
+    tls: caFile ? trustFile(caFile) : secure ? trustOnly(ca) : undefined,
     token,
     timeoutMs,
     maxPendingBytes,

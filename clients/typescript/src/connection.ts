@@ -69,7 +69,7 @@ export class Connection {
     readonly addr: string,
     private readonly config: Config,
   ) {
-    this.#sockets = new Sockets(addr.replace(/^\[|\]?:\d+$/g, ""), config.tls);
+    this.#sockets = new Sockets(addr.replace(/^\[|\]?:\d+$/g, ""), config.tls?.());
     this.#client = new Client(`dns:${addr}`, this.#sockets, channelOptions);
     if (config.token) this.#metadata.set("authorization", `Bearer ${config.token}`);
   }

@@ -1,3 +1,4 @@
+import contextlib
 import os
 import re
 from collections.abc import Iterable
@@ -6,15 +7,34 @@ from pathlib import Path
 
 import grpc
 
-from ._errors import invalid
+from ._errors import RefusedError, invalid
 
 _ADDR = re.compile(r"(?:(?:https?|grpc|tcp|tideline)://)?((?:[\w.-]+|\[[\w:.%]+\]):(\d+))/?", re.IGNORECASE | re.ASCII)
+
+
+class Trust:
+    """The authorities to trust. It follows a file when that is replaced, so that a new authority needs no restart."""
+
+    def __init__(self, ca: str | os.PathLike[str] | bytes | None) -> None:
+        self._ca = ca if ca is None or isinstance(ca, bytes) else Path(ca).absolute()
+        self._last = self._load()
+
+    def _load(self) -> grpc.ChannelCredentials:
+        pem = self._ca.read_bytes() if isinstance(self._ca, Path) else self._ca
+        if pem is not None and b"-----BEGIN CERTIFICATE-----" not in pem:
+            raise invalid("the CA has no certificate in PEM")
+        return grpc.ssl_channel_credentials(pem)
+
+    def credentials(self) -> grpc.ChannelCredentials:
+        with contextlib.suppress(OSError, RefusedError):  # While the file is being replaced, the last good one stands.
+            self._last = self._load()
+        return self._last
 
 
 @dataclass(frozen=True)
 class Config:
     addrs: list[str]
-    tls: grpc.ChannelCredentials | None
+    tls: Trust | None
     token: str = field(repr=False)
     timeout: float
     max_pending_bytes: int
@@ -42,16 +62,13 @@ def configure(
     if not given:
         raise invalid("there is no address: use HOST:PORT")
 
-    pem = ca if ca is None or isinstance(ca, bytes) else Path(ca).read_bytes()
-    if pem is not None and b"-----BEGIN CERTIFICATE-----" not in pem:
-        raise invalid("the CA has no certificate in PEM")
     token = (token or "").strip()
     if re.search("[^!-~]", token):
         raise invalid("the token has a space, or a character that is not ASCII")
-    secure = pem or token or any(addr.lower().startswith("https:") for addr in given)
+    secure = ca is not None or token or any(addr.lower().startswith("https:") for addr in given)
 
     # A call that was repeated for much longer could outlast its idempotency key, and take effect twice.
     if not 0 < timeout <= 60:
         raise invalid("the timeout must be above 0, and at most 60 seconds")
-    tls = grpc.ssl_channel_credentials(pem) if secure else None
+    tls = Trust(ca) if secure else None
     return Config(list({_parse_addr(addr) for addr in given}), tls, token, timeout, max_pending_bytes)

@@ -62,7 +62,7 @@ class Connection:
     def _dial(self) -> grpc.aio.Channel:
         target, options = f"dns:///{self.addr}", list(_OPTIONS.items())
         if self._tls:
-            return grpc.aio.secure_channel(target, self._tls, options)
+            return grpc.aio.secure_channel(target, self._tls.credentials(), options)
         return grpc.aio.insecure_channel(target, options)
 
     @contextlib.contextmanager

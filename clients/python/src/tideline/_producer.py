@@ -1,7 +1,7 @@
 import asyncio
 import contextlib
 import uuid
-from collections import OrderedDict, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from time import monotonic
@@ -56,7 +56,7 @@ class Producer:
         self._sequence = 0
         self._mark = b""
         self._changed = asyncio.Event()
-        self._holds: set[Hold] = set()
+        self._holds: Counter[Hold] = Counter()
         # The appends that wait for holds, oldest first.
         self._held: deque[tuple[_Append, set[Hold]]] = deque()
         self._unsent: deque[_Append] = deque()
@@ -91,14 +91,16 @@ class Producer:
     @contextlib.contextmanager
     def hold(self, covers: Hold) -> Iterator[None]:
         """Keeps back the appends to some streams that are made meanwhile."""
-        self._holds.add(covers)
+        self._holds[covers] += 1
         try:
             yield
         finally:
-            self._holds.remove(covers)
+            self._holds[covers] -= 1
+            if not self._holds[covers]:
+                del self._holds[covers]
             held, self._held = self._held, deque()
             for append, holds in held:
-                if holds.isdisjoint(self._holds):
+                if self._holds.keys().isdisjoint(holds):
                     self._unsent.append(append)
                 else:
                     self._held.append((append, holds))

@@ -1,7 +1,8 @@
+import asyncio
 import contextlib
 import math
-from collections.abc import AsyncGenerator, Callable, Sequence
-from typing import TypeVar
+from collections.abc import AsyncGenerator, Callable, Coroutine, Sequence
+from typing import Any, TypeVar
 
 from . import tideline_pb2 as api
 from ._cluster import Cluster
@@ -16,17 +17,51 @@ SHORTEST_SILENCE, LONGEST_SILENCE = 5, 40
 T = TypeVar("T")
 
 
-async def watch(cluster: Cluster, request: api.WatchRequest) -> AsyncGenerator[Event]:
+def watch(cluster: Cluster, request: api.WatchRequest) -> AsyncGenerator[Event]:
     """A node fixes where a watch without a cursor starts. No append that the client makes meanwhile may pass that."""
 
     def covers(stream: str) -> bool:
         return stream.startswith(request.streams) if request.HasField("streams") else stream == request.stream
 
-    async with contextlib.aclosing(_follow(cluster, request)) as events:
-        if request.WhichOneof("source") in ("stream", "streams") and not (request.after or request.since):
-            with cluster.producer.hold(covers):
-                first = await anext(events)
-            yield first
+    if request.WhichOneof("source") in ("stream", "streams") and not (request.after or request.since):
+        return _FromNow(_follow(cluster, request), lambda: cluster.producer.hold(covers))
+    return _follow(cluster, request)
+
+
+_Hold = Callable[[], contextlib.AbstractContextManager[None]]
+
+
+class _FromNow(AsyncGenerator[Event]):
+    """Holds from when its first event is asked for. A generator's body would run only once a new task does."""
+
+    def __init__(self, events: AsyncGenerator[Event], hold: _Hold) -> None:
+        self._events = _hold_until_first(events, hold)
+        self._hold: _Hold | None = hold
+
+    def __anext__(self) -> Coroutine[Any, Any, Event]:
+        return self.asend(None)
+
+    def asend(self, value: None) -> Coroutine[Any, Any, Event]:
+        if self._hold:
+            # A new task has run by the second turn, unless it was cancelled.
+            early, loop = contextlib.ExitStack(), asyncio.get_running_loop()
+            early.enter_context(self._hold())
+            loop.call_soon(loop.call_soon, early.close)
+            self._hold = None
+        return self._events.asend(value)
+
+    def athrow(self, *error: Any) -> Coroutine[Any, Any, Event]:
+        return self._events.athrow(*error)
+
+    def aclose(self) -> Coroutine[Any, Any, None]:
+        return self._events.aclose()
+
+
+async def _hold_until_first(events: AsyncGenerator[Event], hold: _Hold) -> AsyncGenerator[Event]:
+    async with contextlib.aclosing(events):
+        with hold():
+            first = await anext(events)
+        yield first
         async for event in events:
             yield event
 
