@@ -81,6 +81,9 @@ const (
 	Code_STATE_FULL Code = 45
 	// The idempotency key belongs to a write with other contents.
 	Code_KEY_REUSED Code = 70
+	// The write says in_doubt, and its namespace is at that limit.
+	Code_OVER_QUOTA Code = 74
+	Code_OVER_RATE  Code = 75
 	// The shard has no room for a new idempotency key, or the token has used its share.
 	// This is final for this producer and sequence, but another write with the same key
 	// may find room later.
@@ -123,6 +126,8 @@ var (
 		8:   "REPLACED",
 		45:  "STATE_FULL",
 		70:  "KEY_REUSED",
+		74:  "OVER_QUOTA",
+		75:  "OVER_RATE",
 		71:  "KEYS_FULL",
 		9:   "INVALID",
 		10:  "DENIED",
@@ -150,6 +155,8 @@ var (
 		"REPLACED":     8,
 		"STATE_FULL":   45,
 		"KEY_REUSED":   70,
+		"OVER_QUOTA":   74,
+		"OVER_RATE":    75,
 		"KEYS_FULL":    71,
 		"INVALID":      9,
 		"DENIED":       10,
@@ -910,6 +917,9 @@ type Write struct {
 	// max_revision is from a gateway's caller, who shares the producer with others. So the
 	// producer's own writes count too, and the answer is CONFLICT in place of OVERTAKEN.
 	Relayed bool `protobuf:"varint,73,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// With events: another attempt may yet take effect, so only a final answer can end the write. From cluster
+	// version 3, a namespace's limit then gives OVER_QUOTA or OVER_RATE in place of FULL.
+	InDoubt bool `protobuf:"varint,74,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Like max_revision, but the answer is RETRY, which holds up the producer's later writes.
 	Seen *uint64 `protobuf:"varint,72,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	// With events or cursor: FENCED if the stream or the cursor has taken a later token of this lock.
@@ -1110,6 +1120,13 @@ func (x *Write) GetMaxRevision() uint64 {
 func (x *Write) GetRelayed() bool {
 	if x != nil {
 		return x.Relayed
+	}
+	return false
+}
+
+func (x *Write) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
 	}
 	return false
 }
@@ -4925,7 +4942,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xcb\b\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xe6\b\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -4953,7 +4970,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04H\x04R\brevision\x88\x01\x01\x12\x1f\n" +
 	"\breplaces\x18\x15 \x01(\x04H\x05R\breplaces\x88\x01\x01\x12&\n" +
 	"\fmax_revision\x18\x16 \x01(\x04H\x06R\vmaxRevision\x88\x01\x01\x12\x18\n" +
-	"\arelayed\x18I \x01(\bR\arelayed\x12\x17\n" +
+	"\arelayed\x18I \x01(\bR\arelayed\x12\x19\n" +
+	"\bin_doubt\x18J \x01(\bR\ainDoubt\x12\x17\n" +
 	"\x04seen\x18H \x01(\x04H\aR\x04seen\x88\x01\x01\x12(\n" +
 	"\x05fence\x18\x17 \x01(\v2\x12.tideline.v1.FenceR\x05fence\x12;\n" +
 	"\ffence_change\x18\x18 \x01(\v2\x18.tideline.v1.FenceChangeR\vfenceChange\x12\x19\n" +
@@ -5389,7 +5407,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
 	"\vepoch_store\x18\x04 \x01(\bR\n" +
 	"epochStore\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xd9\x02\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xf8\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +
@@ -5409,7 +5427,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"STATE_FULL\x10-\x12\x0e\n" +
 	"\n" +
-	"KEY_REUSED\x10F\x12\r\n" +
+	"KEY_REUSED\x10F\x12\x0e\n" +
+	"\n" +
+	"OVER_QUOTA\x10J\x12\r\n" +
+	"\tOVER_RATE\x10K\x12\r\n" +
 	"\tKEYS_FULL\x10G\x12\v\n" +
 	"\aINVALID\x10\t\x12\n" +
 	"\n" +

@@ -68,6 +68,8 @@ var causes = map[api.Code]error{
 	api.Code_LOST:      ErrLost,
 
 	api.Code_STATE_FULL:   ErrStateFull,
+	api.Code_OVER_QUOTA:   ErrOverQuota,
+	api.Code_OVER_RATE:    ErrOverRate,
 	api.Code_KEY_REUSED:   ErrKeyReused,
 	api.Code_KEYS_FULL:    ErrKeysFull,
 	api.Code_KEY_OUTDATED: ErrKeyOutdated,
@@ -121,7 +123,7 @@ func outcome(uncertain bool) error {
 func final(code api.Code) bool {
 	switch code {
 	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED, api.Code_KEY_REUSED,
-		api.Code_OVERTAKEN, api.Code_FENCED:
+		api.Code_OVERTAKEN, api.Code_FENCED, api.Code_OVER_QUOTA, api.Code_OVER_RATE:
 		return true
 	}
 	return false
@@ -130,7 +132,8 @@ func final(code api.Code) bool {
 // finalForKey reports whether code is the answer to every other call with the same
 // idempotency key, contents and fence too. A lack of room is not, since it may pass.
 func finalForKey(code api.Code) bool {
-	return code == api.Code_INVALID || (final(code) && code != api.Code_STATE_FULL)
+	noRoom := code == api.Code_STATE_FULL || code == api.Code_OVER_QUOTA || code == api.Code_OVER_RATE
+	return code == api.Code_INVALID || (final(code) && !noRoom)
 }
 
 // giveUp makes the error for work that was ended from outside, saying what it was

@@ -234,6 +234,7 @@ func (w *write) prepare() {
 	if !w.doubtful() && q.producer == nil {
 		b.Known = q.shard.known
 	}
+	b.InDoubt = w.needsFinalAnswer()
 	if b.MaxRevision != nil && !b.Relayed {
 		b.MaxRevision = new(q.shard.known)
 	}
@@ -310,6 +311,9 @@ func (w *write) judge(r *api.Response, now time.Duration) {
 	case r.Code == api.Code_KEY_OUTDATED && w.mayTrustAbsence():
 		w.keyAbsentAt = new(r.Next)
 		q.stall(w, r)
+	case limits[r.Limit] != nil && w.needsFinalAnswer() && !w.body.InDoubt && !w.offered: // The doubt arose after it was sent.
+		q.rewind(w)
+		q.pump()
 	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil, w.awaitsRoom(r), w.awaitsHedge(r):
 		w.uncertain = w.uncertain || inconclusive(r.Code)
 		if q.stall(w, r); r.Code == api.Code_AWAIT_KEY {
@@ -326,11 +330,13 @@ func (w *write) judge(r *api.Response, now time.Duration) {
 	}
 }
 
-// awaitsRoom reports whether w outwaits a full disk. A caller's write that is in doubt does, since
-// "unknown" would settle its sequence. The session's own would hold up the registry's writes,
-// so it waits only while an old writer's answer may yet clear it.
+// needsFinalAnswer reports whether w is a caller's write that is in doubt. "Unknown" would settle its sequence.
+func (w *write) needsFinalAnswer() bool { return w.queue.producer != nil && w.doubtful() }
+
+// awaitsRoom reports whether w outwaits a full disk. The session's own write would hold up
+// the registry's, so it waits only while an old writer's answer may yet clear it.
 func (w *write) awaitsRoom(r *api.Response) bool {
-	return r.Code == api.Code_FULL && w.doubtful() && (w.queue.producer != nil || w.mayBeCleared())
+	return r.Code == api.Code_FULL && (w.needsFinalAnswer() || w.doubtful() && w.mayBeCleared())
 }
 
 // refuseNewAppends ends w, and perhaps those after it, unless they are in doubt or in flight. They queue behind

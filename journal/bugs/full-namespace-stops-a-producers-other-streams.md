@@ -1,9 +1,11 @@
-# After a change of node, an append to a namespace at its quota or rate can stop that producer's appends to others for 30 s, with an error that blames the disks
+# A namespace at its quota or rate stopped a producer's appends to others for 30 s
 
-**Open.** Rank 305: After a change of node, an append to a namespace at its quota or rate can stop that producer's appends to others for 30 s, with an error that blames the disks.
+**How it showed.** An independent test of the clients and connectors found it. After a change of node, most appends to a namespace with no quota failed, with an error that blamed the disks.
 
-**How it showed.** An independent test of the clients and connectors showed it on real nodes, with [this script](../../test/open/testdata/connectors/full-namespace-stops-a-producers-other-streams.py).
+**Cause.** A limit turned away only one attempt. A resent append may have another on its way, so it waited for room at the head of its producer's queue.
 
-**Cause.** A resent append waits for room at the head of its queue, whatever the limit was (`clientcore/write.go`).
+**Fix.** Such a write says `in_doubt`, and from cluster version 3 the writer numbers its refusal. That is final, so the append ends at once as refused, with the limit's own error. Ending it as unknown would have told its caller less.
 
-**Test.** `make test-open BUGS=full-namespace-stops-a-producers-other-streams` expects the script to fail.
+**Cost.** A small record for each resent append that is refused.
+
+**Test.** `TestAResentAppendToAFullNamespaceHoldsUpNoOther`.

@@ -46,11 +46,22 @@ func (s *shard) checkQuota(w *write) verdict {
 	case quota.Counting:
 		return turnAway(api.Code_RETRY, "the node is still adding up what the namespace holds")
 	case quota.OverQuota:
+		if s.owesFinalAnswer(w) {
+			return refuse(api.Code_OVER_QUOTA)
+		}
 		return verdict{code: api.Code_FULL, then: sayQuota, message: s.node.quotas.Of(w.Name).QuotaReason}
 	case quota.OverRate:
+		if s.owesFinalAnswer(w) {
+			return refuse(api.Code_OVER_RATE)
+		}
 		return verdict{code: api.Code_FULL, then: sayRate, message: s.node.quotas.Of(w.Name).RateReason}
 	}
 	return admitted
+}
+
+// owesFinalAnswer reports whether w would otherwise wait for room, ahead of its producer's appends to other namespaces.
+func (s *shard) owesFinalAnswer(w *write) bool {
+	return w.InDoubt && s.node.host.Map.ClusterVersion() >= api.ClusterVersionCertain
 }
 
 func (n *Node) sweepQuotas(now time.Duration) {

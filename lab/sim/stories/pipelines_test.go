@@ -93,3 +93,22 @@ func TestAResentAppendThatIsForgottenIsNotCalledRefused(t *testing.T) {
 	s.expect(errors.Is(a.Err, clientcore.ErrOutcomeUnknown), "it ended with %v", a.Err)
 	s.end("once")
 }
+
+func TestAResentAppendToAFullNamespaceHoldsUpNoOther(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.appendKilobyte("busy/0").Must()
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: new(uint64(500))})
+	s.Run(2 * time.Second)
+	p := s.pipeline(s.NewClient(), 3*time.Second)
+	tooMany := p.Append(&api.Write{Name: "busy/1", Events: [][]byte{[]byte("refused")}})
+	p.MoveTo(s.NewClient(), nearby)
+	other := pipe(p, "a")[0]
+	s.Run(time.Second)
+	s.expect(other.Done && other.Err == nil, "the other namespace's append is done: %t, with %v", other.Done, other.Err)
+	s.expect(errors.Is(tooMany.Err, clientcore.ErrRefused) && errors.Is(tooMany.Err, clientcore.ErrOverQuota), "the resent append got %v", tooMany.Err)
+
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: quotaBytes})
+	s.Run(5 * time.Second) // Its first attempt arrives, and would now fit.
+	s.expectList(s.client.Read("busy/1"))
+	s.end("a")
+}
