@@ -27,33 +27,41 @@ func (r *recounts) startSome() {
 	}
 }
 
-// Cuts returns where a namespace's events from an offset on can be divided, oldest first, and a moment at which the shard
-// had all the bytes that they count. If it has no such count, it returns none and begins one.
-func (s *Shard) Cuts(prefix string, from record.Offset) (cuts []Cut, at time.Duration) {
+// A Count says where some of a namespace's events can be divided, oldest first.
+type Count struct {
+	Cuts []Cut
+	// At is a moment at which the shard had all the bytes that they count, or 0 if there is no count yet.
+	At time.Duration
+	// Failing says that none may come for long.
+	Failing bool
+}
+
+// CountExactly counts a namespace's events in a range. If the shard has no such count, it begins one.
+func (s *Shard) CountExactly(prefix string, r record.Range) Count {
 	t, floor := s.tallyOf(prefix)
 	if t == nil {
-		return nil, 0
+		return Count{Failing: true}
 	}
-	now, from := s.all.Now(), max(from, floor)
+	now, from := s.all.Now(), max(r.From, floor)
 	t.exactUntil = now + 2*timing.UseReportTimeout
 	exact := !t.estimated && t.samples[0].offset <= from
 	switch {
 	case t.measuring:
-		return nil, 0
+		return Count{Failing: t.failing}
 	case exact && !t.stale:
 		t.overtaken = 0
-		if cuts, fine := t.cuts(record.Range{From: from, To: s.tallies.next}); fine {
-			return cuts, now
+		if cuts, fine := t.cuts(record.Range{From: from, To: min(r.To, s.tallies.next)}); fine {
+			return Count{Cuts: cuts, At: now}
 		}
 	case exact && t.overtaken > 1 && now < t.recountedAt+timing.UseReportTimeout:
 		// Where streams are removed all the time, no count is ever current.
-		cuts, _ = t.cuts(record.Range{From: from, To: t.measuredTo})
-		return cuts, t.measuredAt
+		cuts, _ := t.cuts(record.Range{From: from, To: min(r.To, t.measuredTo)})
+		return Count{Cuts: cuts, At: t.measuredAt}
 	}
 	t.measuring = true
 	s.all.recounts.waiting = append(s.all.recounts.waiting, func() { s.recount(t, from) })
 	s.all.recounts.startSome()
-	return nil, 0
+	return Count{Failing: t.failing}
 }
 
 // recount replaces all that a tally has counted so far by the committed events from an offset on.
@@ -75,7 +83,7 @@ func (s *Shard) recount(t *tally, from record.Offset) {
 	}
 	s.readEvents(t.prefix, record.Range{From: from, To: end.offset}, &counted, func(ok bool) {
 		defer finish()
-		if !ok {
+		if t.failing = !ok; !ok {
 			t.stale = true
 			return
 		}

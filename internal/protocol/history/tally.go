@@ -126,5 +126,5 @@ func (t *series) cuts(r record.Range) (cuts []Cut, fine bool) {
 			cuts = append(cuts, Cut{at.offset, uint64(within[len(within)-1].total - at.total)})
 		}
 	}
-	return cuts, len(cuts) == 0 || uint64(grain) <= 2*cuts[0].Bytes/samplesPerTally
+	return cuts, len(cuts) == 0 || grain <= 2*(t.total-within[0].total)/samplesPerTally
 }

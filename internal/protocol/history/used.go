@@ -29,6 +29,8 @@ type tally struct {
 	measuredTo              record.Offset
 	// overtaken is how many recounts in a row were stale before they could be used.
 	overtaken int
+	// failing is set if the last could not read its events.
+	failing bool
 }
 
 // tallies has one for each of floors, which have counted the records below next.

@@ -25,8 +25,8 @@ func (s *shard) UsedFrom(entry string, from record.Offset) (uint64, bool) {
 }
 
 // Cuts implements quota.Shard.
-func (s *shard) Cuts(entry string, from record.Offset) ([]history.Cut, time.Duration) {
-	return s.History.Cuts(entry, from)
+func (s *shard) CountExactly(entry string, r record.Range) history.Count {
+	return s.History.CountExactly(entry, r)
 }
 
 func (n *Node) followNamespaces() {

@@ -14,6 +14,8 @@ type UseReport struct {
 	Shards   []record.ShardID `cbor:"3,keyasint,omitempty"`
 	// Uses has one for each namespace with a quota or a rate, in order.
 	Uses []Use `cbor:"4,keyasint"`
+	// InRounds is unset by cluster version 2's binaries, which know of none.
+	InRounds bool `cbor:"5,keyasint,omitempty"`
 }
 
 // A Use is one namespace's part of a UseReport.
@@ -23,8 +25,11 @@ type Use struct {
 	Counting bool `cbor:"2,keyasint,omitempty"`
 	// Wanted is how empty the writer's token bucket is, from 0 to 1.
 	Wanted float32 `cbor:"3,keyasint,omitempty"`
-	// Newer, if the leader asked for it, has the bytes that are newer than each of a ladder of ages. It ends at Bytes.
+	// Newer, if the leader asked for it, has the bytes that are newer than each of a ladder of ages.
 	Newer []uint64 `cbor:"4,keyasint,omitempty"`
+	// Round is the one that Newer is for, and Recounting says that more shards are about to be added to it.
+	Round      uint64 `cbor:"5,keyasint,omitempty"`
+	Recounting bool   `cbor:"6,keyasint,omitempty"`
 }
 
 // UseTotals answers a UseReport.
@@ -45,4 +50,7 @@ type UseTotal struct {
 	Survey bool `cbor:"4,keyasint,omitempty"`
 	// Keep, unless it is 0, is the place on the ladder from which older events are to be trimmed. It may lie between two rungs.
 	Keep float64 `cbor:"5,keyasint,omitempty"`
+	// Round names the Survey. It began after the leader had heard the receiver's report whose At is Before.
+	Round  uint64        `cbor:"6,keyasint,omitempty"`
+	Before time.Duration `cbor:"7,keyasint,omitempty"`
 }

@@ -77,19 +77,31 @@ type shardLadder struct {
 	cuts []history.Cut
 }
 
-// survey returns a namespace's ladder in each shard that this node writes, and their sum.
-func (m *Meter) survey(a *Account, now time.Duration, sm *shardmap.Map, shards []Shard) (all []shardLadder, sum ladder) {
+// countLadders gives a namespace's survey the ladder of each shard that this node writes.
+func (m *Meter) countLadders(a *Account, now time.Duration, sm *shardmap.Map, shards []Shard) {
+	v := &a.survey
+	if v.complete && v.round != 0 {
+		return
+	}
+	v.ladders, v.sum, v.complete = nil, nil, true
 	mapAge := sm.Age - sm.AgeStep() // A mark may have been left just before a step.
 	for id, s := range shards {
 		for _, entry := range a.entries {
 			if !s.Serving() {
 				continue
 			}
-			// A count may include bytes that have left the namespace, and trimming for those would drop events that fit.
-			// So a ladder has only what the shard held at one moment, after the namespace was first taken to be over.
 			p := part{record.ShardID(id), entry}
-			cuts, countedAt := s.Cuts(sm.Table[entry].Prefix, max(sm.Shards[id].AgedIn(entry), a.decided[p]))
-			if len(cuts) < 2 || countedAt < a.surveyedSince {
+			within := record.Range{From: max(sm.Shards[id].AgedIn(entry), a.decided[p]), To: history.Unbounded}
+			if v.below != nil {
+				within.To = v.below[id]
+			}
+			count := s.CountExactly(sm.Table[entry].Prefix, within)
+			if count.At < v.since {
+				v.complete = v.complete && (count.Failing || v.counted[p])
+				continue
+			}
+			cuts := count.Cuts
+			if v.counted[p] = true; len(cuts) < 2 {
 				continue
 			}
 			l := shardLadder{ladder{0}, p, cuts}
@@ -99,17 +111,16 @@ func (m *Meter) survey(a *Account, now time.Duration, sm *shardmap.Map, shards [
 					i--
 				}
 			}
-			all, sum = append(all, l), sum.add(l.ladder)
+			v.ladders, v.sum = append(v.ladders, l), v.sum.add(l.ladder)
 		}
 	}
-	return all, sum
 }
 
 // decideTrims chooses floors that leave this writer's shards, together, at least what their ladders have up to a place.
 // What one keeps beyond its share the next may give up, but only of the same rung, so that rounding doesn't add up.
 func (a *Account) decideTrims(keep float64, shards []Shard) {
 	var spare int64
-	for _, l := range a.sent.ladders {
+	for _, l := range a.survey.ladders {
 		if !shards[l.shard].Serving() {
 			continue
 		}
@@ -117,7 +128,7 @@ func (a *Account) decideTrims(keep float64, shards []Shard) {
 		least := uint64(max(share-spare, int64(l.at(math.Floor(keep)))))
 		i := sort.Search(len(l.cuts), func(i int) bool { return l.cuts[i].Bytes < least }) - 1
 		if spare += int64(l.cuts[i].Bytes) - share; i > 0 {
-			a.decided[l.part] = l.cuts[i].Offset
+			a.decided[l.part] = max(a.decided[l.part], l.cuts[i].Offset)
 		}
 	}
 }

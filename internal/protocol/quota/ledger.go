@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ type Ledger struct {
 	// Surveys begin at the namespace with limits whose index is turn, and have since turnSince.
 	turn      int
 	turnSince time.Duration
+	// surveys has the rounds of the namespaces that are being surveyed, by their index at this revision of the table.
+	surveys  map[int]*rounds
+	revision uint64
 }
 
 type heardReport struct {
@@ -50,7 +54,11 @@ func (l *Ledger) Answer(now time.Duration, m *shardmap.Map, send func(shardmap.N
 				totals = l.add(now, m, limited)
 			}
 			r.answered = true
-			send(r.from, &peer.UseTotals{Revision: r.Revision, At: r.At, Totals: totals})
+			own := slices.Clone(totals)
+			for index, rounds := range l.surveys {
+				rounds.answer(&own[index], r, index)
+			}
+			send(r.from, &peer.UseTotals{Revision: r.Revision, At: r.At, Totals: own})
 		}
 	}
 }
@@ -66,24 +74,27 @@ func (l *Ledger) add(now time.Duration, m *shardmap.Map, limited shardmap.Namesp
 	totals := make([]peer.UseTotal, len(limited))
 	var over []int
 	for i, n := range limited {
-		total, newer := &totals[i], ladder(nil)
+		total := &totals[i]
 		for _, r := range l.reports {
 			total.Wanted += r.Uses[i].Wanted
 		}
 		total.Partial = shards < len(m.Shards)
 		for _, r := range current {
 			use := r.Uses[i]
-			total.Bytes, total.Partial, newer = total.Bytes+use.Bytes, total.Partial || use.Counting, newer.add(use.Newer)
+			total.Bytes, total.Partial = total.Bytes+use.Bytes, total.Partial || use.Counting
 		}
 		if n.Trims() && total.Bytes > n.Quota {
-			// A missing ladder only makes the others trim less. The slack spares the map a change for each append.
-			if over = append(over, i); newer.rung(rungs) > n.Quota {
-				total.Keep = newer.placeOf(n.Quota - n.Quota/16)
-			}
+			over = append(over, i)
 		}
 	}
+	surveyed := l.surveys
+	if l.revision != m.TableRevision {
+		surveyed = nil
+	}
+	l.surveys, l.revision = map[int]*rounds{}, m.TableRevision
 	for _, i := range l.toSurvey(now, over) {
-		totals[i].Survey = true
+		l.surveys[i] = cmp.Or(surveyed[i], &rounds{})
+		l.surveys[i].advance(now, m, limited[i].Quota, current, i)
 	}
 	return totals
 }

@@ -21,7 +21,7 @@ func (m *Meter) measuresInTurns() bool { return len(m.followed)*len(m.written) >
 
 // Used returns a namespace's bytes in the shards that this node writes.
 func (m *Meter) Used(a *Account, sm *shardmap.Map, shards []Shard) (bytes uint64, known bool) {
-	if !m.measuresInTurns() || a.surveyed { // That one is being trimmed.
+	if !m.measuresInTurns() || a.survey.asked { // That one is being trimmed.
 		a.measure(sm, shards)
 	}
 	return a.measured.bytes + a.Bytes - a.measured.appended, a.measured.known
@@ -58,6 +58,7 @@ func (m *Meter) measureSome(sm *shardmap.Map, shards []Shard) {
 	if !slices.Equal(written, m.written) {
 		for _, a := range m.accounts {
 			a.forgetMeasurement()
+			a.survey = survey{} // A shard that has moved would count twice.
 		}
 	}
 	if m.written = written; !m.measuresInTurns() {

@@ -47,6 +47,8 @@ type Meter struct {
 	// reportedAt is the time of the last report, and answered says whether the leader has answered it.
 	reportedAt time.Duration
 	answered   bool
+	// reported has the last two reports, newest first.
+	reported [2]moment
 }
 
 // An Account is what one writer knows of one namespace.
@@ -71,9 +73,8 @@ type Account struct {
 	wholeAt, waitUntil time.Duration
 	measured           measurement
 	sent               sentUse
-	// surveyed is set while the leader takes the namespace to be over its quota, and asks for its ladder.
-	surveyed      bool
-	surveyedSince time.Duration
+	// survey is asked for while the leader takes the namespace to be over its quota.
+	survey survey
 	// decided has the floors that this writer has chosen, until its map has them.
 	decided map[part]record.Offset
 }
@@ -117,7 +118,8 @@ func (a *Account) set(n shardmap.Namespace, writers int, now time.Duration) {
 	if a.Quota == 0 {
 		a.total, a.counted, a.wholeAt, a.waitUntil = 0, a.Bytes, now, now+timing.QuotaWait
 	}
-	if a.Namespace, a.entries, a.surveyed = n, nil, false; !a.refuses() {
+	a.Namespace, a.entries, a.survey = n, nil, survey{}
+	if !a.refuses() {
 		a.waitUntil = 0
 	}
 	a.decided = map[part]record.Offset{}

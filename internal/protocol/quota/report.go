@@ -18,8 +18,8 @@ type Shard interface {
 	Applied() record.Offset
 	// UsedFrom estimates the bytes of an entry's retained events from an offset on.
 	UsedFrom(entry string, from record.Offset) (bytes uint64, known bool)
-	// Cuts counts the same events exactly, as of some moment, or returns none if it can't yet.
-	Cuts(entry string, from record.Offset) (cuts []history.Cut, at time.Duration)
+	// CountExactly counts those in a range.
+	CountExactly(entry string, r record.Range) history.Count
 }
 
 // sentUse is what a writer remembers of its last report, to make sense of the answer.
@@ -27,7 +27,6 @@ type sentUse struct {
 	// counted is Account.Bytes at the time.
 	counted uint64
 	wanted  float32
-	ladders []shardLadder
 }
 
 // Sweep returns a report for the leader, if one is due.
@@ -50,7 +49,8 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 		return nil
 	}
 	m.reportedAt, m.answered = now, false
-	report := &peer.UseReport{Revision: m.revision, At: now, Shards: slices.Clone(m.written), Uses: make([]peer.Use, len(m.limited))}
+	m.noteReport(now, shards)
+	report := &peer.UseReport{Revision: m.revision, At: now, InRounds: true, Shards: slices.Clone(m.written), Uses: make([]peer.Use, len(m.limited))}
 	for i, a := range m.limited {
 		use := &report.Uses[i]
 		if a.Rate > 0 {
@@ -59,8 +59,9 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 		a.sent = sentUse{counted: a.Bytes, wanted: use.Wanted}
 		if a.Quota > 0 {
 			bytes, known := m.Used(a, sm, shards)
-			if use.Bytes, use.Counting = bytes, !known; a.surveyed {
-				a.sent.ladders, use.Newer = m.survey(a, now, sm, shards)
+			if use.Bytes, use.Counting = bytes, !known; a.survey.asked {
+				m.countLadders(a, now, sm, shards)
+				use.Newer, use.Round, use.Recounting = a.survey.sum, a.survey.round, !a.survey.complete
 			}
 		}
 	}
@@ -86,14 +87,11 @@ func (m *Meter) Hear(now time.Duration, answer *peer.UseTotals, sm *shardmap.Map
 			a.total, a.counted = total.Bytes, a.sent.counted
 			a.findRoom()
 		}
-		if !a.surveyed {
-			a.surveyedSince = now
-		}
-		if a.surveyed = total.Survey; total.Keep > 0 {
+		if total.Keep > 0 {
 			a.decideTrims(total.Keep, shards)
 		}
 		trims = a.appendTrims(trims, sm)
-		a.sent.ladders = nil
+		m.followSurvey(a, now, total)
 	}
 	return trims
 }

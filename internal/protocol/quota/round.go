@@ -1,0 +1,111 @@
+package quota
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// Exact counts from different moments can add up to more than there ever was: one writer counts a stream
+// that is then deleted, and another counts the stream that follows it. So the leader begins a round at some
+// moment, and each writer counts only events that it had before that moment and still has after it.
+
+// A round is the leader's side of that, for one namespace. The zero round is none.
+type round struct {
+	id    uint64
+	began time.Duration
+	// before has the At of the report that the leader had from each writer when it began.
+	before map[shardmap.NodeID]time.Duration
+	keep   float64
+}
+
+// rounds has a namespace's present round, and the last, whose result some writers have yet to hear.
+type rounds struct{ present, last round }
+
+// advance adds up the ladders that the reports have for the namespace with this index, and begins the next round once all are in.
+func (r *rounds) advance(now time.Duration, m *shardmap.Map, quota uint64, reports []heardReport, index int) {
+	var newer ladder
+	complete := true
+	for _, report := range reports {
+		use := report.Uses[index]
+		switch {
+		case !report.InRounds && m.ClusterVersion() < api.ClusterVersionCertain:
+			newer = newer.add(use.Newer)
+		case use.Round == r.present.id && use.Round != 0:
+			newer, complete = newer.add(use.Newer), complete && !use.Recounting
+		case now-r.present.began < 2*timing.UseReportTimeout: // Later, it can't be hearing the answers.
+			complete = false
+		}
+	}
+	// A missing ladder only makes the others trim less. The slack spares the map a change for each append.
+	if r.present.keep = 0; newer.rung(rungs) > quota {
+		r.present.keep = newer.placeOf(quota - quota/16)
+	}
+	if !complete && r.present.id != 0 {
+		return
+	}
+	r.last, r.present = r.present, round{id: max(uint64(now), r.present.id+1), began: now, before: map[shardmap.NodeID]time.Duration{}}
+	for _, report := range reports {
+		r.present.before[report.from] = report.At
+	}
+}
+
+// answer fills in one writer's total.
+func (r *rounds) answer(total *peer.UseTotal, report *heardReport, index int) {
+	total.Survey, total.Round, total.Before = true, r.present.id, r.present.before[report.from]
+	if total.Keep = r.present.keep; report.Uses[index].Round == r.last.id || !report.InRounds {
+		total.Keep = r.last.keep
+	} else if report.Uses[index].Round != r.present.id {
+		total.Keep = 0
+	}
+}
+
+// A survey is a writer's side of a round. The zero survey is none.
+type survey struct {
+	asked bool
+	// round is 0 under a leader of cluster version 2, which has none.
+	round uint64
+	// Only events below these offsets count, and only if they were still there since then.
+	below []record.Offset
+	since time.Duration
+	// The leader's answer is about these very ladders, so they stand once they are complete.
+	ladders  []shardLadder
+	sum      ladder
+	complete bool
+	// counted has the parts that have had a count. One that is being counted yet again holds up no round.
+	counted map[part]bool
+}
+
+// followSurvey takes up what an answer asks for.
+func (m *Meter) followSurvey(a *Account, now time.Duration, total peer.UseTotal) {
+	if a.survey.asked == total.Survey && a.survey.round == total.Round {
+		return
+	}
+	a.survey = survey{asked: total.Survey, round: total.Round, since: now}
+	if !total.Survey {
+		return
+	}
+	a.survey.counted = map[part]bool{}
+	i := slices.IndexFunc(m.reported[:], func(report moment) bool { return report.at == total.Before && report.applied != nil })
+	switch {
+	case total.Round == 0:
+	case i < 0:
+		a.survey.complete = true // It can't tell what it had then, so it counts nothing in this round.
+	default:
+		a.survey.below = m.reported[i].applied
+	}
+}
+
+// noteReport remembers how far the shards had got at a report.
+func (m *Meter) noteReport(now time.Duration, shards []Shard) {
+	applied := make([]record.Offset, len(shards))
+	for id, s := range shards {
+		applied[id] = s.Applied()
+	}
+	m.reported = [...]moment{{now, applied}, m.reported[0]}
+}
