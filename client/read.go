@@ -108,14 +108,26 @@ func (c *Client) ReadShard(ctx context.Context, shard uint32, o ReadOptions) (Pa
 }
 
 func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32, filter *api.Filter, o ReadOptions) (Page, error) {
-	scan := &api.Scan{Filter: filter, Limit: limit(o.Limit), MaxStalenessUs: micros(o.MaxStaleness), IncludeUnsure: o.IncludeUnsure, SkipTrimmed: o.SkipTrimmed, ListRemoved: o.ListRemoved}
 	resumed := o.After != ""
-	if !resumed && o.Since.After(Oldest) {
+	if resumed || !o.Since.After(Oldest) {
+		return c.readAfter(ctx, deadline, shard, filter, o, resumed)
+	}
+	// A trim may overtake the place that is found. The caller has no place yet, so it has missed nothing.
+	for {
+		tried := o.After
 		var err error
 		if o.After, err = c.seek(ctx, filter, shard, 1, o.Since); err != nil {
 			return Page{}, err
 		}
+		page, err := c.readAfter(ctx, deadline, shard, filter, o, false)
+		if !errors.Is(err, ErrTrimmed) || o.After == tried {
+			return page, err
+		}
 	}
+}
+
+func (c *Client) readAfter(ctx context.Context, deadline time.Duration, shard uint32, filter *api.Filter, o ReadOptions, resumed bool) (Page, error) {
+	scan := &api.Scan{Filter: filter, Limit: limit(o.Limit), MaxStalenessUs: micros(o.MaxStaleness), IncludeUnsure: o.IncludeUnsure, SkipTrimmed: o.SkipTrimmed, ListRemoved: o.ListRemoved}
 	var after place.Place
 	if o.After != "" {
 		from, err := c.cluster.offset(o.After, shard)

@@ -66,3 +66,28 @@ func TestAGapKeepsAStartThatIsStillAhead(t *testing.T) {
 		t.Errorf("the read after the gap got %v", got)
 	}
 }
+
+func TestAReadSinceATimeOutlastsTheTrimsThatRaceIt(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name, trimmed := newName(), make(chan struct{})
+	go func() {
+		defer close(trimmed)
+		for range 50 {
+			old := must(c.Append(ctx, name, []byte("old")))
+			must(c.Append(ctx, name, []byte("new")))
+			must(c.TrimStream(ctx, name, old.Cursor()))
+		}
+	}()
+	defer func() { <-trimmed }()
+	for {
+		if _, err := c.Read(ctx, name, client.ReadOptions{Since: time.Now().Add(-time.Hour)}); err != nil {
+			t.Fatalf("a read with no cursor gave %v", err)
+		}
+		select {
+		case <-trimmed:
+			return
+		default:
+		}
+	}
+}
