@@ -14,13 +14,26 @@ import (
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
-// A small pack is written again with the next, and an older table still lists it. So the disk's estimate has its events twice.
 func TestAQuotaTrimsNothingForEventsThatWerePackedTwice(t *testing.T) {
 	t.Parallel()
+	page, err := packEventsTwice(t, "trim").ownClient().ReadLast(deadline(t), "logs/a", 1000, 0)
+	if check(t, err); len(page.Events) != 305 {
+		t.Errorf("%d of 305 events are left, at 81%% of the quota", len(page.Events))
+	}
+}
+
+func TestAQuotaRefusesNothingForEventsThatWerePackedTwice(t *testing.T) {
+	t.Parallel()
+	_, err := packEventsTwice(t, "refuse").ownClient().Append(deadline(t), "logs/a", make([]byte, 100_000))
+	check(t, err)
+}
+
+// packEventsTwice fills a quota to 81%, and has it counted again. A small pack is written again with the next, and an older table still lists it.
+func packEventsTwice(t *testing.T, whenFull string) cluster {
 	nodes := clustertest.Start(t, localcluster.Config{Shards: 1, Args: []string{"--pack-after", "8s"}})
 	c := cluster{nodes, shell{t, nodes.Addrs()}}
 	own := c.ownClient()
-	c.run("namespace", "set", "logs/", "--quota", "1000000", "--when-full", "trim", "--yes")
+	c.run("namespace", "set", "logs/", "--quota", "1000000", "--when-full", whenFull, "--yes")
 	add := func(stream string, count, size int) {
 		_, err := own.Append(deadline(t), stream, slices.Repeat([][]byte{make([]byte, size)}, count)...)
 		check(t, err)
@@ -44,8 +57,5 @@ func TestAQuotaTrimsNothingForEventsThatWerePackedTwice(t *testing.T) {
 	pack(0, "logs/a", 300, 1000)
 	c.run("delete", "logs/unrelated")
 	time.Sleep(6 * time.Second) // A trim would come within two.
-	page, err := own.ReadLast(deadline(t), "logs/a", 1000, 0)
-	if check(t, err); len(page.Events) != 305 {
-		t.Errorf("%d of 305 events are left, at 81%% of the quota", len(page.Events))
-	}
+	return c
 }

@@ -58,24 +58,35 @@ func (s *Store) Sizes(q disk.StreamQuery, done func(bytes []uint64)) {
 			return
 		}
 		sizes, pace := make([]uint64, q.Limit), &throttle{env: s.env, share: purgeShare}
-		// Extents of one stream overlap where a pack was written again, or is held twice. They come in order of their ends.
-		var last []byte
-		var counted record.Offset
+		var stream []byte
+		var whole []pack.Extent
 		var cut []namedExtent
-		err := s.visitStreams(q, pace, func(stream []byte, x pack.Extent) bool {
-			if string(stream) != string(last) {
-				last, counted = append(last[:0], stream...), 0
+		count := func() {
+			counted, start := record.Offset(0), q.Removal.StartOf(stream)
+			for _, x := range whole {
+				switch from := max(x.From, counted); {
+				case from >= x.To || !q.Counts(stream):
+				case x.From < from || x.From < start && start < x.To:
+					cut = append(cut, namedExtent{string(stream), pack.Extent{Range: record.Range{From: max(from, start), To: x.To}}})
+				default:
+					q.Spread(sizes, stream, x.Range, uint64(x.Bytes))
+				}
+				counted = x.To
 			}
-			switch from, start := max(x.From, counted), q.Removal.StartOf(stream); {
-			case from >= x.To || !q.Counts(stream):
-			case x.From < start && start < x.To:
-				cut = append(cut, namedExtent{string(stream), pack.Extent{Range: record.Range{From: max(from, start), To: x.To}}})
-			default:
-				q.Spread(sizes, stream, record.Range{From: from, To: x.To}, uint64(float64(x.Bytes)*float64(x.To-from)/float64(x.To-x.From)))
+		}
+		// Extents of one stream overlap where a pack was written again, or is held twice. They come in order of their ends.
+		err := s.visitStreams(q, pace, func(name []byte, x pack.Extent) bool {
+			if string(name) != string(stream) {
+				count()
+				stream, whole = append(stream[:0], name...), whole[:0]
 			}
-			counted = x.To
+			for len(whole) > 0 && whole[len(whole)-1].From >= x.From {
+				whole = whole[:len(whole)-1]
+			}
+			whole = append(whole, x)
 			return pace.rest() == nil
 		})
+		count()
 		if err == nil {
 			err = s.records.addExactSizes(q, cut, sizes, pace)
 		}
@@ -86,7 +97,7 @@ func (s *Store) Sizes(q disk.StreamQuery, done func(bytes []uint64)) {
 	})
 }
 
-// addExactSizes reads what a removal has left of some extents. An estimate could count nearly all of the removed bytes.
+// addExactSizes reads parts of extents. An estimate could count nearly all of the other parts' bytes.
 func (l *recordLog) addExactSizes(q disk.StreamQuery, extents []namedExtent, sizes []uint64, pace *throttle) error {
 	held := l.catalog.heldFrom(q.Shard, 0) // First, since records move from the log to packs.
 	l.packs.inspect(q.Shard, func(s *shardPacks) { held = slices.Concat(held, s.stretches.heldFrom(0)) })
