@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -105,7 +106,17 @@ func (s *Subscription) certainPart(p *page) (part *page, missed bool) {
 		end, missed = p.stubs[i].Offset, true
 	}
 	entries := sort.Search(len(p.entries), func(i int) bool { return record.Offset(p.entries[i].Offset) >= end })
-	return &page{Range: record.Range{From: p.From, To: end}, entries: p.entries[:entries]}, missed
+	part = &page{Range: record.Range{From: p.From, To: end}, entries: p.entries[:entries]}
+	if s.excused != nil && slices.ContainsFunc(part.entries, s.isExcused) {
+		part.entries = slices.DeleteFunc(slices.Clone(part.entries), s.isExcused)
+	}
+	return part, missed
+}
+
+// isExcused reports whether a resync has covered an event that a disk has yet to purge. The
+// subscriber must not get it, since it would hear nothing if it then missed the stream's next.
+func (s *Subscription) isExcused(e *api.Entry) bool {
+	return e.Kind == api.Entry_EVENT && record.Offset(e.Offset) < s.excused.StartOf([]byte(e.Name))
 }
 
 func stubsIn(got record.Page) (stubs []record.Entry) {

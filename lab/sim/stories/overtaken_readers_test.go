@@ -105,3 +105,31 @@ func TestAResyncDoesNotCoverATrimThatIsPurgedLater(t *testing.T) {
 	s.Run(time.Second)
 	s.expectList(told(watch.Answers), "resync", "first", "resync", "later")
 }
+
+// The map lets the disks purge both trims, but they get round to the second only after the watch has begun.
+func TestAWatchGetsNoEventThatItsResyncHasCovered(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Append("early", "purged").Must()
+	s.client.Trim("early", 1).Must()
+	s.untilPurged("early", 1)
+	putOff := func(off bool) {
+		for _, n := range s.Nodes {
+			n.Volume.PutsOffDrops = off
+		}
+	}
+	putOff(true)
+	s.save("first", "second")
+	end := s.client.Append(orders, "third").Must().Response.Offset
+	s.client.Trim(orders, end).Must()
+	s.until(func() bool { return s.Map().Shards[0].Purged > record.Offset(end+1) })
+	s.Run(time.Second)
+
+	conn := s.Dial(s.Writer(0))
+	watch := conn.Send(subscribe(&api.Filter{Kind: api.Filter_STREAMS}, 0, 1))
+	s.Run(time.Second)
+	putOff(false)
+	s.Run(5 * time.Second)
+	conn.Credit(watch.Answers[0].Id, 1<<20)
+	s.Run(time.Second)
+	s.expectList(told(watch.Answers), "resync", "third")
+}

@@ -1,0 +1,9 @@
+# After a resync, a prefix watch got a stream with a silent hole
+
+**How it showed.** An independent test of the core found it, with no fault. Of two events that were trimmed together, a watch got the first after its resync, and missed the second without another.
+
+**Cause.** [A resync covers the trims that the map lets the disks purge](resync-covers-a-later-purge.md). A disk gives their events until it really has.
+
+**Fix.** A subscription leaves out the events that its last resync has covered.
+
+**Test.** `TestAWatchGetsNoEventThatItsResyncHasCovered`.
