@@ -55,6 +55,11 @@ const CROWDED_AT = 2048;
 
 const asItIs = (body: Buffer) => body;
 
+/** Node.js spins for good if a call is cancelled while it is still reading a packet that resets that call. */
+function afterReading(cancel: () => void): void {
+  setImmediate(cancel);
+}
+
 /** One connection to one node. It repeats nothing. */
 export class Connection {
   readonly #sockets: Sockets;
@@ -76,7 +81,7 @@ export class Connection {
 
   unary<Answer>({ path, body, decode }: Call<Answer>, timeoutMs: number, signal?: AbortSignal): Promise<Answer> {
     return new Promise((resolve, reject) => {
-      if (this.#closed) throw this.#closed;
+      this.#checkOpen();
       const options = { deadline: Date.now() + Math.ceil(timeoutMs) };
       const call = this.#client.makeUnaryRequest(
         path,
@@ -93,13 +98,13 @@ export class Connection {
         },
       );
       this.#calls.add(call);
-      const unhook = onAbort([signal], () => call.cancel());
+      const unhook = onAbort([signal], () => afterReading(() => call.cancel()));
     });
   }
 
   /** Yields a call's answers. */
   async *stream<Answer>(request: Call<Answer>, timeoutMs: number, signal?: AbortSignal): AsyncGenerator<Answer, void> {
-    if (this.#closed) throw this.#closed;
+    this.#checkOpen();
     if (this.#calls.size >= CROWDED_AT) {
       this.#overflow ??= new Connection(this.addr, this.config);
       yield* this.#overflow.stream(request, timeoutMs, signal);
@@ -111,15 +116,19 @@ export class Connection {
     });
     call.on("error", () => undefined); // Cancelling emits one when nobody is reading any more.
     this.#calls.add(call);
-    const unhook = onAbort([signal], () => call.cancel());
+    const unhook = onAbort([signal], () => afterReading(() => call.cancel()));
     try {
-      yield* call as AsyncIterable<Answer>;
+      for await (const answer of call as AsyncIterable<Answer>) {
+        signal?.throwIfAborted();
+        this.#checkOpen();
+        yield answer;
+      }
     } catch (error) {
       throw this.#explain(error as ServiceError, signal);
     } finally {
       unhook();
       this.#calls.delete(call);
-      call.cancel();
+      afterReading(() => call.cancel());
     }
   }
 
@@ -131,6 +140,10 @@ export class Connection {
     return call;
   }
 
+  #checkOpen(): void {
+    if (this.#closed) throw this.#closed;
+  }
+
   #explain(error: ServiceError, signal?: AbortSignal): Error {
     return signal?.aborted ? (signal.reason as Error) : (this.#closed ?? fromStatus(error));
   }
@@ -138,9 +151,11 @@ export class Connection {
   /** Ends every call. Each fails as UNAVAILABLE, which leaves its outcome open. */
   close(why = "the connection is closed"): void {
     this.#closed ??= new TidelineError("UNAVAILABLE", why);
-    for (const call of this.#calls) call.cancel();
-    this.#client.close();
-    this.#sockets.destroy();
+    afterReading(() => {
+      for (const call of this.#calls) call.cancel();
+      this.#client.close();
+      this.#sockets.destroy();
+    });
     this.#overflow?.close(why);
   }
 }
