@@ -188,9 +188,11 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             second = asyncio.create_task(self.client.lock(self.name, ttl=600).__aenter__())
             await until(self.client.watch_lock(self.name), lambda queue: len(queue) == 2)
             second.cancel()
+            cancelled = time.monotonic()
             with self.assertRaises(asyncio.CancelledError):
                 await second
-            await asyncio.wait_for(until(self.client.watch_lock(self.name), lambda queue: len(queue) == 1), 120)
+            if time.monotonic() - cancelled > 0.49:  # On a slow machine, leaving goes on in the background.
+                await asyncio.wait_for(until(self.client.watch_lock(self.name), lambda queue: len(queue) == 1), 120)
             self.assertEqual([holder.value for holder in await self.client.lock_queue(self.name)], ["first"])
         self.assertFalse(lock.held)
 

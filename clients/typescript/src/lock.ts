@@ -31,11 +31,20 @@ export async function acquire(
       await awaitTurn(cluster, name, lease, signal);
       return new Lock(name, lease);
     } catch (error) {
-      if (registering) cluster.farewell(registering.then((lease) => lease.deregister()));
+      if (registering) await leaveQueue(cluster, registering);
       signal?.throwIfAborted();
       if (!hasCode(error, "NOT_FOUND", "DEADLINE_EXCEEDED", "UNKNOWN")) throw error;
     }
   }
+}
+
+/** How long a contender that gives up waits to be out of the queue, since its program may be about to exit. */
+const LEAVING_WAIT = 500;
+
+async function leaveQueue(cluster: Cluster, registering: Promise<Lease>): Promise<void> {
+  const left = new Condition();
+  cluster.farewell(registering.then((lease) => lease.deregister()).finally(() => left.notify()));
+  await left.wait(LEAVING_WAIT);
 }
 
 /** Returns once the lease is first in the queue, and is not at risk. */

@@ -10,6 +10,9 @@ from ._lease import Lease, register
 from ._waiting import pause
 from ._watch import watch_registrations
 
+# How long a contender that gives up waits to be out of the queue, since its program may be about to exit.
+LEAVING_WAIT = 0.5
+
 
 class Lock:
     """One turn at holding a name."""
@@ -77,9 +80,9 @@ async def _acquire(cluster: Cluster, name: str, ttl_ms: int, value: str) -> Leas
         try:
             # A bad name or a missing right must not join the queue.
             await cluster.call("GetLock", api.GetLockRequest(lock=name), api.LockQueue)
-            with contextlib.ExitStack() as on_failure:
+            async with contextlib.AsyncExitStack() as on_failure:
                 registering = asyncio.create_task(register(cluster, place))
-                on_failure.callback(lambda task: cluster.farewell(_leave_queue(task)), registering)
+                on_failure.push_async_callback(_give_up, cluster, registering)
                 lease = await asyncio.shield(registering)
                 await _await_turn(cluster, name, lease)
                 on_failure.pop_all()
@@ -87,6 +90,10 @@ async def _acquire(cluster: Cluster, name: str, ttl_ms: int, value: str) -> Leas
         except TidelineError as error:
             if error.code not in ("NOT_FOUND", "DEADLINE_EXCEEDED", "UNKNOWN"):
                 raise
+
+
+async def _give_up(cluster: Cluster, registering: Awaitable[Lease]) -> None:
+    await asyncio.wait([cluster.farewell(_leave_queue(registering))], timeout=LEAVING_WAIT)
 
 
 async def _leave_queue(registering: Awaitable[Lease]) -> None:
