@@ -172,6 +172,9 @@ func (c *saved) spend(what content) {
 // decided checks the outcome of a conditional append. The writer may or may not
 // have known that the stream's last event was forgotten.
 func (c *saved) decided(w *api.Write, e *entry) {
+	if e.Record.Kind() == record.Refused && slices.Contains([]api.Code{api.Code_OVER_QUOTA, api.Code_OVER_RATE}, api.Code(e.Record.Data()[0])) {
+		return // That says nothing of the condition.
+	}
 	var next uint64
 	last, any := c.lastEvent[w.Name]
 	if any {
