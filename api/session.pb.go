@@ -2722,7 +2722,9 @@ type TokenList struct {
 	// How many serials have no live token. Every revocation raises it.
 	Spent uint64 `protobuf:"varint,3,opt,name=spent,proto3" json:"spent,omitempty"`
 	// A spent whose revocations are enforced: each node either knows of them, or accepts no token.
-	Enforced      uint64 `protobuf:"varint,4,opt,name=enforced,proto3" json:"enforced,omitempty"`
+	Enforced uint64 `protobuf:"varint,4,opt,name=enforced,proto3" json:"enforced,omitempty"`
+	// While too few members have confirmed a revocation, the addresses of the others.
+	Unaware       []string `protobuf:"bytes,5,rep,name=unaware,proto3" json:"unaware,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2783,6 +2785,13 @@ func (x *TokenList) GetEnforced() uint64 {
 		return x.Enforced
 	}
 	return 0
+}
+
+func (x *TokenList) GetUnaware() []string {
+	if x != nil {
+		return x.Unaware
+	}
+	return nil
 }
 
 type Token struct {
@@ -5153,12 +5162,13 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06UNSAID\x10\x00\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x01\x12\b\n" +
-	"\x04KEEP\x10\x02\"\x81\x01\n" +
+	"\x04KEEP\x10\x02\"\x9b\x01\n" +
 	"\tTokenList\x12\x16\n" +
 	"\x06issued\x18\x01 \x01(\x04R\x06issued\x12*\n" +
 	"\x06tokens\x18\x02 \x03(\v2\x12.tideline.v1.TokenR\x06tokens\x12\x14\n" +
 	"\x05spent\x18\x03 \x01(\x04R\x05spent\x12\x1a\n" +
-	"\benforced\x18\x04 \x01(\x04R\benforced\"\xa0\x02\n" +
+	"\benforced\x18\x04 \x01(\x04R\benforced\x12\x18\n" +
+	"\aunaware\x18\x05 \x03(\tR\aunaware\"\xa0\x02\n" +
 	"\x05Token\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -43,7 +43,8 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 
 // RevokeTokenWith ends a token, and its open watches and connections. It returns the descendants that
 // it last saw, once no node accepts the token. That takes two seconds if a node doesn't answer, and it
-// needs half of the members and most of the voters: without them the call ends with ErrOutcomeUnknown.
+// needs half of the members and most of the voters: without them the call ends with ErrOutcomeUnknown, and names the others.
+// A node that has been removed or replaced counts as a member until half of them know that.
 // A token that revokes itself can ask nothing afterwards, so it gives that if any two nodes don't answer it directly,
 // or if it revokes descendants too.
 func (c *Client) RevokeTokenWith(ctx context.Context, name string, descendants Descendants) ([]Token, error) {
@@ -70,6 +71,8 @@ type revocation struct {
 	orphaned bool
 	// spent is that of the first list without any of those tokens, or 0.
 	spent uint64
+	// unaware has the members that it was last said to wait for.
+	unaware []string
 }
 
 // find looks the token up by its name.
@@ -138,7 +141,7 @@ func (r *revocation) judge(lists []*api.TokenList) (done bool, err error) {
 		return true, &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: errors.New("the token has been replaced"), Detail: fmt.Sprintf(
 			"an earlier token named %q is revoked, but a newer one of that name is not: repeat this to revoke that too", r.name)}
 	default:
-		r.spent = cmp.Or(r.spent, newest.Spent)
+		r.spent, r.unaware = cmp.Or(r.spent, newest.Spent), newest.Unaware
 	}
 	return r.spent != 0 && slices.ContainsFunc(lists, func(l *api.TokenList) bool { return l.Enforced >= r.spent }), nil
 }
@@ -174,6 +177,11 @@ func (r *revocation) pause(ctx context.Context, d time.Duration) error {
 	case <-r.client.closing:
 		return unfinishedChange(ErrClosed)
 	case <-ctx.Done():
+	}
+	if len(r.unaware) == 0 {
 		return unfinishedChange(ctx.Err())
 	}
+	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: fmt.Sprintf(
+		"the nodes that answer have revoked it, but %v may be cut off and still accept it, together with any that left the cluster unknown to them: "+
+			"bring them back, or use `tideline node remove` on those that are dead", r.unaware)}
 }

@@ -154,7 +154,8 @@ func (c *Client) changeTokens(ctx context.Context, request *api.Tokens, next fun
 	}
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
-	mayBeMade, why := false, ""
+	// proposed is the serial of the last token that some node may have proposed.
+	proposed, why := uint64(0), ""
 	for nodes := c.nodes(); ; {
 		answers := c.askForTokens(ctx, nodes, request)
 		// Members that were out of reach would make every round take two seconds.
@@ -165,10 +166,17 @@ func (c *Client) changeTokens(ctx context.Context, request *api.Tokens, next fun
 		if err != nil && (why == "" || ctx.Err() == nil) { // A round that is cut short can't say why.
 			why = err.Error() + otherFailures(answers.failures, err)
 		}
+		// A repeat is judged anew, so its refusal says nothing of a proposal that has yet to be committed.
+		repeated := request.Create != nil && request.Create.Serial == proposed
+		if request.Create != nil && (len(lists) > 0 || answers.anyLost) {
+			proposed = request.Create.Serial
+		}
 		// A node that is behind may refuse a token that the others make.
-		mayBeMade = mayBeMade || request.Create != nil && (len(lists) > 0 || answers.anyLost)
-		refused := errors.Is(err, ErrInvalid) && len(lists) == 0 && (!mayBeMade || answers.mostRefused)
-		if refused || errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed) {
+		refused := errors.Is(err, ErrInvalid) && len(lists) == 0 && !repeated && (proposed == 0 || answers.mostRefused)
+		switch ended := errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed); {
+		case ended && repeated:
+			return unfinishedChange(err)
+		case ended || refused:
 			return err
 		}
 		if len(lists) > 0 && ctx.Err() == nil {

@@ -3,6 +3,7 @@ package client_test
 import (
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +35,8 @@ func (f *forwarder) Send(r *api.Request) {
 	case r.Tokens != nil:
 		if answer.Tokens = (&api.TokenList{Issued: 1, Spent: 1}); !time.Now().Before(f.enforcedAt) {
 			answer.Tokens.Enforced = 1
+		} else {
+			answer.Tokens.Unaware = []string{"follower:1"}
 		}
 	}
 	f.answers <- answer
@@ -57,8 +60,12 @@ func TestARevocationReturnsAsSoonAsItIsEnforcedAndNoSooner(t *testing.T) {
 				return &forwarder{answers: make(chan *api.Response, 16), enforcedAt: began.Add(enforcedIn)}
 			}))
 			defer c.Close()
-			if wantError(t, c.RevokeToken(t.Context(), "leaked"), want); time.Since(began) < 6*time.Second {
+			err := c.RevokeToken(t.Context(), "leaked")
+			if wantError(t, err, want); time.Since(began) < 6*time.Second {
 				t.Errorf("it returned after %v", time.Since(began))
+			}
+			if err != nil && !strings.Contains(err.Error(), "follower:1") {
+				t.Errorf("%q doesn't say whom it waits for", err)
 			}
 		})
 	}
@@ -157,4 +164,46 @@ func TestATokenIsRevokedThroughAnAddressThatIsNoMembers(t *testing.T) {
 			t.Error("it returned before the revocation was enforced")
 		}
 	})
+}
+
+// A slowCommitter proposes a token, and then refuses the repeats until madeAt.
+type slowCommitter struct {
+	forwarder
+	refusal  api.Code
+	madeAt   time.Time
+	proposed bool
+}
+
+func (s *slowCommitter) Send(r *api.Request) {
+	switch token := r.Tokens.GetCreate(); {
+	case r.Tokens == nil:
+		s.forwarder.Send(r)
+	case !s.proposed:
+		s.proposed = token != nil
+		s.answers <- &api.Response{Id: r.Id, Tokens: new(api.TokenList)}
+	case time.Now().Before(s.madeAt):
+		s.answers <- &api.Response{Id: r.Id, Code: s.refusal}
+	default:
+		s.answers <- &api.Response{Id: r.Id, Tokens: &api.TokenList{Issued: token.Serial, Tokens: []*api.Token{token}}}
+	}
+}
+
+func TestATokenThatHasBeenProposedIsNotSaidToBeRefused(t *testing.T) {
+	for _, test := range []struct {
+		refusal api.Code
+		madeIn  time.Duration
+		want    error
+	}{
+		{api.Code_INVALID, 10 * time.Second, nil},
+		{api.Code_INVALID, time.Hour, client.ErrOutcomeUnknown},
+		{api.Code_DENIED, time.Hour, client.ErrOutcomeUnknown},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := &slowCommitter{forwarder: forwarder{answers: make(chan *api.Response, 16)}, refusal: test.refusal, madeAt: time.Now().Add(test.madeIn)}
+			c := must(client.NewLocal(client.Config{Addrs: []string{"tunnel:1"}, Timeout: time.Minute}, func() clientcore.LocalConn { return node }))
+			defer c.Close()
+			_, err := c.CreateToken(t.Context(), "slow", client.Rights{Read: []string{""}})
+			wantError(t, err, test.want)
+		})
+	}
 }

@@ -77,6 +77,7 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 	}
 
 	list := &api.TokenList{Issued: uint64(tokens.Issued), Spent: tokens.Spent(), Enforced: s.loop.node.EnforcedRevocations()}
+	list.Unaware = s.loop.node.UnawareOfRevocations()
 	for _, token := range tokens.Live {
 		if s.pass.Manage(token.Rights) == nil {
 			list.Tokens = append(list.Tokens, token.Wire())

@@ -6,6 +6,6 @@
 
 **Cause.** The two can't tell that from three dead machines, after whose removal a revocation must be able to return. [Fewer removed nodes are counted](removed-nodes-keep-a-revoked-token-working.md).
 
-**What could be done.** Let only the voters renew a node's right to accept tokens. Two lost voters would then [stop every token](../authority-lapses.md).
+**Why it is open.** The three can't tell this from two dead voters, so [no rule](revocation-never-returns-after-removals.md) fixes it unless two lost voters stop every token.
 
 **Test.** `TestRemovedNodesThatWereMostOfTheClusterMissNoRevocation` is expected to fail.

@@ -61,6 +61,9 @@ func (c *Cluster) ProposeTokens(change access.Change) {
 	p.input(func() { p.node.ChangeTokens(change, access.NoToken) })
 }
 
+// UnawareOfRevocations is whom a running node would name to a client whose revocation waits.
+func (n *Node) UnawareOfRevocations() []string { return n.process.node.UnawareOfRevocations() }
+
 // EnforcedRevocations is what a running node would tell a client that revokes a token.
 func (n *Node) EnforcedRevocations() uint64 { return n.process.node.EnforcedRevocations() }
 

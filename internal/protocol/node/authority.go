@@ -24,7 +24,7 @@ import (
 //
 // Members that are cut off don't count those that join meanwhile. So until a new member is introduced
 // to half of the older ones (shardmap/introduced.go), a revocation needs half of those as well.
-// A removed node may run on, and is never asked. So it counts as one that doesn't know until its removal
+// A removed or replaced node may run on, and is never asked. So it counts as one that doesn't know until its removal
 // is announced, and every later revocation takes the whole wait.
 //
 // lab/model/authority has a model of these rules. Change that first.
@@ -78,6 +78,17 @@ func (n *Node) KnowsRevocations() bool { return n.host.Now() < n.authority.lapse
 
 // EnforcedRevocations returns an access.Tokens.Spent that every node has reached, or else takes no token.
 func (n *Node) EnforcedRevocations() uint64 { return n.authority.enforced }
+
+// UnawareOfRevocations returns the addresses of the members for want of whose answers a revocation is not established.
+func (n *Node) UnawareOfRevocations() (addrs []string) {
+	a, spent := &n.authority, n.spentTokens()
+	for _, m := range n.host.Map.Members {
+		if m.ID != n.host.ID() && max(a.enforced, a.established, a.answers[m.ID].Spent) < spent {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
+}
 
 // inDoubt reports whether the session's token may have been revoked without this node's knowledge.
 func (s *Session) inDoubt() bool {
@@ -170,7 +181,7 @@ func (n *Node) weighAnswers(now time.Duration) {
 			a.established, a.enforcedAt = known, now+timing.RevocationWait
 		}
 	}
-	if !m.HasRemovedAny() {
+	if len(m.Gone) == 0 {
 		a.enforced = max(a.enforced, reachedBy(len(members), members, spent))
 	}
 }

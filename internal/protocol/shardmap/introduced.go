@@ -6,7 +6,7 @@ import "slices"
 // counting majorities by their old list. A member is introduced once half of each earlier list are
 // known to have a map with it, so that no majority can still go by a list without it.
 //
-// Likewise, a removed node may be running among members that are cut off, which go on counting it.
+// Likewise, a removed or replaced node may be running among members that are cut off, which go on counting it.
 // Its removal is announced once half of each list that had it are known to have a map without it.
 
 // MemberLists returns each list of members that most of its members may still go by, less those that have left.
@@ -42,11 +42,6 @@ func (m *Map) introduce(ids []NodeID) {
 	for i, n := range m.Members {
 		m.Members[i].Introduced = n.Introduced || slices.Contains(ids, n.ID)
 	}
-}
-
-// HasRemovedAny reports whether an operator has ever removed a node.
-func (m *Map) HasRemovedAny() bool {
-	return slices.ContainsFunc(m.Gone, func(t Tombstone) bool { return !t.Replaced })
 }
 
 // Unannounced returns the removed nodes that a majority may still count.

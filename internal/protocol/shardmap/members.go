@@ -113,7 +113,7 @@ func (m *Map) changeMember(c MemberChange) {
 		}
 	case Remove, Replace:
 		m.Gone = append(slices.Clip(m.Gone), Tombstone{ID: c.ID, Replaced: c.Op == Replace, Addr: m.Members[i].Addr, Zone: m.Members[i].Zone})
-		m.Gone[len(m.Gone)-1].Unannounced = c.Op == Remove && m.Tokens.Issued > 0 && m.ClusterVersion() >= api.ClusterVersionCertain
+		m.Gone[len(m.Gone)-1].Unannounced = m.Tokens.Issued > 0 && m.ClusterVersion() >= api.ClusterVersionCertain
 		m.Members = slices.Delete(m.Members, i, i+1)
 		if c.Op == Replace {
 			m.cover() // The successor is about to join and take over these homes, but it may die first.

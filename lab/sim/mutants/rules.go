@@ -471,7 +471,10 @@ var All = append([]Mutant{
 		{"protocol/node/authority.go", "(len(list)+removed+1)/2", "(len(list)+0*removed+1)/2"},
 	}},
 	{"22k", "a revocation doesn't wait for a removed node", []Edit{
-		{"protocol/node/authority.go", "!m.HasRemovedAny()", "true"},
+		{"protocol/node/authority.go", "len(m.Gone) == 0", "true"},
+	}},
+	{"22l", "a revocation forgets a replaced node that others still count", []Edit{
+		{"protocol/shardmap/members.go", "Unannounced = m.Tokens", "Unannounced = c.Op == Remove && m.Tokens"},
 	}},
 	{"23a", "a lone survivor runs an epoch store", []Edit{
 		{"protocol/epochstore/check.go", " || s.host.Map.IsLone()", ""},

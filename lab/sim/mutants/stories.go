@@ -121,6 +121,7 @@ var Stories = map[string]Test{
 	"22i": story("TestMembersThatAreCutOffJustAfterTheFirstTokenMissNoRevocation"),
 	"22j": story("TestMembersThatAreCutOffWithARemovedNodeMissNoRevocation"),
 	"22k": story("TestARevocationWaitsOutTheLeaseOfARemovedNode"),
+	"22l": story("TestARevocationCountsANodeThatWasReplacedWhileOthersAreCutOff"),
 	"23a": story("TestACopyOfALoneSurvivorsDiskGoesOnWithNothingByItself"),
 	"23b": story("TestASurvivorOnADiskFromBeforeTheRecoveryFollowsItAndIsChecked"),
 	"23c": story("TestACursorFromASiblingHistoryGetsOneResyncWhateverTheClock"),

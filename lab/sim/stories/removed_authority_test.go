@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,6 +58,37 @@ func TestARevocationNeedsOnlyHalfOfAClusterThatHasShrunk(t *testing.T) {
 	s.RunUntil(timing.RevocationWait, func() bool { return enforces(2, s.Nodes...) })
 }
 
+// The two voters can't tell three nodes that run on together from three that have died.
+func TestARevocationNamesTheMemberThatItWaitsForAndReturnsOnceThatIsRemoved(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{Nodes: 5})
+	member := s.removeFromCutOff(2)
+	s.expect(s.accepts(member, liveAdmin) && !enforces(2, s.Nodes...), "the revocation counts as enforced")
+	awaited := s.Leader().UnawareOfRevocations()
+	s.expect(slices.Equal(awaited, []string{member.Addr}), "the revocation is said to wait for %v", awaited)
+	member.Crash()
+	s.insist(&api.Admin{Remove: member.Addr, Force: true}, func() bool { return !s.Map().Has(member.ID()) })
+	s.RunUntil(2*timing.RevocationWait, func() bool { return enforces(2, s.Nodes...) })
+}
+
+// The others see the same if the node runs on among those that are cut off, and its name has gone to a new machine.
+func TestARevocationCountsANodeThatWasReplacedWhileOthersAreCutOff(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{Nodes: 5})
+	s.WaivePromises() // A disk is lost beside two nodes that are cut off.
+	s.Run(time.Second)
+	spare := s.Others(s.Voters()...)
+	s.Isolate(spare[1], s.Voters()[2])
+	old := spare[0].ID()
+	spare[0].Crash()
+	spare[0].Wipe()
+	spare[0].Start()
+	s.until(func() bool { return !s.Map().Has(old) && spare[0].Map() != nil })
+	s.revokeDuringCut(spare[1], s.Voters()[2])
+	s.Run(3 * timing.RevocationWait)
+	s.expect(!enforces(2, s.Nodes...), "the revocation counts as enforced")
+	s.Heal()
+	s.until(func() bool { return enforces(2, s.Nodes...) })
+}
+
 func TestRemovedNodesThatWereMostOfTheClusterMissNoRevocation(t *testing.T) {
 	if knownbug.Expect(t, "removed-majority-keeps-a-revoked-token", `a removed node accepts the token`) {
 		return
@@ -65,4 +97,18 @@ func TestRemovedNodesThatWereMostOfTheClusterMissNoRevocation(t *testing.T) {
 	removed := s.removeFromCutOff(3)
 	s.expect(enforces(2, s.Nodes...), "the members that are left can't revoke a token")
 	s.expect(!s.accepts(removed, liveAdmin), "a removed node accepts the token")
+}
+
+func TestARevocationReturnsThoughOnlySomeOfADeadMajorityAreRemoved(t *testing.T) {
+	if knownbug.Expect(t, "revocation-never-returns-after-removals", `two of three members can't revoke a token`) {
+		return
+	}
+	s := beginWithAdmins(t, sim.Config{Nodes: 5})
+	dead := s.Others(s.Voters()[:2]...)
+	s.removeFromCutOff(2)
+	for _, n := range dead {
+		n.Crash()
+	}
+	s.Run(3 * timing.RevocationWait)
+	s.expect(enforces(2, s.Nodes...), "two of three members can't revoke a token")
 }
