@@ -91,6 +91,9 @@ func (c *Client) unlockAndAwait(ctx context.Context, start func(done func(client
 
 // awaitAll starts n operations, at least one, and waits for all their results.
 func (c *Client) awaitAll(ctx context.Context, n int, start func(i int, done func(clientcore.Result)) clientcore.Op) ([]clientcore.Result, error) {
+	if err := takeRoom(ctx, n*askingBytes); err != nil {
+		return nil, err
+	}
 	results, ops, finished := make([]clientcore.Result, n), make([]clientcore.Op, n), make(chan struct{})
 	if err := c.lock(); err != nil {
 		return nil, err

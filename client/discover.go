@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
 )
@@ -143,9 +142,6 @@ func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOp
 	if err != nil {
 		return Listing{}, err
 	}
-	if room := access.RoomOf(ctx); room != nil && !room.Take(c.cluster.Shards*lookupBytes) {
-		return Listing{}, errNoRoom
-	}
 	lookup, err := c.newLookup(&api.Filter{Kind: api.Filter_PREFIX, Name: prefix}, o)
 	if err != nil {
 		return Listing{}, err
@@ -228,7 +224,7 @@ func sortInstances(instances []Instance) {
 }
 
 func decodeSnapshot(pieces [][]byte) ([]Instance, error) {
-	instances := make([]Instance, 0, countItems(pieces))
+	instances := make([]Instance, 0, countItems(pieces...))
 	var in api.Instance // Decoding a piece as an api.Instances would allocate one of these for each.
 	for _, rest := range pieces {
 		for len(rest) > 0 {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
@@ -54,6 +55,10 @@ func checkParkAfter(failures int) error {
 func (c *Client) CreateGroup(ctx context.Context, g Group, start Start) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
+	ctx, err := c.prepaid(ctx)
+	if err != nil {
+		return err
+	}
 	defined, err := c.ensureGroup(ctx, g, start, true)
 	if err == nil {
 		// An earlier call may have failed before the shards began, and they would then miss what retention removes.
@@ -122,6 +127,9 @@ func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	g, err := c.findIdleGroup(ctx, name)
+	if err == nil {
+		ctx, err = c.prepaid(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -188,16 +196,24 @@ type GroupStatus struct {
 }
 
 // GroupStatus returns a group's members and its lag.
-func (c *Client) GroupStatus(ctx context.Context, name string) (status GroupStatus, _ error) {
+func (c *Client) GroupStatus(ctx context.Context, name string) (GroupStatus, error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
+	if _, err := c.prepaid(ctx); err != nil {
+		return GroupStatus{}, err
+	}
+	return c.groupStatus(ctx, name)
+}
+
+// groupStatus needs the room for its lag to be prepaid.
+func (c *Client) groupStatus(ctx context.Context, name string) (status GroupStatus, _ error) {
 	g, err := c.findGroup(ctx, name)
 	if err != nil {
 		return status, err
 	}
 	status.Group = groupOf(g)
 	if status.Members, err = c.members(ctx, g); err == nil {
-		status.Lag, err = c.lag(ctx, g)
+		status.Lag, err = c.lag(access.WithRoom(ctx, nil), g)
 	}
 	return status, err
 }
@@ -206,9 +222,9 @@ func (c *Client) GroupStatus(ctx context.Context, name string) (status GroupStat
 func (c *Client) GroupStatuses(ctx context.Context, prefix string) (all []GroupStatus, _ error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	groups, err := c.Groups(ctx, prefix)
+	groups, err := c.Groups(ctx, prefix) // Its room serves for each lag too.
 	for _, g := range groups {
-		switch status, err := c.GroupStatus(ctx, g.Name); {
+		switch status, err := c.groupStatus(ctx, g.Name); {
 		case err == nil:
 			all = append(all, status)
 		case !errors.Is(err, ErrNoGroup): // It may have been deleted meanwhile.
@@ -314,7 +330,7 @@ const shardsAtOnce = 16
 func eachShard[T any](ctx context.Context, c *Client, ask func(context.Context, uint32) (T, error)) ([]T, error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	if _, err := c.begin(ctx); err != nil {
+	if err := c.roomForEachShard(ctx); err != nil {
 		return nil, err
 	}
 	results := make([]T, c.cluster.Shards)

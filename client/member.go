@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
@@ -101,7 +102,7 @@ func (c *Client) join(ctx context.Context, g *api.GroupDefinition, o ConsumeOpti
 	}
 	defer c.unlock()
 	config := clientcore.MemberConfig{Group: g.Name, Ref: refTo(g), Lease: lease.keeper, Window: max(cmp.Or(o.BufferBytes, defaultMemberBuffer), minBuffer)}
-	config.Ref.Incarnation = lease.Incarnation()
+	config.Ref.Incarnation, config.OnHeld = lease.Incarnation(), access.MeterOf(ctx)
 	m.lease, lease.watcher = lease, m.changed
 	m.core = c.session.Join(config, m.changed)
 	m.changed()

@@ -21,8 +21,10 @@ const (
 	itemBytes = 512
 	// headerBytes is about what a header takes in a map, beside its text.
 	headerBytes = 64
-	// lookupBytes is about what a look-up by prefix holds for each shard that it asks.
-	lookupBytes = 512
+	// askingBytes is about what a call holds for each of the requests that it makes at once.
+	askingBytes = 1 << 10
+	// A call that asks the shards in turns holds askerBytes for each of its goroutines, and resultBytes for each shard.
+	askerBytes, resultBytes = 8 << 10, 256
 )
 
 var errNoRoom = errors.New("the caller has no room for the answer")
@@ -38,11 +40,15 @@ func memoryFor(r *api.Response) (bytes int) {
 	for _, piece := range r.Snapshot {
 		bytes += answerCopies * len(piece)
 	}
-	return bytes + itemBytes*countItems(r.Snapshot)
+	for _, f := range r.Fences {
+		bytes += answerCopies*f.SizeVT() + itemBytes
+	}
+	bytes += answerCopies * (len(r.Cursor) + len(r.Result) + r.Status.SizeVT())
+	return bytes + itemBytes*(countItems(r.Snapshot...)+countItems(r.Result)+len(r.Status.GetShards()))
 }
 
-// countItems returns how many instances or values a snapshot has.
-func countItems(pieces [][]byte) (items int) {
+// countItems returns how many elements some encoded lists have.
+func countItems(pieces ...[]byte) (items int) {
 	for _, rest := range pieces {
 		for ; len(rest) > 0; items++ {
 			_, _, length := protowire.ConsumeField(rest)
@@ -65,11 +71,36 @@ func (d delivery) memory() int {
 
 // charged returns r, or an error in its place if ctx has no room for it.
 func charged(ctx context.Context, r clientcore.Result) clientcore.Result {
-	if len(r.Response.GetEntries())+len(r.Response.GetSnapshot()) == 0 {
+	if r.Response == nil || access.RoomOf(ctx) == nil {
 		return r
 	}
-	if room := access.RoomOf(ctx); room != nil && !room.Take(memoryFor(r.Response)) {
-		return clientcore.Result{Shard: r.Shard, Err: errNoRoom}
+	if err := takeRoom(ctx, memoryFor(r.Response)); err != nil {
+		return clientcore.Result{Shard: r.Shard, Err: err}
 	}
 	return r
+}
+
+// takeRoom always has room for nothing, such as the answer to a write.
+func takeRoom(ctx context.Context, bytes int) error {
+	if room := access.RoomOf(ctx); room != nil && bytes > 0 && !room.Take(bytes) {
+		return errNoRoom
+	}
+	return nil
+}
+
+// roomForEachShard charges for what eachShard holds, beside large answers.
+func (c *Client) roomForEachShard(ctx context.Context) error {
+	if _, err := c.begin(ctx); err != nil {
+		return err
+	}
+	return takeRoom(ctx, min(shardsAtOnce, c.cluster.Shards)*askerBytes+c.cluster.Shards*resultBytes)
+}
+
+// prepaid charges for any number of calls of eachShard, one after another, whose answers are small. Nothing more is
+// charged under the context that it returns, so a change can't be refused for want of room once it has been made.
+func (c *Client) prepaid(ctx context.Context) (context.Context, error) {
+	if access.RoomOf(ctx) == nil {
+		return ctx, nil
+	}
+	return access.WithRoom(ctx, nil), c.roomForEachShard(ctx)
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/harborline/tideline/client"
@@ -20,9 +21,31 @@ func (r *room) Take(bytes int) bool {
 	return true
 }
 
+func TestEachCallThatAsksEveryShardIsChargedAndChangesNothingWithoutRoom(t *testing.T) {
+	unbounded, c := connect(t, client.Config{})
+	name := newName()
+	for call, try := range map[string]func(context.Context) (any, error){
+		"KeyMark":       func(ctx context.Context) (any, error) { return c.KeyMark(ctx, "") },
+		"Fences":        func(ctx context.Context) (any, error) { return c.Fences(ctx, name) },
+		"Values":        func(ctx context.Context) (any, error) { return c.Values(ctx, name) },
+		"ListStreams":   func(ctx context.Context) (any, error) { return c.ListStreams(ctx, name, "", 0) },
+		"GroupStatuses": func(ctx context.Context) (any, error) { return c.GroupStatuses(ctx, name) },
+		"CreateGroup": func(ctx context.Context) (any, error) {
+			return nil, c.CreateGroup(ctx, client.Group{Name: name}, client.Start{})
+		},
+	} {
+		if _, err := try(access.WithRoom(unbounded, new(room(testShards*512)))); err == nil {
+			t.Errorf("%s went ahead without room", call)
+		}
+	}
+	if made := must(c.Groups(unbounded, name)); len(made) > 0 {
+		t.Errorf("a call without room made %v", made)
+	}
+}
+
 func TestALookUpByPrefixIsChargedForEveryShard(t *testing.T) {
 	ctx, c := connect(t, client.Config{})
-	left := room(testShards * 512)
+	left := room(testShards << 10)
 	ctx = access.WithRoom(ctx, &left)
 	must(c.DiscoverPrefix(ctx, newName(), client.DiscoverOptions{}))
 	if _, err := c.DiscoverPrefix(ctx, newName(), client.DiscoverOptions{}); err == nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"regexp"
 	"strconv"
 	"strings"
@@ -14,8 +15,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -97,5 +100,45 @@ func firstFailure(conn net.Conn) api.Code {
 		if err != nil || answer.UnmarshalVTUnsafe(payload) != nil || answer.Code != api.Code_OK {
 			return answer.Code
 		}
+	}
+}
+
+// In base64, values grow by a third.
+func TestAnAnswerThatOutgrowsItsRoomAsJSONIsRefusedClearly(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{Args: leastMemory})
+	for i := range 150 {
+		check(t, errOf(c.admin.Put(deadline(t), fmt.Sprint("app/", i), make([]byte, 60<<10), client.PutOptions{})))
+	}
+	answer := c.https(0, c.root, "/v1/values?prefix=app/", "")
+	if _, err := io.Copy(io.Discard, answer.Body); err != nil || answer.StatusCode != http.StatusTooManyRequests {
+		t.Errorf("it got %s, and then %v", answer.Status, err)
+	}
+}
+
+func TestAMemberIsChargedForAnEventThatIsLargerThanItsBuffers(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{Args: leastMemory})
+	token := c.token("member", client.Rights{Admin: []string{"app/"}})
+	c.leaveWatchRoom(c.addrs[0], token, guard.MinBytes/2/api.SubscriptionBytes, 900<<10)
+	ctx, calls := c.machine(token)
+	batches, err := calls.Consume(ctx, &api.ConsumeRequest{Group: "app/group", Streams: new("app/large"), TtlMs: 60_000})
+	check(t, err)
+	check(t, errOf(batches.Recv()))
+	handle := func(bytes int) error {
+		check(t, errOf(c.admin.Append(deadline(t), "app/large", make([]byte, bytes))))
+		for {
+			if b, err := batches.Recv(); err != nil {
+				return err
+			} else if len(b.Events) > 0 {
+				return errOf(calls.Acknowledge(ctx, &api.AcknowledgeRequest{Member: b.Member, Ids: []uint64{b.Id}}))
+			}
+		}
+	}
+	for range 3 { // More than fit, unless each gives its room back.
+		check(t, handle(500<<10))
+	}
+	if err := handle(1 << 20); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("a member without room for its event got %v", err)
 	}
 }

@@ -1,9 +1,13 @@
 package test
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -15,19 +19,57 @@ import (
 // In these tests a token sees or hinders what lies beyond its prefix.
 
 func TestAGroupShowsNothingOfStreamsThatTheTokenMayNotRead(t *testing.T) {
-	if knownbug.Expect(t, "group-shows-its-streams-prefix-and-lag", `the token sees the prefix "secret/"`) {
-		return
-	}
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
 	check(t, c.admin.CreateGroup(deadline(t), client.Group{Name: "app/auditors", Streams: "secret/"}, client.Start{}))
 	check(t, errOf(c.admin.Append(deadline(t), "secret/plans", nil)))
-	status, err := c.connect(c.token("reader", readsApp)).GroupStatus(deadline(t), "app/auditors")
-	if !errors.Is(err, client.ErrDenied) {
+	token := c.token("reader", readsApp)
+	reader := c.connect(token)
+	var defined api.GroupDefinition
+	encoded, err := c.admin.Query(deadline(t), api.OpGetGroup, "app/auditors", nil)
+	check(t, cmp.Or(err, defined.UnmarshalVT(encoded)))
+	lagOf := func(streams string) error {
+		ref, _ := (&api.GroupRef{Generation: defined.Generation, Streams: streams}).MarshalVT()
+		return errOf(reader.Query(deadline(t), api.OpGroupLag, "app/auditors", ref))
+	}
+	for way, err := range map[string]error{
+		"its status": errOf(reader.GroupStatus(deadline(t), "app/auditors")),
+		"a list":     errOf(reader.Groups(deadline(t), "app/")),
+		"a watch":    errOf(reader.WatchState(deadline(t), "groups", "app/auditors", false, client.WatchOptions{})),
+		"its lag":    lagOf("secret/"),
+	} {
+		if !errors.Is(err, client.ErrDenied) {
+			t.Errorf("%s got %v", way, err)
+		}
+	}
+	if err := lagOf("app/"); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("its lag, under a false prefix, got %v", err)
+	}
+	if answer := c.https(0, token, "/v1/groups?group=app/auditors", ""); answer.StatusCode != http.StatusForbidden {
+		t.Errorf("over HTTP it got %s", answer.Status)
+	}
+	allowed := c.connect(c.token("auditor", client.Rights{Read: []string{"app/", "secret/"}}))
+	if all, err := allowed.GroupStatuses(deadline(t), "app/"); len(all) != 1 || all[0].Streams != "secret/" {
+		t.Errorf("a token with both rights got %v, %v", all, err)
+	}
+}
+
+func TestATokenThatMayNotReadAGroupsStreamsCannotBeItsMember(t *testing.T) {
+	if knownbug.Expect(t, "member-without-the-right-to-its-streams", `the group has 1 members`) {
+		return
+	}
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{})
+	first, err := c.admin.Join(deadline(t), "app/auditors", "secret/", client.ConsumeOptions{})
+	check(t, err)
+	check(t, first.Leave(deadline(t)))
+	in := client.Instance{Service: api.MembersOf("app/auditors"), Name: "a", TTL: time.Hour, Meta: map[string]string{api.GenerationKey: fmt.Sprint(first.Generation())}}
+	if _, err := c.connect(c.token("writer", client.Rights{Write: []string{"app/"}})).RegisterOnce(deadline(t), in, false); !errors.Is(err, client.ErrDenied) {
 		check(t, err)
 	}
-	if status.Streams != "" || status.Lag.GetEvents() != 0 {
-		t.Errorf("the token sees the prefix %q, and a lag of %d", status.Streams, status.Lag.GetEvents())
+	status, err := c.admin.GroupStatus(deadline(t), "app/auditors")
+	if check(t, err); len(status.Members) > 0 {
+		t.Errorf("the group has %d members", len(status.Members))
 	}
 }
 

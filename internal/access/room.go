@@ -23,3 +23,17 @@ func RoomOf(ctx context.Context) Room {
 	room, _ := ctx.Value(roomKey{}).(Room)
 	return room
 }
+
+type meterKey struct{}
+
+// WithMeter has a group's member that joins under the context report each change in the bytes of the events
+// that it holds, which it can't drop. The calls come one at a time, and must not block.
+func WithMeter(ctx context.Context, meter func(change int)) context.Context {
+	return context.WithValue(ctx, meterKey{}, meter)
+}
+
+// MeterOf returns what WithMeter was given, or nil.
+func MeterOf(ctx context.Context) func(change int) {
+	meter, _ := ctx.Value(meterKey{}).(func(int))
+	return meter
+}

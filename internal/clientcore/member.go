@@ -15,6 +15,8 @@ type MemberConfig struct {
 	Lease *Lease
 	// Window bounds the Cost of what each node sends ahead of the handling.
 	Window int
+	// OnHeld, if set, is told of each change in that Cost. A node's last event may exceed the window.
+	OnHeld func(change int)
 }
 
 // A Member gets its share of a group's events. It has a seat at every node (seat.go), and

@@ -17,6 +17,8 @@ type seat struct {
 	// unreported has the runs with handled events that the node has not been told of, and freed is the credit to give back.
 	unreported []*run
 	freed      int
+	// held is the Cost of the events that it has been sent, and has yet to free.
+	held int
 	// saving is set while a member that leaves waits for this node.
 	saving bool
 	// answered is set once this subscription has had an answer.
@@ -53,6 +55,7 @@ func (t *seat) onAnswer(r *api.Response) {
 		m.End(ErrNoLease) // The epochs that it knows may be ahead of the new history's.
 	case r.Code == api.Code_OK:
 		if t.missed, t.tries, t.answered = 0, 0, true; r.Run != nil {
+			t.hold(costOf(r.Entries))
 			m.receive(t, r.Run, r.Entries)
 		}
 	case retryable(r.Code):
@@ -66,11 +69,24 @@ func (t *seat) onAnswer(r *api.Response) {
 	}
 }
 
+func (t *seat) hold(cost int) {
+	if t.held += cost; t.m.config.OnHeld != nil && cost != 0 {
+		t.m.config.OnHeld(cost)
+	}
+}
+
+func costOf(entries []*api.Entry) (cost int) {
+	for _, e := range entries {
+		cost += e.Cost()
+	}
+	return cost
+}
+
 // free gives back the credit of entries that have been handled or dropped.
 func (t *seat) free(entries []*api.Entry) {
-	for _, e := range entries {
-		t.freed += e.Cost()
-	}
+	cost := costOf(entries)
+	t.freed += cost
+	t.hold(-cost)
 	// A stream may have a quarter of the window, and must not run dry while it waits for the timer.
 	if t.freed >= t.m.config.Window/16 || len(t.unreported) >= maxUnsentAcks {
 		t.flush()
@@ -114,6 +130,7 @@ func (t *seat) detach() {
 	t.link.subscriptions--
 	t.m.s.release(&t.attempt)
 	t.m.forgetSeat(t)
+	t.hold(-t.held)
 	t.unreported, t.freed, t.saving, t.answered = nil, 0, false, false
 }
 

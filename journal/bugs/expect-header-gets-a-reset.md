@@ -4,6 +4,6 @@
 
 **Cause.** The node took the header to mean that the caller waits, and closed with bytes unread.
 
-**Fix.** Such a body is read and discarded up to 72 MiB, as at a2e46cfa. Past that it is refused unread, so a caller that offers to wait and does not may still get a reset.
+**Fix.** The node sends its whole refusal first, and then discards whatever arrives. A first fix invited and discarded bodies of up to 72 MiB, so larger ones could still get a reset.
 
 **Test.** `TestTheSenderOfATooLargeRequestHearsItsRefusal`.

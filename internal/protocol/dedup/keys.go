@@ -86,14 +86,13 @@ const RegistrationReserve = 16
 func (w *Writer) hasRoomForKey(tenant access.Tenant, registration bool) bool {
 	// Counting every pending key as this tenant's errs on the safe side, and briefly.
 	table, wanted, limit := &w.keys, len(w.pendingKeys)+1, w.MaxKeys
-	if registration {
-		reserve := limit / RegistrationReserve
-		return table.held.Fits(tenant, wanted, limit) ||
-			(table.held.Total()+wanted <= limit+reserve && w.fromReserve.Take(tenant, 1, reserve/(keyTicks+1)))
-	}
 	held, most := table.held.Share(tenant, limit)
 	if 2*(held+wanted) <= most {
 		return true // It leaves all that can be set aside.
+	}
+	if registration { // The rest of the share is for appends, or a flood of these would take each key that came free.
+		reserve := limit / RegistrationReserve
+		return table.held.Total()+wanted <= limit+reserve && w.fromReserve.Take(tenant, 1, reserve/(keyTicks+1))
 	}
 	interval := host.Padded(w.KeyLifetime / keyTicks)
 	sinceTick := min(float64(w.Now()-w.tickedAt)/float64(interval), 1)

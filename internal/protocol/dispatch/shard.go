@@ -80,14 +80,14 @@ func (s *Shard) Replaced(name string) {
 }
 
 // Lag implements groups.Driver.
-func (s *Shard) Lag(name string, generation uint64) (*api.GroupLag, api.Code) {
+func (s *Shard) Lag(name string, ref *api.GroupRef) (*api.GroupLag, api.Code) {
 	g := s.groups.groupFor(name)
 	switch {
 	case g == nil:
 		return nil, api.Code_BUSY
-	case g.definitions.next < generation || !slices.Contains(s.groups.leading, s):
+	case g.definitions.next < ref.Generation || !slices.Contains(s.groups.leading, s):
 		return nil, api.Code_RETRY
-	case g.definition.GetGeneration() != generation:
+	case g.definition.GetGeneration() != ref.Generation || g.definition.Streams != ref.Streams:
 		return nil, api.Code_CONFLICT
 	}
 	if code := s.reconcile(g); code == api.Code_STATE_FULL {

@@ -71,3 +71,21 @@ func StreamsReferred(r *api.Request) string {
 	ref, _ := refOf(r) // CheckRef refuses what can't be decoded.
 	return ref.GetStreams()
 }
+
+// StreamsFound returns the prefix of the group that a look-up has found, if any.
+func StreamsFound(answer *api.Response) []string {
+	if len(answer.Result) == 0 {
+		return nil
+	}
+	return []string{definition(answer.Result).decode().Streams}
+}
+
+// StreamsListed returns the prefix of each group in a list.
+func StreamsListed(answer *api.Response) (prefixes []string) {
+	var list api.GroupDefinitions
+	_ = list.UnmarshalVT(answer.Result) // This node has just encoded it.
+	for _, g := range list.Groups {
+		prefixes = append(prefixes, g.Streams)
+	}
+	return prefixes
+}

@@ -46,7 +46,7 @@ type Driver interface {
 	// Committed is told of each change that is applied during the lead.
 	Committed(group string, c *Change, offset record.Offset)
 	// Lag answers for a generation of a group, or says why it can't.
-	Lag(group string, generation uint64) (*api.GroupLag, api.Code)
+	Lag(group string, ref *api.GroupRef) (*api.GroupLag, api.Code)
 }
 
 func (l *Ledger) used() *fairshare.Account {
@@ -153,7 +153,7 @@ func (l *Ledger) Lookup(lookup *api.Lookup, answer *api.Response) {
 	ref, _ := decodeRef(lookup.Command) // CheckRef has decoded it.
 	if lookup.Command.Operation == api.OpGroupLag {
 		var lag *api.GroupLag
-		lag, answer.Code = l.Driver.Lag(lookup.Filter.Name, ref.Generation)
+		lag, answer.Code = l.Driver.Lag(lookup.Filter.Name, ref)
 		answer.Result, _ = lag.MarshalVT() // It can't fail.
 		return
 	}

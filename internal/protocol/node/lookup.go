@@ -29,7 +29,7 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 			s.lookUpStreams(session, r, answer)
 		case op.Machine != registry.Definition || l.Subset != nil:
 			op.Lookup(s.machine(op.Machine), l, answer)
-			session.Send(answer)
+			session.sendIfAllowed(r, op, answer)
 		case s.hasChangesSince(l):
 			s.sendChanges(session, r, answer)
 		default:

@@ -1,7 +1,11 @@
 package node
 
 import (
+	"slices"
+
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -51,6 +55,18 @@ func (s *Session) runsCluster() bool {
 func (s *Session) mayRead(name string) bool {
 	token := s.node.host.Map.Tokens.Find(s.token)
 	return !s.hasToken() || token != nil && token.Rights.Need(access.Read, name) == nil
+}
+
+// sendIfAllowed sends the answer to a look-up, unless it tells of streams that the session may not read.
+func (s *Session) sendIfAllowed(r *api.Request, op *operation.Operation, answer *api.Response) {
+	switch {
+	case op.Shows == nil || !slices.ContainsFunc(op.Shows(answer), func(prefix string) bool { return !s.mayRead(prefix) }):
+		s.Send(answer)
+	case s.token > s.node.host.Map.Tokens.Issued: // Its forwarder has a newer map.
+		s.fail(r, api.Code_RETRY, access.ErrTooNew.Error())
+	default:
+		s.fail(r, api.Code_DENIED, "the token may not read the streams of a group that it asks about")
+	}
 }
 
 // TokensToKeep returns the tokens that a recovery from this node's map could keep, if there is no quorum.

@@ -19,13 +19,17 @@ var groupRows = slices.Concat([]*Operation{
 	definesGroup("reset a group", api.OpResetGroup),
 	definesGroup("change a group", api.OpUpdateGroup),
 	definesGroup("delete a group", api.OpDeleteGroup),
-	{Name: "find a group", Is: Query(api.OpGetGroup), Machine: groups.Definitions, About: "group", Right: access.Read, Priority: Reads},
-	{Name: "list groups", Is: Query(api.OpListGroups), Machine: groups.Definitions, About: Prefix, Right: access.Read, Priority: Reads},
+	{Name: "find a group", Is: Query(api.OpGetGroup), Machine: groups.Definitions, About: "group", Right: access.Read,
+		Shows: groups.StreamsFound, Priority: Reads},
+	{Name: "list groups", Is: Query(api.OpListGroups), Machine: groups.Definitions, About: Prefix, Right: access.Read,
+		Shows: groups.StreamsListed, Priority: Reads},
 	{Name: "read streams", Is: scan(api.Filter_STREAMS), About: Prefix, Right: access.Read, Priority: Reads}, // To find where a time is.
-	{Name: "watch a group", Is: WatchState(groups.Definitions, api.Filter_STATE), About: "group", Right: access.Read, Priority: Subscriptions},
+	// Only nodes do this. The group may be made again for any streams, so it takes the right to all.
+	{Name: "watch a group", Is: WatchState(groups.Definitions, api.Filter_STATE), About: "group", Right: access.Read,
+		Reads: func(*api.Request) string { return "" }, Priority: Subscriptions},
 
 	{Name: "measure a group's lag", Is: Query(api.OpGroupLag), Machine: groups.Ledgers, Check: groups.CheckRef,
-		About: Prefix, Right: access.Read, Priority: Reads},
+		About: Prefix, Right: access.Read, Reads: groups.StreamsReferred, Priority: Reads},
 	{Name: "list parked events", Is: Query(api.OpListParked), Machine: groups.Ledgers, Check: groups.CheckRef,
 		About: Prefix, Right: access.Read, Reads: groups.StreamsReferred, Priority: Reads},
 	unparks("retry parked events", api.OpRetryParked),

@@ -43,7 +43,9 @@ type Operation struct {
 	// Right is what the caller needs over that name.
 	Right access.Right
 	// Reads, if set, returns a prefix that the caller must also be able to read.
-	Reads    func(*api.Request) string
+	Reads func(*api.Request) string
+	// Shows, if set, returns more such prefixes, given the answer to a look-up. The node checks those.
+	Shows    func(*api.Response) []string
 	Priority Priority
 	// Cost is the least that it weighs in a node's queue, in bytes. It is for a small request that takes long to serve.
 	Cost int

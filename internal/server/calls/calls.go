@@ -29,7 +29,8 @@ type Call struct {
 	// Route is like "GET /v1/read", or empty if only gRPC has the call. Names may hold slashes,
 	// so a GET has its fields in the query, a POST has them in the body, and neither in the path.
 	Route string
-	// Large is set for a read whose answer may be large. It waits for room, and may be invoked again.
+	// Large is set for a call that asks every shard, or reads something that may be large. It waits for room, and may
+	// be invoked again, so it must need no more room once it has written.
 	Large bool
 
 	NewRequest func() proto.Message

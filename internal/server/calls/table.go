@@ -37,15 +37,15 @@ var All = []*Call{
 	streaming("DiscoverPages", "GET /v1/discover-pages", service.DiscoverPages, reads(discovered)),
 
 	unary("SaveCursor", "POST /v1/save-cursor", service.SaveCursor, writes((*api.SaveCursorRequest).GetName)),
-	unary("LoadCursor", "GET /v1/load-cursor", service.LoadCursor, reads((*api.LoadCursorRequest).GetName)),
+	unary("LoadCursor", "GET /v1/load-cursor", service.LoadCursor, reads((*api.LoadCursorRequest).GetName)).large(),
 
 	unary("RaiseFence", "POST /v1/raise-fence", service.RaiseFence, writes(guardedBy)),
 	unary("RemoveFence", "POST /v1/remove-fence", service.RemoveFence, writes(guardedBy)),
-	unary("ListFences", "GET /v1/fences", service.ListFences, reads((*api.ListFencesRequest).GetPrefix)),
+	unary("ListFences", "GET /v1/fences", service.ListFences, reads((*api.ListFencesRequest).GetPrefix)).large(),
 
 	unary("Put", "POST /v1/put", service.Put, writes((*api.PutRequest).GetKey)),
 	unary("Delete", "POST /v1/delete", service.Delete, writes((*api.DeleteRequest).GetKey)),
-	unary("Get", "GET /v1/get", service.Get, reads((*api.GetRequest).GetKey)),
+	unary("Get", "GET /v1/get", service.Get, reads((*api.GetRequest).GetKey)).large(),
 	unary("ListValues", "GET /v1/values", service.ListValues, reads((*api.ListValuesRequest).GetPrefix)).large(),
 
 	unary("Lock", "POST /v1/lock", service.Lock, uses((*api.LockRequest).GetLock)),
@@ -57,10 +57,10 @@ var All = []*Call{
 	streaming("Consume", "POST /v1/consume", service.Consume, uses((*api.ConsumeRequest).GetGroup)),
 	unary("Acknowledge", "POST /v1/acknowledge", service.Acknowledge, writes((*api.AcknowledgeRequest).GetMember)), // That begins with its group's name.
 	unary("Groups", "GET /v1/groups", service.Groups, reads(func(r *api.GroupsRequest) string { return r.GetGroup() + r.GetPrefix() })).large(),
-	unary("CreateGroup", "POST /v1/create-group", service.CreateGroup, uses((*api.Group).GetGroup)),
+	unary("CreateGroup", "POST /v1/create-group", service.CreateGroup, uses((*api.Group).GetGroup)).large(),
 	unary("UpdateGroup", "POST /v1/update-group", service.UpdateGroup, uses((*api.Group).GetGroup)),
-	unary("ResetGroup", "POST /v1/reset-group", service.ResetGroup, uses((*api.Group).GetGroup)),
-	unary("DeleteGroup", "POST /v1/delete-group", service.DeleteGroup, uses((*api.Group).GetGroup)),
+	unary("ResetGroup", "POST /v1/reset-group", service.ResetGroup, uses((*api.Group).GetGroup)).large(),
+	unary("DeleteGroup", "POST /v1/delete-group", service.DeleteGroup, uses((*api.Group).GetGroup)).large(),
 	unary("Parked", "GET /v1/parked", service.Parked, reads((*api.ParkedRequest).GetGroup)).large(),
 	unary("RetryParked", "POST /v1/retry-parked", service.RetryParked, uses((*api.ParkedRequest).GetGroup)).large(),
 	unary("DiscardParked", "POST /v1/discard-parked", service.DiscardParked, uses((*api.ParkedRequest).GetGroup)).large(),
@@ -71,7 +71,7 @@ var All = []*Call{
 	}),
 
 	// A mark has only offsets, which every session learns from its routes and pings.
-	unary("Mark", "GET /v1/mark", service.Mark, anyToken),
+	unary("Mark", "GET /v1/mark", service.Mark, anyToken).large(),
 	unary("Status", "GET /v1/status", service.Status, monitors),
 	streaming("Backup", "", service.Backup, admins),
 }

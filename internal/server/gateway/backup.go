@@ -1,12 +1,21 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/server/guard"
 )
+
+// backupBytes is about what a backup holds: its filter of names, and a page as it was read and as it is sent.
+const backupBytes = 12 << 20
+
+var errNoRoomForBackup = status.Error(codes.ResourceExhausted, "the token has no room on this node for a backup: end some of its watches or backups, or call another node")
 
 // Backup implements api.TidelineServer.
 func (g *Gateway) Backup(r *api.BackupRequest, stream api.Tideline_BackupServer) error {
@@ -19,8 +28,15 @@ func (g *Gateway) Backup(r *api.BackupRequest, stream api.Tideline_BackupServer)
 	if r.Format < api.BackupFormat {
 		return status.Errorf(codes.InvalidArgument, "a backup has format %d, and this caller might drop parts of it: upgrade the tideline command, or state that format", api.BackupFormat)
 	}
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	room := guard.PassOf(ctx).NewReservation(guard.Watches, func() { end(errNoRoomForBackup) })
+	defer room.Close()
+	if !room.Take(backupBytes) {
+		return errNoRoomForBackup
+	}
 	if err := backup.Take(ctx, t.client, stream.Send); err != nil {
-		return toStatus(err)
+		return toStatus(cmp.Or(context.Cause(ctx), err))
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -26,7 +27,7 @@ const (
 var (
 	errNoMember     = status.Error(codes.NotFound, "this node has no such member: its Consume call has ended, or is at another node")
 	errSilentMember = status.Error(codes.NotFound, "no Acknowledge has come for a whole TTL, so the member has ended")
-	errNoRoom       = status.Error(codes.ResourceExhausted, "the token has no room on this node for another member")
+	errNoRoom       = status.Error(codes.ResourceExhausted, "the token has no room on this node for another member, or for its events")
 	errCannotRenew  = status.Error(codes.Unavailable, "this node can't renew the member's lease: call another")
 	errLeft         = errors.New("the member has left")
 )
@@ -77,9 +78,16 @@ func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, end cont
 		return nil, badRequest("max_batches and max_events may be 1000 at most")
 	}
 	buffers := guard.PassOf(ctx).NewReservation(guard.Watches, func() { end(errNoRoom) })
-	if context.AfterFunc(ctx, buffers.Close); !buffers.Take(memberBufferBytes * len(cluster.Nodes)) {
+	windows, held := memberBufferBytes*len(cluster.Nodes), 0
+	if context.AfterFunc(ctx, buffers.Close); !buffers.Take(windows) {
 		return nil, errNoRoom
 	}
+	ctx = access.WithMeter(ctx, func(change int) { // A window admits a whole event, however large.
+		before := max(held, windows)
+		if held += change; max(held, windows) != before && !buffers.Resize(max(held, windows)) {
+			end(errNoRoom)
+		}
+	})
 	m := &member{
 		ttl: cmp.Or(duration(r.TtlMs), client.DefaultTTL), end: end,
 		room: make(chan struct{}, cmp.Or(r.MaxBatches, defaultBatches)), batches: map[uint64]*client.Batch{},

@@ -100,10 +100,23 @@ func (g *Gateway) write(ctx context.Context, work func(context.Context, *client.
 	})
 }
 
+// freeSurveys is how many of a token's calls of Status need no room. An operator needs those most when there is none.
+const freeSurveys = 2
+
 // Status implements api.TidelineServer.
 func (g *Gateway) Status(ctx context.Context, r *api.StatusRequest) (*api.StatusResponse, error) {
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.StatusResponse, error) {
-		s, err := c.Status(ctx)
+	return callAs(ctx, g, func(ctx context.Context, t *tenant) (_ *api.StatusResponse, err error) {
+		var s client.Status
+		survey := func(ctx context.Context) (err error) {
+			s, err = t.client.Status(ctx)
+			return err
+		}
+		defer t.surveys.Add(-1)
+		if t.surveys.Add(1) <= freeSurveys {
+			err = survey(ctx)
+		} else {
+			err = guard.Gather(ctx, survey)
+		}
 		summary := overview.Summarize(s)
 		if r.Shards {
 			summary.ShardList = overview.Shards(s)

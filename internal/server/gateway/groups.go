@@ -40,7 +40,7 @@ func (g *Gateway) Groups(ctx context.Context, r *api.GroupsRequest) (*api.Groups
 			}
 			answer.Groups = append(answer.Groups, status)
 		}
-		return answer, err
+		return answer, forbidden(err)
 	})
 }
 

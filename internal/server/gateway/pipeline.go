@@ -35,6 +35,9 @@ const (
 	// requestOverhead and eventOverhead are about what the node holds besides the payloads.
 	requestOverhead = 1 << 10
 	eventOverhead   = 64
+	// outcomeBytes is about what an outcome holds until it is sent, with the text of an error.
+	// renewalBytes has the request too, for which an append is charged apart.
+	outcomeBytes, renewalBytes = 512, 2 << 10
 	// maxRenewals bounds those that are in flight in all of a token's pipelines.
 	maxRenewals = 1 << 16
 	// longestTimeout also bounds how long requests can outlast their call.
@@ -85,7 +88,7 @@ func (g *Gateway) RenewPipeline(stream api.Tideline_RenewPipelineServer) error {
 		if p.lapsed() {
 			return errLapsed
 		}
-		return startAll(p, r.Leases, timeoutOf(r.TimeoutMs), p.startRenewal)
+		return startAll(p, r.Leases, renewalBytes, timeoutOf(r.TimeoutMs), p.startRenewal)
 	})
 }
 
@@ -98,7 +101,7 @@ func (g *Gateway) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.
 		if err := p.connect(); err != nil {
 			return nil, err
 		}
-		if err := startAll(p, r.Leases, timeoutOf(r.TimeoutMs), p.startRenewal); err != nil {
+		if err := startAll(p, r.Leases, renewalBytes, timeoutOf(r.TimeoutMs), p.startRenewal); err != nil {
 			return nil, err
 		}
 		all := &api.Outcomes{Outcomes: make([]*api.Outcome, len(r.Leases))}
@@ -150,8 +153,11 @@ type pipeline struct {
 	lastPulse time.Time
 	// requests and bytes count what has been started, and has had no outcome sent.
 	requests, bytes int
-	results         []result
-	needs           needs
+	// unsent is charged price for each of those requests.
+	unsent  *guard.Unsent
+	price   int
+	results []result
+	needs   needs
 	// lately is what has had its outcome sent of late.
 	lately flow.Recent
 	// callersMark is the last that the caller has sent, if any.
@@ -169,7 +175,7 @@ type result struct {
 
 func newPipeline(ctx context.Context, g *Gateway, t *tenant) *pipeline {
 	return &pipeline{
-		ctx: ctx, gateway: g, client: t.client, tenant: t, budget: guard.NewInFlight(ctx), lastPulse: time.Now(),
+		ctx: ctx, gateway: g, client: t.client, tenant: t, budget: guard.NewInFlight(ctx), unsent: guard.NewUnsent(ctx), lastPulse: time.Now(),
 		finished: make(chan struct{}, 1), room: make(chan struct{}, 1), marks: make(chan []byte), needs: newNeeds(time.Now()),
 	}
 }
@@ -253,10 +259,15 @@ func (p *pipeline) receiveAll(receive func(*pipeline) error) error {
 	}
 }
 
-// startAll starts one message's requests in order, and waits for none of them.
-func startAll[Request any](p *pipeline, requests []Request, timeout time.Duration, start func(context.Context, Request)) error {
+// startAll starts one message's requests in order, and waits for none of them. Each has the price until its outcome is sent.
+func startAll[Request any](p *pipeline, requests []Request, price int, timeout time.Duration, start func(context.Context, Request)) error {
 	if len(requests) > api.MaxManyRequests {
 		return errTooManyRequests
+	}
+	if err := p.reserveOutcomes(len(requests), price); err != nil {
+		// An earlier call may yet store some of these, so they can't be refused.
+		p.cantStart = status.Error(codes.Unavailable, status.Convert(err).Message())
+		return p.cantStart
 	}
 	call := p.ctx
 	if p.producer != nil {
@@ -272,6 +283,13 @@ func startAll[Request any](p *pipeline, requests []Request, timeout time.Duratio
 		}
 	}
 	return nil
+}
+
+func (p *pipeline) reserveOutcomes(count, price int) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.price = price
+	return p.unsent.Take(count * price)
 }
 
 func timeoutOf(timeoutMs uint32) time.Duration {
@@ -445,6 +463,7 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	p.mu.Lock()
 	p.requests -= len(results)
 	p.bytes -= bytes
+	p.unsent.Give(len(results) * p.price)
 	p.lately.Add(bytes)
 	p.mu.Unlock()
 	signal(p.room)

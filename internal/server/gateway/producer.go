@@ -44,9 +44,9 @@ func (p *pipeline) startAppends(r *api.AppendManyRequest) error {
 				a.Mark = r.Mark
 			}
 		}
-		return startAll(p, r.Appends, timeout, p.startAppend)
+		return startAll(p, r.Appends, outcomeBytes, timeout, p.startAppend)
 	}
-	return startAll(p, r.Appends, timeout, func(ctx context.Context, a *api.AppendRequest) {
+	return startAll(p, r.Appends, outcomeBytes, timeout, func(ctx context.Context, a *api.AppendRequest) {
 		p.startNumbered(ctx, a, client.Numbering{Sequence: a.Sequence, Floor: r.Floor, Mark: p.producer.mark, Resent: r.Resent})
 	})
 }

@@ -25,6 +25,8 @@ type tenant struct {
 	renewals atomic.Int64
 	// waitingBytes is the size of their messages that wait for room at a stalled shard.
 	waitingBytes atomic.Int64
+	// surveys counts its calls of Status.
+	surveys atomic.Int64
 	// members has a *member for each of its calls of Consume, by name.
 	members sync.Map
 

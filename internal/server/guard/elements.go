@@ -8,8 +8,8 @@ import (
 )
 
 // A few bytes on the wire can be a hundred once they are decoded. These are about what
-// an event, an item of metadata and a line of HTTP's headers take, however short.
-const eventBytes, itemBytes, lineBytes = 24, 64, 96
+// an event, an item of metadata, a line of HTTP's headers and a renewal take, however short.
+const eventBytes, itemBytes, lineBytes, renewalBytes = 24, 64, 96, 96
 
 // ElementBytes returns what a request to the public service holds beyond its encoded size.
 func ElementBytes(request any) (total int) {
@@ -20,6 +20,8 @@ func ElementBytes(request any) (total int) {
 		for _, one := range r.Appends {
 			total += ElementBytes(one)
 		}
+	case *api.RenewManyRequest:
+		return renewalBytes * len(r.Leases)
 	case *api.DiscoverRequest:
 		return itemBytes * len(r.Meta)
 	case interface{ GetRegistration() *api.Registration }:

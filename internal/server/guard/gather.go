@@ -102,11 +102,19 @@ func (g *gathering) restart() (wanted int) {
 	return wanted
 }
 
+// CheckAnswer fails, with a gRPC code, if an answer that takes so many bytes could never fit.
+func (a *Account) CheckAnswer(bytes int) error {
+	if bytes > a.bytes.useLimit {
+		return errAnswerTooLarge
+	}
+	return nil
+}
+
 // reserve waits for room, behind the caller's calls that were waiting already. Only the
 // first in line polls, since room also comes from the mere passing of time, as holds stall.
 func (g *gathering) reserve(ctx context.Context, bytes int) error {
-	if bytes > g.hold.quota.useLimit {
-		return errAnswerTooLarge
+	if err := g.account.CheckAnswer(bytes); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()

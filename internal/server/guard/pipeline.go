@@ -42,3 +42,31 @@ func (f InFlight) Take(bytes int) error {
 
 // Give gives back what was taken.
 func (f InFlight) Give(bytes int) { f.hold.Give(bytes) }
+
+// Unsent charges the caller of one call for the requests in it whose outcomes it has yet to be sent. It is not safe for concurrent use.
+type Unsent struct {
+	hold *Reservation
+	// charged is bytes, rounded down to a multiple of freeBytes, so that few changes take the lock that all callers share.
+	bytes, charged int
+}
+
+// NewUnsent takes the context of the call, with which the charge ends.
+func NewUnsent(ctx context.Context) *Unsent {
+	c := callOf(ctx)
+	u := &Unsent{hold: c.pass.NewReservation(Answers, c.evict)}
+	context.AfterFunc(ctx, u.hold.Close)
+	return u
+}
+
+// Take charges so many bytes, or returns an error with a gRPC code.
+func (u *Unsent) Take(bytes int) error {
+	due := (u.bytes + bytes) / freeBytes * freeBytes
+	if due != u.charged && !u.hold.Resize(due) {
+		return errTooManyAnswers
+	}
+	u.bytes, u.charged = u.bytes+bytes, due
+	return nil
+}
+
+// Give gives back what was taken.
+func (u *Unsent) Give(bytes int) { _ = u.Take(-bytes) } // It fails only once the call has ended.

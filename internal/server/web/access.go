@@ -63,7 +63,9 @@ func (c Config) forTokens(serve func(http.ResponseWriter, *request) error) http.
 		return serve(w, charged)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := admit(w, r); err != nil {
+		if err := admit(w, r); err == errUninvited {
+			connOf(r).refuseUninvited(w, r)
+		} else if err != nil {
 			fail(w, r, err)
 		}
 	})

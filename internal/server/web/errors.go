@@ -3,6 +3,7 @@ package web
 import (
 	"encoding/json"
 	"net/http"
+	"strconv"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/genproto/googleapis/rpc/code"
@@ -54,6 +55,8 @@ func (f failure) write(w http.ResponseWriter) {
 
 func writeJSON(w http.ResponseWriter, httpStatus int, body any) {
 	w.Header().Set("Content-Type", "application/json")
+	data, _ := json.Marshal(body) // Every body is a plain struct or list.
+	w.Header().Set("Content-Length", strconv.Itoa(len(data)+1))
 	w.WriteHeader(httpStatus)
-	_ = json.NewEncoder(w).Encode(body) // It fails only if the caller has gone.
+	_, _ = w.Write(append(data, '\n')) // It fails only if the caller has gone.
 }

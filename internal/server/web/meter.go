@@ -25,9 +25,10 @@ const (
 	copies = 3
 	// elementBytes is about what decoding takes for each element of a JSON list, however short.
 	elementBytes = 64
-	// maxInvitedBytes is the largest body that is taken, only to be refused, from a caller that offers to wait. Some don't wait.
-	maxInvitedBytes = 9 * maxBodyBytes
 )
+
+// errUninvited refuses a body by its stated length, before a caller that offers to wait is asked for it.
+var errUninvited = status.Errorf(codes.InvalidArgument, "reading the request: %v", &http.MaxBytesError{Limit: maxBodyBytes})
 
 // A conn is one HTTP connection. Its requests come one at a time, so it needs no lock.
 type conn struct {
@@ -84,19 +85,32 @@ func (w meteredWriter) Write(p []byte) (int, error) {
 // Unwrap is for http.ResponseController.
 func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
+// discardBody is needed because closing with bytes unread sends a reset, which can overtake a refusal.
+// They take no memory, so they aren't charged, and the server's ReadTimeout bounds the wait.
+func (c *conn) discardBody(r *http.Request) {
+	c.arrived()
+	_, _ = io.Copy(io.Discard, r.Body)
+}
+
+// refuseUninvited answers first, for a caller that waits, and then takes the body of one that doesn't.
+func (c *conn) refuseUninvited(w http.ResponseWriter, r *http.Request) {
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex() // Both fail only if the caller has gone.
+	w.Header().Set("Connection", "close")
+	failureOf(errUninvited).write(w)
+	_ = control.Flush()
+	c.discardBody(r)
+}
+
 // readRequest reads r's body, and charges what decoding and serving it will take until
 // release is called. It returns the request to serve, or an error with a gRPC code.
 func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.Pass) (charged *request, release func(), err error) {
-	if r.ContentLength > maxInvitedBytes && r.Header.Get("Expect") != "" {
-		// A caller that waits to be asked for the body will hear this.
-		return nil, nil, status.Errorf(codes.InvalidArgument, "reading the request: %v", &http.MaxBytesError{Limit: maxBodyBytes})
+	if r.ContentLength > maxBodyBytes && r.Header.Get("Expect") != "" {
+		return nil, nil, errUninvited
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		// Closing with bytes unread sends a reset, which can overtake the refusal. These
-		// take no memory, so they aren't charged, and the server's ReadTimeout bounds the wait.
-		c.arrived()
-		_, _ = io.Copy(io.Discard, r.Body)
+		c.discardBody(r)
 		return nil, nil, status.Errorf(codes.InvalidArgument, "reading the request: %v", err)
 	}
 	if err != nil {

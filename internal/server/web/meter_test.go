@@ -59,7 +59,7 @@ func TestTheSenderOfATooLargeRequestHearsItsRefusal(t *testing.T) {
 	for name, rest := range map[string]string{
 		"with a length":    fmt.Sprintf("Content-Length: %d\r\n\r\n%s", size, body),
 		"in chunks":        fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", size, body),
-		"not waiting":      fmt.Sprintf("Content-Length: %d\r\nExpect: 100-continue\r\n\r\n%s", size/2, body[:size/2]),
+		"not waiting":      fmt.Sprintf("Content-Length: %d\r\nExpect: 100-continue\r\n\r\n%s", size, body),
 		"waiting to begin": "Content-Length: 1000000000\r\nExpect: 100-continue\r\n\r\n",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,15 +75,12 @@ func TestTheSenderOfATooLargeRequestHearsItsRefusal(t *testing.T) {
 			}
 			answers := bufio.NewReader(conn)
 			response, err := http.ReadResponse(answers, nil)
-			if err == nil && response.StatusCode == http.StatusContinue && name == "not waiting" {
-				response, err = http.ReadResponse(answers, nil)
-			}
 			if err != nil {
 				t.Fatal(err)
 			}
 			defer response.Body.Close()
-			if response.StatusCode != http.StatusBadRequest {
-				t.Errorf("it got %s", response.Status)
+			if _, err := io.ReadAll(response.Body); err != nil || response.StatusCode != http.StatusBadRequest {
+				t.Errorf("it got %s, and then %v", response.Status, err)
 			}
 		})
 	}

@@ -109,7 +109,7 @@ func (rs *routes) serveUnary(w http.ResponseWriter, r *request, kind *calls.Call
 	var data []byte
 	var encodeErr error
 	err := r.pass.Call(ctx, rs.service, kind, message, func(answer any) { data, encodeErr = encode(answer) })
-	if err := cmp.Or(err, encodeErr); err != nil {
+	if err := cmp.Or(err, encodeErr, r.pass.CheckAnswer(copies*len(data))); err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -9,7 +9,6 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -474,9 +473,6 @@ func TestAnAppendThatWasGivenUpIsNotStoredAfterALaterOne(t *testing.T) {
 }
 
 func TestKeyedRegistrationsDoNotStopTheirTokensKeyedAppends(t *testing.T) {
-	if knownbug.Expect(t, "keyed-registrations-take-the-appends-share", `appends were stored after the registrations`) {
-		return
-	}
 	const lifetime, maxKeys = 8 * time.Second, 900
 	s := begin(t, sim.Config{Tuning: node.Tuning{MaxKeys: maxKeys, KeyLifetime: lifetime}})
 	for range maxKeys {
