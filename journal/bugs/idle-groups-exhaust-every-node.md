@@ -6,6 +6,6 @@
 
 **Cause.** Each group kept about 600 bytes for each of up to 4,096 streams in every shard, and an inbox, only to know its lag.
 
-**Cost.** Such a group's lag may be a lower bound, shown with `+`. Groups with members keep their whole windows, since a shared bound would let one group's failures hold up another.
+**Cost.** Such a group's lag may be a lower bound, shown with `+`. Groups with members have [a far larger bound](groups-with-members-hold-uncharged-memory.md).
 
 **Test.** `TestGroupsWithoutMembersShareABoundAndSkipNothing`.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -75,8 +76,9 @@ type Groups struct {
 
 	cachedBytes int
 	lastRun     uint64
-	// idleStreams is the sum of the groups'.
+	// idleStreams and busyStreams are the sums of the groups'.
 	idleStreams int
+	busyStreams fairshare.Account
 }
 
 // New returns a node's groups.

@@ -142,7 +142,7 @@ func (d *dispatcher) digest() {
 		r := d.inbox[0]
 		for ; len(r.Entries) > 0; r.Entries = r.Entries[1:] {
 			e := r.Entries[0]
-			if d.exceedsIdleShare() && d.streams[e.Name] == nil {
+			if d.exceedsShare() && d.streams[e.Name] == nil {
 				d.pause(record.Offset(e.Offset))
 				return
 			}
@@ -248,7 +248,7 @@ func (d *dispatcher) countLag() *api.GroupLag {
 			lag.Parked++
 		}
 	}
-	if d.full() {
+	if d.full() || d.paused() && !d.group.idle() {
 		lag.FullWindows = 1
 	}
 	if d.noRoom {

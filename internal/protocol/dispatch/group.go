@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/groups"
 )
 
@@ -31,6 +32,9 @@ type group struct {
 	dispatchers []*dispatcher
 	// streams counts those of its dispatchers. idleStreams is the same while it has no member, and otherwise 0.
 	streams, idleStreams int
+	// busyStreams is the rest, for which tenant is charged.
+	busyStreams int
+	tenant      access.Tenant
 }
 
 func newGroup(gs *Groups, name string) *group {

@@ -11,8 +11,8 @@ import (
 const (
 	// maxIdleStreams is that bound. A stream takes about 600 bytes.
 	maxIdleStreams = 32 << 10
-	// leastIdleStreams is what a dispatcher may have in any case, so that the age of its oldest event is known.
-	leastIdleStreams = 4
+	// leastStreams is what a dispatcher may have in any case, so that the age of its oldest event is known.
+	leastStreams = 4
 )
 
 func (g *group) idle() bool { return len(g.roster.members) == 0 }
@@ -24,11 +24,12 @@ func (g *group) track(n int) {
 		g.idleStreams = g.streams
 	}
 	g.groups.idleStreams += g.idleStreams
+	g.chargeTenant()
 }
 
 // exceedsIdleShare reports whether one more stream would be too many.
 func (d *dispatcher) exceedsIdleShare() bool {
-	return d.group.idle() && len(d.list) >= leastIdleStreams &&
+	return d.group.idle() && len(d.list) >= leastStreams &&
 		(d.full() || !fairshare.Fits(d.group.idleStreams, d.groups.idleStreams, 1, maxIdleStreams))
 }
 
@@ -38,7 +39,8 @@ func (d *dispatcher) pause(next record.Offset) {
 	d.inbox, d.scanned, d.pausedWith = nil, next, len(d.list)
 }
 
-// paused holds until there is a member, or retention has taken half of the streams. To go on sooner would read a page for each stream.
+// paused holds until there is a member and room for as many streams again, or half of them are gone.
+// To go on sooner would read a page for each stream.
 func (d *dispatcher) paused() bool {
-	return d.pausedWith > 0 && d.group.idle() && len(d.list) > d.pausedWith/2
+	return d.pausedWith > 0 && len(d.list) > d.pausedWith/2 && (d.group.idle() || !d.group.hasRoomFor(d.pausedWith))
 }
