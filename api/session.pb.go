@@ -2650,7 +2650,10 @@ type Tokens struct {
 	Descendants Tokens_Descendants `protobuf:"varint,3,opt,name=descendants,proto3,enum=tideline.v1.Tokens_Descendants" json:"descendants,omitempty"`
 	// With neither, and a node's certificate: a node that has no quorum lists the tokens that a recovery
 	// could keep, though some may have been revoked.
-	Unconfirmed   bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// With create, if a list has had last_made: its hash is of the text with the serial 0. Its serial then
+	// needs only to be above last_made, and it gets the next that is free.
+	AnySerial     bool `protobuf:"varint,5,opt,name=any_serial,json=anySerial,proto3" json:"any_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2713,6 +2716,13 @@ func (x *Tokens) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *Tokens) GetAnySerial() bool {
+	if x != nil {
+		return x.AnySerial
+	}
+	return false
+}
+
 type TokenList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last serial.
@@ -2724,7 +2734,10 @@ type TokenList struct {
 	// A spent whose revocations are enforced: each node either knows of them, or accepts no token.
 	Enforced uint64 `protobuf:"varint,4,opt,name=enforced,proto3" json:"enforced,omitempty"`
 	// While too few members have confirmed a revocation, the addresses of the others.
-	Unaware       []string `protobuf:"bytes,5,rep,name=unaware,proto3" json:"unaware,omitempty"`
+	Unaware []string `protobuf:"bytes,5,rep,name=unaware,proto3" json:"unaware,omitempty"`
+	// The serial of the last token that the caller has made with any_serial, or 0. It is set only
+	// for an admin of a prefix, from cluster version 3.
+	LastMade      *uint64 `protobuf:"varint,6,opt,name=last_made,json=lastMade,proto3,oneof" json:"last_made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2792,6 +2805,13 @@ func (x *TokenList) GetUnaware() []string {
 		return x.Unaware
 	}
 	return nil
+}
+
+func (x *TokenList) GetLastMade() uint64 {
+	if x != nil && x.LastMade != nil {
+		return *x.LastMade
+	}
+	return 0
 }
 
 type Token struct {
@@ -5151,24 +5171,29 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05above\x18\x04 \x01(\x04R\x05above\x1a5\n" +
 	"\x05Party\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04boot\x18\x02 \x01(\x06R\x04boot\"\xe2\x01\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\"\x81\x02\n" +
 	"\x06Tokens\x12*\n" +
 	"\x06create\x18\x01 \x01(\v2\x12.tideline.v1.TokenR\x06create\x12\x16\n" +
 	"\x06revoke\x18\x02 \x01(\x04R\x06revoke\x12A\n" +
 	"\vdescendants\x18\x03 \x01(\x0e2\x1f.tideline.v1.Tokens.DescendantsR\vdescendants\x12 \n" +
-	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\"/\n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x12\x1d\n" +
+	"\n" +
+	"any_serial\x18\x05 \x01(\bR\tanySerial\"/\n" +
 	"\vDescendants\x12\n" +
 	"\n" +
 	"\x06UNSAID\x10\x00\x12\n" +
 	"\n" +
 	"\x06REVOKE\x10\x01\x12\b\n" +
-	"\x04KEEP\x10\x02\"\x9b\x01\n" +
+	"\x04KEEP\x10\x02\"\xcb\x01\n" +
 	"\tTokenList\x12\x16\n" +
 	"\x06issued\x18\x01 \x01(\x04R\x06issued\x12*\n" +
 	"\x06tokens\x18\x02 \x03(\v2\x12.tideline.v1.TokenR\x06tokens\x12\x14\n" +
 	"\x05spent\x18\x03 \x01(\x04R\x05spent\x12\x1a\n" +
 	"\benforced\x18\x04 \x01(\x04R\benforced\x12\x18\n" +
-	"\aunaware\x18\x05 \x03(\tR\aunaware\"\xa0\x02\n" +
+	"\aunaware\x18\x05 \x03(\tR\aunaware\x12 \n" +
+	"\tlast_made\x18\x06 \x01(\x04H\x00R\blastMade\x88\x01\x01B\f\n" +
+	"\n" +
+	"_last_made\"\xa0\x02\n" +
 	"\x05Token\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -5619,6 +5644,7 @@ func file_api_session_proto_init() {
 	file_api_session_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[23].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[26].OneofWrappers = []any{}

@@ -84,26 +84,31 @@ func (c *Client) CreateTokenWith(ctx context.Context, name string, rights Rights
 		return "", invalid("a token that expires must last for a second at least, not %v", o.ExpiresAfter)
 	}
 	token := access.Token{Name: name, Rights: access.Rights(rights)}
-	skip := uint64(1)
+	skip, secret := uint64(1), ""
+	hasHash := func(t *api.Token) bool { return bytes.Equal(t.Hash, token.Hash) }
+	lacksIt := func(l *api.TokenList) bool { return !slices.ContainsFunc(l.Tokens, hasHash) }
 	err = c.changeTokens(ctx, new(api.Tokens), func(lists []*api.TokenList) (*api.Tokens, error) {
-		made := func(l *api.TokenList) bool {
-			return slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return bytes.Equal(t.Hash, token.Hash) })
+		newest := newestList(lists)
+		overtaking := newest.Issued
+		if token.AnySerial {
+			overtaking = newest.GetLastMade()
 		}
-		switch newest := newestList(lists); {
-		case !made(newest) && newest.Issued >= uint64(token.Serial):
+		switch {
+		case lacksIt(newest) && overtaking >= uint64(token.Serial):
 			// This is the first try, or another token got that serial first.
 			if token.Serial != 0 && c.runsCluster(newest) {
 				skip = min(16*skip, access.MaxSkip)
 			}
-			token.Serial = access.TokenID(newest.Issued + skip)
-			text = access.Text(c.cluster.ID, token.Serial, rand.Text())
-			token.Hash = access.Hash(text)
-		case !slices.ContainsFunc(lists, func(l *api.TokenList) bool { return !made(l) }):
+			token.Serial, token.AnySerial, secret = access.TokenID(newest.Issued+skip), newest.LastMade != nil, rand.Text()
+			token.Hash = token.HashOf(c.cluster.ID, access.Text(c.cluster.ID, token.Serial, secret))
+		case !slices.ContainsFunc(lists, lacksIt):
+			made := newest.Tokens[slices.IndexFunc(newest.Tokens, hasHash)]
+			text = access.Text(c.cluster.ID, access.TokenID(made.Serial), secret)
 			return nil, nil
 		}
 		create := token.Wire()
 		create.LifetimeMs = uint64(o.ExpiresAfter.Milliseconds())
-		return &api.Tokens{Create: create}, nil
+		return &api.Tokens{Create: create, AnySerial: token.AnySerial}, nil
 	})
 	if err != nil {
 		return "", err

@@ -74,23 +74,36 @@ func TestATokenThatMayNotReadAGroupsStreamsCannotBeItsMember(t *testing.T) {
 }
 
 func TestATenantsNewTokenIsMadeThoughAnothersOvertakesIt(t *testing.T) {
-	if knownbug.Expect(t, "tenants-race-for-serials", `the overtaken token was not made`) {
-		return
-	}
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
 	own, other := c.token("own", client.Rights{Admin: []string{"own/"}}), c.connect(c.token("other", client.Rights{Admin: []string{"app/"}}))
 	rival, err := other.CreateToken(deadline(t), "rival", readsApp)
 	check(t, err)
 	// Both tenants saw the same list, and so chose the same serial.
-	_, serial := access.Parse(rival)
-	create := &api.Token{Serial: uint64(serial), Name: "overtaken", Hash: access.Hash(""), Read: []string{"own/"}}
-	eventually(t, "a node takes the request", func() bool {
-		return ask(c.session(c.addrs[0], own), &api.Request{Id: 2, Tokens: &api.Tokens{Create: create}}).GetTokens() != nil
+	id, serial := access.Parse(rival)
+	create := &api.Token{Serial: uint64(serial), Name: "overtaken", Hash: access.Hash(access.Text(id, 0, "secret")), Read: []string{"own/"}}
+	// The later token gives the request time to be committed.
+	made := func(later string) access.TokenID {
+		eventually(t, "a node takes the request", func() bool {
+			return ask(c.session(c.addrs[0], own), &api.Request{Id: 2, Tokens: &api.Tokens{Create: create, AnySerial: true}}).GetTokens() != nil
+		})
+		c.token(later, readsApp)
+		tokens, err := c.admin.Tokens(deadline(t))
+		check(t, err)
+		if i := slices.IndexFunc(tokens, func(token client.Token) bool { return token.Name == create.Name }); i >= 0 {
+			return access.TokenID(tokens[i].Serial)
+		}
+		return access.NoToken
+	}
+	tries := 0
+	eventually(t, "the overtaken token is made", func() bool { // A proposal can be lost.
+		tries++
+		serial = made(fmt.Sprint("later", tries))
+		return serial != access.NoToken
 	})
-	c.token("later", readsApp)
-	tokens, err := c.admin.Tokens(deadline(t))
-	if check(t, err); !slices.ContainsFunc(tokens, func(token client.Token) bool { return token.Name == create.Name }) {
-		t.Error("the overtaken token was not made")
+	check(t, errOf(c.connect(access.Text(id, serial, "secret")).Values(deadline(t), "own/")))
+	check(t, errOf(c.connect(rival).Values(deadline(t), "app/")))
+	if c.revoke(create.Name); made("last") != access.NoToken {
+		t.Error("a late repeat has brought the token back")
 	}
 }

@@ -62,3 +62,20 @@ func TestACreationThatSkipsSerialsIsCheckedAgainWhenItIsApplied(t *testing.T) {
 		t.Errorf("the tokens are %+v", tokens)
 	}
 }
+
+func TestACreationThatTakesAnySerialIsMadeOnlyOnce(t *testing.T) {
+	before := Tokens{}.Apply(Change{Create: &Token{Serial: 1, Name: "maker"}}).Apply(Change{Create: &Token{Serial: 2, Name: "rival"}})
+	create := Change{Create: &Token{Serial: 2, Name: "overtaken", Maker: new(TokenID(1)), AnySerial: true, Hash: Hash(Text(7, 0, "secret"))}}
+	tokens := before.Apply(create)
+	for text, want := range map[string]error{Text(7, 3, "secret"): nil, Text(7, 3, "other"): ErrWrong, Text(7, 2, "secret"): ErrWrong, Text(7, 0, "secret"): ErrWrong} {
+		if _, err := tokens.Verify(7, text); err != want {
+			t.Errorf("%s got %v", text, err)
+		}
+	}
+	if before.Find(1).LastMade != 0 {
+		t.Error("the earlier tokens were modified")
+	}
+	if tokens = tokens.Apply(Change{Revoke: 3}).Apply(create); len(tokens.Live) != 2 {
+		t.Errorf("a late repeat left %v", tokens.Live)
+	}
+}

@@ -52,6 +52,18 @@ type Token struct {
 	Maker *TokenID `cbor:"5,keyasint,omitempty"`
 	// ExpiresMs is when it ends by itself, in Unix milliseconds, or 0.
 	ExpiresMs int64 `cbor:"6,keyasint,omitempty"`
+	// AnySerial says that Hash is of the text with the serial 0, so that its creation can take a later serial than
+	// it asks for. LastMade is the serial of the last such token that this one has made. Both need api.ClusterVersionCertain.
+	AnySerial bool    `cbor:"7,keyasint,omitempty"`
+	LastMade  TokenID `cbor:"8,keyasint,omitempty"`
+}
+
+// HashOf returns what Hash would be if this were the token's text.
+func (t Token) HashOf(cluster uint64, text string) []byte {
+	if secret, ok := strings.CutPrefix(text, Text(cluster, t.Serial, "")); ok && t.AnySerial {
+		text = Text(cluster, NoToken, secret)
+	}
+	return Hash(text)
 }
 
 // Tenant returns whom the token is charged to.
@@ -96,7 +108,7 @@ type Tokens struct {
 	Live []Token `cbor:"2,keyasint,omitempty"`
 }
 
-// A Change creates a token if its serial is above the last, or revokes one by serial.
+// A Change creates a token unless it is Outdated, or revokes one by serial.
 type Change struct {
 	Create *Token  `cbor:"1,keyasint,omitempty"`
 	Revoke TokenID `cbor:"2,keyasint,omitempty"`
@@ -106,10 +118,25 @@ type Change struct {
 
 // Apply returns the tokens after a change.
 func (t Tokens) Apply(c Change) Tokens {
-	if c.Create != nil && c.Create.Serial > t.Issued && t.checkRoom(*c.Create) == nil {
-		t.Issued, t.Live = c.Create.Serial, append(slices.Clip(t.Live), *c.Create)
+	if c.Create != nil && !t.Outdated(*c.Create) && t.checkRoom(*c.Create) == nil {
+		made := *c.Create
+		made.Serial = max(made.Serial, t.Issued+1)
+		t.Issued, t.Live = made.Serial, append(slices.Clip(t.Live), made)
+		if made.AnySerial {
+			t.Find(*made.Maker).LastMade = made.Serial
+		}
 	}
 	return t.revoke(c.Revoke, c.Descendants)
+}
+
+// Outdated reports whether a creation may be a late repeat, which must not bring a revoked token back.
+// With AnySerial only its own maker's creations make it so, and no other tenant can hold it up.
+func (t Tokens) Outdated(next Token) bool {
+	if !next.AnySerial {
+		return next.Serial <= t.Issued
+	}
+	maker := t.Find(*next.Maker)
+	return maker == nil || next.Serial <= maker.LastMade
 }
 
 // Spent counts the serials that have no live token. It rises with every revocation, and never falls.
@@ -179,7 +206,7 @@ func (t Tokens) Verify(cluster uint64, text string) (*Token, error) {
 	case issuer != cluster:
 	case serial > t.Issued:
 		return nil, ErrTooNew
-	case token != nil && subtle.ConstantTimeCompare(token.Hash, Hash(text)) == 1:
+	case token != nil && subtle.ConstantTimeCompare(token.Hash, token.HashOf(cluster, text)) == 1:
 		return token, nil
 	}
 	return nil, ErrWrong

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -37,9 +38,14 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 	if s.pass.RunsCluster() {
 		last = tokens.Issued + access.MaxSkip
 	}
-	if serial := access.TokenID(r.Tokens.Create.GetSerial()); tokens.Issued < serial && serial <= last {
-		change.Create = new(access.FromWire(r.Tokens.Create))
-		change.Create.Maker, change.Create.Sponsor = new(s.pass.Serial), access.NoTenant
+	var lastMade *uint64
+	if own := tokens.Find(s.pass.Serial); own != nil && !s.pass.RunsCluster() && s.loop.node.Map().ClusterVersion() >= api.ClusterVersionCertain {
+		lastMade = new(uint64(own.LastMade))
+	}
+	next := access.FromWire(cmp.Or(r.Tokens.Create, new(api.Token)))
+	next.Maker, next.Sponsor, next.AnySerial = new(s.pass.Serial), access.NoTenant, r.Tokens.AnySerial
+	if !tokens.Outdated(next) && next.Serial <= last && (lastMade != nil || !next.AnySerial) {
+		change.Create = &next
 		if !s.pass.RunsCluster() {
 			change.Create.Sponsor = s.pass.Tenant
 		}
@@ -77,7 +83,7 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 	}
 
 	list := &api.TokenList{Issued: uint64(tokens.Issued), Spent: tokens.Spent(), Enforced: s.loop.node.EnforcedRevocations()}
-	list.Unaware = s.loop.node.UnawareOfRevocations()
+	list.Unaware, list.LastMade = s.loop.node.UnawareOfRevocations(), lastMade
 	for _, token := range tokens.Live {
 		if s.pass.Manage(token.Rights) == nil {
 			list.Tokens = append(list.Tokens, token.Wire())

@@ -6,6 +6,6 @@
 
 **Cause.** Whoever waits may be a holder, so `registry/doubt.go` excuses that time without limit.
 
-**What could be done.** Bound it by `--away-after`, like any suspicion. A stranger could then end the leases of live holders that must reconnect, which `TestWaitingHandshakesDelayAnExpiryAndNoMark` forbids.
+**What could be done.** Bound it by `--away-after`, like any suspicion. A stranger could then end the leases of live holders that must reconnect, which `TestWaitingHandshakesDelayAnExpiryAndNoMark` forbids. Before its handshake has ended, a holder behind the same proxy can't be told from the stranger, so one of the two promises must give way. A live lease comes first.
 
 **Test.** `TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** A token's subscriptions are [paced](subscriptions-made-at-full-speed.md), and its gRPC and HTTP callers at a node are one session. A watch sends nothing while its subscription waits in that session's part of the line, or gets Busy. Since [sessions take turns](one-line-for-all-new-watches.md), one that has many waiting is also overtaken for as long as the token's others keep the line busy. We saw that only in the inbox.
 
-**What was tried.** Only the tracing. Without the pace, a crowd costs the node its shards. A watch that has yet to begin has no cursor to put in a `PROGRESS`. The gateway could let its watches take turns, or end one that has waited for too long.
+**What was tried.** Only the tracing. Without the pace, a crowd costs the node its shards. A watch that has yet to begin has no cursor to put in a `PROGRESS`. The gateway could let its watches take turns, or end one that has waited for too long. That was not built: a herd of patient watchers, which now all begin in the end, would lose their places in the line.
 
 **Tests.** `TestANewWatchBehindItsTokensCrowdIsNotSilent` and `TestASessionWithManySubscriptionsIsNotOvertakenForLong` are expected to fail.
