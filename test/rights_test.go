@@ -97,14 +97,14 @@ func (c secureCluster) sessionWays() (ways []way) {
 	add("watch shard", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchShard(ctx, 0, watch)) })
 	usesApp := client.Rights{Read: []string{"app/"}, Write: []string{"app/"}}
 	add("create group", usesApp, func(cl *client.Client) error {
-		return cl.CreateGroup(ctx, client.Group{Name: "app/" + rand.Text(), Streams: "app/"}, client.StartAt(time.Now()))
+		return cl.CreateGroup(ctx, client.Group{Name: "app/own/" + rand.Text(), Streams: "app/"}, client.StartAt(time.Now()))
 	})
 	add("create wider group", client.Rights{Read: everyName, Write: usesApp.Write}, func(cl *client.Client) error {
 		return cl.CreateGroup(ctx, client.Group{Name: "app/" + rand.Text(), Streams: "ap"}, client.Start{})
 	})
 	add("values", readsApp, func(cl *client.Client) error { return errOf(cl.Values(ctx, "app/")) })
 	add("watch more values", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchValues(ctx, "ap", watch)) })
-	add("groups", readsApp, func(cl *client.Client) error { return errOf(cl.GroupStatuses(ctx, "app/")) })
+	add("groups", readsApp, func(cl *client.Client) error { return errOf(cl.GroupStatuses(ctx, "app/own/")) })
 	add("all groups", readsAll, func(cl *client.Client) error { return errOf(cl.Groups(ctx, "")) })
 	add("status", runsAll, func(cl *client.Client) error { return errOf(cl.Status(ctx)) })
 	add("namespaces", readsApp, func(cl *client.Client) error { return errOf(cl.Namespaces(ctx, "app/")) })

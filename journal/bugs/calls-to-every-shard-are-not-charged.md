@@ -23,6 +23,6 @@ The first row is `HeapAlloc` after a collection, and the second is from the heap
 
 **Cost.** A look-up by prefix counts twice what it did, so about 1,000 of a token's run at once on 256 shards, and the rest wait. A message on a pipeline takes the budget's lock up to twice more. A member without room for a large event ends, and its streams wait out its TTL.
 
-**What remains.** A backup's price is fixed, though it holds one shard's state at a time. A batch that a member's caller still has when the member loses a node is not counted.
+**What remains.** [Locks](lock-watchers-exhaust-memory.md) have an entry of their own. A list of values is still encoded in one turn, bounded by the shard's state. A backup's price is fixed, though it holds one shard's state at a time. A batch that a member's caller still has when the member loses a node is not counted.
 
 **Tests.** `TestEveryCallHasAWorstRequest` fails for a call without a case, and `TestNoCallMakesANodeHoldOverThreeTimesItsTokensMemory` drives each. Also `TestEachCallThatAsksEveryShardIsChargedAndChangesNothingWithoutRoom`, `TestAMemberIsChargedForAnEventThatIsLargerThanItsBuffers` and `TestAnAnswerThatOutgrowsItsRoomAsJSONIsRefusedClearly`.

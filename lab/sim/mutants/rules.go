@@ -476,6 +476,9 @@ var All = append([]Mutant{
 	{"22l", "a revocation forgets a replaced node that others still count", []Edit{
 		{"protocol/shardmap/members.go", "Unannounced = m.Tokens", "Unannounced = c.Op == Remove && m.Tokens"},
 	}},
+	{"22m", "a token's expiry ends those that it made", []Edit{
+		{"protocol/node/expiry.go", "access.KeepDescendants", "access.RevokeDescendants"},
+	}},
 	{"23a", "a lone survivor runs an epoch store", []Edit{
 		{"protocol/epochstore/check.go", " || s.host.Map.IsLone()", ""},
 	}},

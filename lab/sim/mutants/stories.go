@@ -121,6 +121,7 @@ var Stories = map[string]Test{
 	"22i": story("TestMembersThatAreCutOffJustAfterTheFirstTokenMissNoRevocation"),
 	"22j": story("TestMembersThatAreCutOffWithARemovedNodeMissNoRevocation"),
 	"22k": story("TestARevocationWaitsOutTheLeaseOfARemovedNode"),
+	"22m": story("TestALastingTokenGoesOnWhenItsMakerExpires"),
 	"22l": story("TestARevocationCountsANodeThatWasReplacedWhileOthersAreCutOff"),
 	"23a": story("TestACopyOfALoneSurvivorsDiskGoesOnWithNothingByItself"),
 	"23b": story("TestASurvivorOnADiskFromBeforeTheRecoveryFollowsItAndIsChecked"),
