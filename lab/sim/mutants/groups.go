@@ -32,6 +32,9 @@ var ofGroups = []Mutant{
 	{"G3e", "a roster is settled while a stream is still being recalled", []Edit{
 		{"protocol/dispatch/owner.go", "return s.holder != nil && s.holder != s.findOwner()", "return false"},
 	}},
+	{"G3s", "groups with members share no bound on their streams", []Edit{
+		{"protocol/dispatch/share.go", "maxWindows = 384", "maxWindows = 38400"},
+	}},
 	{"G4", "a member that has been replaced keeps its seat, and its acknowledgements count", []Edit{
 		{"protocol/dispatch/seat.go", `s.end(api.Code_NO_LEASE, "")`, ""},
 		{"protocol/dispatch/stream.go", "delete(s.run.seat.runs, s.run.id)", "if s.holder.listed { delete(s.run.seat.runs, s.run.id) }"},

@@ -26,6 +26,7 @@ var Stories = map[string]Test{
 	"G3b": story("TestANewcomerWaitsForWhatAnEarlierWriterGaveOut"),
 	"G3d": story("TestAMemberThatWakesAfterItsLeaseBeginsNoMoreEvents"),
 	"G3e": story("TestANewcomerWaitsForWhatAnEarlierWriterGaveOut"),
+	"G3s": story("TestGroupsWhoseMembersHandleNothingShareABoundAndSkipNothing"),
 	"G4":  story("TestAMemberThatWasFrozenAndReplacedMovesNoProgress"),
 	"A1a": story("TestNodesWithADirectoryEachEvictNothing"),
 	"A1b": story("TestNodesWithADirectoryEachEvictNothing"),
