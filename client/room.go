@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -86,6 +87,34 @@ func takeRoom(ctx context.Context, bytes int) error {
 		return errNoRoom
 	}
 	return nil
+}
+
+// A loan is a room that knows how much has been taken through it.
+type loan struct {
+	room  access.Room
+	taken atomic.Int64
+}
+
+func (l *loan) Take(bytes int) bool {
+	fits := l.room.Take(bytes)
+	if fits {
+		l.taken.Add(int64(bytes))
+	}
+	return fits
+}
+
+func (l *loan) Give(bytes int) {
+	l.taken.Add(-int64(bytes))
+	l.room.Give(bytes)
+}
+
+// borrowRoom is for a step whose answers the call doesn't keep.
+func borrowRoom(ctx context.Context) (_ context.Context, giveBack func()) {
+	l := &loan{room: access.RoomOf(ctx)}
+	if l.room == nil {
+		return ctx, func() {}
+	}
+	return access.WithRoom(ctx, l), func() { l.Give(int(l.taken.Load())) }
 }
 
 // roomForEachShard charges for what eachShard holds, beside large answers.

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/access"
@@ -50,5 +51,16 @@ func TestALookUpByPrefixIsChargedForEveryShard(t *testing.T) {
 	must(c.DiscoverPrefix(ctx, newName(), client.DiscoverOptions{}))
 	if _, err := c.DiscoverPrefix(ctx, newName(), client.DiscoverOptions{}); err == nil {
 		t.Error("a look-up went ahead without room")
+	}
+}
+
+func TestAWatchSinceATimeKeepsNoRoomForItsSearch(t *testing.T) {
+	ctx, c := connect(t, client.Config{})
+	name, left := newName(), room(1<<20)
+	must(c.Append(ctx, name, []byte("earlier")))
+	watcher := must(c.WatchStream(access.WithRoom(ctx, &left), name, client.WatchOptions{Since: time.Now().Add(time.Hour)}))
+	watcher.Close()
+	if left != 1<<20 {
+		t.Errorf("it has kept %d bytes", 1<<20-left)
 	}
 }

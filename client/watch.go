@@ -166,7 +166,9 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 		shard = c.cluster.ShardOf(filter.Name)
 	}
 	if o.After == "" && !o.Since.IsZero() {
-		if o.After, err = c.seek(ctx, filter, shard, count, o.Since); err != nil {
+		searching, giveBack := borrowRoom(ctx)
+		o.After, err = c.seek(searching, filter, shard, count, o.Since)
+		if giveBack(); err != nil {
 			return nil, err
 		}
 	}
