@@ -79,3 +79,11 @@ func TestACreationThatTakesAnySerialIsMadeOnlyOnce(t *testing.T) {
 		t.Errorf("a late repeat left %v", tokens.Live)
 	}
 }
+
+func TestACreationThatLosesItsNameIsSettled(t *testing.T) {
+	before := Tokens{}.Apply(Change{Create: &Token{Serial: 1, Name: "maker"}}).Apply(Change{Create: &Token{Serial: 2, Name: "wanted"}})
+	loser := Token{Serial: 2, Name: "wanted", Maker: new(TokenID(1)), AnySerial: true}
+	if tokens := before.Apply(Change{Create: &loser}); !tokens.Outdated(loser) || len(tokens.Live) != 2 || before.Outdated(loser) {
+		t.Errorf("its maker can't tell that it is over: %+v", tokens)
+	}
+}

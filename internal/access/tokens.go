@@ -53,7 +53,7 @@ type Token struct {
 	// ExpiresMs is when it ends by itself, in Unix milliseconds, or 0.
 	ExpiresMs int64 `cbor:"6,keyasint,omitempty"`
 	// AnySerial says that Hash is of the text with the serial 0, so that its creation can take a later serial than
-	// it asks for. LastMade is the serial of the last such token that this one has made. Both need api.ClusterVersionCertain.
+	// it asks for. LastMade is the last serial after this one's last such creation. Both need api.ClusterVersionCertain.
 	AnySerial bool    `cbor:"7,keyasint,omitempty"`
 	LastMade  TokenID `cbor:"8,keyasint,omitempty"`
 }
@@ -118,12 +118,14 @@ type Change struct {
 
 // Apply returns the tokens after a change.
 func (t Tokens) Apply(c Change) Tokens {
-	if c.Create != nil && !t.Outdated(*c.Create) && t.checkRoom(*c.Create) == nil {
+	if c.Create != nil && !t.Outdated(*c.Create) {
 		made := *c.Create
-		made.Serial = max(made.Serial, t.Issued+1)
-		t.Issued, t.Live = made.Serial, append(slices.Clip(t.Live), made)
-		if made.AnySerial {
-			t.Find(*made.Maker).LastMade = made.Serial
+		if t.Live = slices.Clone(t.Live); t.checkRoom(made) == nil {
+			made.Serial = max(made.Serial, t.Issued+1)
+			t.Issued, t.Live = made.Serial, append(t.Live, made)
+		}
+		if made.AnySerial { // Also if it has found no room, so that its maker can tell that it is over.
+			t.Find(*made.Maker).LastMade = t.Issued
 		}
 	}
 	return t.revoke(c.Revoke, c.Descendants)
