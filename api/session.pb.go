@@ -1683,8 +1683,10 @@ type Lookup struct {
 	// By SERVICE: only these instances.
 	Subset *Arc `protobuf:"bytes,141,opt,name=subset,proto3" json:"subset,omitempty"`
 	// By SERVICE: the next and history of an earlier answer. This one may then have only_changes.
-	Since         *uint64 `protobuf:"varint,142,opt,name=since,proto3,oneof" json:"since,omitempty"`
-	SinceHistory  uint64  `protobuf:"fixed64,143,opt,name=since_history,json=sinceHistory,proto3" json:"since_history,omitempty"`
+	Since        *uint64 `protobuf:"varint,142,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	SinceHistory uint64  `protobuf:"fixed64,143,opt,name=since_history,json=sinceHistory,proto3" json:"since_history,omitempty"`
+	// For values: answer with those that a loss has put in doubt too, and not with LOST.
+	IncludeUnsure bool `protobuf:"varint,210,opt,name=include_unsure,json=includeUnsure,proto3" json:"include_unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1773,6 +1775,13 @@ func (x *Lookup) GetSinceHistory() uint64 {
 		return x.SinceHistory
 	}
 	return 0
+}
+
+func (x *Lookup) GetIncludeUnsure() bool {
+	if x != nil {
+		return x.IncludeUnsure
+	}
+	return false
 }
 
 // The arguments of OpBeginCut, OpEndCut and OpReadCut.
@@ -2208,7 +2217,7 @@ type Admin struct {
 	// Proposes to give up those of losses that this node lists in its status. The
 	// answer is RETRY until its map has all of them.
 	AcceptLoss bool `protobuf:"varint,4,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
-	// With recover: every token is revoked unless this is set.
+	// With recover, the answer is INVALID: a recovery revokes every token.
 	KeepTokens bool `protobuf:"varint,5,opt,name=keep_tokens,json=keepTokens,proto3" json:"keep_tokens,omitempty"`
 	// With accept_loss, recover or raise_floor_above: the operator's clock, which new offsets go on from.
 	UnixSeconds int64   `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
@@ -2231,6 +2240,12 @@ type Admin struct {
 	// Says that the namespaces are right, so that events may be dropped again. It is NodeStatus's unconfirmed_recovery.
 	// The answer is RETRY until the node's map has none, and CONFLICT if it has another.
 	ConfirmRecovery uint64 `protobuf:"fixed64,203,opt,name=confirm_recovery,json=confirmRecovery,proto3" json:"confirm_recovery,omitempty"`
+	// These end NodeStatus's state_in_doubt and locks_in_doubt, for the losses up to this map_version. For locks, the
+	// longest TTL in use must have passed since that status. The answer is RETRY until the node's map has the change.
+	ConfirmState uint64 `protobuf:"varint,210,opt,name=confirm_state,json=confirmState,proto3" json:"confirm_state,omitempty"`
+	ConfirmLocks uint64 `protobuf:"varint,211,opt,name=confirm_locks,json=confirmLocks,proto3" json:"confirm_locks,omitempty"`
+	// With accept_loss or recover: the caller has waited for the longest TTL in use, so no locks will be in doubt.
+	LocksOutwaited bool `protobuf:"varint,212,opt,name=locks_outwaited,json=locksOutwaited,proto3" json:"locks_outwaited,omitempty"`
 	// Any number that a restore has drawn. With raise_floor_above it first claims the cluster, and the answer is
 	// CONFLICT if another ever has. With one of losses, that shard loses the offsets from its end up to the
 	// loss's to. Alone, it says that the restore has ended. It needs cluster version 3.
@@ -2385,6 +2400,27 @@ func (x *Admin) GetConfirmRecovery() uint64 {
 		return x.ConfirmRecovery
 	}
 	return 0
+}
+
+func (x *Admin) GetConfirmState() uint64 {
+	if x != nil {
+		return x.ConfirmState
+	}
+	return 0
+}
+
+func (x *Admin) GetConfirmLocks() uint64 {
+	if x != nil {
+		return x.ConfirmLocks
+	}
+	return 0
+}
+
+func (x *Admin) GetLocksOutwaited() bool {
+	if x != nil {
+		return x.LocksOutwaited
+	}
+	return false
 }
 
 func (x *Admin) GetRestore() uint64 {
@@ -2649,7 +2685,7 @@ type Tokens struct {
 	// With revoke: what becomes of the tokens that it has made, directly or through others.
 	Descendants Tokens_Descendants `protobuf:"varint,3,opt,name=descendants,proto3,enum=tideline.v1.Tokens_Descendants" json:"descendants,omitempty"`
 	// With neither, and a node's certificate: a node that has no quorum lists the tokens that a recovery
-	// could keep, though some may have been revoked.
+	// would revoke, though some may have been revoked already.
 	Unconfirmed bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// With create, if a list has had last_made: its hash is of the text with the serial 0. Its serial then
 	// needs only to be above last_made, and it gets the next that is free.
@@ -2974,11 +3010,13 @@ type Response struct {
 	// A scan of several streams may have passed records that were removed, all of them below this offset.
 	ThinnedBelow uint64 `protobuf:"varint,45,opt,name=thinned_below,json=thinnedBelow,proto3" json:"thinned_below,omitempty"`
 	// With skip_trimmed: each namespace's floor, in order, and then one above the events that the page has left out of each stream.
-	Floors  []*BackupPart_Floor `protobuf:"bytes,131,rep,name=floors,proto3" json:"floors,omitempty"`
-	Cursor  []byte              `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Cursors map[string][]byte   `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Fences  []*KeptFence        `protobuf:"bytes,23,rep,name=fences,proto3" json:"fences,omitempty"`
-	Result  []byte              `protobuf:"bytes,25,opt,name=result,proto3" json:"result,omitempty"`
+	Floors []*BackupPart_Floor `protobuf:"bytes,131,rep,name=floors,proto3" json:"floors,omitempty"`
+	Cursor []byte              `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// With cursor: as in Value.
+	Unsure  bool              `protobuf:"varint,210,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	Cursors map[string][]byte `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Fences  []*KeptFence      `protobuf:"bytes,23,rep,name=fences,proto3" json:"fences,omitempty"`
+	Result  []byte            `protobuf:"bytes,25,opt,name=result,proto3" json:"result,omitempty"`
 	// Which of a subscription's parts this answer is about, counted from 1.
 	Part uint32 `protobuf:"varint,110,opt,name=part,proto3" json:"part,omitempty"`
 	// That part has ended with this code. The others go on, so code is OK.
@@ -3185,6 +3223,13 @@ func (x *Response) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *Response) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 func (x *Response) GetCursors() map[string][]byte {
@@ -4001,6 +4046,9 @@ type NodeStatus struct {
 	MovedFrom string `protobuf:"bytes,202,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
 	// The history of a recovery that no operator has confirmed yet, or 0. Until then no event ages out, or is dropped for a limit.
 	UnconfirmedRecovery uint64 `protobuf:"fixed64,203,opt,name=unconfirmed_recovery,json=unconfirmedRecovery,proto3" json:"unconfirmed_recovery,omitempty"`
+	// Some shard has gone on without lost records, and so answers LOST about its state, or about its locks.
+	StateInDoubt bool `protobuf:"varint,210,opt,name=state_in_doubt,json=stateInDoubt,proto3" json:"state_in_doubt,omitempty"`
+	LocksInDoubt bool `protobuf:"varint,211,opt,name=locks_in_doubt,json=locksInDoubt,proto3" json:"locks_in_doubt,omitempty"`
 	// Why this node's disk may lack history that its peers can give it, or empty if it doesn't.
 	// Until it is empty, /readyz fails.
 	Incomplete string `protobuf:"bytes,160,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
@@ -4313,6 +4361,20 @@ func (x *NodeStatus) GetUnconfirmedRecovery() uint64 {
 		return x.UnconfirmedRecovery
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetStateInDoubt() bool {
+	if x != nil {
+		return x.StateInDoubt
+	}
+	return false
+}
+
+func (x *NodeStatus) GetLocksInDoubt() bool {
+	if x != nil {
+		return x.LocksInDoubt
+	}
+	return false
 }
 
 func (x *NodeStatus) GetIncomplete() string {
@@ -5065,7 +5127,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\aSTREAMS\x10\x06\x12\t\n" +
 	"\x05STATE\x10\a\x12\x10\n" +
 	"\fSTATE_PREFIX\x10\b\x12\t\n" +
-	"\x05GROUP\x10\t\"\xc6\x02\n" +
+	"\x05GROUP\x10\t\"\xee\x02\n" +
 	"\x06Lookup\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12(\n" +
 	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\x12'\n" +
@@ -5074,7 +5136,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05pages\x18\x8c\x01 \x01(\bR\x05pages\x12)\n" +
 	"\x06subset\x18\x8d\x01 \x01(\v2\x10.tideline.v1.ArcR\x06subset\x12\x1a\n" +
 	"\x05since\x18\x8e\x01 \x01(\x04H\x00R\x05since\x88\x01\x01\x12$\n" +
-	"\rsince_history\x18\x8f\x01 \x01(\x06R\fsinceHistoryB\b\n" +
+	"\rsince_history\x18\x8f\x01 \x01(\x06R\fsinceHistory\x12&\n" +
+	"\x0einclude_unsure\x18\xd2\x01 \x01(\bR\rincludeUnsureB\b\n" +
 	"\x06_since\"x\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\x06R\x06backup\x12\x18\n" +
@@ -5124,7 +5187,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xc8\x06\n" +
+	"\b_history\"\xbe\a\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -5142,7 +5205,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05found\x18\xc8\x01 \x01(\v2\x12.tideline.v1.OrderR\x05found\x12-\n" +
 	"\arecover\x18\xc9\x01 \x01(\v2\x12.tideline.v1.OrderR\arecover\x120\n" +
 	"\x11raise_floor_above\x18\xca\x01 \x01(\x04H\x00R\x0fraiseFloorAbove\x88\x01\x01\x12*\n" +
-	"\x10confirm_recovery\x18\xcb\x01 \x01(\x06R\x0fconfirmRecovery\x12\x19\n" +
+	"\x10confirm_recovery\x18\xcb\x01 \x01(\x06R\x0fconfirmRecovery\x12$\n" +
+	"\rconfirm_state\x18\xd2\x01 \x01(\x04R\fconfirmState\x12$\n" +
+	"\rconfirm_locks\x18\xd3\x01 \x01(\x04R\fconfirmLocks\x12(\n" +
+	"\x0flocks_outwaited\x18\xd4\x01 \x01(\bR\x0elocksOutwaited\x12\x19\n" +
 	"\arestore\x18\x9d\x01 \x01(\x06R\arestore\x12&\n" +
 	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgrade\x12-\n" +
 	"\x0flist_namespaces\x18\x82\x01 \x01(\tH\x01R\x0elistNamespaces\x88\x01\x01\x12B\n" +
@@ -5209,7 +5275,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\x98\r\n" +
+	"\x06_maker\"\xb1\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5230,7 +5296,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12#\n" +
 	"\rthinned_below\x18- \x01(\x04R\fthinnedBelow\x126\n" +
 	"\x06floors\x18\x83\x01 \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x06floors\x12\x16\n" +
-	"\x06cursor\x18\x0f \x01(\fR\x06cursor\x12<\n" +
+	"\x06cursor\x18\x0f \x01(\fR\x06cursor\x12\x17\n" +
+	"\x06unsure\x18\xd2\x01 \x01(\bR\x06unsure\x12<\n" +
 	"\acursors\x18\x13 \x03(\v2\".tideline.v1.Response.CursorsEntryR\acursors\x12.\n" +
 	"\x06fences\x18\x17 \x03(\v2\x16.tideline.v1.KeptFenceR\x06fences\x12\x16\n" +
 	"\x06result\x18\x19 \x01(\fR\x06result\x12\x12\n" +
@@ -5338,7 +5405,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\x9f\x0f\n" +
+	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\xed\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -5384,7 +5451,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04join\x18\xc9\x01 \x03(\tR\x04join\x12\x1e\n" +
 	"\n" +
 	"moved_from\x18\xca\x01 \x01(\tR\tmovedFrom\x122\n" +
-	"\x14unconfirmed_recovery\x18\xcb\x01 \x01(\x06R\x13unconfirmedRecovery\x12\x1f\n" +
+	"\x14unconfirmed_recovery\x18\xcb\x01 \x01(\x06R\x13unconfirmedRecovery\x12%\n" +
+	"\x0estate_in_doubt\x18\xd2\x01 \x01(\bR\fstateInDoubt\x12%\n" +
+	"\x0elocks_in_doubt\x18\xd3\x01 \x01(\bR\flocksInDoubt\x12\x1f\n" +
 	"\n" +
 	"incomplete\x18\xa0\x01 \x01(\tR\n" +
 	"incomplete\x12'\n" +

@@ -5770,8 +5770,10 @@ func (x *GetRequest) GetKey() string {
 }
 
 type ListValuesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// After a loss that is yet to be confirmed, list what is left, and don't fail with DATA_LOSS.
+	IncludeUnsure bool `protobuf:"varint,2,opt,name=include_unsure,json=includeUnsure,proto3" json:"include_unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5813,6 +5815,13 @@ func (x *ListValuesRequest) GetPrefix() string {
 	return ""
 }
 
+func (x *ListValuesRequest) GetIncludeUnsure() bool {
+	if x != nil {
+		return x.IncludeUnsure
+	}
+	return false
+}
+
 type Value struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -5820,7 +5829,9 @@ type Value struct {
 	// Rises with every change to the key.
 	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// As in Event.
-	Text          *string `protobuf:"bytes,4,opt,name=text,proto3,oneof" json:"text,omitempty"`
+	Text *string `protobuf:"bytes,4,opt,name=text,proto3,oneof" json:"text,omitempty"`
+	// It may have gone back in a loss that is yet to be confirmed, or its write may have been refused.
+	Unsure        bool `protobuf:"varint,5,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5881,6 +5892,13 @@ func (x *Value) GetText() string {
 		return *x.Text
 	}
 	return ""
+}
+
+func (x *Value) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 type Values struct {
@@ -7685,14 +7703,16 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05_seen\"\x1e\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"+\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"R\n" +
 	"\x11ListValuesRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"m\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12%\n" +
+	"\x0einclude_unsure\x18\x02 \x01(\bR\rincludeUnsure\"\x85\x01\n" +
 	"\x05Value\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x17\n" +
-	"\x04text\x18\x04 \x01(\tH\x00R\x04text\x88\x01\x01B\a\n" +
+	"\x04text\x18\x04 \x01(\tH\x00R\x04text\x88\x01\x01\x12\x16\n" +
+	"\x06unsure\x18\x05 \x01(\bR\x06unsureB\a\n" +
 	"\x05_text\"4\n" +
 	"\x06Values\x12*\n" +
 	"\x06values\x18\x01 \x03(\v2\x12.tideline.v1.ValueR\x06values\"\xc7\x03\n" +

@@ -126,7 +126,7 @@ func isRemoved(m *api.MemberStatus) bool { return m == nil }
 
 // LossOptions are the choices that an operator has in AcceptLoss.
 type LossOptions struct {
-	// KeepTokens has no effect, since only Recover revokes tokens. See RecoverOptions.
+	// KeepTokens has no effect, since only Recover revokes tokens.
 	KeepTokens bool
 	// LockTTL is as in RecoverOptions.
 	LockTTL time.Duration
@@ -156,7 +156,10 @@ func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, o LossOptio
 	} else if why := clockRefusal(status, now); why != "" {
 		return invalid("%s", why)
 	}
-	accept := &api.Admin{AcceptLoss: true, Losses: losses, UnixSeconds: now.Unix()}
+	if err := checkLockTTL(status, o.LockTTL); err != nil {
+		return err
+	}
+	accept := &api.Admin{AcceptLoss: true, LocksOutwaited: o.LockTTL != 0, Losses: losses, UnixSeconds: now.Unix()}
 	for err == nil && ctx.Err() == nil {
 		// Only a node that sees a loss proposes it, but any can tell that the map has it.
 		results, err := c.ask(ctx, deadline, c.nodes(), accept)

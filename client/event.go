@@ -133,7 +133,7 @@ func (c *Client) decodeEntry(shard uint32, history uint64, entry *api.Entry) (Ev
 	case entry.Kind == api.Entry_COMMAND:
 		e.Type, e.Data = Changed, slices.Clip(entry.Data)
 	case entry.Kind == api.Entry_VALUE_PUT || entry.Kind == api.Entry_VALUE_DELETED:
-		e.Type, e.Values = ValuePut+EventType(entry.Kind-api.Entry_VALUE_PUT), []Value{{entry.Name, slices.Clip(entry.Data), entry.Offset + 1}}
+		e.Type, e.Values = ValuePut+EventType(entry.Kind-api.Entry_VALUE_PUT), []Value{{Key: entry.Name, Data: slices.Clip(entry.Data), Revision: entry.Offset + 1}}
 	case entry.Kind < 0 || entry.Kind > api.Entry_EXPIRED:
 		return Event{}, fmt.Errorf("shard %d, offset %d: unknown kind of record %d; upgrade this client", shard, entry.Offset, entry.Kind)
 	default:

@@ -23,13 +23,9 @@ type RecoverOptions struct {
 	// It keeps a fencing token from being given out twice. It is unset because only the operator knows the
 	// highest in use: give that if a clock may have been wrong (journal/recovering-by-command.md).
 	Above uint64
-	// KeepTokens spares the tokens. All are revoked otherwise, since the lost disks alone may have known that one was.
-	//
-	// It saves handing out new tokens, and is off because a revoked one could work again: set it only
-	// after checking the list. The gain wasn't measured (journal/rebuilding-the-epoch-store.md).
-	KeepTokens bool
 	// LockTTL is the longest TTL of any lock or group member. The call waits that long first, since the lost
-	// records may have granted a lock, whose holder stops only then. Zero means DefaultTTL, and a negative one no wait.
+	// records may have granted a lock, whose holder stops only then. A negative one says that there is no holder.
+	// Zero says that it isn't known: shards that lose records then grant no lock for 24 h, or until [Client.ConfirmLocks].
 	LockTTL time.Duration
 }
 
@@ -44,7 +40,8 @@ type Recovery struct {
 // as a new history. Whatever only the lost disks had is given up, acknowledged writes included. No node can
 // know that those are not just cut off, and if they are, the cluster splits in two: make sure that they are stopped.
 //
-// Afterwards no event ages out until [Client.ConfirmRecovery].
+// Every token is revoked, since the lost disks alone may have known that one was. Until [Client.ConfirmRecovery],
+// no event ages out, and state that may have gone back is answered with ErrLost.
 //
 // If it can see that the order is a mistake, it changes nothing and fails with ErrConflict. It takes a
 // node's certificate where there are tokens. It checks this machine's clock as AcceptLoss does.
@@ -70,13 +67,24 @@ var errLocksMayBeHeld = errors.New("a lock that is about to be lost may still be
 
 // outwaitLocks returns once every holder has stopped whose lock can no longer be renewed, if its TTL is at most ttl.
 func outwaitLocks(ctx context.Context, ttl time.Duration) error {
-	ttl = cmp.Or(ttl, DefaultTTL)
 	select {
 	case <-time.After(ttl + ttl/1000): // Clocks differ in rate.
 		return nil
 	case <-ctx.Done():
 		return fmt.Errorf("nothing was changed, since %w for %v: %w", errLocksMayBeHeld, ttl, ctx.Err())
 	}
+}
+
+// checkLockTTL refuses to leave the TTL unknown in a cluster whose nodes can't yet hold locks back.
+func checkLockTTL(s Status, ttl time.Duration) error {
+	var version uint32
+	for _, n := range s.Nodes {
+		version = max(version, n.ClusterVersion)
+	}
+	if ttl == 0 && len(s.Nodes) > 0 && version < uint32(api.ClusterVersionCertain) {
+		return invalid("nothing was changed: before cluster version %d, give the longest TTL of any lock or group member as --lock-ttl", api.ClusterVersionCertain)
+	}
+	return nil
 }
 
 // recoverIf gives the order if hasWaited agrees, and otherwise fails with errLocksMayBeHeld.
@@ -95,11 +103,14 @@ func (c *Client) recoverIf(ctx context.Context, o RecoverOptions, hasWaited func
 			return Recovery{}, err
 		}
 		order, newest, err := planRecovery(status, o)
+		if err == nil {
+			err = checkLockTTL(status, o.LockTTL)
+		}
 		if err == nil && !hasWaited(order.Nodes) {
 			return Recovery{}, errLocksMayBeHeld
 		}
 		if err == nil {
-			err = c.order(ctx, deadline, newest.Address, &api.Admin{Recover: order, KeepTokens: o.KeepTokens, UnixSeconds: now.Unix()})
+			err = c.order(ctx, deadline, newest.Address, &api.Admin{Recover: order, LocksOutwaited: o.LockTTL != 0, UnixSeconds: now.Unix()})
 		}
 		if errors.Is(err, ErrConflict) && c.now() < patientUntil && pause(ctx) {
 			continue
@@ -148,6 +159,8 @@ func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.Nod
 		}
 		own := findMember(n.Members, n.Address)
 		switch {
+		case n.NewestClusterVersion < uint32(api.ClusterVersionCertain):
+			return refuse("%s runs an older release, which would obey unsure deletions and stale retention: start it with this one", n.Address)
 		case own == nil:
 		case n.Cluster != newest.Cluster || n.History != newest.History:
 			return refuse("%s and %s are not of one cluster and history: stop one of them, or take it out of --addr", n.Address, newest.Address)

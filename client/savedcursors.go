@@ -75,15 +75,8 @@ func (c *Client) LoadCursorRevision(ctx context.Context, name string) (Cursor, u
 	if err := checkName("cursor", name); err != nil {
 		return "", 0, err
 	}
-	deadline, err := c.begin(ctx)
-	if err != nil {
-		return "", 0, err
-	}
-	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: &api.Filter{Kind: api.Filter_CURSOR, Name: name}})
-	if r.Err != nil {
-		return "", 0, r.Err
-	}
-	return Cursor(r.Response.Cursor), r.Response.Revision, nil
+	v, err := c.load(ctx, name)
+	return Cursor(v.Data), v.Revision, err
 }
 
 // SavedCursors returns every saved cursor, and every other value, by name. It asks every shard, and fails

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 )
@@ -38,12 +39,30 @@ func (c *Client) unsureTrimsIn(ctx context.Context, shard uint32) (trims []Unsur
 	}
 }
 
-// ConfirmRecovery says that the namespaces are right after the recovery that a node's status shows as unconfirmed, if any.
-// Until then no event ages out, or is dropped for a quota or --max-bytes. It fails with ErrConflict if there has been
+// ConfirmRecovery says that the namespaces and the state are right, after the recovery and the accepted losses that a node's
+// status shows as unconfirmed, if any. Until then, state that may have gone back is answered with ErrLost. After a recovery
+// no event ages out either, or is dropped for a quota or --max-bytes. It fails with ErrConflict if there has been
 // another recovery since. After ErrOutcomeUnknown it is safe to repeat.
 func (c *Client) ConfirmRecovery(ctx context.Context, node *api.NodeStatus) error {
-	if node.GetUnconfirmedRecovery() == 0 {
+	if node.GetUnconfirmedRecovery() != 0 {
+		if r := c.askOne(ctx, c.deadline(ctx), node.Address, &api.Admin{ConfirmRecovery: node.UnconfirmedRecovery}); r.Err != nil {
+			return r.Err
+		}
+	}
+	if node.GetClusterVersion() < uint32(api.ClusterVersionCertain) {
 		return nil
 	}
-	return c.askOne(ctx, c.deadline(ctx), node.Address, &api.Admin{ConfirmRecovery: node.UnconfirmedRecovery}).Err
+	return c.askOne(ctx, c.deadline(ctx), node.Address, &api.Admin{ConfirmState: node.MapVersion}).Err
+}
+
+// ConfirmLocks lets shards grant locks again, after the losses that a node's status knows of. It first waits for
+// longestTTL, which must be that of any lock or group member, so that the holders of lost ones have stopped.
+func (c *Client) ConfirmLocks(ctx context.Context, node *api.NodeStatus, longestTTL time.Duration) error {
+	if node.GetClusterVersion() < uint32(api.ClusterVersionCertain) {
+		return nil
+	}
+	if err := outwaitLocks(ctx, longestTTL); err != nil {
+		return err
+	}
+	return c.askOne(ctx, c.deadline(ctx), node.Address, &api.Admin{ConfirmLocks: node.MapVersion}).Err
 }

@@ -21,6 +21,8 @@ type Value struct {
 	Data []byte
 	// Revision rises with every change to the key.
 	Revision uint64
+	// Unsure says that it may have gone back in a loss that is yet to be confirmed, or that its write may have been refused.
+	Unsure bool
 }
 
 // PutOptions adjusts Put and Delete. The zero value is fine. For why they are off, see SaveOptions.
@@ -45,22 +47,46 @@ func (c *Client) Delete(ctx context.Context, key string, o PutOptions) (Ack, err
 	return c.store(ctx, "key", key, nil, false, SaveOptions{IfRevision: o.IfRevision, Fence: o.Fence})
 }
 
-// Get returns a key's value, or ErrNoValue. It is linearizable.
+// Get returns a key's value, or ErrNoValue. It is linearizable. If a loss may have undone a write,
+// it fails with ErrLost until the key is written again, or an operator confirms what is left.
 func (c *Client) Get(ctx context.Context, key string) (Value, error) {
 	if err := checkName("key", key); err != nil {
 		return Value{}, err
 	}
-	data, revision, err := c.LoadCursorRevision(ctx, key)
-	if err == nil && revision == 0 {
+	v, err := c.load(ctx, key)
+	if err == nil && v.Revision == 0 {
 		err = fmt.Errorf("%w: %q", ErrNoValue, key)
 	}
-	return Value{key, []byte(data), revision}, err
+	return v, err
+}
+
+// load returns the revision 0 for a key without a value.
+func (c *Client) load(ctx context.Context, key string) (Value, error) {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return Value{}, err
+	}
+	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: &api.Filter{Kind: api.Filter_CURSOR, Name: key}})
+	if r.Err != nil {
+		return Value{}, r.Err
+	}
+	return Value{key, append([]byte{}, r.Response.Cursor...), r.Response.Revision, r.Response.Unsure}, nil
 }
 
 // Values returns those whose keys start with prefix, in order of key. It reflects every write that was
 // acknowledged before the call, but is no snapshot of one moment. It fails if a shard doesn't answer.
 func (c *Client) Values(ctx context.Context, prefix string) ([]Value, error) {
-	answers, err := c.lookUpEverywhere(ctx, &api.Filter{Kind: api.Filter_STATE_PREFIX, Machine: api.ValuesMachine, Name: prefix})
+	return c.values(ctx, prefix, false)
+}
+
+// ValuesWithUnsure is Values, but lists what a loss has left where that would fail with ErrLost. Keys may then be missing.
+func (c *Client) ValuesWithUnsure(ctx context.Context, prefix string) ([]Value, error) {
+	return c.values(ctx, prefix, true)
+}
+
+func (c *Client) values(ctx context.Context, prefix string, includeUnsure bool) ([]Value, error) {
+	filter := &api.Filter{Kind: api.Filter_STATE_PREFIX, Machine: api.ValuesMachine, Name: prefix}
+	answers, err := c.askEveryShard(ctx, &api.Lookup{Filter: filter, IncludeUnsure: includeUnsure})
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +115,7 @@ func decodeValues(snapshot [][]byte) (values []Value, _ error) {
 			return nil, fmt.Errorf("malformed values: %w", err)
 		}
 		for _, v := range list.Values {
-			values = append(values, Value{v.Key, v.Value, v.Revision})
+			values = append(values, Value{v.Key, v.Value, v.Revision, v.Unsure})
 		}
 	}
 	return values, nil

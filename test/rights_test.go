@@ -298,34 +298,25 @@ func TestTokensFromTheCommandLine(t *testing.T) {
 	as(worker, "append", "team/jobs/1", "x").fails("revoked")
 }
 
-func TestARebuildRevokesEveryTokenUnlessToldToKeepThem(t *testing.T) {
+func TestARebuildRevokesEveryToken(t *testing.T) {
 	t.Parallel()
-	for _, keep := range []bool{false, true} {
-		t.Run(fmt.Sprint("keep=", keep), func(t *testing.T) {
-			t.Parallel()
-			c := startSecure(t, localcluster.Config{})
-			asNode := func(args ...string) []string { return append(args, "--certs", c.Node(2).Certs()) }
-			lost := c.Nodes()[:2]
-			localcluster.Kill(lost...)
-			for _, n := range lost {
-				check(t, os.RemoveAll(n.Dir))
-				check(t, n.Start())
-			}
-			problems := func() string { return fmt.Sprint(c.run(asNode("status")...)[0].Problems) }
-			eventually(t, "status reports the loss", func() bool { return strings.Contains(problems(), "has no quorum") })
-			if listed := c.run(asNode("token", "list", "--unconfirmed")...); len(listed) != 1 {
-				t.Errorf("the operator sees %d tokens to check, want one", len(listed))
-			}
-			c.run(asNode("recover", lostFlag(lost), fmt.Sprint("--keep-tokens=", keep))...)
-			eventually(t, "status has no problems", func() bool { return problems() == "[]" })
-
-			if old := c.start("append", "s", "x", "--ca", c.CA(), "--token", c.root); keep {
-				old.finish(0)
-			} else {
-				old.fails("revoked")
-			}
-			fresh := c.run(asNode("token", "create", "fresh", "--write", "*")...)[0].Token
-			c.start("append", "s", "x", "--ca", c.CA(), "--token", fresh).finish(0)
-		})
+	c := startSecure(t, localcluster.Config{})
+	asNode := func(args ...string) []string { return append(args, "--certs", c.Node(2).Certs()) }
+	lost := c.Nodes()[:2]
+	localcluster.Kill(lost...)
+	for _, n := range lost {
+		check(t, os.RemoveAll(n.Dir))
+		check(t, n.Start())
 	}
+	problems := func() string { return fmt.Sprint(c.run(asNode("status")...)[0].Problems) }
+	eventually(t, "status reports the loss", func() bool { return strings.Contains(problems(), "has no quorum") })
+	if listed := c.run(asNode("token", "list", "--unconfirmed")...); len(listed) != 1 {
+		t.Errorf("the operator sees %d tokens to check, want one", len(listed))
+	}
+	c.run(asNode("recover", lostFlag(lost))...)
+	eventually(t, "status has no problems", func() bool { return problems() == "[]" })
+
+	c.start("append", "s", "x", "--ca", c.CA(), "--token", c.root).fails("revoked")
+	fresh := c.run(asNode("token", "create", "fresh", "--write", "*")...)[0].Token
+	c.start("append", "s", "x", "--ca", c.CA(), "--token", fresh).finish(0)
 }

@@ -29,8 +29,9 @@ It takes a quorum of the epoch store. If that is gone for good, see 'tideline re
 New offsets go on from this machine's time of day. The command refuses if the
 clocks of most nodes differ from that.
 
-The lost records may have granted a lock. So that its holder has stopped before another
-gets it, the command first waits for --lock-ttl. Raise that if any lock has a longer TTL.
+The lost records may have granted a lock whose holder still runs. Give the longest TTL of
+any lock or group member as --lock-ttl, and the command first waits that long. Without it,
+shards that lose records grant none for 24 h, or until 'tideline confirm-recovery --lock-ttl'.
 
 Without --yes it only lists what would be given up.`,
 		Example: `  tideline accept-loss
@@ -102,6 +103,7 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, lockTTL time.Durat
 		return err
 	}
 	in.out.note("The cluster has given these up. Look at `tideline status` again, since one loss can hide another.")
+	noteDoubts(in, lockTTL)
 	return nil
 }
 

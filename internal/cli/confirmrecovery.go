@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,9 +13,10 @@ import (
 
 func newConfirmRecoveryCommand() *cobra.Command {
 	var yes bool
+	var lockTTL time.Duration
 	cmd := clientCommand(&cobra.Command{
 		Use:   "confirm-recovery",
-		Short: "Check the namespaces after a recovery, and let events age out again",
+		Short: "Check what a recovery or an accepted loss has left, and go on with it",
 		Long: `The lost disks may have had a longer retention or a larger quota. So after 'tideline recover'
 no event ages out, or is dropped for a quota or --max-bytes, and the disks fill.
 
@@ -23,19 +25,28 @@ Without --yes this lists the namespaces. Put right any that is out of date or mi
 since they may never have been committed. 'tideline trim STREAM --before CURSOR' repeats
 one, and spares the events that have come since.
 
-With --yes it says that the namespaces are right. Events are then dropped by them, for good.`,
+After 'tideline recover' or 'tideline accept-loss', a shard's values, saved cursors, fences,
+groups and deletions may have gone back, so it refuses to answer from them. This lists those
+values. Write again any that is wrong, and repeat any other change that may have been lost.
+
+With --yes it says that all of this is right. The state is then served as it is, and events
+are dropped by the namespaces, for good.
+
+Unless those commands had --lock-ttl, such a shard also grants no lock for 24 h. To end that
+sooner, add --lock-ttl here.`,
 		Example: `  tideline confirm-recovery
-  tideline confirm-recovery --yes`,
+  tideline confirm-recovery --yes --lock-ttl 10s`,
 		Args: arguments(0, 0),
-	}, func(ctx context.Context, in invocation) error { return confirmRecovery(ctx, in, yes) })
+	}, func(ctx context.Context, in invocation) error { return confirmRecovery(ctx, in, yes, lockTTL) })
+	addLockTTLFlag(cmd, &lockTTL)
 	// Lets retention and limits drop events again. Off, since a setting that is out of date drops them for
 	// good: give it after reading the list (journal/confirming-a-recovery.md).
-	cmd.Flags().BoolVar(&yes, "yes", false, "the namespaces are right")
+	cmd.Flags().BoolVar(&yes, "yes", false, "the namespaces and the state are right")
 	withoutEnv(cmd, "yes")
 	return cmd
 }
 
-func confirmRecovery(ctx context.Context, in invocation, yes bool) error {
+func confirmRecovery(ctx context.Context, in invocation, yes bool, lockTTL time.Duration) error {
 	status, err := in.client.Status(ctx)
 	if err != nil {
 		return err
@@ -44,21 +55,43 @@ func confirmRecovery(ctx context.Context, in invocation, yes bool) error {
 		return errors.New("nothing was changed, since the epoch store has no leader: `tideline status` says what it waits for")
 	}
 	if !yes {
-		if err := errors.Join(listNamespaces(ctx, in, ""), listUnsureTrims(ctx, in)); err != nil {
+		if err := errors.Join(listNamespaces(ctx, in, ""), listUnsureTrims(ctx, in), listUnsureValues(ctx, in)); err != nil {
 			return err
 		}
 	}
 	node := overview.Newest(status)
 	switch {
-	case node.UnconfirmedRecovery == 0:
+	case node.UnconfirmedRecovery == 0 && !node.StateInDoubt && !node.LocksInDoubt:
 		return in.out.result(map[string]any{"confirmed": false}, "No recovery is waiting to be confirmed.")
 	case !yes:
-		return errors.New("nothing was changed, and no event ages out yet: if these namespaces are right, and none is missing, add --yes")
+		return errors.New("nothing was changed: if these namespaces and values are right, and none is missing, add --yes")
+	}
+	if lockTTL, err = announceLockWait(in, lockTTL); err == nil && lockTTL != 0 {
+		err = in.client.ConfirmLocks(ctx, node, lockTTL)
+	}
+	if err != nil {
+		return err
 	}
 	if err := in.client.ConfirmRecovery(ctx, node); err != nil {
 		return err
 	}
-	return in.out.result(map[string]any{"confirmed": true}, "The recovery is confirmed. Retention and limits now drop events again.")
+	if lockTTL == 0 && node.LocksInDoubt {
+		in.out.note("Some shards still grant no lock or place in a group. To end that, repeat this with the longest TTL in use as --lock-ttl.")
+	}
+	return in.out.result(map[string]any{"confirmed": true}, "The recovery is confirmed. The state is served, and retention and limits drop events again.")
+}
+
+func listUnsureValues(ctx context.Context, in invocation) error {
+	values, err := in.client.ValuesWithUnsure(ctx, "")
+	if err != nil {
+		return fmt.Errorf("list the unsure values: %w", err)
+	}
+	for _, v := range values {
+		if v.Unsure {
+			err = errors.Join(err, in.out.result(map[string]any{"type": "unsure_value", "key": v.Key}, "The value of %s is unsure.", printable(v.Key)))
+		}
+	}
+	return err
 }
 
 func listUnsureTrims(ctx context.Context, in invocation) error {

@@ -32,7 +32,7 @@ The VALUE - stands for all of standard input, byte for byte, unless it comes aft
 		newKVChangeCommand("put KEY VALUE", "Give a key a value, and print its revision", 2),
 		newKVChangeCommand("delete KEY", "Remove a key's value, if it has one", 1),
 		clientCommand(&cobra.Command{Use: "get KEY", Short: "Print a key's value, or fail if it has none", Args: arguments(1, 1)}, getValue),
-		clientCommand(&cobra.Command{Use: "list [PREFIX]", Short: "Print keys and their values", Args: arguments(0, 1)}, listValues),
+		newKVListCommand(),
 		newKVWatchCommand(),
 	)
 	return cmd
@@ -83,19 +83,23 @@ type valueJSON struct {
 	Revision uint64  `json:"revision"`
 	Text     *string `json:"value,omitempty"`
 	Binary   []byte  `json:"value_base64,omitempty"`
+	Unsure   bool    `json:"unsure,omitempty"`
 }
 
 func toValueJSON(v client.Value) valueJSON {
 	if utf8.Valid(v.Data) {
-		return valueJSON{Key: v.Key, Revision: v.Revision, Text: new(string(v.Data))}
+		return valueJSON{Key: v.Key, Revision: v.Revision, Unsure: v.Unsure, Text: new(string(v.Data))}
 	}
-	return valueJSON{Key: v.Key, Revision: v.Revision, Binary: v.Data}
+	return valueJSON{Key: v.Key, Revision: v.Revision, Unsure: v.Unsure, Binary: v.Data}
 }
 
 func getValue(ctx context.Context, in invocation) error {
 	v, err := in.client.Get(ctx, in.args[0])
 	if err != nil {
 		return err
+	}
+	if v.Unsure {
+		in.out.note("This value is unsure: a recovery kept it, but its write may have been refused.")
 	}
 	if in.out.json || isTerminal(in.out.stdout) {
 		return in.out.result(toValueJSON(v), "%s", v.Data)
@@ -104,12 +108,31 @@ func getValue(ctx context.Context, in invocation) error {
 	return err
 }
 
-func listValues(ctx context.Context, in invocation) error {
-	values, err := in.client.Values(ctx, append(in.args, "")[0])
-	for _, v := range values {
-		err = errors.Join(err, in.out.result(toValueJSON(v), "%s %s", v.Key, printable(string(v.Data))))
+func newKVListCommand() *cobra.Command {
+	var includeUnsure bool
+	cmd := clientCommand(&cobra.Command{Use: "list [PREFIX]", Short: "Print keys and their values", Args: arguments(0, 1)}, func(ctx context.Context, in invocation) error {
+		list := in.client.Values
+		if includeUnsure {
+			list = in.client.ValuesWithUnsure
+		}
+		values, err := list(ctx, append(in.args, "")[0])
+		for _, v := range values {
+			err = errors.Join(err, in.out.result(toValueJSON(v), "%s", describeValue(v)))
+		}
+		return err
+	})
+	// Shows what there is to put right after a loss. Off, since any value may have gone back (journal/doubt-after-a-loss.md).
+	cmd.Flags().BoolVar(&includeUnsure, "include-unsure", false, "after a loss, print what is left instead of failing")
+	withoutEnv(cmd, "include-unsure")
+	return cmd
+}
+
+func describeValue(v client.Value) string {
+	text := v.Key + " " + printable(string(v.Data))
+	if v.Unsure {
+		return "(unsure) " + text
 	}
-	return err
+	return text
 }
 
 func newKVWatchCommand() *cobra.Command {
@@ -146,5 +169,5 @@ func (o *output) value(change client.EventType, v client.Value, shard uint32, cu
 		line.Text = nil
 		return o.result(line, "%s %s", change, v.Key)
 	}
-	return o.result(line, "%s %s %s", change, v.Key, printable(string(v.Data)))
+	return o.result(line, "%s %s", change, describeValue(v))
 }

@@ -35,15 +35,15 @@ Records that the disks have are kept, but those not known to be committed take
 time of day, and the command refuses if most nodes' clocks differ from that. If a clock may
 have been wrong, now or in an earlier recovery, give the highest token in use as --above.
 
-Nothing is removed on a guess. Unsure trims and deletions are left out, and no event ages
-out until you have checked the namespaces with 'tideline confirm-recovery'.
+Nothing is removed on a guess. Unsure trims and deletions are left out. Until you run
+'tideline confirm-recovery', no event ages out, and state that may have gone back isn't served.
 
-The lost disks may have granted a lock. So that its holder has stopped before another gets
-it, the command first waits for --lock-ttl. Raise that if any lock has a longer TTL.
+The lost disks may have granted a lock whose holder still runs. Give the longest TTL of
+any lock or group member as --lock-ttl, and the command first waits that long. Without it,
+shards that lose records grant none for 24 h, or until 'tideline confirm-recovery --lock-ttl'.
 
-The map may lack a revocation, so every token is revoked. To keep them, check
-'tideline token list --unconfirmed' and add --keep-tokens.
-In a cluster with tokens, it takes --certs.
+The map may lack a revocation, so every token is revoked. To make them again, first note
+'tideline token list --unconfirmed'. In a cluster with tokens, it takes --certs.
 
 If voters have lost only their Raft logs, leave --lost out, and keep them running.`,
 		Example: `  tideline recover --addr 10.0.0.1:7400 --lost 10.0.0.2:7400,10.0.0.3:7400`,
@@ -52,9 +52,7 @@ If voters have lost only their Raft logs, leave --lost out, and keep them runnin
 	cmd.Flags().StringSliceVar(&options.Lost, "lost", nil, "give up the disks of the members at `NODE,...`")
 	addAboveFlag(cmd, &options.Above)
 	addLockTTLFlag(cmd, &options.LockTTL)
-	// For what this gains and when to use it, see client.RecoverOptions.KeepTokens.
-	cmd.Flags().BoolVar(&options.KeepTokens, "keep-tokens", false, "keep the tokens, though one may have been revoked")
-	withoutEnv(cmd, "lost", "keep-tokens")
+	withoutEnv(cmd, "lost")
 	return cmd
 }
 
@@ -71,7 +69,7 @@ func addAboveFlag(cmd *cobra.Command, above *uint64) {
 }
 
 func addLockTTLFlag(cmd *cobra.Command, ttl *time.Duration) {
-	cmd.Flags().DurationVar(ttl, "lock-ttl", client.DefaultTTL, "first wait this long, for the holders of lost locks to stop")
+	cmd.Flags().DurationVar(ttl, "lock-ttl", 0, "the longest TTL of any lock or group member, which is first waited for")
 }
 
 // announceLockWait says what --lock-ttl is about to cost, and returns it as the client takes it.
@@ -79,11 +77,20 @@ func announceLockWait(in invocation, ttl time.Duration) (time.Duration, error) {
 	switch {
 	case ttl < 0 || ttl > api.MaxTTL:
 		return 0, usagef("--lock-ttl must be from 0 to %v", api.MaxTTL)
+	case ttl == 0 && !in.Flags().Changed("lock-ttl"):
+		return 0, nil
 	case ttl == 0:
 		return -1, nil
 	}
-	in.out.note("Nothing is given up for %v, so that the holders of any lost locks have stopped (--lock-ttl).", ttl)
+	in.out.note("Nothing is changed for %v, so that the holders of any lost locks have stopped (--lock-ttl).", ttl)
 	return ttl, nil
+}
+
+func noteDoubts(in invocation, lockTTL time.Duration) {
+	in.out.note("A shard whose state lacks the lost records serves no older value, fence or group until `tideline confirm-recovery --yes`.")
+	if lockTTL == 0 {
+		in.out.note("Nor does it grant a lock or a place in a group for 24 h, unless you give that command --lock-ttl.")
+	}
 }
 
 func runRecover(ctx context.Context, in invocation, options client.RecoverOptions) (err error) {
@@ -102,6 +109,7 @@ func runRecover(ctx context.Context, in invocation, options client.RecoverOption
 		return err
 	}
 	in.out.note("The namespaces may be out of date, so no event ages out until you confirm them. Once the cluster serves, run `tideline confirm-recovery`.")
+	noteDoubts(in, options.LockTTL)
 	if len(recovery.Survivors) == 1 {
 		in.out.note("One node alone serves nothing. Unless they are waiting already, start two more with empty data directories and --join %s.", recovery.Survivors[0])
 		return nil

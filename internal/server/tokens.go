@@ -21,7 +21,7 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 		err = guard.ErrBehind
 	}
 	// Before a recovery an operator must see the tokens, though no node can vouch for them.
-	if kept, due := s.loop.node.TokensToKeep(); err != nil && due && s.pass.Serial == access.NoToken && r.Tokens.Create == nil && r.Tokens.Revoke == 0 {
+	if kept, due := s.loop.node.UnconfirmedTokens(); err != nil && due && s.pass.Serial == access.NoToken && r.Tokens.Create == nil && r.Tokens.Revoke == 0 {
 		if !r.Tokens.Unconfirmed {
 			return refuse(api.Code_RETRY, fmt.Errorf("%w: `tideline token list --unconfirmed` shows those that it has, of which some may be revoked", err))
 		}

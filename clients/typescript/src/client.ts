@@ -200,9 +200,13 @@ export class Tideline implements AsyncDisposable {
     await store(this.#cluster, key, undefined, options);
   }
 
-  /** Returns the values whose keys start with a prefix, in order of key. */
-  async values(prefix: string, options: CallOptions = {}): Promise<api.Value[]> {
-    return (await this.#cluster.call("listValues", { prefix }, options)).values;
+  /**
+   * Returns the values whose keys start with a prefix, in order of key.
+   * After a loss that is yet to be confirmed it throws DATA_LOSS, unless `includeUnsure` asks for what is left.
+   */
+  async values(prefix: string, options: CallOptions & { includeUnsure?: boolean } = {}): Promise<api.Value[]> {
+    const request = { prefix, includeUnsure: options.includeUnsure ?? false };
+    return (await this.#cluster.call("listValues", request, options)).values;
   }
 
   /**

@@ -89,11 +89,13 @@ type Machine struct {
 	state
 	room    *machine.Room
 	pending machine.Pending[string, cursor]
+	// IsUnsure reports whether a loss has put the value with this revision in doubt.
+	IsUnsure func(revision uint64) bool
 }
 
 // New returns a machine without cursors, which keeps them within room.
 func New(room *machine.Room) *Machine {
-	m := &Machine{state: state{saved: map[string]cursor{}}, room: room}
+	m := &Machine{state: state{saved: map[string]cursor{}}, room: room, IsUnsure: func(uint64) bool { return false }}
 	room.Share(func() *fairshare.Account { return &m.used })
 	return m
 }
@@ -107,6 +109,17 @@ func (m *Machine) current(name string) cursor {
 		return c
 	}
 	return m.deleted.find(name)
+}
+
+// ChangedAt returns the revision of a value or of its deletion, or 0 if neither is known.
+func (m *Machine) ChangedAt(name string) uint64 {
+	if c, ok := m.saved[name]; ok {
+		return c.revision
+	}
+	if revision := m.deleted.find(name).revision; revision != m.deleted.forgotten {
+		return revision
+	}
+	return 0
 }
 
 // Propose saves a cursor, or deletes it if it is empty.
@@ -208,6 +221,7 @@ func (m *Machine) ForgetProposals() { m.pending.Clear() }
 func (m *Machine) Lookup(l *api.Lookup, answer *api.Response) {
 	if f := l.Filter; f.Kind == api.Filter_CURSOR {
 		answer.Cursor, answer.Revision = m.saved[f.Name].data, m.saved[f.Name].revision
+		answer.Unsure = m.IsUnsure(m.ChangedAt(f.Name))
 		return
 	}
 	if l.Filter.Kind == api.Filter_STATE_PREFIX {

@@ -17,7 +17,7 @@ func (m *Machine) Snapshot(f record.Filter) [][]byte {
 			break
 		}
 		c := m.saved[name]
-		list.Values = append(list.Values, &api.Value{Key: name, Value: c.data, Revision: c.revision})
+		list.Values = append(list.Values, &api.Value{Key: name, Value: c.data, Revision: c.revision, Unsure: m.IsUnsure(c.revision)})
 	}
 	if len(list.Values) == 0 {
 		return nil

@@ -23,7 +23,7 @@ func (s *Store) join(member peer.Sender, standing peer.RaftStatus, m *shardmap.M
 		s.adopt(m)
 	case s.err == nil && !standing.Moved:
 		s.askSoon(m.Addr(s.host.ID())) // If this disk is a copy, its original is there.
-		s.host.To(member.Addr, peer.Control).Join = &peer.Join{Zone: s.Zone, Boot: member.Boot, Stamp: standing.Stamp}
+		s.host.To(member.Addr, peer.Control).Join = &peer.Join{HeedsUnconfirmed: true, Zone: s.Zone, Boot: member.Boot, Stamp: standing.Stamp}
 	}
 }
 
@@ -65,6 +65,9 @@ func (s *Store) onJoin(from peer.Sender, join peer.Join) {
 	if member, ok := s.host.Map.Member(from.Node); ok {
 		s.readdress(member, from.Addr)
 		return
+	}
+	if !join.HeedsUnconfirmed && s.host.Map.UnconfirmedRecovery() != 0 {
+		return // As a writer it would obey unsure deletions, and as the leader stale retention.
 	}
 	if s.host.Map.IsLone() {
 		s.takeSecond(from, join)

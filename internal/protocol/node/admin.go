@@ -37,6 +37,8 @@ func (s *Session) admin(r *api.Request) {
 		s.claimArchive(r)
 	case m.ConfirmRecovery != 0:
 		s.confirmRecovery(r)
+	case m.ConfirmState != 0 || m.ConfirmLocks != 0:
+		s.endDoubts(r)
 	case m.SetNamespace != nil:
 		s.setNamespace(r)
 	case len(m.SwapHomes) > 0:

@@ -22,6 +22,7 @@ func init() { // A check can handle its request again, so these can't be initial
 		(*shard).checkDedupRoom,
 		(*shard).checkKey, // Before the rest, so that a repeat gets its first answer whatever has changed since.
 		(*shard).checkFence,
+		(*shard).checkDoubts,
 		(*shard).checkTarget,
 		(*shard).checkBacklog,
 		(*shard).checkDisks,

@@ -76,6 +76,8 @@ type Tuning struct {
 	Remember time.Duration
 	// RaftEntries is how many entries the epoch store keeps behind its snapshot.
 	RaftEntries int
+	// LongestLock is how long locks stay in doubt after a loss, in place of api.MaxTTL.
+	LongestLock time.Duration
 	// NewestVersion is the newest cluster version that the node knows. Tests lower it to play an older release.
 	NewestVersion api.ClusterVersion
 
@@ -98,6 +100,7 @@ func (c Config) withDefaults() Config {
 	t.Suspicion = min(cmp.Or(t.Suspicion, timing.Suspicion), timing.Forever/1000)
 	t.AwayAfter = min(cmp.Or(t.AwayAfter, timing.AwayAfter), timing.Forever)
 	t.NewestVersion = cmp.Or(t.NewestVersion, api.NewestClusterVersion)
+	t.LongestLock = cmp.Or(t.LongestLock, api.MaxTTL)
 	t.Remember = cmp.Or(t.Remember, api.HeadsKeptFor)
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
 	t.DedupEntries = cmp.Or(t.DedupEntries, defaultRememberedWrites)

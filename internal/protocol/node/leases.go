@@ -48,7 +48,10 @@ func (s *shard) renewAndConfirm(session *Session, m *api.Renew, arrived time.Dur
 
 func (s *shard) tryRenewal(r renewal) {
 	m, done := r.request, r.done
-	code := s.registry.Leases.Renew(r.key(), m.Incarnation, r.arrived, s.node.host.Now())
+	code := api.Code_NO_LEASE
+	if !s.mayHaveLostItsTurn(r.key(), m.Incarnation) {
+		code = s.registry.Leases.Renew(r.key(), m.Incarnation, r.arrived, s.node.host.Now())
+	}
 	if code == api.Code_RETRY && s.registry.Leases.AwaitsRevival(r.key(), m.Incarnation) {
 		s.awaitRevival(r)
 		return

@@ -22,7 +22,10 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 	s.whenFreshAndUncongested(session, r, maxStalenessUs, func() {
 		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness())}
 		answer.SetExpiryHeld(s.ExpiryHeld())
-		switch op := operation.Of(r); {
+		op := operation.Of(r)
+		switch doubt := s.doubtAboutLookup(op, l); {
+		case doubt != "":
+			session.fail(r, api.Code_LOST, doubt)
 		case l.Command.GetOperation() == api.OpUnsureTrims:
 			s.listUnsureTrims(session, r, answer)
 		case op.Machine == nil:

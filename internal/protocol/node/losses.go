@@ -34,9 +34,9 @@ func (s *Session) acceptLoss(r *api.Request) {
 		return
 	}
 	seen := slices.DeleteFunc(n.log.Losses(), func(l shardmap.Loss) bool { return !slices.Contains(left, l) })
-	unixSeconds := r.Admin.UnixSeconds
+	unixSeconds, outwaited := r.Admin.UnixSeconds, r.Admin.LocksOutwaited && n.host.Map.ClusterVersion() >= api.ClusterVersionCertain
 	n.log.ConfirmLosses(seen, func(confirmed []shardmap.Loss) {
-		s.propose(shardmap.Command{Losses: confirmed, UnixSeconds: unixSeconds})
+		s.propose(shardmap.Command{Losses: confirmed, UnixSeconds: unixSeconds, LocksOutwaited: outwaited})
 	})
 	s.fail(r, api.Code_RETRY, "the map does not have every loss yet")
 }

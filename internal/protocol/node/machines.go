@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/cursors"
 	"github.com/harborline/tideline/internal/protocol/fences"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/operation"
@@ -25,8 +26,8 @@ type runningMachine struct {
 	empty []byte
 }
 
-// startMachines starts every machine in the table of operations. The node itself knows two:
-// it runs the registry's timers, and any write may have to pass a fence.
+// startMachines starts every machine in the table of operations. The node itself knows three:
+// it runs the registry's timers, any write may have to pass a fence, and a loss puts values in doubt.
 func (s *shard) startMachines() {
 	shared := machine.Shard{ID: s.ID, Room: machine.NewRoom(s.node.config.Tuning.MaxStateBytes), Now: s.node.host.Now}
 	s.room = shared.Room
@@ -36,6 +37,8 @@ func (s *shard) startMachines() {
 		s.applier.Add(kind, m)
 	}
 	s.registry, s.fences = s.machine(registry.Definition).(*registry.Machine), s.machine(fences.Definition).(*fences.Machine)
+	s.values = s.machine(cursors.Definition).(*cursors.Machine)
+	s.values.IsUnsure = s.isUnsureValue
 	s.startStreams()
 	s.registry.OnChange = s.registryChanged
 }

@@ -62,6 +62,8 @@ type Node struct {
 	doubts  doubts
 	reach   Reach
 
+	lockWait lockWait
+
 	sessions []*Session
 	// closing has the sessions that are closed, until their subscriptions have been cancelled.
 	closing []*Session
@@ -345,6 +347,7 @@ func (n *Node) tick(now time.Duration) {
 		n.doubts.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now), now)
 		n.log.History.SweepArchive(now)
 		n.sweepLeases(now)
+		n.outwaitLocks(now)
 		n.balance(now)
 		for _, s := range n.shards {
 			s.expireCuts(now)

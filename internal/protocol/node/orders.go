@@ -38,7 +38,11 @@ func (s *Session) recover(r *api.Request) {
 	if s.refusesAbove(r, given.Above, api.MaxAbove) {
 		return
 	}
-	recovery := shardmap.Recovery{UnixSeconds: r.Admin.UnixSeconds, Above: given.Above, KeepTokens: r.Admin.KeepTokens}
+	if r.Admin.KeepTokens {
+		s.fail(r, api.Code_INVALID, "a recovery keeps no token, since only the lost disks may know that one was revoked: leave out --keep-tokens")
+		return
+	}
+	recovery := shardmap.Recovery{UnixSeconds: r.Admin.UnixSeconds, Above: given.Above, LocksOutwaited: r.Admin.LocksOutwaited}
 	s.obey(r, given, func(o epochstore.Order) error { return s.node.store.Recover(o, given.Lost, recovery) })
 }
 

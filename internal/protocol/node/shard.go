@@ -32,6 +32,7 @@ type shard struct {
 	registry *registry.Machine
 	room     *machine.Room
 	fences   *fences.Machine
+	values   *cursors.Machine
 
 	// The registry's leases exist while this node serves as the writer of leasesEpoch.
 	leasesEpoch record.Epoch
@@ -87,7 +88,7 @@ func (n *Node) newShard(log *shardlog.Shard) shardlog.App {
 // Disown implements shardlog.App. An incarnation or a revision is only an offset, so a forgotten epoch may have given it out too.
 func (s *shard) Disown(offsets record.Ranges) {
 	s.registry.Table.Disown(offsets)
-	s.machine(cursors.Definition).(*cursors.Machine).Renumber(offsets, s.Info().LostOrUnsure())
+	s.values.Renumber(offsets, s.Info().LostOrUnsure())
 }
 
 // Abandon implements shardlog.App. Watchers subscribe again, and are then told if their copies have diverged.
@@ -105,6 +106,7 @@ func (s *shard) Changed() {
 		s.takeUpLeases()
 	}
 	s.leadMachines()
+	s.leaveFork()
 	if !s.IsReplica() {
 		s.hub.EndAll(api.Code_MOVED)
 	}

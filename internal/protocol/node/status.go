@@ -46,7 +46,7 @@ func (n *Node) Status() *api.NodeStatus {
 	m := n.host.Map
 	if m == nil {
 		if status.MovedFrom = n.store.MovedFrom(); status.MovedFrom != "" {
-			status.SavedMapVersion = n.store.SavedMap()
+			status.SavedMapVersion, status.ClusterVersion = n.store.SavedMap(), uint32(n.store.SavedClusterVersion())
 		}
 		return status
 	}
@@ -110,6 +110,7 @@ func (n *Node) Status() *api.NodeStatus {
 	if status.UnconfirmedRecovery = m.UnconfirmedRecovery(); status.UnconfirmedRecovery != 0 {
 		status.Advice = append(status.Advice, unconfirmedAdvice)
 	}
+	n.describeDoubts(status)
 	status.ClusterVersion = uint32(m.ClusterVersion())
 	status.RetentionMs, status.Overloaded = uint64(m.Settings.Retention.Milliseconds()), view.Overloaded()
 	for i := range view.Members {

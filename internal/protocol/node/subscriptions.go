@@ -105,6 +105,10 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 		next, diverges := s.diverges(m.History, m.From)
 		switch conn := session.awaiting(r); {
 		case conn == nil:
+		case s.doubtAboutWatch(m) != "":
+			session.fail(r, api.Code_LOST, s.doubtAboutWatch(m))
+		case m.Filter.HasState() && s.isLeavingFork():
+			session.fail(r, api.Code_RETRY, "the shard is about to go on after a loss")
 		case m.MaySpread && s.hub.Alike(filterOf(m.Filter)) >= api.CrowdedAt:
 			session.fail(r, api.Code_CROWDED, "")
 		case diverges || s.withinLog(session, r, m.GetFrom()):

@@ -69,9 +69,9 @@ func (s *Session) sendIfAllowed(r *api.Request, op *operation.Operation, answer 
 	}
 }
 
-// TokensToKeep returns the tokens that a recovery from this node's map could keep, if there is no quorum.
+// UnconfirmedTokens returns the tokens in this node's map, if there is no quorum.
 // They are only to be shown, since any may have been revoked.
-func (n *Node) TokensToKeep() (tokens access.Tokens, due bool) {
+func (n *Node) UnconfirmedTokens() (tokens access.Tokens, due bool) {
 	if !n.store.LongUnavailable() {
 		return tokens, false
 	}

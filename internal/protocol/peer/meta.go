@@ -126,6 +126,8 @@ type Join struct {
 	Zone  string        `cbor:"1,keyasint,omitempty"`
 	Boot  shardmap.Boot `cbor:"2,keyasint"`
 	Stamp time.Duration `cbor:"3,keyasint"`
+	// HeedsUnconfirmed says that the sender's release removes nothing on a recovery's guess. An older one ignores it.
+	HeedsUnconfirmed bool `cbor:"210,keyasint,omitempty"`
 }
 
 // A Proposal is a command on its way to the epoch store's leader.

@@ -34,6 +34,9 @@ type Command struct {
 	By access.TokenID `cbor:"20,keyasint,omitempty"`
 	// UnixSeconds is the clock of the operator who accepted Losses. See floor.go.
 	UnixSeconds int64 `cbor:"29,keyasint,omitempty"`
+	// LocksOutwaited says that no holder of a lock from before Losses still runs. It and EndDoubts need api.ClusterVersionCertain.
+	LocksOutwaited bool    `cbor:"210,keyasint,omitempty"`
+	EndDoubts      *Doubts `cbor:"211,keyasint,omitempty"`
 	// Limited says that a node has a limit on retained bytes.
 	Limited bool `cbor:"130,keyasint,omitempty"`
 	// Namespace and Trims need api.ClusterVersionHeaders.
@@ -123,7 +126,13 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 		next.changePin(*c.Pin)
 	}
 	for _, loss := range c.Losses {
+		if next.HasShard(loss.Shard) && !next.Accepted(loss) {
+			next.expectDoubts(next.edit(loss.Shard), c.LocksOutwaited)
+		}
 		next.accept(loss, c.UnixSeconds)
+	}
+	if c.EndDoubts != nil {
+		next.endDoubts(*c.EndDoubts)
 	}
 	if c.Restore != nil && m.Admits(*c.Restore) {
 		next.noteRestore(*c.Restore)

@@ -20,7 +20,8 @@ func (f Fork) Overrules(next record.Offset, forkedIn record.Epoch) bool {
 
 // fork takes f only while its epoch is open. The next writer may be serving from another state.
 func (m *Map) fork(f Fork) {
-	if m.HasShard(f.Shard) && m.Shards[f.Shard].Open().Epoch == f.Epoch {
-		m.edit(f.Shard).Fork = f
+	if m.HasShard(f.Shard) && m.Shards[f.Shard].Open().Epoch == f.Epoch && m.Shards[f.Shard].Fork != f {
+		s := m.edit(f.Shard)
+		s.Fork, s.Doubts, s.DueDoubts = f, s.Doubts.with(s.DueDoubts), Doubts{}
 	}
 }

@@ -21,7 +21,8 @@ type Recovery struct {
 	// UnixSeconds is the operator's time of day. Above is a number that all new offsets must exceed, or 0.
 	UnixSeconds int64
 	Above       uint64
-	KeepTokens  bool
+	// LocksOutwaited says that no holder of a lost lock still runs.
+	LocksOutwaited bool
 }
 
 // scatter is what a history adds to the Floor: up to half a second's worth. Two that began at the same
@@ -34,8 +35,8 @@ func scatter(history uint64) uint64 { return history % (floorPerSecond / 2) }
 // open, and opened others. So every open epoch is abandoned. Unless its replicas
 // can prove that it is still open, it ends on a guess, which tells readers of a
 // loss and skips every epoch and offset that may have been used. WithFound keeps
-// what is left of those. Any token may have been revoked, so all are, unless the
-// operator vouches for them. Any retention may have been lengthened: see unconfirmed.go.
+// what is left of those. Any token may have been revoked, so all are.
+// Any retention may have been lengthened: see unconfirmed.go.
 func (m *Map) Recover(r Recovery) *Map {
 	next := m.branch(r.History)
 	if next.Floor = floorAt(r.UnixSeconds); next.Floor <= m.Floor {
@@ -46,9 +47,7 @@ func (m *Map) Recover(r Recovery) *Map {
 	next.Version, next.Term = max(m.Version+raftMargin, next.Floor), max(m.Term+raftMargin, next.Floor)
 	// A token that was forgotten must be refused, not taken for one that is too new.
 	next.SkippedTokens += forgottenTokens
-	if next.Tokens.Issued += forgottenTokens; !r.KeepTokens {
-		next.Tokens.Live = nil
-	}
+	next.Tokens.Issued, next.Tokens.Live = m.Tokens.Issued+forgottenTokens, nil
 	next.Members, next.Gone = nil, slices.Clone(m.Gone)
 	for _, member := range m.Members {
 		if slices.Contains(r.Lost, member) {
@@ -65,6 +64,7 @@ func (m *Map) Recover(r Recovery) *Map {
 		shard := next.edit(record.ShardID(id))
 		shard.Abandoned, shard.RebuiltIn = s.Open().Epoch, s.Open().Epoch
 		shard.MovesSincePlan = 0
+		next.expectDoubts(shard, r.LocksOutwaited)
 		shard.Archive = s.Archive.forked(next.Floor, r.History)
 	}
 	if r.Above != 0 {

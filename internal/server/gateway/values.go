@@ -43,14 +43,18 @@ func (g *Gateway) Get(ctx context.Context, r *api.GetRequest) (*api.Value, error
 // ListValues implements api.TidelineServer.
 func (g *Gateway) ListValues(ctx context.Context, r *api.ListValuesRequest) (*api.Values, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.Values, error) {
-		values, err := c.Values(ctx, r.Prefix)
+		list := c.Values
+		if r.IncludeUnsure {
+			list = c.ValuesWithUnsure
+		}
+		values, err := list(ctx, r.Prefix)
 		return &api.Values{Values: fromValues(values...)}, err
 	})
 }
 
 func fromValues(values ...client.Value) (out []*api.Value) {
 	for _, v := range values {
-		out = append(out, &api.Value{Key: v.Key, Value: v.Data, Revision: v.Revision})
+		out = append(out, &api.Value{Key: v.Key, Value: v.Data, Revision: v.Revision, Unsure: v.Unsure})
 	}
 	return out
 }

@@ -123,19 +123,17 @@ func TestASecondRebuildFromTheSameMapReusesNoPosition(t *testing.T) {
 	s.expect(second.Epoch > first.Epoch && second.Offset > first.Offset, "%v came after %v", second, first)
 }
 
-func TestARebuildRevivesNoTokenUnlessToldToKeepThem(t *testing.T) {
+func TestARebuildRevivesNoToken(t *testing.T) {
 	const cluster = 1
 	stale := &shardmap.Map{Cluster: cluster}
 	text := access.Text(cluster, 1, "since revoked")
 	stale.Tokens = stale.Tokens.Apply(access.Change{Create: &access.Token{Serial: 1, Hash: access.Hash(text)}})
-	for keep, want := range map[bool]error{false: access.ErrWrong, true: nil} {
-		tokens := stale.Recover(shardmap.Recovery{History: 1, KeepTokens: keep}).Tokens
-		if _, err := tokens.Verify(cluster, text); err != want {
-			t.Errorf("with KeepTokens %t, the token gives %v", keep, err)
-		}
-		if _, err := tokens.Verify(cluster, access.Text(cluster, 2, "forgotten")); err != access.ErrWrong {
-			t.Errorf("a token that the map never had gives %v", err)
-		}
+	tokens := stale.Recover(shardmap.Recovery{History: 1}).Tokens
+	if _, err := tokens.Verify(cluster, text); err != access.ErrWrong {
+		t.Errorf("the token gives %v", err)
+	}
+	if _, err := tokens.Verify(cluster, access.Text(cluster, 2, "forgotten")); err != access.ErrWrong {
+		t.Errorf("a token that the map never had gives %v", err)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -51,9 +50,6 @@ func TestAWatcherThatResumesFromItsResyncAfterALossGetsNoSecond(t *testing.T) {
 }
 
 func TestAWatcherThatResumesFromItsResyncAfterALostStateGetsNoSecond(t *testing.T) {
-	if knownbug.Expect(t, "second-resync-after-a-loss", `it was told to resync again`) {
-		return
-	}
 	s := begin(t, sim.Config{Retention: 5 * time.Second})
 	s.client.Register(billing, "a", time.Hour).Must()
 	s.untilTrimmed()

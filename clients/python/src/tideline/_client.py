@@ -255,9 +255,13 @@ class Tideline:
         """Removes a key's value, if it has one."""
         await _values.store(self._cluster, key, None, if_revision, fence)
 
-    async def values(self, prefix: str) -> list[api.Value]:
-        """Returns the values whose keys start with a prefix, in order of key."""
-        return list((await self._cluster.call("ListValues", api.ListValuesRequest(prefix=prefix), api.Values)).values)
+    async def values(self, prefix: str, *, include_unsure: bool = False) -> list[api.Value]:
+        """Returns the values whose keys start with a prefix, in order of key.
+
+        After a loss that is yet to be confirmed it raises DATA_LOSS, unless `include_unsure` asks for what is left.
+        """
+        request = api.ListValuesRequest(prefix=prefix, include_unsure=include_unsure)
+        return list((await self._cluster.call("ListValues", request, api.Values)).values)
 
     async def consume(
         self,

@@ -1,0 +1,147 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/cursors"
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/operation"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// This file has what a shard refuses once its state has gone on without lost records. See shardmap/doubt.go.
+
+const (
+	stateInDoubt = "values, saved cursors, fences, groups and the list of streams may have gone back in a loss," +
+		" and are not served until an operator has run `tideline confirm-recovery`"
+	locksInDoubt = "a lock or a place in a group may have been lost while its holder still runs, so none is given for 24 h," +
+		" or until an operator states the longest TTL in use with `tideline confirm-recovery --lock-ttl`"
+)
+
+func (s *shard) doubtsState() bool { return s.node.host.Map.DoubtsState(s.Info()) }
+
+func (s *shard) doubtsLocks() bool { return s.Info().Doubts.Locks != 0 }
+
+// mayHaveGoneBack reports whether lost records may have changed a value that has this revision.
+func (s *shard) mayHaveGoneBack(revision uint64) bool {
+	return record.Offset(revision) <= s.Info().Fork.At && s.doubtsState()
+}
+
+// isUnsureValue is also true, for good, of a value that an unsure record wrote. Its revision is the end of that loss.
+func (s *shard) isUnsureValue(revision uint64) bool {
+	info := s.Info()
+	return s.mayHaveGoneBack(revision) || info.Lost.Has(record.Offset(revision-1)) && slices.ContainsFunc(info.Unsure, func(r record.Range) bool {
+		return info.LostOrUnsure().Reach(r.From) == record.Offset(revision)
+	})
+}
+
+// doubtAboutLookup says why a look-up can't be answered, or returns "".
+func (s *shard) doubtAboutLookup(op *operation.Operation, l *api.Lookup) string {
+	switch {
+	case op.Machine == registry.Definition:
+		return s.doubtAboutService(l.Filter) // Any other instance is put right by its lease.
+	case !s.doubtsState(), op.Machine == nil && l.Command.GetOperation() != api.OpListStreams:
+		return ""
+	case op.Machine == cursors.Definition && l.IncludeUnsure:
+		return ""
+	case l.Filter.GetKind() == api.Filter_CURSOR && op.Machine == cursors.Definition && !s.mayHaveGoneBack(s.values.ChangedAt(l.Filter.Name)):
+		return ""
+	}
+	return stateInDoubt
+}
+
+// doubtAboutWatch is the same for a subscription. One that resumes is told by its resync.
+func (s *shard) doubtAboutWatch(m *api.Subscribe) string {
+	if m.Filter.GetMachine() == api.ValuesMachine && m.From == nil && s.doubtsState() {
+		return stateInDoubt
+	}
+	return s.doubtAboutService(m.Filter)
+}
+
+// doubtAboutService hides a queue that may lack its holder, since the next in line would take that for its turn.
+func (s *shard) doubtAboutService(f *api.Filter) string {
+	if s.doubtsLocks() && f.GetKind() == api.Filter_SERVICE && api.TakesTurns(f.Name) {
+		return locksInDoubt
+	}
+	return ""
+}
+
+// checkDoubts turns away a write that the lost records might have had refused. A fence
+// may be raised and a value replaced outright, which is how they are put right.
+func (s *shard) checkDoubts(w *write) verdict {
+	switch {
+	case w.Register != nil && s.doubtsLocks() && (w.IfAbsent || api.TakesTurns(w.Name)):
+		return turnAway(api.Code_LOST, locksInDoubt)
+	case w.Fence != nil && w.FenceChange == nil && s.doubtsState(),
+		w.Cursor != nil && w.Revision != nil && s.doubtsState() && s.mayHaveGoneBack(s.values.ChangedAt(w.Name)):
+		return turnAway(api.Code_LOST, stateInDoubt)
+	}
+	return admitted
+}
+
+// mayHaveLostItsTurn reports whether lost records may have ended a lease, and let another hold its lock. It is not
+// renewed, but stays for its TTL. In a queue that is for good: a waiter that saw its turn come doesn't look again.
+func (s *shard) mayHaveLostItsTurn(key registry.Key, incarnation uint64) bool {
+	if !s.Diverged(record.Offset(incarnation)) {
+		return false
+	}
+	reg := s.registry.Table.Get(key)
+	return reg != nil && (api.IsQueue(key.Service) || s.doubtsLocks() && (reg.Lock || api.TakesTurns(key.Service)))
+}
+
+// leaveFork appends a record that does nothing, if the log ends where the state forked. A watcher that has seen
+// the lost changes can have that cursor, so one that got it with its resync would be told to resync again.
+func (s *shard) leaveFork() {
+	if s.Serving() && s.Diverged(s.Next()) {
+		s.Append([]record.Record{record.New(record.Refused, "", record.Origin{}, false, []byte{byte(api.Code_LOST)})}, nil)
+	}
+}
+
+// isLeavingFork reports whether that record is yet to be applied. A writer of an older release appends none.
+func (s *shard) isLeavingFork() bool {
+	return s.Diverged(s.Applied()) && (s.IsWriter() || s.node.host.Map.ClusterVersion() >= api.ClusterVersionCertain)
+}
+
+// A lockWait is the latest doubt about locks, and when this node may next propose to end it.
+type lockWait struct {
+	doubt uint64
+	until time.Duration
+}
+
+// outwaitLocks ends a doubt about locks once this process has known of it for the longest TTL that there is.
+func (n *Node) outwaitLocks(now time.Duration) {
+	switch doubt := n.host.Map.Doubts().Locks; {
+	case doubt != n.lockWait.doubt:
+		n.lockWait = lockWait{doubt, now + host.Padded(n.config.Tuning.LongestLock)}
+	case doubt != 0 && now >= n.lockWait.until:
+		n.lockWait.until = now + time.Second
+		n.store.Propose(shardmap.Command{EndDoubts: &shardmap.Doubts{Locks: doubt}})
+	}
+}
+
+// endDoubts takes an operator's word for the losses up to some version of the map.
+func (s *Session) endDoubts(r *api.Request) {
+	m, ended := s.node.host.Map, shardmap.Doubts{State: r.Admin.ConfirmState, Locks: r.Admin.ConfirmLocks}
+	switch {
+	case max(ended.State, ended.Locks) > m.Version:
+		s.fail(r, api.Code_RETRY, "this node does not have that version of the map")
+	case m.HasEnded(ended):
+		s.Send(&api.Response{Id: r.Id})
+	default:
+		s.propose(shardmap.Command{EndDoubts: &ended})
+		s.fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
+	}
+}
+
+func (n *Node) describeDoubts(status *api.NodeStatus) {
+	if status.StateInDoubt = slices.ContainsFunc(n.shards, (*shard).doubtsState); status.StateInDoubt {
+		status.Advice = append(status.Advice, "in some shards, "+stateInDoubt)
+	}
+	if status.LocksInDoubt = slices.ContainsFunc(n.shards, (*shard).doubtsLocks); status.LocksInDoubt {
+		status.Advice = append(status.Advice, "in some shards, "+locksInDoubt)
+	}
+}

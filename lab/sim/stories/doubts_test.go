@@ -1,0 +1,194 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// In these stories a shard's state goes on without acknowledged records.
+
+// eachLoss runs a story for both commands. lose makes some writes that then are lost, and gives them up with no word on locks.
+func eachLoss(t *testing.T, config sim.Config, run func(s *story, lose func(writes func()))) {
+	t.Run("recover", func(t *testing.T) {
+		s := begin(t, config)
+		run(s, func(writes func()) {
+			survivor, _ := s.deposeWith()
+			s.client = s.NewGatewayOf(s.Writer(0))
+			writes()
+			s.rebuildFrom(survivor)
+			s.client = s.NewClient()
+		})
+	})
+	t.Run("accept-loss", func(t *testing.T) {
+		s := beginApart(t, config)
+		run(s, func(writes func()) {
+			writer, a, b := s.cast()
+			s.Run(time.Second)
+			lag := s.Drop(all(to(b), records))
+			writes()
+			s.WaivePromises()
+			replaceDisks(writer, a)
+			lag.Release()
+			s.untilSaid("shard 0", "accept-loss")
+			s.acceptLoss()
+			s.Settle()
+		})
+	})
+}
+
+func contend(ticket string) *api.Write {
+	queue := api.QueueOf("job")
+	return &api.Write{Name: queue, Register: &api.Instance{Service: queue, Instance: ticket, TtlMs: 3_600_000, LingerMs: new(uint32)}}
+}
+
+func putValue(key, value string) *api.Write {
+	return &api.Write{Name: key, Cursor: []byte(value), MaxRevision: new(uint64(1 << 62))}
+}
+
+func (s *story) getValue(key string) *sim.Op {
+	return s.client.Lookup(0, &api.Filter{Kind: api.Filter_CURSOR, Name: key}, 0)
+}
+
+func (s *story) order(admin *api.Admin) {
+	s.t.Helper()
+	answer := s.repeat(s.Leader(), admin)
+	s.expect(answer.Code == api.Code_OK, "%v gave %v", admin, answer)
+	s.Run(100 * time.Millisecond)
+}
+
+func (s *story) confirmState() { s.order(&api.Admin{ConfirmState: s.Map().Version}) }
+func (s *story) confirmLocks() { s.order(&api.Admin{ConfirmLocks: s.Map().Version}) }
+
+func TestNoLockIsGrantedAfterALossUntilItsTTLIsStated(t *testing.T) {
+	eachLoss(t, sim.Config{}, func(s *story, lose func(func())) {
+		lose(func() {
+			s.client.Write(contend("first")).Must()
+			s.client.Write(claim("first")).Must()
+		})
+		s.confirmState()
+		s.Writer(0).Crash()
+		s.expectError(s.client.Write(contend("second")), clientcore.ErrLost)
+		s.expectError(s.client.Write(claim("second")), clientcore.ErrRefused, clientcore.ErrLost)
+		s.expectError(s.client.Lookup(0, sim.Service(api.QueueOf("job")), 0), clientcore.ErrLost)
+		s.client.Register(billing, "no lock", time.Hour).Must()
+
+		s.until(func() bool { return s.Leader() != nil })
+		s.confirmLocks()
+		s.client.Renew(s.client.Write(contend("second")).Must()).Must()
+		s.client.Write(claim("second")).Must()
+	})
+}
+
+func TestLocksAreGrantedAgainOnceTheLongestTTLHasPassed(t *testing.T) {
+	const longest = 2 * time.Minute
+	eachLoss(t, sim.Config{Tuning: node.Tuning{LongestLock: longest}}, func(s *story, lose func(func())) {
+		var granted time.Duration
+		lose(func() {
+			s.client.Write(contend("first")).Must()
+			granted = s.Now()
+		})
+		s.Run(granted + longest - s.Now())
+		s.expectError(s.client.Write(contend("second")), clientcore.ErrRefused, clientcore.ErrLost)
+		s.Run(time.Minute)
+		s.client.Write(contend("second")).Must()
+	})
+}
+
+// The second has seen its turn come, and the loss puts the first back in front of it.
+func TestNoPlaceInAQueueIsRenewedAfterALoss(t *testing.T) {
+	eachLoss(t, sim.Config{}, func(s *story, lose func(func())) {
+		first, second := s.client.Write(contend("first")).Must(), s.client.Write(contend("second")).Must()
+		s.Run(time.Second)
+		lose(func() { s.client.Deregister(first).Must() })
+		s.confirmLocks()
+		s.expectError(s.client.Renew(first), clientcore.ErrNoLease)
+		s.expectError(s.client.Renew(second), clientcore.ErrNoLease)
+	})
+}
+
+func TestStateFromBeforeALossIsRefusedUntilItIsConfirmed(t *testing.T) {
+	fenced := func(token uint64) *api.Write {
+		return &api.Write{Name: orders, Events: [][]byte{[]byte("paid")}, Fence: &api.Fence{Lock: "job", Token: token}}
+	}
+	eachLoss(t, sim.Config{}, func(s *story, lose func(func())) {
+		s.client.Write(putValue("changed", "old")).Must()
+		s.client.Write(putValue("kept", "old")).Must()
+		s.client.Write(fenced(5)).Must()
+		s.Run(time.Second)
+		early := &api.Admin{ConfirmState: s.Map().Version}
+		lose(func() {
+			s.client.Write(putValue("changed", "new")).Must()
+			s.client.Write(putValue("created", "new")).Must()
+			s.client.Write(fenced(9)).Must()
+		})
+		s.order(early)
+
+		s.expectError(s.getValue("changed"), clientcore.ErrLost)
+		s.expectError(s.getValue("created"), clientcore.ErrLost)
+		s.expectError(s.client.Write(&api.Write{Name: "created", Cursor: []byte("again"), Revision: new(uint64)}), clientcore.ErrRefused, clientcore.ErrLost)
+		s.expectError(s.client.Write(fenced(5)), clientcore.ErrRefused, clientcore.ErrLost)
+		values := &api.Filter{Kind: api.Filter_STATE_PREFIX, Machine: api.ValuesMachine}
+		for _, r := range []*api.Request{
+			{Lookup: &api.Lookup{Filter: values}},
+			{Subscribe: &api.Subscribe{Filter: values}},
+			{Lookup: &api.Lookup{Filter: &api.Filter{Kind: api.Filter_FENCES}}},
+			{Lookup: &api.Lookup{Filter: &api.Filter{}, Command: &api.Command{Operation: api.OpListStreams}}},
+			{Lookup: &api.Lookup{Filter: &api.Filter{}, Command: &api.Command{Operation: api.OpListGroups}}},
+		} {
+			s.expectCode(s.Dial(s.Writer(0)).Send(r), api.Code_LOST)
+		}
+
+		s.client.Write(putValue("changed", "mended")).Must()
+		s.client.Write(&api.Write{Name: orders, Fence: fenced(9).Fence, FenceChange: &api.FenceChange{}}).Must()
+		mended := s.getValue("changed").Must().Response
+		s.expect(string(mended.Cursor) == "mended" && !mended.Unsure, "a value that was written again is %v", mended)
+		s.confirmState()
+		s.order(&api.Admin{ConfirmRecovery: max(s.Map().UnconfirmedRecovery(), 1)})
+		kept := s.getValue("kept").Must().Response
+		s.expect(string(kept.Cursor) == "old" && !kept.Unsure, "a confirmed value is %v", kept)
+		s.expectError(s.client.Write(fenced(5)), clientcore.ErrFenced)
+		s.client.Write(fenced(9)).Must()
+	})
+}
+
+func TestARefusedValueNeverPassesForASureOne(t *testing.T) {
+	for name, version := range map[string]api.ClusterVersion{"upgraded": api.ClusterVersionCertain, "not yet": api.ClusterVersionHeaders} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Tuning: node.Tuning{NewestVersion: version}})
+			survivor, _ := s.deposeWith(putValue("owner", "stranded"))
+			s.NewGatewayOf(s.Writer(0)).Write(putValue("owner", "acknowledged")).Must()
+			s.rebuildFrom(survivor)
+
+			s.expectError(s.getValue("owner"), clientcore.ErrLost)
+			s.confirmRecovery()
+			s.confirmState()
+			s.expect(s.getValue("owner").Must().Response.Unsure, "the value is not marked")
+			s.client.Write(putValue("owner", "again")).Must()
+			s.expect(!s.getValue("owner").Must().Response.Unsure, "the next value is marked")
+		})
+	}
+}
+
+func TestALossThatTheStateHasAppliedPutsNothingInDoubt(t *testing.T) {
+	s := begin(t, sim.Config{})
+	held := s.client.Write(contend("first")).Must()
+	s.Run(time.Second)
+	s.loseOffset(s.client.Append(orders, "lost").Must().Response.Offset)
+	s.client.Renew(held).Must()
+	s.client.Write(contend("second")).Must()
+	s.getValue("any").Must()
+}
+
+func TestARecoveryThatIsToKeepTheTokensIsRefused(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.loseTheQuorum()
+	to, order := s.Recovery()
+	order.KeepTokens = true
+	answer := s.repeat(to, order)
+	s.expect(answer.Code == api.Code_INVALID && to.Map().History() == 0, "the order gave %v", answer)
+}
