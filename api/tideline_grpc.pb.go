@@ -73,7 +73,7 @@
 // Reads are always safe to repeat, and have two codes for missing events:
 //
 //   OUT_OF_RANGE  retention has removed events after the cursor
-//   DATA_LOSS     every copy of some events after the cursor is gone
+//   DATA_LOSS     every copy of some events after the cursor is gone, or a loss has left the answer in doubt
 //
 // With both, the trailer "tideline-resume" is the next cursor that can be read.
 //

@@ -34,6 +34,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Each shard's writer dispatches for a consumer group](consumer-groups.md)
 - [Direct connections, one connection, or datagrams](datagrams.md)
 - [A silent writer is found by a gap in its stream, which keepalives fill from outside the turns](detecting-by-the-stream.md)
+- [After a loss, a shard refuses its older state and its locks until an operator speaks](doubt-after-a-loss.md)
 - [Keeping the quick failover on at peak load](failing-over-at-peak.md)
 - [Real faults without root](faults-without-root.md)
 - [Fences: the log refuses a lock's former holder](fences.md)

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -21,9 +23,52 @@ func TestARecoveryGivesNoLockAwayWhileItsLostHolderMayRun(t *testing.T) {
 	heldUntil := first.LeaseStatus().Until
 
 	check(t, survivor.Start())
-	_, err = c.ownClient().Recover(deadline(t), client.RecoverOptions{Lost: []string{lost[0].Addr, lost[1].Addr}})
+	_, err = c.ownClient().Recover(deadline(t), client.RecoverOptions{Lost: []string{lost[0].Addr, lost[1].Addr}, LockTTL: client.DefaultTTL})
 	check(t, err)
 	if early := time.Until(heldUntil); early > 0 {
 		t.Errorf("the lock is free %v before its holder has to stop", early)
 	}
+}
+
+func TestLocksAndValuesWaitForTheOperatorAfterARecovery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	survivor, lost := c.Node(0), c.Nodes()[1:]
+	check(t, c.WaitRepaired(deadline(t)))
+	check(t, survivor.Stop(deadline(t)))
+	c.run("kv", "put", "limit", "lost")
+	_, err := c.ownClient().Register(deadline(t), client.Instance{Service: "leader#lock", Name: "first", TTL: time.Hour}, client.LeaseOptions{})
+	check(t, err)
+	localcluster.Kill(lost...)
+	check(t, survivor.Start())
+	c.run("recover", lostFlag(lost))
+	for _, n := range lost {
+		check(t, os.RemoveAll(n.Dir))
+		check(t, n.Start())
+	}
+	check(t, c.WaitRepaired(deadline(t)))
+
+	own := c.ownClient()
+	expectNoLock := func() {
+		t.Helper()
+		if _, err := own.Lock(deadline(t), "leader", client.LockOptions{}); !errors.Is(err, client.ErrLost) {
+			t.Fatalf("a second holder got %v", err)
+		}
+	}
+	expectNoLock()
+	c.start("kv", "get", "limit").fails("confirm-recovery")
+	c.start("kv", "list").fails("confirm-recovery")
+	c.run("kv", "list", "--include-unsure")
+
+	c.run("confirm-recovery", "--yes")
+	eventually(t, "the state is served", func() bool {
+		_, err := own.Get(deadline(t), "limit")
+		return errors.Is(err, client.ErrNoValue)
+	})
+	expectNoLock()
+	c.run("confirm-recovery", "--yes", "--lock-ttl", "1s")
+	eventually(t, "the lock is granted", func() bool {
+		_, err := own.Lock(deadline(t), "leader", client.LockOptions{})
+		return err == nil
+	})
 }

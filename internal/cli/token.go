@@ -102,8 +102,8 @@ func newTokenListCommand() *cobra.Command {
 			return printTokens(in.out, "token", tokens)
 		})
 	// Shows the tokens where there is no quorum. Off, since a revoked one may be among them: use it
-	// before `recover --keep-tokens` (journal/authority-lapses.md).
-	cmd.Flags().BoolVar(&unconfirmed, "unconfirmed", false, "with --certs and no quorum, list those that a recovery could keep, though some may be revoked")
+	// before `recover`, to note which to make again (journal/authority-lapses.md).
+	cmd.Flags().BoolVar(&unconfirmed, "unconfirmed", false, "with --certs and no quorum, list those that a recovery would revoke, though some may be already")
 	withoutEnv(cmd, "unconfirmed")
 	return cmd
 }

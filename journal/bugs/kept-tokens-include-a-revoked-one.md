@@ -1,11 +1,13 @@
-# A recovery that keeps the tokens can revive a revoked one
+# A recovery that kept the tokens revived a revoked one
 
-**Open.** Rank 186: After `recover --keep-tokens`, a token works again if only the lost disks knew of its revocation. First check `token list --unconfirmed`, or leave the flag out.
+**Fixed.** A recovery revokes every token, and `--keep-tokens` is gone.
 
-**How it shows.** A reading of the manual found it. The surviving map is from before the revocation, and the new history has its tokens.
+**How it showed.** A reading of the manual found it. The surviving map was from before the revocation, and the new history had its tokens.
 
 **Cause.** That map is the same whether or not the lost voters went on to revoke a token, so no rule can keep just the good ones.
 
-**What could be done.** Remove the flag, or have the operator name each token to keep. Without the flag, every client needs a new token after a recovery.
+**Fix.** The flag is removed, and a node refuses an older command that has it. To name the tokens, or to suspend them until `confirm-recovery`, would only move the guess: any admin of a prefix can revoke one without the operator knowing.
 
-**Test.** `TestARecoveryThatKeepsTheTokensRevivesNone` is expected to fail.
+**Cost.** Every client needs a new token after a recovery, as it did by default.
+
+**Tests.** `TestARecoveryThatIsToKeepTheTokensIsRefused` and `TestARebuildRevokesEveryToken`.

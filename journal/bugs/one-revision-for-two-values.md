@@ -6,6 +6,6 @@
 
 **Cause.** A revision is only an offset. Incarnations and the conditions of appends were guarded against this [already](unsure-tail-after-a-rebuild.md), and revisions came later.
 
-**What remains.** The value itself is served, though its write may have been refused. Leaving it out would lose the acknowledged ones, which are far more common.
+**What remained.** The value itself [was served](recover-serves-a-refused-value.md), though its write may have been refused. Leaving it out would lose the acknowledged ones, which are far more common.
 
 **Test.** `TestARevisionTakesNoUnsureValueForTheOneThatItNames`.

@@ -1,13 +1,13 @@
-# After an accepted loss, a registry watcher can be told to resync twice
+# After an accepted loss, a registry watcher was told to resync twice
 
-**Open.** Rank 368: After `accept-loss`, a watcher of the registry can be told to resync twice.
+**Fixed.** The writer appends a record that does nothing before it gives out any snapshot.
 
-**How it shows.** A watcher of a service gets its resync after `accept-loss`, and resumes from that cursor before the shard has another record. It is told to resync again, though it has missed nothing. Each resync has a true snapshot, so no answer is wrong. [The audit](../reviews/independent-check.md) found it, and the guarantees gained a sentence for it. An independent review of the documents added the test.
+**How it showed.** A watcher of a service got its resync after `accept-loss`, and resumed from that cursor before the shard had another record. It was told to resync again. [The audit](../reviews/independent-check.md) found it.
 
 **Cause.** A watcher that had seen the lost changes can have the same cursor, and that one must resync.
 
-**What was mended.** After `recover`, the shard skips to an offset that no earlier watcher can have, so that cursor needs no resync (`TestAWatcherThatResumesFromItsResyncAfterALossGetsNoSecond`). It remains where `accept-loss` has given up a shard's state.
+**Fix.** With one more record, a cursor from after the loss is above all of those. It is a refusal without a producer, which every release applies alike, so cursors keep their format.
 
-**What was tried there.** No fix. A cursor would have to say that it was given out after the loss, which changes its format.
+**Cost.** One offset at each fork, and one commit before the first snapshot.
 
-**Test.** `TestAWatcherThatResumesFromItsResyncAfterALostStateGetsNoSecond` is expected to fail.
+**Test.** `TestAWatcherThatResumesFromItsResyncAfterALostStateGetsNoSecond`.

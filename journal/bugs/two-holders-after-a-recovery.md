@@ -1,6 +1,6 @@
 # After a recovery, two holders had one lock
 
-**Fixed.** `recover` and `accept-loss` first wait for `--lock-ttl`, which is the default TTL unless the operator gives a longer one.
+**Fixed.** `recover` and `accept-loss` first wait for `--lock-ttl`. [It no longer has a default.](two-holders-after-recover.md)
 
 **How it showed.** An independent review ran `tideline lock`, lost two disks, and recovered. A second `tideline lock` ran beside the first in 2 runs of 3. In the test, the lock was free 8.6 s before its holder had to stop.
 

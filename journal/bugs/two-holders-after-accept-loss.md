@@ -1,9 +1,13 @@
-# After two lost disks and `accept-loss`, a lock can have two holders that both keep renewing, if a waiter saw the holder's expiry that was then lost
+# After `accept-loss`, a lock had two holders that both kept renewing
 
-**Open.** Rank 139: After two lost disks and `accept-loss`, a lock can have two holders that both keep renewing, if a waiter saw the holder's expiry that was then lost. Fence its writes.
+**Fixed.** No place in a lock's queue from before a shard's fork is renewed.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/losses/two-holders-after-accept-loss.py).
+**How it showed.** An independent check of every promise let a waiter see the holder's expiry, which was then lost. Afterwards the old holder was first again, and the waiter ran too.
 
-**Cause.** After `AwaitTurn`, `hold` in `client/lock.go` waits only for a renewal, and never reads the queue again.
+**Cause.** A waiter that has seen its turn come waits only for a renewal, in all three clients. That rests on a queue never growing at its front, which a loss breaks.
 
-**Test.** `make test-open BUGS=two-holders-after-accept-loss` expects the script to fail.
+**Fix.** The writer refuses those renewals, so it holds for every client, older ones too. The places stay for their TTL, since a holder may run until then. To read the queue again in the client would not have helped one that was running already.
+
+**Cost.** Contenders queue again, behind the old places' TTL.
+
+**Test.** `TestNoPlaceInAQueueIsRenewedAfterALoss`. The script's copy gives `accept-loss` the `--lock-ttl` that was its default, since it can't list the queue otherwise.

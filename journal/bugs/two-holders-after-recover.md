@@ -1,9 +1,13 @@
-# After `recover` or `accept-loss`, a lock whose TTL is over `--lock-ttl` can have two holders
+# After a loss, a lock whose TTL was over `--lock-ttl` had two holders
 
-**Open.** Rank 140: After `recover` or `accept-loss`, a lock whose TTL is over `--lock-ttl` can have two holders.
+**Fixed.** No TTL is assumed. A shard that loses records grants no lock for 24 h, unless an operator states the longest TTL in use.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/two-holders-after-recover.py).
+**How it showed.** An independent check of every promise took a lock for a minute, cut its holder off, lost two disks and ran `recover`. A second holder ran beside the first.
 
-**Cause.** No survivor knows the longest TTL that the lost disks had granted.
+**Cause.** The command waited for the default TTL. No survivor knows the longest that the lost disks had granted.
 
-**Test.** `make test-open BUGS=two-holders-after-recover` expects the script to fail.
+**Fix.** [The shard is in doubt about its locks from its fork on.](../doubt-after-a-loss.md) That covers group members and names taken with `if_absent` too.
+
+**Cost.** Without `--lock-ttl`, locks and groups are refused until `confirm-recovery` gets it. An operator who states too short a TTL can still cause two holders.
+
+**Tests.** `TestNoLockIsGrantedAfterALossUntilItsTTLIsStated`, `TestLocksAreGrantedAgainOnceTheLongestTTLHasPassed` and `TestLocksAndValuesWaitForTheOperatorAfterARecovery`. The script's second `lock` is now refused, so its copy then confirms with the true TTL, and asks again.

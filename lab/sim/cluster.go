@@ -189,6 +189,10 @@ func (c *Cluster) AddMachine() *Node { return c.newNode() }
 // promises allow for. From then on the script must say what it expects.
 func (c *Cluster) WaivePromises() { c.checker.Waive() }
 
+// WaiveLost is WaivePromises for a script that goes on in one line of histories. Clients must still
+// be told of every record that is lost, and nothing unsure may pass for sure: see check/aftermath.go.
+func (c *Cluster) WaiveLost() { c.checker.WaiveLost() }
+
 // Forget lets the checkers drop what has been over for longer than memory. A run of
 // hours must call it now and then, and have no fault that lasts that long.
 func (c *Cluster) Forget(memory time.Duration) {
@@ -424,7 +428,7 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 			c.Tracef("%v applies %s", n, c.describeMap(m))
 		}
 	}
-	if c.checker.Waived() {
+	if c.checker.Mapped(c.newest); c.checker.Waived() {
 		return
 	}
 	c.checker.StorePublished(m.Version, m.Term)

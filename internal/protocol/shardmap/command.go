@@ -126,10 +126,10 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 		next.changePin(*c.Pin)
 	}
 	for _, loss := range c.Losses {
-		if next.HasShard(loss.Shard) && !next.Accepted(loss) {
-			next.expectDoubts(next.edit(loss.Shard), c.LocksOutwaited)
-		}
 		next.accept(loss, c.UnixSeconds)
+		if next.Accepted(loss) && !m.Accepted(loss) {
+			next.noteGivenUp(next.edit(loss.Shard), c.LocksOutwaited)
+		}
 	}
 	if c.EndDoubts != nil {
 		next.endDoubts(*c.EndDoubts)

@@ -1,6 +1,9 @@
 package shardmap
 
 import (
+	"math"
+	"slices"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -9,16 +12,12 @@ import (
 // anything say which locks those records granted, or for how long. So the shard is in doubt about both from its fork
 // on, and node/unsure.go refuses what rests on them. All of this needs api.ClusterVersionCertain.
 
-// Doubts names each kind of doubt by the version of the map that gave the records up, or has 0 for none.
+// Doubts names each kind of doubt by the version of the map with its fork, or has 0 for none.
 type Doubts struct {
 	// State lasts until an operator takes the values, fences, groups and streams as they are.
 	State uint64 `cbor:"1,keyasint,omitempty"`
 	// Locks lasts until every holder from before the loss has had to stop.
 	Locks uint64 `cbor:"2,keyasint,omitempty"`
-}
-
-func (d Doubts) with(other Doubts) Doubts {
-	return Doubts{max(d.State, other.State), max(d.Locks, other.Locks)}
 }
 
 // without returns those that are later than the ended ones, so that a late command covers no further loss.
@@ -35,7 +34,7 @@ func (d Doubts) without(ended Doubts) Doubts {
 // Doubts returns the latest that any shard has.
 func (m *Map) Doubts() (all Doubts) {
 	for _, s := range m.Shards {
-		all = all.with(s.Doubts)
+		all = Doubts{max(all.State, s.Doubts.State), max(all.Locks, s.Doubts.Locks)}
 	}
 	return all
 }
@@ -51,33 +50,43 @@ func (m *Map) DoubtsState(s *Shard) bool {
 
 // HasEnded reports whether to end some doubts would change nothing.
 func (m *Map) HasEnded(ended Doubts) bool {
-	for _, s := range m.Shards {
-		if !s.hasEnded(ended) {
-			return false
-		}
+	return !slices.ContainsFunc(m.Shards, func(s *Shard) bool { return s.Doubts.without(ended) != s.Doubts })
+}
+
+// GivenUp says that a shard has given records up since its last fork. Its state may have applied them all, and then needs none.
+type GivenUp struct {
+	// OutwaitedThrough is the last epoch in which a fork finds no holder of a lock running, by the operator's word, or 0.
+	OutwaitedThrough record.Epoch `cbor:"1,keyasint,omitempty"`
+}
+
+// noteGivenUp follows an order that gives up some of a shard's records.
+func (m *Map) noteGivenUp(s *Shard, locksOutwaited bool) {
+	switch {
+	case m.ClusterVersion() < api.ClusterVersionCertain:
+	case !locksOutwaited:
+		s.GivenUp = &GivenUp{}
+	case m.endsOnAGuess(s):
+		s.GivenUp = &GivenUp{math.MaxInt64}
+	default: // If its state still has those records, it goes on renewing their locks.
+		s.GivenUp = &GivenUp{s.Open().Epoch}
 	}
-	return true
 }
 
-func (s *Shard) hasEnded(ended Doubts) bool {
-	return s.Doubts.without(ended) == s.Doubts && s.DueDoubts.without(ended) == s.DueDoubts
-}
-
-// expectDoubts is for a shard whose records are being given up. Its state may have applied them all, and then never forks.
-func (m *Map) expectDoubts(s *Shard, locksOutwaited bool) {
-	if m.ClusterVersion() < api.ClusterVersionCertain {
+// beginDoubts follows a fork. One that a new writer only repeats begins none.
+func (m *Map) beginDoubts(s *Shard) {
+	if s.GivenUp == nil {
 		return
 	}
-	if s.DueDoubts = (Doubts{State: m.Version}); !locksOutwaited {
-		s.DueDoubts.Locks = m.Version
+	if s.Fork.Epoch > s.GivenUp.OutwaitedThrough {
+		s.Doubts.Locks = m.Version
 	}
+	s.Doubts.State, s.GivenUp = m.Version, nil
 }
 
 func (m *Map) endDoubts(ended Doubts) {
 	for id, s := range m.Shards {
-		if !s.hasEnded(ended) {
-			s = m.edit(record.ShardID(id))
-			s.Doubts, s.DueDoubts = s.Doubts.without(ended), s.DueDoubts.without(ended)
+		if left := s.Doubts.without(ended); left != s.Doubts {
+			m.edit(record.ShardID(id)).Doubts = left
 		}
 	}
 }

@@ -22,6 +22,7 @@ func (f Fork) Overrules(next record.Offset, forkedIn record.Epoch) bool {
 func (m *Map) fork(f Fork) {
 	if m.HasShard(f.Shard) && m.Shards[f.Shard].Open().Epoch == f.Epoch && m.Shards[f.Shard].Fork != f {
 		s := m.edit(f.Shard)
-		s.Fork, s.Doubts, s.DueDoubts = f, s.Doubts.with(s.DueDoubts), Doubts{}
+		s.Fork = f
+		m.beginDoubts(s)
 	}
 }

@@ -64,7 +64,7 @@ func (m *Map) Recover(r Recovery) *Map {
 		shard := next.edit(record.ShardID(id))
 		shard.Abandoned, shard.RebuiltIn = s.Open().Epoch, s.Open().Epoch
 		shard.MovesSincePlan = 0
-		next.expectDoubts(shard, r.LocksOutwaited)
+		next.noteGivenUp(shard, r.LocksOutwaited)
 		shard.Archive = s.Archive.forked(next.Floor, r.History)
 	}
 	if r.Above != 0 {

@@ -97,9 +97,9 @@ type Shard struct {
 	Branches []record.Range `cbor:"200,keyasint,omitempty"`
 	// Fork is the last time that the shard's state went on without lost records, if it ever did.
 	Fork Fork `cbor:"33,keyasint,omitzero"`
-	// Doubts is what the forks have left open, and DueDoubts what the next will. See doubt.go.
-	Doubts    Doubts `cbor:"210,keyasint,omitzero"`
-	DueDoubts Doubts `cbor:"211,keyasint,omitzero"`
+	// Doubts is what the forks have left open, and GivenUp says what the next will, or is nil. See doubt.go.
+	Doubts  Doubts   `cbor:"210,keyasint,omitzero"`
+	GivenUp *GivenUp `cbor:"211,keyasint,omitzero"`
 	// Archive says which records are in the bucket, and which only there. See archive.go.
 	Archive Archive `cbor:"230,keyasint,omitzero"`
 }

@@ -19,6 +19,7 @@
 //	L1, L2  expiry.go   silent leases end, and renewed ones don't
 //	N2      limits.go   an append is refused only for its own namespace's limits
 //	G1-G4   groups.go   a group skips nothing, keeps each stream's order, and gives it to one member
+//	D1-D4   aftermath.go after a disaster, nothing lost or unsure passes for sure
 //
 // Each is checked twice where it can be: on the wire, which tests the nodes, and
 // where the client library reports to its caller, which tests the session too.
@@ -98,7 +99,7 @@ func New(w World) *Checker {
 }
 
 // Waive ends all checks, for a run that loses more than the promises allow.
-func (c *Checker) Waive() { c.ledger.waived = true }
+func (c *Checker) Waive() { c.ledger.waived, c.ledger.aftermath = true, nil }
 
 // Waived reports whether Waive was called.
 func (c *Checker) Waived() bool { return c.ledger.waived }
@@ -107,6 +108,10 @@ func (c *Checker) Waived() bool { return c.ledger.waived }
 func (c *Checker) Queued(run record.Run) {
 	if !c.Waived() {
 		c.sealed.queued(run)
+	} else if a := c.ledger.aftermath; a != nil {
+		for i, r := range run.Records {
+			a.numberedOne(record.Entry{Epoch: run.Epoch, Offset: run.First + record.Offset(i), Record: r})
+		}
 	}
 }
 
@@ -162,6 +167,8 @@ func (c *Checker) Sent(r *api.Request) *Exchange {
 	switch {
 	case r.Write != nil:
 		c.saved.attempted(x.shard, r.Write)
+	case r.Admin.GetConfirmState() != 0 && c.ledger.aftermath != nil:
+		c.ledger.aftermath.confirmed = true
 	case r.Subscribe != nil:
 		x.subscribed(r.Subscribe)
 	}
@@ -206,6 +213,9 @@ type Speaker struct {
 func (x *Exchange) Answered(r *api.Response, by Speaker) {
 	c, request := x.checker, x.request
 	x.answered = c.ledger.Now()
+	if a := c.ledger.aftermath; a != nil {
+		a.answered(x, r, by.Map)
+	}
 	if c.Waived() {
 		return
 	}

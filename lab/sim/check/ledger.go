@@ -24,6 +24,9 @@ type ledger struct {
 	onCommit func(*entry)
 	// waived is set once the faults have gone beyond what the promises cover.
 	waived bool
+	// aftermath checks what is left of them then, or is nil.
+	aftermath *aftermath
+	newest    *shardmap.Map
 }
 
 type shardLedger struct {

@@ -479,6 +479,18 @@ var All = append([]Mutant{
 	{"22m", "a token's expiry ends those that it made", []Edit{
 		{"protocol/node/expiry.go", "access.KeepDescendants", "access.RevokeDescendants"},
 	}},
+	{"25a", "an unsure trim or deletion is obeyed", []Edit{
+		{"protocol/shardmap/history.go", "s.Unsure.Has(e.Offset) && e.Record.RemovesEvents()", "false"},
+	}},
+	{"25b", "state from before a loss is served as sure", []Edit{
+		{"protocol/node/unsure.go", "s.node.host.Map.DoubtsState(s.Info())", "false"},
+	}},
+	{"25c", "a lock is granted though a lost one's holder may run", []Edit{
+		{"protocol/node/unsure.go", "s.Info().Doubts.Locks != 0", "false"},
+	}},
+	{"25d", "a place in a queue is renewed though a lost record may have ended it", []Edit{
+		{"protocol/node/unsure.go", "api.IsQueue(key.Service) || ", ""},
+	}},
 	{"23a", "a lone survivor runs an epoch store", []Edit{
 		{"protocol/epochstore/check.go", " || s.host.Map.IsLone()", ""},
 	}},

@@ -11,7 +11,7 @@ import (
 )
 
 // catastrophe destroys two disks at once, under load. That is beyond the
-// promises, so the checkers stop. What must still hold is that an operator who
+// promises, so only those about losses are checked. Also, an operator who
 // recovers, confirms that, and accepts the loss, gets a cluster that is whole and serves again.
 func (s *story) catastrophe() {
 	s.Tracef("two disks are lost at once")
@@ -19,7 +19,7 @@ func (s *story) catastrophe() {
 		u.appendMany()
 	}
 	s.Run(s.Between(0, 3*time.Millisecond))
-	s.WaivePromises()
+	s.WaiveLost()
 	nodes := s.Others(s.retired...)
 	s.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	for i, n := range nodes {
@@ -59,5 +59,28 @@ func (s *story) catastrophe() {
 	s.requireWrites()
 	for shard := range record.ShardID(s.config.Shards) {
 		s.users[0].Lookup(shard, sim.Service(s.NameIn(shard)), 0).Must()
+		s.readWhatIsLeft(shard)
+	}
+}
+
+// readWhatIsLeft shows the checkers every value that a shard had, and all of its log.
+func (s *story) readWhatIsLeft(shard record.ShardID) {
+	reader, asked := s.users[0], map[string]bool{}
+	for _, e := range s.Log(shard) {
+		if key := string(e.Record.Name()); e.Record.Kind() == record.CursorSaved && !asked[key] {
+			asked[key] = true
+			reader.Lookup(shard, &api.Filter{Kind: api.Filter_CURSOR, Name: key}, 0).Wait()
+		}
+	}
+	end := reader.Lookup(shard, sim.Service(s.NameIn(shard)), 0).Must().Response.Next
+	for from := uint64(0); from < end; {
+		switch page := reader.Scan(shard, &api.Scan{Filter: &api.Filter{}, From: new(from)}).Wait(); page.Response.GetCode() {
+		case api.Code_TRIMMED:
+			from = page.Response.Horizon
+		case api.Code_LOST:
+			from = page.Response.Next
+		default:
+			from = page.Must().Response.Next
+		}
 	}
 }

@@ -57,7 +57,7 @@ func beginWithAnOldValue(t *testing.T) (s *story, homes, rest []*sim.Node) {
 func TestAClaimKeepsTheSnapshotOfAStateThatARecoveryLost(t *testing.T) {
 	s, _, rest := beginWithAnOldValue(t)
 	era := s.Map().Eras.Present()
-	s.WaivePromises()
+	s.WaiveLost()
 	replaceDisks(s.Others(rest[0])...)
 	s.untilSaid(noQuorum)
 	s.recover()
@@ -86,7 +86,7 @@ func TestAnAcceptedLossKeepsTheSnapshotOfTheLostState(t *testing.T) {
 		return
 	}
 	s, homes, _ := beginWithAnOldValue(t)
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, n := range homes {
 		n.Crash()
 		n.Disk.DamageCheckpoint(0)

@@ -142,7 +142,7 @@ func TestDifferentDamageOnEveryReplicaHeals(t *testing.T) {
 func TestDifferentDamageOnEveryCrashedReplicaIsReportedAndLosesNoRecord(t *testing.T) {
 	s := begin(t, sim.Config{})
 	events := s.leaveOneCopyOfEach((*sim.Node).Crash)
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, n := range s.Nodes {
 		n.Start()
 	}

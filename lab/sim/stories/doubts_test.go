@@ -31,7 +31,7 @@ func eachLoss(t *testing.T, config sim.Config, run func(s *story, lose func(writ
 			s.Run(time.Second)
 			lag := s.Drop(all(to(b), records))
 			writes()
-			s.WaivePromises()
+			s.WaiveLost()
 			replaceDisks(writer, a)
 			lag.Release()
 			s.untilSaid("shard 0", "accept-loss")
@@ -75,7 +75,7 @@ func TestNoLockIsGrantedAfterALossUntilItsTTLIsStated(t *testing.T) {
 		s.expectError(s.client.Write(contend("second")), clientcore.ErrLost)
 		s.expectError(s.client.Write(claim("second")), clientcore.ErrRefused, clientcore.ErrLost)
 		s.expectError(s.client.Lookup(0, sim.Service(api.QueueOf("job")), 0), clientcore.ErrLost)
-		s.client.Register(billing, "no lock", time.Hour).Must()
+		s.client.Register(billing, "plain", time.Hour).Must()
 
 		s.until(func() bool { return s.Leader() != nil })
 		s.confirmLocks()
@@ -96,6 +96,31 @@ func TestLocksAreGrantedAgainOnceTheLongestTTLHasPassed(t *testing.T) {
 		s.expectError(s.client.Write(contend("second")), clientcore.ErrRefused, clientcore.ErrLost)
 		s.Run(time.Minute)
 		s.client.Write(contend("second")).Must()
+	})
+}
+
+func TestLocksAreGrantedAtOnceAfterAnOrderThatHasWaitedForThem(t *testing.T) {
+	t.Run("recover", func(t *testing.T) {
+		s := begin(t, sim.Config{})
+		s.loseTheQuorum()
+		to, order := s.Recovery()
+		order.LocksOutwaited = true
+		s.repeat(to, order)
+		s.Settle()
+		s.client.Renew(s.client.Write(contend("next")).Must()).Must()
+	})
+	t.Run("accept-loss", func(t *testing.T) {
+		s := begin(t, sim.Config{Retention: 5 * time.Second})
+		s.save("old")
+		s.untilTrimmed()
+		s.WaiveLost()
+		s.damageTheCheckpoints()
+		s.Run(10 * time.Second)
+		order := s.LossAccepted()
+		order.LocksOutwaited = true
+		s.repeat(s.Writer(0), order)
+		s.Settle()
+		s.client.Renew(s.client.Write(contend("next")).Must()).Must()
 	})
 }
 
@@ -147,8 +172,7 @@ func TestStateFromBeforeALossIsRefusedUntilItIsConfirmed(t *testing.T) {
 		s.client.Write(&api.Write{Name: orders, Fence: fenced(9).Fence, FenceChange: &api.FenceChange{}}).Must()
 		mended := s.getValue("changed").Must().Response
 		s.expect(string(mended.Cursor) == "mended" && !mended.Unsure, "a value that was written again is %v", mended)
-		s.confirmState()
-		s.order(&api.Admin{ConfirmRecovery: max(s.Map().UnconfirmedRecovery(), 1)})
+		s.confirmRecovery()
 		kept := s.getValue("kept").Must().Response
 		s.expect(string(kept.Cursor) == "old" && !kept.Unsure, "a confirmed value is %v", kept)
 		s.expectError(s.client.Write(fenced(5)), clientcore.ErrFenced)
@@ -166,7 +190,6 @@ func TestARefusedValueNeverPassesForASureOne(t *testing.T) {
 
 			s.expectError(s.getValue("owner"), clientcore.ErrLost)
 			s.confirmRecovery()
-			s.confirmState()
 			s.expect(s.getValue("owner").Must().Response.Unsure, "the value is not marked")
 			s.client.Write(putValue("owner", "again")).Must()
 			s.expect(!s.getValue("owner").Must().Response.Unsure, "the next value is marked")

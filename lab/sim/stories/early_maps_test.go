@@ -41,7 +41,7 @@ func TestARebuildFromTheFirstMapReusesNoPosition(t *testing.T) {
 	s.client = s.NewClient()
 	first := s.client.Append(orders, "lost").Must().Response
 
-	s.WaivePromises()
+	s.WaiveLost()
 	replaceDisks(s.Others(survivor)...)
 	survivor.Start()
 	s.untilSaid(noQuorum)

@@ -21,7 +21,7 @@ func TestARebuildKeepsEveryAcknowledgedEventThatADiskStillHas(t *testing.T) {
 			t.Parallel()
 			s := newStory(t, sim.Config{Seed: *seed<<32 + run, Nodes: 3 + int(run%3), Shards: shards})
 			s.Weather.Torn, s.client.Timeout = true, time.Second
-			s.WaivePromises()
+			s.WaiveLost()
 			acknowledged := s.stumble(shards)
 			s.Heal()
 			s.Run(s.Between(0, 2*time.Second))

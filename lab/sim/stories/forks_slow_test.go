@@ -97,7 +97,7 @@ func TestLossesInARowCostOnlyWhatWasAcceptedAndOldDisksCostNothing(t *testing.T)
 			t.Parallel()
 			s := newStory(t, sim.Config{Seed: *seed<<32 + run, Nodes: 3 + int(run%2), Retention: []time.Duration{5 * time.Second, 20 * time.Second, time.Hour}[run%3]})
 			s.Weather.Torn = true
-			s.WaivePromises()
+			s.WaiveLost()
 			l := ledger{}
 			for range 3 {
 				for range 2 {

@@ -29,7 +29,7 @@ func (s *story) loseTheCheckpoints() *memdisk.Image {
 	s.untilTrimmed()
 	s.client.Register(billing, "new", time.Hour).Must()
 	s.Run(2 * time.Second)
-	s.WaivePromises()
+	s.WaiveLost()
 	return s.damageTheCheckpoints()
 }
 
@@ -204,7 +204,7 @@ func TestAWriterThatMissedItsPeersOnceAsksAgainBeforeItForks(t *testing.T) {
 	s.Run(time.Second)
 	old := s.client.Register(billing, "old", time.Hour).Must().Response
 	s.Run(2 * time.Second)
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, n := range s.Nodes {
 		n.Disk.DamageRun(0, s.Epoch(0), record.Offset(old.Offset))
 	}
@@ -234,7 +234,7 @@ func TestACheckpointThatComesBackDuringAForkIsReplaced(t *testing.T) {
 	s.until(func() bool { return s.Map().Shards[0].Horizon > 0 })
 	s.client.Register(billing, "new", time.Hour).Must()
 	s.until(func() bool { return s.Writer(0).Disk.IntactCheckpoint(0) == s.Writer(0).Applied(0) })
-	s.WaivePromises()
+	s.WaiveLost()
 	intact := s.damageTheCheckpoints()
 	s.partWriterFromLeader()
 	dropped := s.Drop(forks)
@@ -260,7 +260,7 @@ func TestAWatcherIsToldNothingOfAForkThatTheMapLacks(t *testing.T) {
 	s.client.Register(billing, "a", time.Hour).Must()
 	w := s.client.Watch(sim.Service(billing))
 	s.Run(time.Second)
-	s.WaivePromises()
+	s.WaiveLost()
 	survivor := s.Writer(0)
 	replaceDisks(s.Others(survivor)...)
 	s.untilSaid(noQuorum)
@@ -274,7 +274,7 @@ func TestACheckpointThatWasGivenUpIsNoSavedCopy(t *testing.T) {
 	s := begin(t, sim.Config{Retention: 5 * time.Second})
 	s.client.Register(billing, "old", time.Hour).Must()
 	s.untilTrimmed()
-	s.WaivePromises()
+	s.WaiveLost()
 	intact := s.damageTheCheckpoints()
 	s.acceptLoss()
 	s.Settle()

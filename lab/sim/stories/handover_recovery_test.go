@@ -69,7 +69,7 @@ func (s *story) loseVotersInsideAHandover() {
 	if !atThePlan {
 		s.Run(s.Between(0, 100*time.Millisecond))
 	}
-	s.WaivePromises()
+	s.WaiveLost()
 	voters := s.Voters()
 	s.Rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	replaceDisks(voters[1:]...)

@@ -83,7 +83,7 @@ func replaceDisks(nodes ...*sim.Node) {
 
 func TestAReadSaysWhetherALossWasAccepted(t *testing.T) {
 	s := begin(t, sim.Config{})
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, event := range []string{"first", "lost", "third"} {
 		s.save(event)
 		s.Run(time.Second)
@@ -104,7 +104,7 @@ func TestAReadSaysWhetherALossWasAccepted(t *testing.T) {
 
 func TestEveryCopyOfARecordIsLost(t *testing.T) {
 	s := begin(t, sim.Config{})
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, event := range []string{"first", "lost", "third"} {
 		s.save(event)
 		s.Run(time.Second)
@@ -136,7 +136,7 @@ func TestALostRecordDoesNotKeepAReplicaFromItsPeersState(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.client.Register(billing, "a", time.Hour).Must()
 	s.Run(2 * time.Second)
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, n := range s.Nodes {
 		n.Disk.DamageRun(0, s.Epoch(0), 0)
 	}
@@ -179,7 +179,7 @@ func TestDisksOfAnOpenEpochAreLost(t *testing.T) {
 			s.save("lost")
 			lost := s.client.Register(billing, "a", time.Hour).Must()
 
-			s.WaivePromises()
+			s.WaiveLost()
 			if replaceDisks(writer, a); left == nil {
 				replaceDisks(b)
 			}
@@ -223,7 +223,7 @@ func TestEveryCheckpointIsLost(t *testing.T) {
 	s.client.Register(billing, "new", time.Hour).Must()
 	w := s.client.Watch(sim.Service(billing))
 
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, n := range s.Nodes {
 		n.Crash()
 		n.Disk.DamageCheckpoint(0)
@@ -250,7 +250,7 @@ func (s *story) loseARecord(holder *sim.Node) *memdisk.Image {
 	s.t.Helper()
 	s.save("lost")
 	s.Run(2 * time.Second)
-	s.WaivePromises()
+	s.WaiveLost()
 	intact := holder.Disk.Clone()
 	for _, n := range s.Nodes {
 		n.Disk.DamageRun(0, s.Epoch(0), 0)
@@ -345,7 +345,7 @@ func TestACheckpointThatARunningNodeCanReadAgainIsNotGivenUp(t *testing.T) {
 			s := begin(t, sim.Config{Retention: 5 * time.Second})
 			s.client.Register(billing, "old", time.Hour).Must()
 			s.untilTrimmed()
-			s.WaivePromises()
+			s.WaiveLost()
 			asked, holder := s.Nodes[0], s.Nodes[i]
 			intact := holder.Disk.Clone()
 			for _, n := range s.Nodes {
@@ -370,7 +370,7 @@ func TestACheckpointThatComesBackAfterItWasGivenUpSplitsNoRegistry(t *testing.T)
 	s.untilTrimmed()
 	s.client.Register(billing, "new", time.Hour).Must()
 	s.Run(2 * time.Second)
-	s.WaivePromises()
+	s.WaiveLost()
 	holder := s.Nodes[0]
 	intact := holder.Disk.Clone()
 	for _, n := range s.Nodes {
@@ -397,7 +397,7 @@ func TestAShardGoesOnOnceItsLastCheckpointIsGivenUpAsUnusable(t *testing.T) {
 	s := begin(t, sim.Config{Retention: 5 * time.Second})
 	s.client.Register(billing, "old", time.Hour).Must()
 	s.untilTrimmed()
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, n := range s.Nodes {
 		if n.Crash(); n == s.Nodes[0] {
 			n.Disk.GarbleCheckpoint(0)
@@ -437,7 +437,7 @@ func TestALostDiskAndADamagedOneAreReportedAsALoss(t *testing.T) {
 	lag := s.Drop(all(to(stale), records))
 	s.save("in the hole", "after the hole")
 
-	s.WaivePromises()
+	s.WaiveLost()
 	writer.Wipe()
 	damaged.Crash()
 	damaged.Disk.DamageRun(0, epoch, 1)

@@ -17,7 +17,7 @@ func TestADiskWithoutItsIdentityGivesBackTheLastCheckpoint(t *testing.T) {
 			s := begin(t, sim.Config{Retention: 5 * time.Second})
 			s.client.Register(billing, "old", time.Hour).Must()
 			s.untilTrimmed()
-			s.WaivePromises()
+			s.WaiveLost()
 			holder := s.Nodes[i]
 			for _, n := range s.Nodes {
 				n.Crash()
@@ -75,7 +75,7 @@ func TestEventsFromBeforeAPurgeOutlastEveryCheckpoint(t *testing.T) {
 	s.client.Delete("other", nil).Must()
 	s.untilPurged("other", 2)
 	s.closeEpochs(8)
-	s.WaivePromises()
+	s.WaiveLost()
 	s.loseEveryCheckpointOfOldEpochs()
 	s.untilSaid("every copy", "accept-loss")
 	s.acceptLoss()
@@ -94,7 +94,7 @@ func TestDisksThatAreAddedAgainBringNoStateFromBeyondTheFork(t *testing.T) {
 	s.client.Register(billing, "beyond", time.Hour).Must()
 	s.Run(2 * timing.CheckpointAfter)
 
-	s.WaivePromises()
+	s.WaiveLost()
 	a.Crash()
 	b.Crash()
 	s.Heal()

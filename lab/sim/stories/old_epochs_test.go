@@ -95,7 +95,7 @@ func TestLosingEveryCheckpointOfForgottenEpochsIsReportedAsALoss(t *testing.T) {
 	events := s.closeEpochs(8)
 	s.untilEpochsForgotten()
 	kept := events[s.Map().Shards[0].Start():]
-	s.WaivePromises()
+	s.WaiveLost()
 	s.loseLastForgottenRecord()
 	for _, n := range s.Nodes {
 		n.Crash()
@@ -125,7 +125,7 @@ func TestAnOldCheckpointSavesItsRecordsWhenTheNewerOnesAreLost(t *testing.T) {
 	events = append(events, s.closeEpochs(8)...)
 	s.untilEpochsForgotten()
 	kept := slices.Concat(events[:1], events[s.Map().Shards[0].Start():])
-	s.WaivePromises()
+	s.WaiveLost()
 	s.loseLastForgottenRecord()
 	for _, n := range []*sim.Node{writer, a} {
 		n.Crash()
@@ -202,7 +202,7 @@ func TestAFormerStandInTrimsRecordsOfForgottenEpochs(t *testing.T) {
 
 	const limit = 2000
 	s.expect(standIn.Status().DiskBytes > limit, "the stand-in has too little to trim")
-	s.WaivePromises()
+	s.WaiveLost()
 	standIn.Volume.MaxBytes = limit
 	standIn.Restart()
 	s.Run(5 * time.Second)

@@ -24,7 +24,7 @@ func (s *story) loseTheQuorum() (last *api.Response, disks map[*sim.Node]*memdis
 	s.closeWithout(stale)
 	last = s.client.Append(orders, "lost").Must().Response
 
-	s.WaivePromises()
+	s.WaiveLost()
 	disks = map[*sim.Node]*memdisk.Image{writer: writer.Disk, a: a.Disk}
 	replaceDisks(writer, a)
 	s.Heal()
@@ -71,7 +71,7 @@ func TestARebuildKeepsWhatAForgottenCloseDroppedAndTellsItsReaders(t *testing.T)
 	lost := s.client.Append(orders, "lost").Must().Response
 	s.until(func() bool { return len(w.Entries) > 0 })
 
-	s.WaivePromises()
+	s.WaiveLost()
 	replaceDisks(a, b)
 	s.Heal()
 	s.untilSaid(noQuorum)
@@ -163,7 +163,7 @@ func TestAWriteThatBeginsAsSoonAsTheStoreIsRebuiltIsStored(t *testing.T) {
 			}
 			s.save("before")
 			s.Run(time.Second)
-			s.WaivePromises()
+			s.WaiveLost()
 			replaceDisks(s.Others(survivor)...)
 			s.untilSaid(noQuorum)
 
@@ -198,7 +198,7 @@ func TestARestartedSurvivorRebuildsFromItsNewestMap(t *testing.T) {
 	s.save("in the last epoch")
 	s.Run(2 * time.Second)
 
-	s.WaivePromises()
+	s.WaiveLost()
 	replaceDisks(s.Nodes[:2]...)
 	s.Nodes[2].Restart()
 	s.untilSaid(noQuorum)
@@ -322,7 +322,7 @@ func TestARebuildAfterRandomFaultsHidesNoLoss(t *testing.T) {
 			s.Weather.Torn, s.client.Timeout = true, time.Second
 			acknowledged := s.stumble(4)
 
-			s.WaivePromises()
+			s.WaiveLost()
 			voters := s.Voters()
 			s.Rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 			safe := make([][]*api.Entry, len(acknowledged))

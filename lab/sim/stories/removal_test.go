@@ -226,7 +226,7 @@ func TestLostStubsHoldUpNoNewStream(t *testing.T) {
 		n.Restart()
 		s.Settle()
 	}
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, n := range s.Nodes {
 		n.Disk.DamageRun(0, epoch, 1)
 		n.Disk.Scrub()

@@ -37,7 +37,7 @@ func TestOneTokenCannotFillTheDisksForAnother(t *testing.T) {
 
 func TestAWatcherThatResumesFromItsResyncAfterALossGetsNoSecond(t *testing.T) {
 	s := begin(t, sim.Config{})
-	s.WaivePromises()
+	s.WaiveLost()
 	s.client.Register(billing, "a", time.Hour).Must()
 	s.Run(time.Second)
 	s.save("lost")
@@ -53,7 +53,7 @@ func TestAWatcherThatResumesFromItsResyncAfterALostStateGetsNoSecond(t *testing.
 	s := begin(t, sim.Config{Retention: 5 * time.Second})
 	s.client.Register(billing, "a", time.Hour).Must()
 	s.untilTrimmed()
-	s.WaivePromises()
+	s.WaiveLost()
 	s.damageTheCheckpoints()
 	s.acceptLoss()
 	s.Settle()

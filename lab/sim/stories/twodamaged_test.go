@@ -17,7 +17,7 @@ func twoBadDisks(t *testing.T, damage func(*story, *sim.Node), play func(s *stor
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, sim.Config{})
 			play(s, func(first, second *sim.Node) {
-				s.WaivePromises()
+				s.WaiveLost()
 				first.Crash()
 				if damage(s, first); wiped {
 					second.Wipe()
@@ -67,7 +67,7 @@ func TestARebuildKeepsAnEpochThatBeganJustBeforeThePowerFailed(t *testing.T) {
 	s.untilClosed(epoch)
 	s.save("new")
 	s.Run(100 * time.Millisecond)
-	s.WaivePromises()
+	s.WaiveLost()
 	for i, n := range s.Nodes {
 		if n.Crash(); i > 0 {
 			n.Disk.DamageRaftLog(1 << 20)
@@ -90,7 +90,7 @@ func TestARebuildKeepsTheEventsOfAnEpochThatItsMapLacks(t *testing.T) {
 	s.Run(50 * time.Millisecond)
 	s.closeWithout(stale)
 	was := s.client.Append(orders, "intact").Must().Response
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, n := range []*sim.Node{writer, a} {
 		n.Crash()
 		n.Disk.DamageRaftLog(1 << 20)
@@ -136,7 +136,7 @@ func TestAnEpochWhoseLastRecordIsDamagedOnItsTwoDisksEndsOnlyAsALoss(t *testing.
 // The lost record is the epoch's last, and no checkpoint or mark has passed it yet.
 func TestAnAcceptedLossIsNeitherReportedAgainNorWrittenOverAfterARestart(t *testing.T) {
 	s := begin(t, sim.Config{})
-	s.WaivePromises()
+	s.WaiveLost()
 	s.save("first")
 	s.Run(5 * time.Second)
 	s.save("lost")
@@ -155,7 +155,8 @@ func TestAnAcceptedLossIsNeitherReportedAgainNorWrittenOverAfterARestart(t *test
 		n.Start()
 	}
 	next := s.client.Append(orders, "next").Must().Response
-	s.expect(next.Offset == 2, "it went on at %d", next.Offset)
+	// At 2 is the record by which the writer leaves its fork.
+	s.expect(next.Offset == 3, "it went on at %d", next.Offset)
 	entries, _ := s.surviving(orders)
 	s.expectList(payloads(entries), "first", "next")
 }
@@ -219,7 +220,7 @@ func TestAFarewellThatNoLogMakesGoodExcusesNoSecondBadDisk(t *testing.T) {
 				s.Run(time.Second)
 				stopped.Stop()
 
-				s.WaivePromises()
+				s.WaiveLost()
 				if first == "old" {
 					stopped.Disk = old
 				} else {
@@ -263,7 +264,7 @@ func TestAnOldCopyRemembersWhatItsFarewellSaidItLacks(t *testing.T) {
 			s.Run(time.Second)
 			stopped.Stop()
 
-			s.WaivePromises()
+			s.WaiveLost()
 			if stopped.Disk = old; second == "empty" {
 				third.Wipe()
 			} else {
@@ -298,7 +299,7 @@ func TestAnOldCopyThatRestartsNeedsNoRebuildIfTheKeeperHasItsEntries(t *testing.
 	s.save("on two")
 	s.Run(time.Second)
 	stopped.Stop()
-	s.WaivePromises()
+	s.WaiveLost()
 	stopped.Disk = old
 	third.Disk.DamageRaftLog(1 << 20)
 	s.keepStale(stopped)
@@ -324,7 +325,7 @@ func TestTwoDamagedDisksWhoseRaftLogsWereJustCompactedNeedNoRebuild(t *testing.T
 	s := begin(t, sim.Config{Tuning: node.Tuning{RaftEntries: 1}})
 	s.save("first")
 	s.Run(5 * time.Second)
-	s.WaivePromises()
+	s.WaiveLost()
 	for i, n := range s.Nodes {
 		if n.Crash(); i < 2 {
 			n.Disk.DamageRun(0, 1, 0)

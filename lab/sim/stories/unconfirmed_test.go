@@ -14,8 +14,10 @@ import (
 
 func (s *story) confirmRecovery() {
 	s.t.Helper()
-	answer := s.repeat(s.Leader(), &api.Admin{ConfirmRecovery: s.Leader().Status().UnconfirmedRecovery})
-	s.expect(answer.Code == api.Code_OK, "the confirmation gave %v", answer)
+	if recovery := s.Leader().Status().UnconfirmedRecovery; recovery != 0 {
+		s.order(&api.Admin{ConfirmRecovery: recovery})
+	}
+	s.confirmState()
 }
 
 // unsureTrims returns each as its stream, and the offset below which it asked to remove events.

@@ -45,6 +45,7 @@ func TestAnUnsureTrimOrDeletionRemovesNothing(t *testing.T) {
 			s.replaceEveryDisk()
 			entries, _ := s.readPastLosses(orders, false)
 			s.expectList(payloads(entries), "first", "second")
+			s.confirmRecovery()
 			s.expectList(s.client.Streams(0, ""), orders)
 		})
 	}
@@ -58,6 +59,7 @@ func TestARevisionTakesNoUnsureValueForTheOneThatItNames(t *testing.T) {
 	survivor, _ := s.deposeWith(put("stranded", 0))
 	own := s.NewGatewayOf(s.Writer(0)).Write(put("at the same offset", 0)).Must().Response.Offset + 1
 	s.rebuildFrom(survivor)
+	s.confirmRecovery()
 
 	s.expectError(s.client.Write(put("misled", own)), clientcore.ErrRefused, clientcore.ErrConflict)
 	read := s.client.Lookup(0, &api.Filter{Kind: api.Filter_CURSOR, Name: "owner"}, 0).Must().Response
@@ -91,6 +93,7 @@ func (s *story) recoverWithRefusedDeletion() {
 func TestAStreamWhoseDeletionWasRefusedIsListedAfterARecovery(t *testing.T) {
 	s := begin(t, sim.Config{PackRecords: 3})
 	s.recoverWithRefusedDeletion()
+	s.confirmRecovery()
 	args, _ := (&api.ListStreamsRequest{Limit: 10}).MarshalVT()
 	lookup := &api.Lookup{Filter: &api.Filter{}, Command: &api.Command{Operation: api.OpListStreams, Args: args}}
 	var page api.ListStreamsResponse

@@ -42,7 +42,7 @@ func (s *story) deposeWith(writes ...*api.Write) (deposed *sim.Node, stranded *s
 
 // rebuildFrom loses every other node's disk, and accepts that.
 func (s *story) rebuildFrom(survivor *sim.Node) {
-	s.WaivePromises()
+	s.WaiveLost()
 	replaceDisks(s.Others(survivor)...)
 	s.Heal()
 	s.untilSaid(noQuorum)
@@ -54,7 +54,7 @@ func (s *story) rebuildFrom(survivor *sim.Node) {
 func (s *story) loseOffset(offset uint64) {
 	s.t.Helper()
 	s.Run(2 * time.Second)
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, n := range s.Nodes {
 		n.Disk.DamageRun(0, s.Epoch(0), record.Offset(offset))
 	}
@@ -73,6 +73,7 @@ func TestARebuildGivesNoFencingTokenTwice(t *testing.T) {
 	s.expectError(stranded, clientcore.ErrOutcomeUnknown)
 	s.expectError(s.client.Renew(granted), clientcore.ErrNoLease)
 	s.expectList(s.client.Discover(billing), "older")
+	s.confirmLocks()
 	again := s.client.Write(claim("again")).Must()
 	s.expect(again.Renewal().Incarnation > granted.Renewal().Incarnation, "an incarnation was given twice")
 }
@@ -119,7 +120,7 @@ func TestACheckpointOfAForgottenEpochMakesNoRecordSure(t *testing.T) {
 	}))
 	s.Run(timing.CheckpointAfter + 5*time.Second)
 	survivor.Crash()
-	s.WaivePromises()
+	s.WaiveLost()
 	replaceDisks(s.Others(survivor)...)
 	survivor.Start()
 	s.Heal()
@@ -140,7 +141,7 @@ func TestASurvivorThatRestartsIsSureOfWhatItsCheckpointHas(t *testing.T) {
 	s.Run(timing.CheckpointAfter + 5*time.Second)
 	survivor := s.Writer(0)
 	survivor.Crash()
-	s.WaivePromises()
+	s.WaiveLost()
 	replaceDisks(s.Others(survivor)...)
 	survivor.Start()
 	s.untilSaid(noQuorum)
