@@ -83,6 +83,7 @@ func TestALateConfirmationDoesNotCoverTheNextRecovery(t *testing.T) {
 	s.rebuildFrom(s.Nodes[0])
 	s.expectRefused(s.Leader(), late, "recovered again")
 	s.confirmRecovery()
+	s.confirmLocks()
 	s.expect(len(s.Map().Pins) == 0 && len(s.Leader().Status().Advice) == 0, "something still waits for a confirmation")
 }
 
