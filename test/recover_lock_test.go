@@ -3,11 +3,14 @@ package test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/overview"
 )
 
 // Only the lost disks know of the first holder, so nothing but the wait keeps the second from running beside it.
@@ -30,8 +33,8 @@ func TestARecoveryGivesNoLockAwayWhileItsLostHolderMayRun(t *testing.T) {
 	}
 }
 
-func TestLocksAndValuesWaitForTheOperatorAfterARecovery(t *testing.T) {
-	t.Parallel()
+// recoverWithoutAValueAndALock returns a cluster that has lost the value "limit", and the holder of the lock "leader".
+func recoverWithoutAValueAndALock(t *testing.T) cluster {
 	c := startCluster(t, localcluster.Config{})
 	survivor, lost := c.Node(0), c.Nodes()[1:]
 	check(t, c.WaitRepaired(deadline(t)))
@@ -41,13 +44,19 @@ func TestLocksAndValuesWaitForTheOperatorAfterARecovery(t *testing.T) {
 	check(t, err)
 	localcluster.Kill(lost...)
 	check(t, survivor.Start())
-	c.run("recover", lostFlag(lost))
+	_, err = c.ownClient().Recover(deadline(t), client.RecoverOptions{Lost: []string{lost[0].Addr, lost[1].Addr}})
+	check(t, err)
 	for _, n := range lost {
 		check(t, os.RemoveAll(n.Dir))
 		check(t, n.Start())
 	}
 	check(t, c.WaitRepaired(deadline(t)))
+	return c
+}
 
+func TestLocksAndValuesWaitForTheOperatorAfterARecovery(t *testing.T) {
+	t.Parallel()
+	c := recoverWithoutAValueAndALock(t)
 	own := c.ownClient()
 	expectNoLock := func() {
 		t.Helper()
@@ -60,7 +69,9 @@ func TestLocksAndValuesWaitForTheOperatorAfterARecovery(t *testing.T) {
 	c.start("kv", "list").fails("confirm-recovery")
 	c.run("kv", "list", "--include-unsure")
 
-	c.run("confirm-recovery", "--yes")
+	status, err := own.Status(deadline(t)) // The command would take --lock-ttl from the tests' environment.
+	check(t, err)
+	check(t, own.ConfirmRecovery(deadline(t), overview.Newest(status)))
 	eventually(t, "the state is served", func() bool {
 		_, err := own.Get(deadline(t), "limit")
 		return errors.Is(err, client.ErrNoValue)
@@ -71,4 +82,18 @@ func TestLocksAndValuesWaitForTheOperatorAfterARecovery(t *testing.T) {
 		_, err := own.Lock(deadline(t), "leader", client.LockOptions{})
 		return err == nil
 	})
+}
+
+func TestARestoreDoesNotPassStateInDoubtForSure(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "restore-serves-state-in-doubt", `the lost value is said to be absent`) {
+		return
+	}
+	file := filepath.Join(t.TempDir(), "backup")
+	recoverWithoutAValueAndALock(t).run("backup", file)
+	fresh := startCluster(t, localcluster.Config{})
+	fresh.run("restore", file)
+	if _, err := fresh.ownClient().Get(deadline(t), "limit"); errors.Is(err, client.ErrNoValue) {
+		t.Error("the lost value is said to be absent")
+	}
 }

@@ -38,15 +38,16 @@ func (s *saboteur) loseTwoDisks() error {
 // acceptLoss recovers without the lost disks, and goes on until status shows a whole cluster, since one loss can hide another.
 func (s *saboteur) acceptLoss(lost []*node) error {
 	defer s.rec.finish(op{Kind: kindLoss, Sent: s.rec.now()}, nil)
-	if _, err := s.command(s.ctx, "recover", "--lost", lost[0].addr+","+lost[1].addr); err != nil {
+	if _, err := s.command(s.ctx, "recover", "--lost", lost[0].addr+","+lost[1].addr, "--lock-ttl", client.DefaultTTL.String()); err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(settleLimit); ; {
-		_, acceptErr := s.command(s.ctx, "accept-loss", "--yes")
+		_, acceptErr := s.command(s.ctx, "accept-loss", "--yes", "--lock-ttl", client.DefaultTTL.String())
 		sleep(s.ctx, 2*time.Second)
 		err := s.status(s.ctx)
 		if err == nil {
-			return nil
+			_, err = s.command(s.ctx, "confirm-recovery", "--yes")
+			return err
 		}
 		if time.Now().After(deadline) || s.ctx.Err() != nil {
 			return fmt.Errorf("stuck after accept-loss: %w", errors.Join(acceptErr, err))
