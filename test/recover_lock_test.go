@@ -85,7 +85,6 @@ func TestLocksAndValuesWaitForTheOperatorAfterARecovery(t *testing.T) {
 }
 
 func TestARestoreDoesNotPassStateInDoubtForSure(t *testing.T) {
-	t.Parallel()
 	if knownbug.Expect(t, "restore-serves-state-in-doubt", `the lost value is said to be absent`) {
 		return
 	}

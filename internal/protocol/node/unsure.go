@@ -106,7 +106,7 @@ func (s *shard) isLeavingFork() bool {
 	return s.Diverged(s.Applied()) && (s.IsWriter() || s.node.host.Map.ClusterVersion() >= api.ClusterVersionCertain)
 }
 
-// A lockWait is the latest doubt about locks, and when this node may next propose to end it.
+// A lockWait is the latest doubt about locks, and when this node may propose to end it.
 type lockWait struct {
 	doubt uint64
 	until time.Duration
@@ -117,8 +117,7 @@ func (n *Node) outwaitLocks(now time.Duration) {
 	switch doubt := n.host.Map.Doubts().Locks; {
 	case doubt != n.lockWait.doubt:
 		n.lockWait = lockWait{doubt, now + host.Padded(n.config.Tuning.LongestLock)}
-	case doubt != 0 && now >= n.lockWait.until:
-		n.lockWait.until = now + time.Second
+	case doubt != 0 && now >= n.lockWait.until && n.store.Available():
 		n.store.Propose(shardmap.Command{EndDoubts: &shardmap.Doubts{Locks: doubt}})
 	}
 }
