@@ -151,6 +151,7 @@ func TestStateFromBeforeALossIsRefusedUntilItIsConfirmed(t *testing.T) {
 			s.client.Write(putValue("created", "new")).Must()
 			s.client.Write(fenced(9)).Must()
 		})
+		s.expectError(s.getValue("changed"), clientcore.ErrLost)
 		s.order(early)
 
 		s.expectError(s.getValue("changed"), clientcore.ErrLost)
