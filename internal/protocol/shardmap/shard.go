@@ -99,7 +99,7 @@ type Shard struct {
 	Fork Fork `cbor:"33,keyasint,omitzero"`
 	// Doubts is what the forks have left open, and GivenUp says what the next will, or is nil. See doubt.go.
 	Doubts  Doubts   `cbor:"210,keyasint,omitzero"`
-	GivenUp *GivenUp `cbor:"211,keyasint,omitzero"`
+	GivenUp *GivenUp `cbor:"220,keyasint,omitzero"`
 	// Archive says which records are in the bucket, and which only there. See archive.go.
 	Archive Archive `cbor:"230,keyasint,omitzero"`
 }
