@@ -173,7 +173,8 @@ func (c *Client) changeTokens(ctx context.Context, request *api.Tokens, next fun
 		}
 		// A repeat is judged anew, so its refusal says nothing of a proposal that has yet to be committed.
 		repeated := request.Create != nil && request.Create.Serial == proposed
-		if request.Create != nil && (len(lists) > 0 || answers.anyLost) {
+		hasReachedIt := func(l *api.TokenList) bool { return !request.AnySerial || l.Issued+1 >= request.Create.Serial }
+		if request.Create != nil && (slices.ContainsFunc(lists, hasReachedIt) || answers.anyLost) {
 			proposed = request.Create.Serial
 		}
 		// A node that is behind may refuse a token that the others make.

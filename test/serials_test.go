@@ -3,6 +3,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -45,4 +46,31 @@ func TestATenantCannotKeepTheClustersAdminFromMakingAToken(t *testing.T) {
 	c.Node(2).Pause()
 	defer c.Node(2).Resume()
 	c.token("wanted", readsAll)
+}
+
+func TestTheLosersOfARaceForATokensNameAreRefused(t *testing.T) {
+	c := startSecure(t, localcluster.Config{})
+	var admins []*client.Client
+	for i := range 4 {
+		admins = append(admins, c.connect(c.token(fmt.Sprint("admin", i), client.Rights{Admin: []string{"app/"}})))
+	}
+	for round := range 3 {
+		outcomes, winners := make(chan error, len(admins)), 0
+		for _, admin := range admins {
+			go func() {
+				_, err := admin.CreateToken(deadline(t), fmt.Sprint("wanted", round), client.Rights{Read: []string{"app/"}})
+				outcomes <- err
+			}()
+		}
+		for range admins {
+			if err := <-outcomes; err == nil {
+				winners++
+			} else if !errors.Is(err, client.ErrInvalid) {
+				t.Fatalf("a loser got %v", err)
+			}
+		}
+		if winners != 1 {
+			t.Fatalf("%d have won", winners)
+		}
+	}
 }

@@ -4,6 +4,6 @@
 
 **Cause.** Only its own maker's next creation settled a proposal that had found no room.
 
-**Fix.** Applying it settles it, so its maker begins again and is refused.
+**Fix.** Applying it settles it, so its maker begins again and is refused. A first try changed only the map, and the script still failed: nodes passed tokens on to their guards only after a creation or a revocation. A node that is too far behind to propose no longer counts as having done so.
 
-**Test.** `TestACreationThatLosesItsNameIsSettled`.
+**Test.** `TestACreationThatLosesItsNameIsSettled` and `TestTheLosersOfARaceForATokensNameAreRefused`.

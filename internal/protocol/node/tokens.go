@@ -39,8 +39,8 @@ func (n *Node) shareTokens() {
 	if n.onTokens == nil || m == old || !n.store.CaughtUp() {
 		return
 	}
-	// Every creation raises Issued, and every revocation shortens Live.
-	if n.tokensOf = m; old == nil || old.Tokens.Issued != m.Tokens.Issued || len(old.Tokens.Live) != len(m.Tokens.Live) {
+	same := func(a, b access.Token) bool { return a.Serial == b.Serial && a.LastMade == b.LastMade } // Nothing else in one changes.
+	if n.tokensOf = m; old == nil || old.Tokens.Issued != m.Tokens.Issued || !slices.EqualFunc(old.Tokens.Live, m.Tokens.Live, same) {
 		n.onTokens(m.Cluster, n.liveTokens())
 	}
 }
