@@ -73,12 +73,8 @@ func (a *Shares[Holder]) Take(holder Holder, n, limit int) bool {
 	return true
 }
 
-// Shrink takes the same part from each holder, so that together they hold at most total.
-func (a *Shares[Holder]) Shrink(total int) {
-	if a.total <= total {
-		return
-	}
-	part := float64(total) / float64(a.total)
+// Scale leaves each holder the same part of what it has.
+func (a *Shares[Holder]) Scale(part float64) {
 	for holder, held := range a.byHolder {
 		a.Add(holder, int(float64(held)*part)-held)
 	}

@@ -38,10 +38,10 @@ type margin struct {
 	// The node has said these.
 	size, used int
 	ofLimit    bool
-	// taken has who is taken to have used the room. access.NoTenant has what this writer can't account for.
+	// taken has what each tenant has been admitted, as if at every writer.
 	taken fairshare.Account
-	// unmeasured is what has been admitted since the node last said something new.
-	unmeasured int
+	// gone is used, with what may not have been measured. unmeasured has been admitted since the node last said something new.
+	gone, unmeasured int
 }
 
 // settle brings the account into line with what the node says is used. Room that has been
@@ -50,11 +50,18 @@ func (m *margin) settle(used int) {
 	if used == m.used {
 		return
 	}
-	total := min(max(m.taken.Total(), used), used+m.unmeasured)
-	unknown, _ := m.taken.Share(access.NoTenant, m.size)
-	m.taken.Add(access.NoTenant, max(total-m.taken.Total(), -unknown))
-	m.taken.Shrink(total)
+	if used < m.used {
+		m.taken.Scale(float64(used) / float64(m.used))
+	}
+	m.gone = min(max(m.gone, used), used+m.unmeasured)
 	m.used, m.unmeasured = used, 0
+}
+
+func (m *margin) fits(tenant access.Tenant, bytes int) bool {
+	if tenant == access.NoTenant {
+		return m.gone+bytes <= m.size
+	}
+	return m.taken.Fits(tenant, bytes, m.size-max(m.gone-m.taken.Total(), 0))
 }
 
 // ownMargin returns the room that this node wants shared out, or 0, how much of that is used, and whether its limit is the reason.
@@ -93,7 +100,7 @@ func (s *shard) checkLimit(w *write) verdict {
 	bytes := (w.SizeVT() + writeOverhead) * len(n.shards) / max(n.margins.shards, 1)
 	for _, m := range scarce {
 		switch {
-		case m.taken.Fits(w.session.tenant, bytes, m.size):
+		case m.fits(w.session.tenant, bytes):
 		case m.ofLimit:
 			return turnAway(api.Code_FULL, limitReason)
 		default:
@@ -102,7 +109,7 @@ func (s *shard) checkLimit(w *write) verdict {
 	}
 	for _, m := range scarce {
 		m.taken.Add(w.session.tenant, bytes)
-		m.unmeasured += bytes
+		m.gone, m.unmeasured = m.gone+bytes, m.unmeasured+bytes
 	}
 	return admitted
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -54,4 +55,24 @@ func TestRestartsLetALogGrowNoFurtherThanItsLimit(t *testing.T) {
 	for _, n := range s.Nodes {
 		s.expect(n.Status().DiskBytes <= tenantsLimit, "%v has %d bytes", n, n.Status().DiskBytes)
 	}
+}
+
+func TestATenantGetsHalfOfTheLastEighthThoughItFloodsOneWriterAfterAnother(t *testing.T) {
+	s := beginWithTenants(t, sim.Config{Shards: 3})
+	const limit = 1_000_000
+	for _, n := range s.Nodes {
+		n.Volume.MaxBytes = limit
+	}
+	for !s.Nodes[0].Status().RefusingAtLimit {
+		s.appendAs(access.NoTenant, orders, strings.Repeat(".", 2000))
+	}
+	s.Run(time.Second)
+	before := s.Nodes[0].Status().DiskBytes
+	for shard := range record.ShardID(3) {
+		for s.appendAs(busyTenant, s.NameIn(shard), strings.Repeat(".", 600)).Code == api.Code_OK {
+			s.Run(200 * time.Millisecond)
+		}
+	}
+	taken := s.Nodes[0].Status().DiskBytes - before
+	s.expect(taken > limit/32 && taken <= limit/16, "the tenant took %d bytes", taken)
 }
