@@ -5311,7 +5311,7 @@ func (x *ParkedResponse) GetEvents() []*ParkedEvent {
 type LockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lock  string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
-	// The default is 10 s. Give the same in every call.
+	// The default is 10 s. A place keeps the TTL that it began with: a later call that gives another is refused.
 	TtlMs uint32 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Shown to those who ask who holds it. Only the first call's counts.
 	Value string `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
@@ -5496,7 +5496,10 @@ func (x *GetLockRequest) GetLock() string {
 type LockQueue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The holder first. Empty if the lock is free.
-	Queue         []*LockQueue_Holder `protobuf:"bytes,1,rep,name=queue,proto3" json:"queue,omitempty"`
+	Queue []*LockQueue_Holder `protobuf:"bytes,1,rep,name=queue,proto3" json:"queue,omitempty"`
+	// It reflects every change that was acknowledged more than this long before it was sent. While that is
+	// over 5 s, WatchLock repeats the queue every 2 s, and once more when it is current again.
+	StalenessMs   uint64 `protobuf:"varint,2,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5536,6 +5539,13 @@ func (x *LockQueue) GetQueue() []*LockQueue_Holder {
 		return x.Queue
 	}
 	return nil
+}
+
+func (x *LockQueue) GetStalenessMs() uint64 {
+	if x != nil {
+		return x.StalenessMs
+	}
+	return 0
 }
 
 type PutRequest struct {
@@ -7677,9 +7687,10 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\bR\x04held\"$\n" +
 	"\x0eGetLockRequest\x12\x12\n" +
-	"\x04lock\x18\x01 \x01(\tR\x04lock\"v\n" +
+	"\x04lock\x18\x01 \x01(\tR\x04lock\"\x99\x01\n" +
 	"\tLockQueue\x123\n" +
-	"\x05queue\x18\x01 \x03(\v2\x1d.tideline.v1.LockQueue.HolderR\x05queue\x1a4\n" +
+	"\x05queue\x18\x01 \x03(\v2\x1d.tideline.v1.LockQueue.HolderR\x05queue\x12!\n" +
+	"\fstaleness_ms\x18\x02 \x01(\x04R\vstalenessMs\x1a4\n" +
 	"\x06Holder\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"\xd5\x01\n" +

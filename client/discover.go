@@ -167,6 +167,9 @@ func (c *Client) list(filter *api.Filter, results []clientcore.Result, called ti
 	l := Listing{cluster: c.cluster.ID, source: sourceOf(filter)}
 	var failure error
 	for _, result := range results {
+		if result.Err == errNoRoom { // The shard is not missing, and a gateway will ask again.
+			return Listing{}, errNoRoom
+		}
 		if result.Err != nil {
 			l.Missing = append(l.Missing, result.Shard)
 			failure = cmp.Or(failure, result.Err)

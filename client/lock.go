@@ -203,28 +203,13 @@ func (c *Client) LockQueue(ctx context.Context, name string) ([]Holder, error) {
 	return queueOf(listing.Instances), err
 }
 
-// WatchLock yields LockQueue now and after it changes, as to follow an election. It ends with an error, such as ctx's.
+// WatchLock is WatchLockState with only the changes. It can't tell a quiet lock from a cluster that is out of reach.
 func (c *Client) WatchLock(ctx context.Context, name string) iter.Seq2[[]Holder, error] {
 	return func(yield func([]Holder, error) bool) {
-		if err := api.CheckLockName(name); err != nil {
-			yield(nil, invalid("%v", err))
-			return
-		}
-		view, err := c.View(ctx, api.QueueOf(name))
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		defer view.Close()
-		for changed := view.Changed(); cmp.Or(view.Err(), ctx.Err()) == nil; changed = view.Changed() {
-			if !yield(queueOf(view.ListingWithUnheard().Instances), nil) {
+		for state, err := range c.WatchLockState(ctx, name) {
+			if !state.repeated && !yield(state.Queue, err) {
 				return
 			}
-			select {
-			case <-changed:
-			case <-ctx.Done():
-			}
 		}
-		yield(nil, cmp.Or(view.Err(), ctx.Err()))
 	}
 }

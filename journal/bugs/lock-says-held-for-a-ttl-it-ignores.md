@@ -1,9 +1,11 @@
-# Over gRPC and HTTP, a repeated `Lock` with a longer TTL is told that it holds the lock, though the first TTL still counts
+# A repeated `Lock` was told `held` for a TTL that did not count
 
-**Open.** Rank 145: Over gRPC and HTTP, a repeated `Lock` with a longer TTL is told that it holds the lock, though the first TTL still counts. Give the same TTL in every call.
+**Fixed.** A call whose `ttl_ms` is not its place's is refused with `INVALID_ARGUMENT`. It reads the queue before it renews, so that the refusal leaves no trace.
 
-**How it showed.** An independent test of the registry showed it on real nodes, with [this script](../../test/open/testdata/registry/lock-says-held-for-a-ttl-it-ignores.py).
+**How it showed.** An independent test of the registry showed it on real nodes. Over gRPC and HTTP, a repeated `Lock` with a longer TTL is told that it holds the lock, though the first TTL still counts.
 
 **Cause.** A renewal ignores the call's TTL (`gateway/locks.go`).
 
-**Test.** `make test-open BUGS=lock-says-held-for-a-ttl-it-ignores` expects the script to fail.
+**Cost.** A program that changed `ttl_ms` between calls, against the `.proto` file's advice, is refused.
+
+**Test.** `TestALockCallWithAnotherTTLIsRefusedAndRenewsNothing`.

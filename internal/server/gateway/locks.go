@@ -3,7 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/feed"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -22,34 +23,49 @@ const minTicketBytes = 16
 
 // Lock implements api.TidelineServer. The gateway keeps nothing between calls, so each may go to another node.
 func (g *Gateway) Lock(ctx context.Context, r *api.LockRequest) (*api.LockResponse, error) {
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LockResponse, error) { return lock(ctx, c, r) })
+	return callAs(ctx, g, func(ctx context.Context, t *tenant) (*api.LockResponse, error) {
+		line, leave := t.locks.enter(t.client, guard.PassOf(ctx).Account, r.Lock)
+		defer leave()
+		return lock(ctx, line, r)
+	})
 }
 
-func lock(ctx context.Context, c *client.Client, r *api.LockRequest) (*api.LockResponse, error) {
-	ttl := cmp.Or(duration(r.TtlMs), client.DefaultTTL)
-	waiting, cancel := context.WithTimeout(ctx, min(ttl/3, longestLockWait))
-	defer cancel()
-	place, err := queueOrRenew(ctx, c, r, ttl)
+func lock(ctx context.Context, line *lockLine, r *api.LockRequest) (*api.LockResponse, error) {
+	called, ttl := time.Now(), cmp.Or(duration(r.TtlMs), client.DefaultTTL)
+	var place lockPlace
+	var unknown error
+	// A call that may be refused for its TTL looks first, since a refusal renews nothing.
+	looksFirst := r.Token != 0 && r.TtlMs != 0
+	if looksFirst {
+		if place, unknown = line.find(ctx, r.Token, ttl/3); place.token != 0 && place.ttl != ttl {
+			return nil, badRequest(fmt.Sprintf("this place began with a ttl_ms of %d: give the same, or none", place.ttl.Milliseconds()))
+		}
+	}
+	answer, err := queueOrRenew(ctx, line.client, r, ttl)
 	if err != nil {
 		return nil, err
 	}
-	// This is not bounded by the wait, or a slow answer would tell a holder that it is none.
-	queue, err := c.LockQueue(ctx, r.Lock)
-	if err != nil && r.Token != 0 {
+	if !looksFirst {
+		place, unknown = line.find(ctx, answer.Token, ttl/3)
+	}
+	if unknown != nil && r.Token != 0 {
 		// Its caller may be the holder. The place is renewed, so this is no refusal either.
-		return nil, status.Error(codes.Unavailable, err.Error())
+		return nil, status.Errorf(codes.Unavailable, "the place is renewed, but the queue could not be read: %v", unknown)
 	}
-	if err == nil && (len(queue) == 0 || queue[0].Token != place.Token) {
-		err = c.AwaitTurn(waiting, r.Lock, place.Token)
+	ttl = cmp.Or(place.ttl, ttl)
+	waiting, cancel := context.WithDeadline(ctx, called.Add(min(ttl/3, longestLockWait)))
+	defer cancel()
+	if place.token != 0 && !place.first && line.awaitTurn(waiting, answer.Token) {
+		place, unknown = line.find(waiting, answer.Token, longestLockWait)
 	}
-	if errors.Is(err, client.ErrNoLease) {
-		return nil, err
+	if unknown == nil && place.token == 0 {
+		return nil, fmt.Errorf("%w, while it waited for the lock %q", client.ErrNoLease, r.Lock)
 	}
 	// Whatever else has failed, the place exists, and only a caller who is told of it can give it up.
-	if place.Held = err == nil; !place.Held {
+	if answer.Held = place.first; !answer.Held {
 		<-waiting.Done() // That caller calls again at once.
 	}
-	return place, nil
+	return answer, nil
 }
 
 func queueOrRenew(ctx context.Context, c *client.Client, r *api.LockRequest, ttl time.Duration) (*api.LockResponse, error) {
@@ -80,28 +96,25 @@ func (g *Gateway) Unlock(ctx context.Context, r *api.LockRequest) (*api.WriteRes
 // GetLock implements api.TidelineServer.
 func (g *Gateway) GetLock(ctx context.Context, r *api.GetLockRequest) (*api.LockQueue, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LockQueue, error) {
+		called := time.Now()
 		queue, err := c.LockQueue(ctx, r.Lock)
-		return fromQueue(queue), err
+		return fromQueue(queue, called), err
 	})
 }
 
 // WatchLock implements api.TidelineServer.
 func (g *Gateway) WatchLock(r *api.GetLockRequest, stream api.Tideline_WatchLockServer) error {
 	return g.follow(stream.Context(), func(ctx context.Context, t *tenant) error {
-		return guard.Gather(ctx, func(ctx context.Context) (failure error) {
-			t.client.WatchLock(ctx, r.Lock)(func(queue []client.Holder, err error) bool {
-				if failure = err; err == nil {
-					failure = stream.Send(fromQueue(queue))
-				}
-				return failure == nil
+		return guard.Gather(ctx, func(ctx context.Context) error {
+			return watchQueue(ctx, t.client, guard.PassOf(ctx).Account, r.Lock, func(state client.LockState) error {
+				return stream.Send(fromQueue(state.Queue, state.AsOf))
 			})
-			return failure
 		})
 	})
 }
 
-func fromQueue(queue []client.Holder) *api.LockQueue {
-	out := new(api.LockQueue)
+func fromQueue(queue []client.Holder, asOf time.Time) *api.LockQueue {
+	out := &api.LockQueue{StalenessMs: feed.StalenessNow(asOf)}
 	for _, h := range queue {
 		out.Queue = append(out.Queue, &api.LockQueue_Holder{Token: h.Token, Value: h.Value})
 	}

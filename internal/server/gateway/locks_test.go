@@ -3,6 +3,7 @@ package gateway
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -11,7 +12,7 @@ import (
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
-// A refusingConn stores every registration as incarnation 7, and refuses the requests that refuses picks.
+// A refusingConn stores every registration as incarnation 7, behind six others, and refuses the requests that refuses picks.
 type refusingConn struct {
 	fakeConn
 	refuses func(*api.Request) bool
@@ -23,6 +24,8 @@ func (c refusingConn) Send(r *api.Request) {
 		c.answers <- &api.Response{Id: r.Id, Code: api.Code_DENIED, Message: api.TooManyWatches}
 	case r.Write != nil:
 		c.answers <- &api.Response{Id: r.Id, Offset: 6}
+	case r.Lookup != nil:
+		c.answers <- &api.Response{Id: r.Id, Snapshot: contenders(7, 10*time.Second)}
 	default:
 		c.fakeConn.Send(r)
 	}
@@ -35,11 +38,13 @@ func TestALockCallThatHasAPlaceIsNotRefused(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := clientOf(t, func(conn fakeConn) clientcore.LocalConn { return refusingConn{conn, refuses} })
-			place, err := lock(t.Context(), c, &api.LockRequest{Lock: "job"})
+			line, leave := new(lockLines).enter(c, openAccount(t), "job")
+			defer leave()
+			place, err := lock(t.Context(), line, &api.LockRequest{Lock: "job"})
 			if err != nil || place.Held || place.Token != 7 || place.Ticket == "" {
 				t.Fatalf("without %s, the first call got %v, %v", name, place, err)
 			}
-			again, err := lock(t.Context(), c, &api.LockRequest{Lock: "job", Ticket: place.Ticket, Token: place.Token})
+			again, err := lock(t.Context(), line, &api.LockRequest{Lock: "job", Ticket: place.Ticket, Token: place.Token})
 			if want := map[string]codes.Code{"its look-up": codes.Unavailable}[name]; status.Code(err) != want || again.GetHeld() {
 				t.Errorf("without %s, a renewal got %v, %v", name, again, err)
 			}

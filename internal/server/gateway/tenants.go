@@ -29,6 +29,7 @@ type tenant struct {
 	surveys atomic.Int64
 	// members has a *member for each of its calls of Consume, by name.
 	members sync.Map
+	locks   lockLines
 
 	// The gateway's lock guards the rest.
 	calls int
