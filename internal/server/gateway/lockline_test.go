@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/calls"
 	"github.com/harborline/tideline/internal/server/guard"
@@ -208,6 +209,27 @@ func TestAnAnswerWithoutRoomMakesNoPartialList(t *testing.T) {
 		forOneShard.Store(80 << 10)
 		if got, err := c.DiscoverPrefix(access.WithRoom(t.Context(), forOneShard), "", client.DiscoverOptions{AllowPartial: true}); err == nil {
 			t.Errorf("got %d instances, and shards %v as missing", len(got.Instances), got.Missing)
+		}
+	})
+}
+
+func TestABareWatchOfALockIsNotStaleInSilence(t *testing.T) {
+	if knownbug.Expect(t, "bare-lock-watches-state-no-staleness", `the watch was silent for a minute`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		q := &fakeQueue{snapshot: contenders(1, time.Minute)}
+		c := clientOf(t, func(conn fakeConn) clientcore.LocalConn { return cutOffConn{queueConn{conn, q}} })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		signs := 0
+		for range c.WatchLock(ctx, "job") {
+			if ctx.Err() == nil {
+				signs++
+			}
+		}
+		if signs == 1 {
+			t.Error("the watch was silent for a minute")
 		}
 	})
 }

@@ -56,19 +56,20 @@ func targetsOf(listing *api.DiscoverResponse) []targetGroup {
 	groups := []targetGroup{}
 	for _, in := range listing.Instances {
 		if in.Endpoint != "" {
-			groups = append(groups, targetGroup{[]string{in.Endpoint}, labelsOf(in)})
+			groups = append(groups, targetGroup{[]string{in.Endpoint}, labelsOf(in, listing.ExpiryHeld)})
 		}
 	}
 	return groups
 }
 
-func labelsOf(in *api.Registration) map[string]string {
+func labelsOf(in *api.Registration, expiryHeld bool) map[string]string {
 	const prefix = "__meta_tideline_"
 	labels := map[string]string{
-		prefix + "service":  in.Service,
-		prefix + "instance": in.Instance,
-		prefix + "draining": strconv.FormatBool(in.Draining),
-		prefix + "unheard":  strconv.FormatBool(in.Unheard),
+		prefix + "service":     in.Service,
+		prefix + "instance":    in.Instance,
+		prefix + "draining":    strconv.FormatBool(in.Draining),
+		prefix + "unheard":     strconv.FormatBool(in.Unheard),
+		prefix + "expiry_held": strconv.FormatBool(expiryHeld),
 	}
 	// Of keys that share a label, the one that is spelt like it has it, or else the first.
 	for _, key := range slices.Sorted(maps.Keys(in.Meta)) {

@@ -268,7 +268,7 @@ func TestHealthChecks(t *testing.T) {
 func TestKeysThatShareAPrometheusLabelAlwaysGiveItTheSameValue(t *testing.T) {
 	in := &api.Registration{Meta: map[string]string{"a-b": "first", "a.b": "", "c.d": "", "c_d": "exact", "c~d": ""}}
 	for range 100 {
-		if labels := labelsOf(in); labels["__meta_tideline_meta_a_b"] != "first" || labels["__meta_tideline_meta_c_d"] != "exact" {
+		if labels := labelsOf(in, false); labels["__meta_tideline_meta_a_b"] != "first" || labels["__meta_tideline_meta_c_d"] != "exact" {
 			t.Fatal(labels)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -287,5 +288,28 @@ func TestANodeThatHasForgottenAStopDatesNoAbsenceByIt(t *testing.T) {
 	s.until(func() bool { return s.Writer(0) == first })
 	with.Start()
 	s.cutMachines(s.machines(1, ttl, 0), 25*time.Second, s.Others(with)...)
+	s.expectNoExpiry()
+}
+
+// The only node that knows when the holder's node really went restarts before it can say so.
+func TestAHolderKeepsItsLeaseWhenASplitInHalvesMovesToItsNodeAsTheOtherRestarts(t *testing.T) {
+	if knownbug.Expect(t, "half-of-the-nodes-misdate-an-absence", `live leases expired`) {
+		return
+	}
+	s := begin(t, sim.Config{Nodes: 4})
+	writer, with := s.Writer(0), s.Others(s.Replicas(0)...)[0]
+	followers := s.Others(writer, with)
+	machines := s.machines(1, ttl, 0)
+	for _, near := range []*sim.Node{writer, followers[0]} {
+		s.Cut(near, with)
+		s.Cut(near, followers[1])
+	}
+	s.Run(timing.PartitionSpread + 5*time.Second)
+	machines[0].Cut(s.Others(with)...)
+	followers[1].Crash()
+	s.Heal()
+	s.Isolate(with)
+	followers[1].Start()
+	s.cutMachines(machines, 20*time.Second, s.Others(with)...)
 	s.expectNoExpiry()
 }
