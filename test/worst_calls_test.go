@@ -13,7 +13,6 @@ import (
 )
 
 // worstRequests has, for each call, the request that makes a node hold most, given the state that crowd makes.
-// The callers of Lock share a ticket, since a long queue is an open bug: see journal/bugs/lock-watchers-exhaust-memory.md.
 func worstRequests() map[string]proto.Message {
 	long := strings.Repeat("x", 60<<10)
 	large := &api.AppendRequest{Stream: "app/refused", Events: [][]byte{make([]byte, 256<<10)}, IfLast: new("")}
@@ -51,7 +50,7 @@ func worstRequests() map[string]proto.Message {
 		"Delete":         &api.DeleteRequest{Key: "app/values/0", Revision: new(uint64(0))},
 		"Get":            &api.GetRequest{Key: "app/values/0"},
 		"ListValues":     &api.ListValuesRequest{Prefix: "app/"},
-		"Lock":           &api.LockRequest{Lock: "app/lock", Ticket: long[:16]},
+		"Lock":           &api.LockRequest{Lock: "app/lock"},
 		"Unlock":         &api.LockRequest{Lock: "app/lock", Ticket: "none", Token: 1},
 		"GetLock":        &api.GetLockRequest{Lock: "app/lock"},
 		"WatchLock":      &api.GetLockRequest{Lock: "app/lock"},
