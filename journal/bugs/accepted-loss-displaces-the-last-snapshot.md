@@ -1,9 +1,13 @@
-# After `accept-loss`, new snapshots displace the last that had the lost state
+# After `accept-loss`, new snapshots displaced the last that had the lost state
 
-**Open.** Rank 134: After `accept-loss` of a shard's checkpoint, the archive drops its copy of those values, fences and groups too, unless a `recover` came first. Run `backup --from-archive` before you accept.
+**Found by** an independent test of the archive.
 
-**How it shows.** An independent test of the archive foresaw it, and a story shows it. The shard goes on without its state in the same era, which keeps only its newest snapshots.
+**How it showed.** In a story, all three checkpoints of a shard were damaged. A minute after the loss was accepted, no object in the bucket had its value.
 
-**Why it stays.** Keeping the old snapshot is not enough, since only an era can be saved or discarded. The loss would have to begin an era, which changes a command of the map. That has not been tried.
+**Cause.** The shard went on without its state in the same era, which keeps only its newest snapshots. To keep the old one is not enough, since only an era can be saved or discarded.
 
-**Test.** `TestAnAcceptedLossKeepsTheSnapshotOfTheLostState` is expected to fail.
+**Fix.** A shard's fork ends the era. The old one is then another history, as after a `recover`. The model already lets an era begin at any time.
+
+**Test.** `TestAnAcceptedLossKeepsTheSnapshotOfTheLostState`.
+
+**Cost.** Such a loss holds the archive until a claim and a discard. It changes what a command of the map does, so it needs cluster version 3.

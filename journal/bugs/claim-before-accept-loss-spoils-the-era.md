@@ -1,9 +1,13 @@
-# After a `recover` that lost all three disks of a shard, an `archive claim` that acts before `accept-loss` deletes the other shards' part of the old era, so that era can't be saved whole
+# A claim before `accept-loss` spoiled the era that was to be saved
 
-**Open.** Rank 135: After a `recover` that lost all three disks of a shard, an `archive claim` that acts before `accept-loss` deletes the other shards' part of the old era, so that era can't be saved whole. Save it, and accept losses, before you claim.
+**Found by** an independent test of the archive.
 
-**How it showed.** An independent test of the archive showed it on real nodes, with [this script](../../test/open/testdata/operators/claim-before-accept-loss-spoils-the-era.py).
+**How it showed.** A `recover` lost all three disks of one shard. The operator claimed the archive, and accepted the loss later. Status then named the old era, but the other shards had deleted their part of it.
 
-**Cause.** `hasLostState` in `internal/server/archive/others.go` needs the shard's fork, which comes only with `accept-loss`.
+**Cause.** The old era showed as another history only by the shard's fork, which comes with `accept-loss`.
 
-**Test.** `make test-open BUGS=claim-before-accept-loss-spoils-the-era` expects the script to fail.
+**Fix.** A claim frees nothing until every shard has saved a snapshot in the present era whose state has come as far as the earlier era's.
+
+**Test.** `TestAClaimFreesNothingWhileAShardMayYetLoseItsState`.
+
+**Cost.** After a claim, a shard that is down keeps the older objects of all in the bucket.

@@ -2,6 +2,8 @@
 
 **Open.** Rank 131: After `archive claim` on a copy of a stopped cluster, the events that the copy removes or lets expire leave the original's archive too. Never claim the archive in a drill.
 
+**Found by** an independent review of the docs and the journal.
+
 **How it shows.** The original has written nothing to the bucket since it was copied, so the copy sees just what the original would after a power cut.
 
 **Why it stays.** [No rule can tell the two cases apart](../other-histories-in-the-archive.md#what-no-rule-can-do).

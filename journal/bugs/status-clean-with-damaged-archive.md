@@ -2,6 +2,8 @@
 
 **Fixed.** The node that tends a shard reads each evicted pack once in a scrub period, at a time that follows from the pack's digest. Each collection reads a damaged one again, until it is sound.
 
+**Found by** an independent review of the docs and the journal.
+
 **How it showed.** The manual admitted it, and a check of the promises showed it with a flipped bit.
 
 **Cause.** The hourly check compared only sizes.

@@ -2,6 +2,8 @@
 
 **Open.** Rank 184: After a restart of all nodes, older events that are deleted or expire stay in the bucket until `tideline archive claim`. After a drill or a `recover` they may stay until `archive discard` has removed the other history's objects. No reader sees them.
 
+**Found by** an independent review of the docs and the journal.
+
 **How it shows.** Status gives the advice, and ArchiveHeld fires. Saved data comes before erasure.
 
 **Why it stays.** [No rule can tell the two cases apart](../other-histories-in-the-archive.md#what-no-rule-can-do).

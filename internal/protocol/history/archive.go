@@ -81,7 +81,9 @@ type Collected struct {
 	Found *shardmap.Object
 	// Others has the eras in which other histories have left objects, unless the archive is held anyway.
 	Others []shardmap.EraID
-	Damage *ArchiveDamage
+	// Unsettled says that the archive stays held, since some shard may yet turn out to have lost its state.
+	Unsettled bool
+	Damage    *ArchiveDamage
 	// Suspects has those that are still damaged.
 	Suspects []shardmap.Object
 	// Undeleted is the first failure to delete an object.

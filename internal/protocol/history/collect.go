@@ -82,7 +82,7 @@ func (s *Shard) noteCollected(result Collected) {
 		_ = s.noteDamage(result.Damage) // It returns only other errors.
 	}
 	// An upload that was broken off passes for another history's until its records have been uploaded again.
-	if a.others = result.Others; len(a.others) > 0 {
+	if a.others = result.Others; len(a.others) > 0 || result.Unsettled {
 		s.collectWithin(s.all.PackAfter)
 	}
 }

@@ -1,6 +1,9 @@
 package shardmap
 
-import "github.com/harborline/tideline/internal/protocol/record"
+import (
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
 
 // A Fork says that the writer of an epoch found no state that had applied some lost records,
 // and went on without them. At is the offset after them. From there on, only states that
@@ -24,5 +27,9 @@ func (m *Map) fork(f Fork) {
 		s := m.edit(f.Shard)
 		s.Fork = f
 		m.beginDoubts(s)
+		// The archive may have the last copy of the lost state, which newer snapshots of the same era would displace.
+		if m.ClusterVersion() >= api.ClusterVersionCertain {
+			m.Eras.Keepers = nil
+		}
 	}
 }

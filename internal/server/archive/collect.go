@@ -51,7 +51,9 @@ func (a *Archive) Collect(of history.ArchivedShard, suspects []shardmap.Object) 
 		o, k, ours := parseName(base)
 		return !ours || held && mayBeShared(of, o, k)
 	}))
-	result.Undeleted = cmp.Or(result.Undeleted, unsurveyed)
+	if result.Unsettled = errors.Is(unsurveyed, errUnsettled); !result.Unsettled {
+		result.Undeleted = cmp.Or(result.Undeleted, unsurveyed)
+	}
 	for _, d := range c.damage {
 		if slices.Contains(suspects, d.Object) && !slices.Contains(result.Suspects, d.Object) {
 			result.Suspects = append(result.Suspects, d.Object)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -86,6 +87,18 @@ func (f Folder) hasLostState(era shardmap.EraID, of history.ArchivedShard) bool 
 	return slices.ContainsFunc(s.Shard.Lost.Gaps(record.Range{To: min(s.State.Next, of.Fork.At)}), of.Lost.Overlaps)
 }
 
+// awaitsState reports whether the shard has yet to save, in the present era, a state that has come as far as an earlier era's.
+// Until then it may turn out to have lost that state, which makes the earlier era another history.
+func (f Folder) awaitsState(of history.ArchivedShard) bool {
+	earlier := f.lastSnapshot(of.Eras)
+	return earlier != nil && !slices.ContainsFunc(newestFirst(f.sizes, snapshotKind), func(o shardmap.Object) bool {
+		return o.Era == of.Eras.Present() && o.Range.To >= earlier.State.Next
+	})
+}
+
+// errUnsettled ends a survey at a shard that awaits its state.
+var errUnsettled = errors.New("a shard may yet show another history")
+
 // A survey is a search of the shards' folders for another history.
 type survey struct {
 	// era and copies tell the hold that it followed.
@@ -108,13 +121,17 @@ func (c *collection) othersElsewhere() (others []shardmap.EraID, err error) {
 	}
 	defer c.lastSurvey.Store(&s)
 	for range c.of.All {
-		if there := (collection{Archive: c.Archive, of: c.of.All[s.shard]}); there.of.Shard != c.of.Shard {
+		there := collection{Archive: c.Archive, of: c.of.All[s.shard], folder: c.folder}
+		if there.of.Shard != c.of.Shard {
 			if there.folder, err = c.Folder(there.of); err == nil {
 				others, err = there.otherHistories()
 			}
 			if err != nil || len(others) > 0 {
 				return others, err
 			}
+		}
+		if there.folder.awaitsState(there.of) {
+			return nil, errUnsettled
 		}
 		s.shard = (s.shard + 1) % len(c.of.All)
 	}

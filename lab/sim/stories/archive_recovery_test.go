@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -62,6 +63,11 @@ func TestAClaimKeepsTheSnapshotOfAStateThatARecoveryLost(t *testing.T) {
 	s.untilSaid(noQuorum)
 	s.recover()
 	s.acceptUntilServed()
+	s.expectOnlyADiscardToEnd(era)
+}
+
+// expectOnlyADiscardToEnd takes an era that has the last copy of a value.
+func (s *story) expectOnlyADiscardToEnd(era shardmap.EraID) {
 	s.Run(time.Minute)
 	s.claimArchive()
 	s.Run(time.Minute)
@@ -82,10 +88,8 @@ func TestARecoveryThatLostNoStateLeavesNoOtherHistory(t *testing.T) {
 }
 
 func TestAnAcceptedLossKeepsTheSnapshotOfTheLostState(t *testing.T) {
-	if knownbug.Expect(t, "accepted-loss-displaces-the-last-snapshot", `no snapshot has the value`) {
-		return
-	}
 	s, homes, _ := beginWithAnOldValue(t)
+	era := s.Map().Eras.Present()
 	s.WaiveLost()
 	for _, n := range homes {
 		n.Crash()
@@ -99,4 +103,28 @@ func TestAnAcceptedLossKeepsTheSnapshotOfTheLostState(t *testing.T) {
 	s.save("after")
 	s.Run(time.Minute)
 	s.expect(s.bucketHas(secret), "no snapshot has the value")
+	s.expectOnlyADiscardToEnd(era)
+}
+
+func TestAClaimFreesNothingWhileAShardMayYetLoseItsState(t *testing.T) {
+	config := archiving(0)
+	config.Nodes, config.Shards, config.ArchiveAfter, config.Retention = 5, 4, time.Second, 10*time.Second
+	s := begin(t, config)
+	for i := range 20 {
+		s.client.Append(fmt.Sprint("expired", i), "x").Must()
+	}
+	s.putJob(secret)
+	s.Run(time.Minute)
+	era := s.Map().Eras.Present()
+	survivor := slices.IndexFunc(s.Nodes, func(n *sim.Node) bool { return !slices.Contains(s.Map().Shards[s.ShardOf("job")].Homes, n.ID()) })
+	s.WaivePromises()
+	replaceDisks(s.Others(s.Nodes[survivor])...)
+	s.untilSaid(noQuorum)
+	s.recover()
+	s.Run(30 * time.Second)
+	answer := s.repeat(s.Leader(), &api.Admin{ClaimArchive: s.Map().Eras.Hold()})
+	s.expect(answer.Code == api.Code_OK && len(s.Losses()) > 0, "a claim gave %v, beside the losses %v", answer, s.Losses())
+	s.Run(time.Minute)
+	s.acceptUntilServed()
+	s.expectOnlyADiscardToEnd(era)
 }
