@@ -2250,6 +2250,10 @@ type Admin struct {
 	// CONFLICT if another ever has. With one of losses, that shard loses the offsets from its end up to the
 	// loss's to. Alone, it says that the restore has ended. It needs cluster version 3.
 	Restore uint64 `protobuf:"fixed64,157,opt,name=restore,proto3" json:"restore,omitempty"`
+	// With a restore's claim: no event is dropped until confirm_recovery.
+	RestoreUnconfirmed bool `protobuf:"varint,158,opt,name=restore_unconfirmed,json=restoreUnconfirmed,proto3" json:"restore_unconfirmed,omitempty"`
+	// With restore: raises the namespace_floors of each page's shard. The answer is RETRY until reads obey them.
+	RestoreFloors []*BackupPart_Page `protobuf:"bytes,159,rep,name=restore_floors,json=restoreFloors,proto3" json:"restore_floors,omitempty"`
 	// Proposes to move the cluster to the newest version that any member knows, and at least to this one. The
 	// answer is RETRY until the node's map has that, and CONFLICT while a member doesn't answer or doesn't know it.
 	// OK has a status with only cluster_version.
@@ -2428,6 +2432,20 @@ func (x *Admin) GetRestore() uint64 {
 		return x.Restore
 	}
 	return 0
+}
+
+func (x *Admin) GetRestoreUnconfirmed() bool {
+	if x != nil {
+		return x.RestoreUnconfirmed
+	}
+	return false
+}
+
+func (x *Admin) GetRestoreFloors() []*BackupPart_Page {
+	if x != nil {
+		return x.RestoreFloors
+	}
+	return nil
 }
 
 func (x *Admin) GetFinishUpgrade() uint32 {
@@ -3005,6 +3023,8 @@ type Response struct {
 	End      uint64   `protobuf:"varint,13,opt,name=end,proto3" json:"end,omitempty"`
 	// For a scan with to: the horizon obeys no trim from this offset on.
 	Applied uint64 `protobuf:"varint,157,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Of a cut: an operator has yet to confirm the namespaces.
+	Unconfirmed bool `protobuf:"varint,158,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Where the retained log begins, of the shard or of the scan's streams.
 	Horizon uint64 `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// A scan of several streams may have passed records that were removed, all of them below this offset.
@@ -3195,6 +3215,13 @@ func (x *Response) GetApplied() uint64 {
 		return x.Applied
 	}
 	return 0
+}
+
+func (x *Response) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 func (x *Response) GetHorizon() uint64 {
@@ -5187,7 +5214,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xbe\a\n" +
+	"\b_history\"\xb6\b\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -5209,7 +5236,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\rconfirm_state\x18\xd2\x01 \x01(\x04R\fconfirmState\x12$\n" +
 	"\rconfirm_locks\x18\xd3\x01 \x01(\x04R\fconfirmLocks\x12(\n" +
 	"\x0flocks_outwaited\x18\xd4\x01 \x01(\bR\x0elocksOutwaited\x12\x19\n" +
-	"\arestore\x18\x9d\x01 \x01(\x06R\arestore\x12&\n" +
+	"\arestore\x18\x9d\x01 \x01(\x06R\arestore\x120\n" +
+	"\x13restore_unconfirmed\x18\x9e\x01 \x01(\bR\x12restoreUnconfirmed\x12D\n" +
+	"\x0erestore_floors\x18\x9f\x01 \x03(\v2\x1c.tideline.v1.BackupPart.PageR\rrestoreFloors\x12&\n" +
 	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgrade\x12-\n" +
 	"\x0flist_namespaces\x18\x82\x01 \x01(\tH\x01R\x0elistNamespaces\x88\x01\x01\x12B\n" +
 	"\rset_namespace\x18\x83\x01 \x01(\v2\x1c.tideline.v1.NamespaceChangeR\fsetNamespace\x128\n" +
@@ -5275,7 +5304,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xb1\r\n" +
+	"\x06_maker\"\xd4\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5292,7 +5321,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\bsnapshot\x18\v \x03(\fR\bsnapshot\x12.\n" +
 	"\arestart\x18\f \x01(\x0e2\x14.tideline.v1.RestartR\arestart\x12\x10\n" +
 	"\x03end\x18\r \x01(\x04R\x03end\x12\x19\n" +
-	"\aapplied\x18\x9d\x01 \x01(\x04R\aapplied\x12\x18\n" +
+	"\aapplied\x18\x9d\x01 \x01(\x04R\aapplied\x12!\n" +
+	"\vunconfirmed\x18\x9e\x01 \x01(\bR\vunconfirmed\x12\x18\n" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12#\n" +
 	"\rthinned_below\x18- \x01(\x04R\fthinnedBelow\x126\n" +
 	"\x06floors\x18\x83\x01 \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x06floors\x12\x16\n" +
@@ -5615,14 +5645,15 @@ var file_api_session_proto_goTypes = []any{
 	nil,                         // 46: tideline.v1.NodeStatus.CountersEntry
 	(*RunAck)(nil),              // 47: tideline.v1.RunAck
 	(*GroupRef)(nil),            // 48: tideline.v1.GroupRef
-	(*SetNamespaceRequest)(nil), // 49: tideline.v1.SetNamespaceRequest
-	(*Namespace)(nil),           // 50: tideline.v1.Namespace
-	(*BackupPart_Floor)(nil),    // 51: tideline.v1.BackupPart.Floor
-	(*Run)(nil),                 // 52: tideline.v1.Run
-	(*ArchiveStatus)(nil),       // 53: tideline.v1.ArchiveStatus
-	(*HotStream)(nil),           // 54: tideline.v1.HotStream
-	(*GroupSummary)(nil),        // 55: tideline.v1.GroupSummary
-	(*Problem)(nil),             // 56: tideline.v1.Problem
+	(*BackupPart_Page)(nil),     // 49: tideline.v1.BackupPart.Page
+	(*SetNamespaceRequest)(nil), // 50: tideline.v1.SetNamespaceRequest
+	(*Namespace)(nil),           // 51: tideline.v1.Namespace
+	(*BackupPart_Floor)(nil),    // 52: tideline.v1.BackupPart.Floor
+	(*Run)(nil),                 // 53: tideline.v1.Run
+	(*ArchiveStatus)(nil),       // 54: tideline.v1.ArchiveStatus
+	(*HotStream)(nil),           // 55: tideline.v1.HotStream
+	(*GroupSummary)(nil),        // 56: tideline.v1.GroupSummary
+	(*Problem)(nil),             // 57: tideline.v1.Problem
 }
 var file_api_session_proto_depIdxs = []int32{
 	8,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
@@ -5656,47 +5687,48 @@ var file_api_session_proto_depIdxs = []int32{
 	41, // 28: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
 	26, // 29: tideline.v1.Admin.found:type_name -> tideline.v1.Order
 	26, // 30: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	24, // 31: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
-	39, // 32: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
-	49, // 33: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
-	50, // 34: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
-	43, // 35: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	29, // 36: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	3,  // 37: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	29, // 38: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 39: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	31, // 40: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 41: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	51, // 42: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
-	44, // 43: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	13, // 44: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	0,  // 45: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	52, // 46: tideline.v1.Response.run:type_name -> tideline.v1.Run
-	34, // 47: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	37, // 48: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	28, // 49: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 50: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
-	25, // 51: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
-	5,  // 52: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	45, // 53: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	32, // 54: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	36, // 55: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	35, // 56: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	38, // 57: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	39, // 58: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	41, // 59: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	46, // 60: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	53, // 61: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
-	25, // 62: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	54, // 63: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
-	55, // 64: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
-	56, // 65: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
-	40, // 66: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	49, // 31: tideline.v1.Admin.restore_floors:type_name -> tideline.v1.BackupPart.Page
+	24, // 32: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
+	39, // 33: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
+	50, // 34: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
+	51, // 35: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
+	43, // 36: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	29, // 37: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	3,  // 38: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
+	29, // 39: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 40: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	31, // 41: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 42: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	52, // 43: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
+	44, // 44: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	13, // 45: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	0,  // 46: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
+	53, // 47: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	34, // 48: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	37, // 49: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	28, // 50: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 51: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
+	25, // 52: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
+	5,  // 53: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	45, // 54: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	32, // 55: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	36, // 56: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	35, // 57: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	38, // 58: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	39, // 59: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	41, // 60: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	46, // 61: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	54, // 62: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	25, // 63: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	55, // 64: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	56, // 65: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	57, // 66: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	40, // 67: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }

@@ -6579,7 +6579,9 @@ type BackupPart_SavedCursor struct {
 	// In place of shard and next, for a watch of all streams under a prefix: where it goes on in each shard.
 	Nexts []uint64 `protobuf:"varint,5,rep,packed,name=nexts,proto3" json:"nexts,omitempty"`
 	// Set alone with name, for a value that is no cursor of this cluster.
-	Value         []byte `protobuf:"bytes,6,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	Value []byte `protobuf:"bytes,6,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	// Its reader began at this time, which was then still ahead, and gets no earlier event.
+	NotBeforeMs   int64 `protobuf:"varint,7,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6654,6 +6656,13 @@ func (x *BackupPart_SavedCursor) GetValue() []byte {
 		return x.Value
 	}
 	return nil
+}
+
+func (x *BackupPart_SavedCursor) GetNotBeforeMs() int64 {
+	if x != nil {
+		return x.NotBeforeMs
+	}
+	return 0
 }
 
 // One entry of a state machine, which alone knows what its data means.
@@ -6820,8 +6829,13 @@ type BackupPart_Page struct {
 	ThinnedBelow uint64 `protobuf:"varint,9,opt,name=thinned_below,json=thinnedBelow,proto3" json:"thinned_below,omitempty"`
 	// If set, each namespace's floor, in order. The shard's events below them are void.
 	NamespaceFloors []*BackupPart_Floor `protobuf:"bytes,10,rep,name=namespace_floors,json=namespaceFloors,proto3" json:"namespace_floors,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Trims and deletions that may never have been committed, and whose events the backup has kept. Each offset is that after the record.
+	LeftOut []*BackupPart_Floor `protobuf:"bytes,11,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// Streams whose first events are gone, each with the offset after such an event or after its deletion.
+	// A prefix is that of a namespace whose floor has risen.
+	Removed       []*BackupPart_Floor `protobuf:"bytes,12,rep,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupPart_Page) Reset() {
@@ -6924,12 +6938,28 @@ func (x *BackupPart_Page) GetNamespaceFloors() []*BackupPart_Floor {
 	return nil
 }
 
+func (x *BackupPart_Page) GetLeftOut() []*BackupPart_Floor {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+func (x *BackupPart_Page) GetRemoved() []*BackupPart_Floor {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
 // A Floor is where the events of a stream begin, or with is_prefix those of a namespace.
 type BackupPart_Floor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	IsPrefix      bool                   `protobuf:"varint,2,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
-	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IsPrefix bool                   `protobuf:"varint,2,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
+	Offset   uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The record just below is the stream's deletion.
+	Deleted       bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6985,6 +7015,13 @@ func (x *BackupPart_Floor) GetOffset() uint64 {
 	return 0
 }
 
+func (x *BackupPart_Floor) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 type BackupPart_End struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many events the pages hold.
@@ -6992,7 +7029,9 @@ type BackupPart_End struct {
 	// Empty if none was ever set.
 	Namespaces []*Namespace `protobuf:"bytes,2,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
 	// The shards could not be cut at one moment, so each is of its own, and the backup is not complete.
-	Apart         bool `protobuf:"varint,3,opt,name=apart,proto3" json:"apart,omitempty"`
+	Apart bool `protobuf:"varint,3,opt,name=apart,proto3" json:"apart,omitempty"`
+	// The cluster may have had a longer retention or a larger quota than the backup says.
+	Unconfirmed   bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7044,6 +7083,13 @@ func (x *BackupPart_End) GetNamespaces() []*Namespace {
 func (x *BackupPart_End) GetApart() bool {
 	if x != nil {
 		return x.Apart
+	}
+	return false
+}
+
+func (x *BackupPart_End) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -7530,7 +7576,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +
 	"\rBackupRequest\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\"\xcb\v\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"\x9f\r\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -7545,14 +7591,15 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x126\n" +
 	"\n" +
 	"namespaces\x18\x04 \x03(\v2\x16.tideline.v1.NamespaceR\n" +
-	"namespaces\x1a\xb2\x01\n" +
+	"namespaces\x1a\xd6\x01\n" +
 	"\vSavedCursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\x04H\x00R\x04next\x88\x01\x01\x12\x1c\n" +
 	"\tovertaken\x18\x04 \x01(\bR\tovertaken\x12\x14\n" +
 	"\x05nexts\x18\x05 \x03(\x04R\x05nexts\x12\x19\n" +
-	"\x05value\x18\x06 \x01(\fH\x01R\x05value\x88\x01\x01B\a\n" +
+	"\x05value\x18\x06 \x01(\fH\x01R\x05value\x88\x01\x01\x12\"\n" +
+	"\rnot_before_ms\x18\a \x01(\x03R\vnotBeforeMsB\a\n" +
 	"\x05_nextB\b\n" +
 	"\x06_value\x1a\x96\x01\n" +
 	"\x05State\x12\x18\n" +
@@ -7564,7 +7611,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1c\n" +
-	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x1a\x80\x03\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x1a\xf3\x03\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x18\n" +
@@ -7577,17 +7624,21 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\tovertaken\x18\b \x01(\bR\tovertaken\x12#\n" +
 	"\rthinned_below\x18\t \x01(\x04R\fthinnedBelow\x12H\n" +
 	"\x10namespace_floors\x18\n" +
-	" \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x0fnamespaceFloors\x1aP\n" +
+	" \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x0fnamespaceFloors\x128\n" +
+	"\bleft_out\x18\v \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\aleftOut\x127\n" +
+	"\aremoved\x18\f \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\aremoved\x1aj\n" +
 	"\x05Floor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_prefix\x18\x02 \x01(\bR\bisPrefix\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\x1ak\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x18\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x1a\x8d\x01\n" +
 	"\x03End\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\x04R\x06events\x126\n" +
 	"\n" +
 	"namespaces\x18\x02 \x03(\v2\x16.tideline.v1.NamespaceR\n" +
 	"namespaces\x12\x14\n" +
-	"\x05apart\x18\x03 \x01(\bR\x05apartB\x06\n" +
+	"\x05apart\x18\x03 \x01(\bR\x05apart\x12 \n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmedB\x06\n" +
 	"\x04part\"\x9d\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
@@ -8009,104 +8060,106 @@ var file_api_tideline_proto_depIdxs = []int32{
 	24,  // 55: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
 	88,  // 56: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
 	88,  // 57: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
-	72,  // 58: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
-	2,   // 59: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11,  // 60: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14,  // 61: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15,  // 62: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17,  // 63: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	20,  // 64: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	21,  // 65: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	22,  // 66: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	26,  // 67: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	30,  // 68: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	32,  // 69: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	32,  // 70: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	33,  // 71: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	30,  // 72: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	28,  // 73: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	29,  // 74: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	34,  // 75: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	34,  // 76: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	36,  // 77: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	37,  // 78: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,   // 79: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,   // 80: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,   // 81: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,   // 82: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	73,  // 83: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	75,  // 84: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	39,  // 85: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	47,  // 86: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	51,  // 87: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	53,  // 88: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	55,  // 89: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	49,  // 90: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	49,  // 91: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	49,  // 92: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	49,  // 93: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	60,  // 94: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	60,  // 95: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	60,  // 96: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	62,  // 97: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	62,  // 98: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	64,  // 99: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	64,  // 100: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	66,  // 101: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	67,  // 102: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	68,  // 103: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	69,  // 104: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10,  // 105: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12,  // 106: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16,  // 107: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16,  // 108: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18,  // 109: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	10,  // 110: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	10,  // 111: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	24,  // 112: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	27,  // 113: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	31,  // 114: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12,  // 115: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12,  // 116: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10,  // 117: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10,  // 118: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10,  // 119: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10,  // 120: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	35,  // 121: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	35,  // 122: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10,  // 123: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	38,  // 124: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10,  // 125: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10,  // 126: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,   // 127: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,   // 128: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	74,  // 129: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	76,  // 130: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	40,  // 131: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	48,  // 132: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	52,  // 133: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	54,  // 134: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	56,  // 135: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	50,  // 136: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 137: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 138: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 139: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	61,  // 140: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	61,  // 141: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	61,  // 142: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	63,  // 143: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10,  // 144: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	65,  // 145: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	65,  // 146: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10,  // 147: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10,  // 148: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	70,  // 149: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	71,  // 150: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	105, // [105:151] is the sub-list for method output_type
-	59,  // [59:105] is the sub-list for method input_type
-	59,  // [59:59] is the sub-list for extension type_name
-	59,  // [59:59] is the sub-list for extension extendee
-	0,   // [0:59] is the sub-list for field type_name
+	88,  // 58: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
+	88,  // 59: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
+	72,  // 60: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
+	2,   // 61: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11,  // 62: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14,  // 63: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15,  // 64: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17,  // 65: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	20,  // 66: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	21,  // 67: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	22,  // 68: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	26,  // 69: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	30,  // 70: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	32,  // 71: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	32,  // 72: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	33,  // 73: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	30,  // 74: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	28,  // 75: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	29,  // 76: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	34,  // 77: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	34,  // 78: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	36,  // 79: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	37,  // 80: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,   // 81: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,   // 82: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,   // 83: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,   // 84: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	73,  // 85: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	75,  // 86: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	39,  // 87: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	47,  // 88: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	51,  // 89: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	53,  // 90: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	55,  // 91: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	49,  // 92: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	49,  // 93: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	49,  // 94: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	49,  // 95: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	60,  // 96: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	60,  // 97: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	60,  // 98: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	62,  // 99: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	62,  // 100: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	64,  // 101: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	64,  // 102: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	66,  // 103: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	67,  // 104: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	68,  // 105: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	69,  // 106: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	10,  // 107: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12,  // 108: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16,  // 109: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16,  // 110: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18,  // 111: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	10,  // 112: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	10,  // 113: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	24,  // 114: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	27,  // 115: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	31,  // 116: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12,  // 117: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12,  // 118: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10,  // 119: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10,  // 120: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10,  // 121: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10,  // 122: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	35,  // 123: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	35,  // 124: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10,  // 125: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	38,  // 126: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10,  // 127: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10,  // 128: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,   // 129: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,   // 130: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	74,  // 131: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	76,  // 132: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	40,  // 133: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	48,  // 134: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	52,  // 135: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	54,  // 136: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	56,  // 137: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	50,  // 138: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 139: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 140: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 141: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	61,  // 142: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	61,  // 143: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	61,  // 144: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	63,  // 145: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10,  // 146: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	65,  // 147: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	65,  // 148: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10,  // 149: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10,  // 150: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	70,  // 151: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	71,  // 152: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	107, // [107:153] is the sub-list for method output_type
+	61,  // [61:107] is the sub-list for method input_type
+	61,  // [61:61] is the sub-list for extension type_name
+	61,  // [61:61] is the sub-list for extension extendee
+	0,   // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }

@@ -15,12 +15,13 @@ import (
 // Nothing is lost, and reads and watches pass the offsets between in silence. A restore begins with it, so that
 // no fencing token of the old cluster is given out again. It takes an admin's right over all names.
 func (c *Client) RaiseFloor(ctx context.Context, above uint64) (floor uint64, err error) {
-	return c.BeginRestore(ctx, 0, above)
+	return c.BeginRestore(ctx, 0, above, false)
 }
 
 // BeginRestore is RaiseFloor, but first claims the cluster for a restore that has drawn an id other than 0.
 // It fails with ErrConflict if another has ever claimed it. The status has a problem until EndRestore.
-func (c *Client) BeginRestore(ctx context.Context, id, above uint64) (floor uint64, err error) {
+// If the restore's namespaces are unconfirmed, the cluster drops no event until ConfirmRecovery.
+func (c *Client) BeginRestore(ctx context.Context, id, above uint64, unconfirmed bool) (floor uint64, err error) {
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return 0, err
@@ -39,7 +40,7 @@ func (c *Client) BeginRestore(ctx context.Context, id, above uint64) (floor uint
 	if id != 0 && !slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.ClusterVersion >= uint32(api.ClusterVersionCertain) }) {
 		return 0, invalid("a restore needs cluster version %d: found the new cluster with this release", api.ClusterVersionCertain)
 	}
-	r := c.askUntilDone(ctx, deadline, status, &api.Admin{RaiseFloorAbove: &above, UnixSeconds: now.Unix(), Restore: id})
+	r := c.askUntilDone(ctx, deadline, status, &api.Admin{RaiseFloorAbove: &above, UnixSeconds: now.Unix(), Restore: id, RestoreUnconfirmed: unconfirmed})
 	return r.Response.GetNext(), r.Err
 }
 

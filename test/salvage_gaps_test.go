@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/archivetest"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
@@ -17,16 +17,12 @@ import (
 // These tests back up a data directory that lacks something which its cluster had.
 
 func TestAStaleDirectorysRetentionDropsNoRestoredEvent(t *testing.T) {
-	if knownbug.Expect(t, "stale-directory-restores-an-old-retention", `the restored event is gone`) {
-		return
-	}
 	t.Parallel()
 	source, file := startCluster(t, localcluster.Config{}), filepath.Join(t.TempDir(), "backup")
 	source.run("namespace", "set", "orders", "--retention", "2s")
 	defer source.ownClient().HoldRetention(t.Context())() // So that a slow test has its event.
 	source.run("append", "orders", "precious")
-	source.closeEpochsOf("orders")
-	check(t, source.WaitRepaired(deadline(t)))
+	source.untilSavedBy(source.Node(0), "precious")
 	source.Node(0).Kill()
 	source.run("namespace", "set", "orders", "--retention", "90d")
 	// It fails, and names the file otherwise, if the node had just left some shard's replicas.
@@ -44,29 +40,37 @@ func TestAStaleDirectorysRetentionDropsNoRestoredEvent(t *testing.T) {
 		t.Fatalf("the restore gave %+v", events)
 	}
 	release()
-	for range 300 {
+	for range 150 {
 		page, err := own.Read(deadline(t), "orders", client.ReadOptions{})
 		if check(t, err); len(page.Events) == 0 {
 			t.Fatal("the restored event is gone")
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
+
+	heir := startCluster(t, localcluster.Config{})
+	heir.run("restore", target.backUp())
+	heir.start("confirm-recovery").fails("no event ages out yet")
+	target.run("confirm-recovery", "--yes")
+	eventually(t, "the confirmed retention drops the event", func() bool { return len(target.read("orders")) == 0 })
 }
 
 func TestABackupOfADirectoryHasWhatItGaveUpToTheArchive(t *testing.T) {
-	if knownbug.Expect(t, "directory-backup-lacks-archived-events", `some records are missing from what was given`) {
-		return
-	}
 	t.Parallel()
-	source, file := startCluster(t, localcluster.Config{Args: archivetest.Flags("file://" + t.TempDir())}), filepath.Join(t.TempDir(), "backup")
+	url := "file://" + t.TempDir()
+	source, file := startCluster(t, localcluster.Config{Args: archivetest.Flags(url)}), filepath.Join(t.TempDir(), "backup")
 	events := archivetest.Evict(t, source.Cluster, source.ownClient())
+	events = append(events, []byte("newest"))
+	source.run("append", "orders", "newest")
 	localcluster.Kill(source.Nodes()...)
-	source.run("backup", file, "--data", source.Node(0).Dir, "--data", source.Node(1).Dir, "--data", source.Node(2).Dir)
+	backUp := []string{"backup", file, "--data", source.Node(0).Dir, "--data", source.Node(1).Dir, "--data", source.Node(2).Dir}
+	source.start(backUp...).fails("add --from-archive")
+	source.run(append(backUp, "--from-archive", url)...)
 
 	target := startCluster(t, localcluster.Config{})
 	target.run("restore", file, "--unsure", "keep")
-	page, err := target.ownClient().Read(deadline(t), "orders", client.ReadOptions{Limit: 1})
-	if check(t, err); len(page.Events) == 0 || !bytes.Equal(page.Events[0].Data, events[0]) {
-		t.Error("the first event was not restored")
+	page, err := target.ownClient().ReadLast(deadline(t), "orders", len(events)+1, 0)
+	if check(t, err); !slices.EqualFunc(page.Events, events, func(e client.Event, data []byte) bool { return bytes.Equal(e.Data, data) }) {
+		t.Errorf("%d events were restored, of %d", len(page.Events), len(events))
 	}
 }

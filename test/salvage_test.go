@@ -7,29 +7,26 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
-	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// closeEpochsOf restarts the writers of these streams. Every node's map then shows that their records so far were committed.
-func (c cluster) closeEpochsOf(streams ...string) {
-	before := c.epochs()
-	for _, stream := range streams {
-		shard := api.ShardOf(stream, shards)
-		writer, err := c.Writer(deadline(c.t), shard)
-		check(c.t, err)
-		writer.Kill()
-		c.restart(writer)
-		eventually(c.t, "every node knows of a later epoch", func() bool {
-			statuses := c.Statuses(deadline(c.t))
-			return len(statuses) == len(c.Nodes()) && !slices.ContainsFunc(statuses, func(s *api.NodeStatus) bool {
-				return len(s.Shards) == 0 || overview.OpenSegment(s.Shards[shard]).GetEpoch() <= before[shard]
-			})
+// untilSavedBy waits until a node's disk has some text, and the newest map.
+func (c cluster) untilSavedBy(n *localcluster.Node, text string) {
+	eventually(c.t, "a disk has the last event and the map", func() (found bool) {
+		_ = filepath.WalkDir(n.Dir, func(path string, _ os.DirEntry, _ error) error {
+			data, _ := os.ReadFile(path) // It may be a folder, or gone.
+			found = found || bytes.Contains(data, []byte(text))
+			return nil
 		})
-	}
+		others := c.Statuses(deadline(c.t))
+		status, err := n.Status(deadline(c.t))
+		return found && err == nil && !slices.ContainsFunc(others, func(s *api.NodeStatus) bool { return s.MapVersion > status.SavedMapVersion })
+	})
 }
 
 // fillToSalvage gives a cluster some of all that a backup has, in two epochs, and returns the check of a restored one.
@@ -51,7 +48,6 @@ func fillToSalvage(t *testing.T, c cluster) (expectRestored func(cluster)) {
 	c.run("append", "deleted", "secret")
 	c.run("delete", "deleted", "--yes")
 	c.run("trim", "counted", "--before", acks[9].Cursor)
-	c.closeEpochsOf("deleted", "counted")
 	c.start("append", "counted").feed(numbers(100, 200)).finish(0)
 	original, err := c.ownClient().Read(deadline(t), "counted", client.ReadOptions{Limit: 1})
 	check(t, err)
@@ -108,6 +104,29 @@ func TestALoneDirectoryIsBackedUp(t *testing.T) {
 	expectRestored(target)
 }
 
+func TestALoneDirectoryObeysADeletionOfTheOpenEpoch(t *testing.T) {
+	t.Parallel()
+	source, file := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "2s"}}), filepath.Join(t.TempDir(), "backup")
+	check(t, source.WaitRepaired(deadline(t)))
+	source.run("append", "cart", "secret")
+	source.untilSavedBy(source.Node(0), "secret")
+	time.Sleep(2 * timing.Sweep) // Otherwise the shard's first checkpoint might show that the deletion was committed.
+	source.run("delete", "cart", "--yes")
+	source.run("append", "cart", "begun-again")
+	source.untilSavedBy(source.Node(0), "begun-again")
+	source.untilSavedBy(source.Node(1), "begun-again")
+	localcluster.Kill(source.Nodes()...)
+
+	backUp := []string{"backup", file}
+	for i, unsure := range []string{"keep", "drop"} { // What two replicas hold is sure.
+		backUp = append(backUp, "--data", source.Node(i).Dir)
+		source.run(backUp...)
+		target := startCluster(t, localcluster.Config{})
+		target.run("restore", file, "--unsure", unsure)
+		target.expect("begun-again", "cart")
+	}
+}
+
 func TestWhatEveryReplicasDirectoryHoldsIsSure(t *testing.T) {
 	t.Parallel()
 	source, file := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "2s"}}), filepath.Join(t.TempDir(), "backup")
@@ -120,15 +139,7 @@ func TestWhatEveryReplicasDirectoryHoldsIsSure(t *testing.T) {
 	backUp := []string{"backup", file}
 	for _, n := range source.Nodes() {
 		backUp = append(backUp, "--data", n.Dir)
-		eventually(t, "a disk has the last event and the map", func() (found bool) {
-			_ = filepath.WalkDir(n.Dir, func(path string, _ os.DirEntry, _ error) error {
-				data, _ := os.ReadFile(path) // It may be a folder, or gone.
-				found = found || bytes.Contains(data, []byte("begun-again"))
-				return nil
-			})
-			status, err := n.Status(deadline(t))
-			return found && err == nil && status.SavedMapVersion >= status.MapVersion
-		})
+		source.untilSavedBy(n, "begun-again")
 	}
 	localcluster.Kill(source.Nodes()...)
 

@@ -32,6 +32,10 @@ type Contents struct {
 	Unsure uint64
 	// Apart says that the shards are of different moments.
 	Apart bool
+	// Unconfirmed says that the cluster may have had a longer retention or a larger quota than Namespaces.
+	Unconfirmed bool
+	// Spared names the streams that keep events which an unsure trim or deletion would have removed.
+	Spared []string
 
 	// lastOffset is the highest that any shard is known to have reached.
 	lastOffset   uint64
@@ -54,6 +58,8 @@ type shardContents struct {
 	keptFrom, thinnedBelow uint64
 	// losses has where each ends.
 	losses []uint64
+	// leftOutBelow is above the unsure trims and deletions, and unsureBelow above the unsure events.
+	leftOutBelow, unsureBelow uint64
 	// begun is set once a page has given the horizon, and overtaken if that has risen since.
 	begun, overtaken bool
 }
@@ -80,7 +86,7 @@ func (c *Contents) add(part *api.BackupPart) error {
 	case page != nil && page.Shard < c.Shards && areNamespaces(page.NamespaceFloors):
 		c.addPage(page)
 	case end != nil && begun && end.Events == c.Events:
-		c.ended, c.Apart, c.Namespaces = true, end.Apart, slices.Concat(c.Namespaces, end.Namespaces)
+		c.ended, c.Apart, c.Unconfirmed, c.Namespaces = true, end.Apart, end.Unconfirmed, slices.Concat(c.Namespaces, end.Namespaces)
 		order := operation.BackedUp()
 		slices.SortStableFunc(c.States, func(a, b *api.BackupPart_State) int {
 			return slices.Index(order, a.Machine) - slices.Index(order, b.Machine)
@@ -129,6 +135,9 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 			c.floors[f.Name] = max(c.floors[f.Name], f.Offset)
 		}
 	}
+	for _, f := range page.LeftOut {
+		c.Spared, shard.leftOutBelow = append(c.Spared, f.Name), max(shard.leftOutBelow, f.Offset)
+	}
 	c.lastOffset = max(c.lastOffset, shard.keptFrom, page.End)
 	if page.LostUntil != 0 {
 		c.Losses, shard.losses = c.Losses+1, append(shard.losses, page.LostUntil)
@@ -139,7 +148,7 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 	for _, e := range page.Events {
 		c.Events++
 		if e.Unsure {
-			c.Unsure++
+			c.Unsure, shard.unsureBelow = c.Unsure+1, e.Offset+1
 		}
 		c.Bytes += uint64(len(e.Data))
 		c.lastOffset = max(c.lastOffset, e.Offset)

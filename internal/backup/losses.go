@@ -10,6 +10,21 @@ import (
 
 // Where the old cluster had lost records, the new one gets a loss too. Otherwise a stream with a hole would read as whole.
 
+// withOwnLosses returns the contents with a loss after the unsure records that a restore leaves out, since they may have been acknowledged.
+func (c Contents) withOwnLosses(unsure Unsure) *Contents {
+	c.shards = slices.Clone(c.shards)
+	for i := range c.shards {
+		s, end := &c.shards[i], c.shards[i].leftOutBelow
+		if unsure == DropUnsure {
+			end = max(end, s.unsureBelow)
+		}
+		if end > s.keptFrom { // A recovery's unsure events have its own loss after them.
+			s.keptFrom, s.losses = end, append(slices.Clip(s.losses), end)
+		}
+	}
+	return &c
+}
+
 // restoreDueLosses comes before an old shard's event at an offset, and looks at all the old shards that have the same heirs.
 // A loss is due once its own shard's earlier events are in, or it would lie among the others' later ones. But it waits for
 // the others to reach theirs, as long as its own shard's next event allows, so that the losses of one recovery become one.
@@ -59,6 +74,9 @@ func (r *restoring) restoreLosses(ctx context.Context, old uint32, before uint64
 				r.lastLoss[shard] = &next
 			}
 			r.pass(s, shard, r.lastLoss[shard])
+			for _, g := range r.regroupings { // One that has yet to meet the loss is told of it anyway.
+				g.shards[shard].passLater()
+			}
 		}
 	}
 	return nil

@@ -101,5 +101,8 @@ func locateCursor(cluster client.Cluster, name string, cursor client.Cursor) (*a
 	default:
 		p.Next = nil
 	}
+	if saved.Value == nil {
+		saved.NotBeforeMs = p.NotBefore
+	}
 	return saved, p
 }

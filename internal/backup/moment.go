@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -45,6 +46,7 @@ func (t *taking) moveToNow(ctx context.Context) error {
 	if t.namespaces, err = takeNamespaces(ctx, t.client); err != nil {
 		return fmt.Errorf("reading the namespaces: %w", err)
 	}
+	t.unconfirmed = slices.ContainsFunc(cuts, func(cut client.ShardCut) bool { return cut.Unconfirmed })
 	known, moments := len(t.groups), make([]*moment, len(cuts))
 	for id, cut := range cuts {
 		if moments[id], err = t.momentOf(ctx, uint32(id), cut); err != nil {

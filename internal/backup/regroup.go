@@ -12,21 +12,7 @@ import (
 )
 
 // With another number of shards, the events that a group has handled lie among those that it hasn't. So its
-// progress is made anew: it is at each shard's end, with a backlog for every stream that it is behind in.
-
-// maxBacklogs bounds those in one shard, so that they fit a record. A group that is behind in more
-// streams goes on from its first event of one of the others, and may get some after that again.
-const maxBacklogs = 4096
-
-// maxParkedBytes is what the most backlogs leave of that record. Many old shards may have more parked
-// events than that between them. The group then goes on from the first that doesn't fit, and parks them again if they fail.
-const maxParkedBytes = 2560 << 10
-
-// parkedBytes is the most that a parked event takes of the record, with its two places.
-func parkedBytes(p groups.Parked) int {
-	const framing = 64
-	return framing + len(p.Key.Stream) + len(p.Error)
-}
+// progress is made anew: it is after the last that it has handled in each shard, with a backlog for every stream that is behind that.
 
 // A regrouping is one group's progress on its way to other shards.
 type regrouping struct {
@@ -39,12 +25,11 @@ type regrouping struct {
 }
 
 type regroupedShard struct {
-	backlogs    map[string]*newBacklog
-	parked      []newParked
-	parkedBytes int
-	// stop points after the first event that the record had no room for, if any. repeats is set if any from there on was handled or parked.
-	stop    *uint64
-	repeats bool
+	backlogs map[string]*newBacklog
+	parked   []newParked
+	// unhandled points after the first of the events that have all been due since, if there are any. later has their backlogs.
+	unhandled *uint64
+	later     map[string]*newBacklog
 }
 
 // The pointers of a newBacklog and a newParked are to the offsets after their events.
@@ -123,32 +108,43 @@ func (g *regrouping) sending(old uint32, e *api.Event, shard uint32, next *uint6
 	backlog := p.Backlogs[e.Stream]
 	parked, isParked := p.Parked[groups.ParkedKey{Stream: e.Stream, Offset: offset}]
 	due := !isParked && (offset >= p.Next || backlog.From <= offset && offset < backlog.End)
-	switch b := s.backlogs[e.Stream]; {
-	case s.stop != nil:
-		s.repeats = s.repeats || !due
-	case isParked && s.parkedBytes+parkedBytes(parked) > maxParkedBytes:
-		s.stop, s.repeats = next, true
+	switch b := s.later[e.Stream]; {
 	case isParked:
-		s.parked, s.parkedBytes = append(s.parked, newParked{parked, next}), s.parkedBytes+parkedBytes(parked)
+		s.parked = append(s.parked, newParked{parked, next})
+		s.passLater()
 	case !due:
+		s.passLater()
 	case b != nil:
 		b.last, b.Count = next, b.Count+1
-	case len(s.backlogs) == maxBacklogs:
-		s.stop = next
 	default:
-		if s.backlogs == nil {
-			s.backlogs = map[string]*newBacklog{}
+		if s.later == nil {
+			s.later, s.unhandled = map[string]*newBacklog{}, next
 		}
-		s.backlogs[e.Stream] = &newBacklog{groups.Backlog{Stream: e.Stream, Count: 1, TimeMs: e.TimeMs, Failures: backlog.Failures}, next, next}
+		s.later[e.Stream] = &newBacklog{groups.Backlog{Stream: e.Stream, Count: 1, TimeMs: e.TimeMs, Failures: backlog.Failures}, next, next}
 	}
+}
+
+// passLater moves the progress past the events so far, which leaves those that are due in backlogs.
+func (s *regroupedShard) passLater() {
+	if s.backlogs == nil {
+		s.backlogs = map[string]*newBacklog{}
+	}
+	for stream, later := range s.later {
+		if b := s.backlogs[stream]; b != nil {
+			b.last, b.Count = later.last, b.Count+later.Count
+		} else {
+			s.backlogs[stream] = later
+		}
+	}
+	s.later, s.unhandled = nil, nil
 }
 
 // progress returns the group's entry for each new shard. All events must have been acknowledged.
 func (g *regrouping) progress(ends []*uint64) (entries []*api.BackupPart_State) {
 	for shard, s := range g.shards {
 		c := &groups.Change{Begin: &g.identity, Marks: groups.Marks{Next: record.Offset(*ends[shard])}}
-		if s.stop != nil {
-			c.Marks.Next = record.Offset(*s.stop - 1)
+		if s.unhandled != nil {
+			c.Marks.Next = record.Offset(*s.unhandled - 1)
 		}
 		for _, stream := range slices.Sorted(maps.Keys(s.backlogs)) {
 			b := s.backlogs[stream]
@@ -173,9 +169,7 @@ func (r *restoring) movedStates() (entries []*api.BackupPart_State) {
 		entries = append(entries, g.definition)
 	}
 	for _, g := range r.regroupings {
-		if entries = append(entries, g.progress(r.ends)...); slices.ContainsFunc(g.shards, func(s regroupedShard) bool { return s.repeats }) {
-			r.result.Repeating = append(r.result.Repeating, g.definition.Name)
-		}
+		entries = append(entries, g.progress(r.ends)...)
 	}
 	for _, old := range r.contents.States {
 		if !r.reshards() || groupOf(old) == "" {

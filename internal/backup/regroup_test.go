@@ -9,14 +9,18 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/groups"
+	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
+// manyStreams is how many backlogs one record takes.
+const manyStreams = 4096
+
 func TestOtherShardsSkipNoEventAndRepeatNoneInSilence(t *testing.T) {
-	for seed, streams := range []int{1, 10, 100, 20 * maxBacklogs, 20 * maxBacklogs} {
+	for seed, streams := range []int{1, 10, 100, 20 * manyStreams, 20 * manyStreams} {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
 		const oldShards, newShards, floor = 3, 2, 1000
-		count := min(10*streams, 8*maxBacklogs)
+		count := min(10*streams, 8*manyStreams)
 		cursor := &api.BackupPart_SavedCursor{}
 		for range oldShards {
 			cursor.Nexts = append(cursor.Nexts, random.Uint64N(uint64(count/oldShards)))
@@ -56,14 +60,14 @@ func TestOtherShardsSkipNoEventAndRepeatNoneInSilence(t *testing.T) {
 			}
 			cursorRepeats, groupRepeats = cursorRepeats || byCursor != due, groupRepeats || byGroup != due
 		}
-		if cursorRepeats != moved.repeats || groupRepeats != (r.result.Repeating != nil) || groupRepeats && streams <= maxBacklogs {
-			t.Errorf("seed %d: the cursor repeats: %t, and says %t; the group: %t, and says %v", seed, cursorRepeats, moved.repeats, groupRepeats, r.result.Repeating)
+		if cursorRepeats != moved.repeats || groupRepeats {
+			t.Errorf("seed %d: the cursor repeats: %t, and says %t; the group: %t", seed, cursorRepeats, moved.repeats, groupRepeats)
 		}
 	}
 }
 
-func TestTheParkedEventsOfManyShardsFitOneOrAreDeliveredAgain(t *testing.T) {
-	for oldShards, fits := range map[int]bool{2: true, 16: false} {
+func TestTheParkedEventsOfManyShardsStayParkedInOne(t *testing.T) {
+	for _, oldShards := range []int{2, 16} {
 		definition, _ := (&api.GroupDefinition{Generation: 1}).MarshalVT()
 		r := &restoring{cluster: client.Cluster{Shards: 1}, contents: &Contents{
 			Shards: uint32(oldShards), shards: make([]shardContents, oldShards),
@@ -73,34 +77,40 @@ func TestTheParkedEventsOfManyShardsFitOneOrAreDeliveredAgain(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.followPlaces(1 << 60)
-		var sent []groups.ParkedKey
+		sent := map[groups.ParkedKey]bool{}
 		for old, p := range r.regroupings[0].old {
 			p.Parked = map[groups.ParkedKey]groups.Parked{}
-			for i := range api.MaxParked + maxBacklogs {
+			for i := range api.MaxParked + manyStreams {
 				e := &api.Event{Stream: fmt.Sprintf("%0*d", api.MaxNameBytes, len(sent)), Offset: uint64(i), TimeMs: 1 << 41}
 				if key := (groups.ParkedKey{Stream: e.Stream, Offset: record.Offset(i)}); i < api.MaxParked {
 					p.Parked[key] = groups.Parked{Key: key, Error: strings.Repeat("x", api.MaxFailureBytes)}
-				} else if old > 0 {
-					break // The first shard alone takes all the room for backlogs.
 				}
 				offset := *r.ends[0]
 				*r.sending(uint32(old), e) = offset + 1
-				sent = append(sent, groups.ParkedKey{Stream: e.Stream, Offset: record.Offset(offset)})
+				sent[groups.ParkedKey{Stream: e.Stream, Offset: record.Offset(offset)}] = i < api.MaxParked
 			}
 		}
 
-		entry := r.movedStates()[1]
-		if entry.SizeVT() > api.MaxBatchBytes {
-			t.Fatalf("the progress from %d shards has %d bytes, which a node would refuse", oldShards, entry.SizeVT())
-		}
-		p, _ := groups.ProgressIn(entry)
-		for _, key := range sent {
-			if _, parked := p.Parked[key]; !parked && key.Offset < p.Next && p.Backlogs[key.Stream].From != key.Offset {
-				t.Fatalf("of %d shards, the event at %d is neither parked nor due", oldShards, key.Offset)
+		machines, err := DecodeMachines(0, nil)
+		check(t, err)
+		ledger := machines[groups.Ledgers.Name].(*groups.Ledger)
+		ledger.Driver = idleDriver{}
+		for _, entry := range groups.Split(r.movedStates()[1]) {
+			proposal := ledger.Import(machine.Write{Write: &api.Write{Name: "workers"}, Offset: record.Offset(*r.ends[0])}, entry)
+			if entry.SizeVT() > api.MaxBatchBytes || proposal.Refusal != api.Code_OK {
+				t.Fatalf("a part of the progress from %d shards has %d bytes, and gets %v", oldShards, entry.SizeVT(), proposal.Refusal)
 			}
 		}
-		if (len(p.Parked) == oldShards*api.MaxParked) != fits || (r.result.Repeating == nil) != fits {
-			t.Errorf("of %d shards, %d events stay parked, and %v are said to repeat", oldShards, len(p.Parked), r.result.Repeating)
+		p := ledger.Current("workers")
+		for key, wasParked := range sent {
+			_, parked := p.Parked[key]
+			if due := key.Offset >= p.Next || p.Backlogs[key.Stream].From == key.Offset; parked != wasParked || due == wasParked {
+				t.Fatalf("of %d shards, the event at %d is parked: %t, and due: %t", oldShards, key.Offset, parked, due)
+			}
 		}
 	}
 }
+
+type idleDriver struct{ groups.Driver }
+
+func (idleDriver) Replaced(string) {}

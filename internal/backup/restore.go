@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/place"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -44,7 +45,7 @@ type Restored struct {
 	Floor uint64
 	// OvertakenCursors names those after which some events were already gone. They say resync first.
 	OvertakenCursors []string
-	// Repeating names the groups, and the cursors of all shards, that will be given some events again, since the shards are others.
+	// Repeating names the cursors of all shards that will be given some events again, since the shards are others.
 	Repeating []string
 	// TrimmedShards counts those whose oldest events the new cluster's limits have removed already.
 	TrimmedShards int
@@ -89,7 +90,7 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 	if err != nil {
 		return Restored{}, err
 	}
-	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: o.Unsure, room: semaphore.NewWeighted(bytesInFlight), writes: map[string]uint64{}, upcoming: map[uint32]uint64{}}
+	r := &restoring{client: c, cluster: cluster, contents: contents.withOwnLosses(o.Unsure), unsure: o.Unsure, room: semaphore.NewWeighted(bytesInFlight), writes: map[string]uint64{}, upcoming: map[uint32]uint64{}}
 	if cluster.Shards != int(contents.Shards) {
 		if err := r.followGroups(); err != nil {
 			return Restored{}, err
@@ -274,11 +275,12 @@ func (r *restoring) saveCursors(ctx context.Context) error {
 		if moved.repeats {
 			r.result.Repeating = append(r.result.Repeating, old.Name)
 		}
-		cursor := r.cluster.RestoredCursorOf(moved.first, moved.nexts, moved.overtaken || moved.repeats || placeless)
+		cursor, _ := place.Parse(string(r.cluster.RestoredCursorOf(moved.first, moved.nexts, moved.overtaken || moved.repeats || placeless))) // It is well formed.
+		cursor.NotBefore = old.NotBeforeMs
 		saving.Go(func() error {
 			value := old.Value
 			if value == nil {
-				value = []byte(cursor)
+				value = []byte(cursor.String())
 			}
 			_, err := r.client.Put(ctx, old.Name, value, client.PutOptions{IfRevision: new(uint64(0))})
 			return err

@@ -7,9 +7,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/groups"
 )
 
-// This file restores the entries of each machine.Durable, without knowing what they mean.
+// This file restores the entries of each machine.Durable.
 
 // importStates restores one machine after another, because an entry may refer to one
 // of an earlier machine in another shard. A shard would drop the progress of a group that isn't defined yet.
@@ -31,7 +32,11 @@ func (r *restoring) importStates(ctx context.Context) error {
 func (r *restoring) importMachine(ctx context.Context, states []*api.BackupPart_State) error {
 	byShard := make([][]*api.BackupPart_State, len(r.ends))
 	for _, entry := range states {
-		byShard[entry.Shard] = append(byShard[entry.Shard], entry)
+		parts := []*api.BackupPart_State{entry}
+		if entry.Machine == groups.Ledgers.Name {
+			parts = groups.Split(entry)
+		}
+		byShard[entry.Shard] = append(byShard[entry.Shard], parts...)
 	}
 	importing, ctx := errgroup.WithContext(ctx)
 	importing.SetLimit(cursorsInFlight)

@@ -62,7 +62,7 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if err := t.eachShard(t.finish); err != nil {
 		return err
 	}
-	return send(&api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: t.events, Namespaces: t.namespaces, Apart: !t.together}}})
+	return send(&api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: t.events, Namespaces: t.namespaces, Apart: !t.together, Unconfirmed: t.unconfirmed}}})
 }
 
 type taking struct {
@@ -74,9 +74,10 @@ type taking struct {
 	// copied has the streams with events so far. See floors.go.
 	copied *nameFilter
 	// together says that the shards' moments are one, and namespaces has those of that time.
-	together   bool
-	namespaces []*api.Namespace
-	groups     GroupPrefixes
+	together    bool
+	namespaces  []*api.Namespace
+	unconfirmed bool
+	groups      GroupPrefixes
 }
 
 // A takingShard is how far a shard has been copied.

@@ -24,7 +24,7 @@ func claimTarget(ctx context.Context, c *client.Client, cluster client.Cluster, 
 		return 0, fmt.Errorf("this cluster already has %s: restore into a new one", found)
 	}
 	// The fences' tokens have no say, since any writer may name any number.
-	floor, err := c.BeginRestore(ctx, id, max(above, contents.lastOffset+writtenSince))
+	floor, err := c.BeginRestore(ctx, id, max(above, contents.lastOffset+writtenSince), contents.Unconfirmed)
 	switch {
 	case errors.Is(err, client.ErrDenied):
 		return 0, errors.New("nothing was restored, since only an admin can put fencing tokens above the old cluster's: use an admin's token over all names, or --certs")

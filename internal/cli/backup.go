@@ -42,6 +42,7 @@ don't age out meanwhile.
 With --data or --from-archive, it copies what is left of a cluster that no longer runs.
 One directory of a cluster of three has every shard, but may lack the last events. Those of
 its last half minute are marked unsure, since it can't tell whether they were committed.
+Give both flags if the directories have given events up to an archive.
 
 Registrations are not copied. See 'tideline restore --help' for what comes back.`,
 		Example: `  tideline backup monday.tlb
@@ -50,7 +51,7 @@ Registrations are not copied. See 'tideline restore --help' for what comes back.
 	}, func(ctx context.Context, in invocation) error {
 		switch {
 		case len(dirs) > 0:
-			return backUpDirectories(ctx, in, dirs)
+			return backUpDirectories(ctx, in, dirs, source.url)
 		case source.url == "":
 			return runBackup(ctx, in)
 		}
@@ -63,7 +64,8 @@ Registrations are not copied. See 'tideline restore --help' for what comes back.
 	cmd.Flags().StringArrayVar(&dirs, "data", nil, "read the data `DIR` of a stopped node, and ask no cluster; give it for each that is left")
 	withoutEnv(cmd, "data")
 	source.addFlags(cmd)
-	cmd.MarkFlagsMutuallyExclusive("data", "from-archive")
+	cmd.MarkFlagsMutuallyExclusive("data", "cluster")
+	cmd.MarkFlagsMutuallyExclusive("data", "era")
 	return cmd
 }
 
@@ -133,10 +135,17 @@ func printContents(out *output, file string, c *backup.Contents) error {
 	if c.Unsure > 0 {
 		out.note("Warning: %d events from just before a loss are unsure. They are marked, and a restore must be told to keep or drop them.", c.Unsure)
 	}
+	for _, stream := range c.Spared {
+		out.note("Warning: an unsure trim or deletion of %s was left out, so its events are kept. After a restore, readers meet a loss in its place.", printable(stream))
+	}
+	if c.Unconfirmed {
+		out.note("The namespaces' settings may be out of date. So after a restore no event ages out, or is dropped for a limit, until you run `tideline confirm-recovery`.")
+	}
 	cluster, began := fmt.Sprintf("%016x", c.Cluster), c.Began.UTC().Format(time.RFC3339)
 	return out.result(map[string]any{
 		"type": "backup", "file": file, "cluster": cluster, "began": began, "shards": c.Shards,
 		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "losses": c.Losses, "overtaken_shards": c.Overtaken, "unsure_events": c.Unsure,
+		"spared_streams": append([]string{}, c.Spared...), "unconfirmed": c.Unconfirmed,
 	}, "%s holds %d events (%s) and %d saved cursors or values, from the %d shards of cluster %s at %s",
 		file, c.Events, humanize.IBytes(c.Bytes), len(c.Cursors), c.Shards, cluster, began)
 }

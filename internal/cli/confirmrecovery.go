@@ -18,7 +18,8 @@ func newConfirmRecoveryCommand() *cobra.Command {
 		Use:   "confirm-recovery",
 		Short: "Check what a recovery or an accepted loss has left, and go on with it",
 		Long: `The lost disks may have had a longer retention or a larger quota. So after 'tideline recover'
-no event ages out, or is dropped for a quota or --max-bytes, and the disks fill.
+no event ages out, or is dropped for a quota or --max-bytes, and the disks fill. The same holds
+after a restore from 'tideline backup --data', or from a cluster that was waiting for this command.
 
 Without --yes this lists the namespaces. Put right any that is out of date or missing, with
 'tideline namespace set'. It also lists the trims and deletions that the recovery left out,

@@ -39,16 +39,15 @@ events. A watch of a stream goes on exactly, unless retention or a loss had
 overtaken its cursor. That one says "resync" first, as does any other watch.
 
 The new cluster may have another number of shards. Each stream keeps its order, and its
-saved cursors and groups go on exactly. A watcher of a prefix that was behind, or a group that
-was far behind, may get some events again, and the restore names those. A watcher of a shard
-must start afresh.
+saved cursors and groups go on exactly. A watcher of a prefix that was behind may get some
+events again, and the restore names those. A watcher of a shard must start afresh.
 
 Under --max-bytes, the new cluster may remove the oldest events at once. The
 restore then fails, and says whether the cluster has the rest.
 
 A backup from after 'tideline recover' may have unsure events, of which nobody
 knows whether they were acknowledged. Then you must give --unsure: keep makes them
-ordinary events, and drop leaves them out.
+ordinary events, and drop leaves a loss in their place.
 
 With --from-archive in place of FILE, it restores what a lost cluster had archived. It only
 reads that, so the new cluster may have the same --archive. If objects are missing or
@@ -141,7 +140,7 @@ func (r *restoreCommand) restore(ctx context.Context, in invocation, name string
 		in.out.note("Events after these saved cursors were already gone, so they will say resync first: %s", strings.Join(done.OvertakenCursors, " "))
 	}
 	if len(done.Repeating) > 0 {
-		in.out.note("These saved cursors and groups were behind, so in the new shards they will get some events again: %s", strings.Join(done.Repeating, " "))
+		in.out.note("These saved cursors were behind, so in the new shards they will get some events again: %s", strings.Join(done.Repeating, " "))
 	}
 	for _, prefix := range slices.Sorted(maps.Keys(done.RaisedQuotas)) {
 		in.out.note("Warning: the events of namespace %q would not have fitted its quota, so that is now %d bytes, and all but full.", prefix, done.RaisedQuotas[prefix])

@@ -124,15 +124,24 @@ func (s *archiveSource) save(in invocation, parts backup.Parts) error {
 	return errors.Join(saveParts(in, parts), s.doubt)
 }
 
-func backUpDirectories(ctx context.Context, in invocation, dirs []string) error {
+func backUpDirectories(ctx context.Context, in invocation, dirs []string, archiveURL string) (err error) {
 	disks, err := salvage.OpenDisks(dirs)
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
+	defer func() { err = errors.Join(err, disks.Close()) }()
 	remains := disks.Remains()
-	err = saveParts(in, salvagedParts(ctx, in.out, remains))
-	for _, stream := range slices.Sorted(maps.Keys(remains.Spared)) {
-		in.out.note("Warning: an unsure trim or deletion of %s was left out, so its first %d events are kept.", printable(stream), remains.Spared[stream])
+	if archiveURL != "" {
+		a, err := openArchive(ctx, "--from-archive", archiveURL)
+		if err == nil {
+			err = remains.AddEvicted(a)
+		}
+		if err != nil {
+			return fmt.Errorf("no backup was made: %w", err)
+		}
 	}
-	return errors.Join(err, disks.Close())
+	if err = saveParts(in, salvagedParts(ctx, in.out, remains)); len(remains.Lacks) > 0 && archiveURL == "" && remains.HadArchive() {
+		in.out.note("The disks may have given events up to an archive: to get those too, add --from-archive URL.")
+	}
+	return err
 }

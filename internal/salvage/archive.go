@@ -32,7 +32,7 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.Er
 	if len(newest.Ends) != shards {
 		return nil, errNoSnapshot
 	}
-	r.known.Histories, r.namespaces = newest.Histories, newest.Namespaces
+	r.known.Histories, r.namespaces, r.unconfirmed = newest.Histories, newest.Namespaces, newest.Unconfirmed
 	for id := range r.shards {
 		s := &r.shards[id]
 		if *s, err = archived[id].remains(newest.Ends[id]); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/streams"
 	"github.com/harborline/tideline/internal/server/storage"
 )
 
@@ -74,7 +75,7 @@ func await[T any](start func(done func(T))) T {
 
 // Remains returns all that the disks have together.
 func (d *Disks) Remains() *Remains {
-	r := &Remains{known: d.newest}
+	r := &Remains{known: d.newest, unconfirmed: true}
 	if d.newest.TableRevision > 0 {
 		r.namespaces = d.newest.Namespaces()
 	}
@@ -99,7 +100,7 @@ func (d *Disks) shard(id record.ShardID) shardRemains {
 	slices.SortFunc(held, func(a, b record.Stretch) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Range.From, b.Range.From))
 	})
-	s.unsureFrom = max(info.Open().Start, info.Committed(), s.saved.Next, min(d.heldByAll(id), s.spanOf(info, info.Open().Epoch, held).To))
+	s.unsureFrom = max(info.Open().Start, info.Committed(), s.saved.Next, min(d.heldByTwo(id), s.spanOf(info, info.Open().Epoch, held).To))
 	next := info.Horizon
 	for i, stretch := range held {
 		counted := stretch.Range.Within(s.spanOf(info, stretch.Epoch, held[i:]))
@@ -110,27 +111,42 @@ func (d *Disks) shard(id record.ShardID) shardRemains {
 			}
 		}
 	}
+	s.heedCommitNotes()
 	if s.end = max(s.unsureFrom, next); !isReplica {
 		s.end++ // The open epoch may have any number of records, all of them elsewhere.
 	}
 	return s
 }
 
-// heldByAll returns how far every replica of a shard's open epoch has its records. Whichever were sealed, it could end no sooner.
-func (d *Disks) heldByAll(id record.ShardID) record.Offset {
+// heldByTwo returns how far two replicas of a shard's open epoch have its records, which is what commits them.
+func (d *Disks) heldByTwo(id record.ShardID) record.Offset {
 	info := d.newest.Shards[id]
 	var ends []record.Offset
 	for _, replica := range info.Open().Replicas {
-		i := slices.IndexFunc(d.stores, func(store *storage.Store) bool { return shardmap.NodeID(store.Identity().Node) == replica.Node })
-		if i < 0 {
-			return 0
+		if i := slices.IndexFunc(d.stores, func(store *storage.Store) bool { return shardmap.NodeID(store.Identity().Node) == replica.Node }); i >= 0 {
+			ends = append(ends, d.stores[i].Held(id, info.Open().Epoch).End())
 		}
-		ends = append(ends, d.stores[i].Held(id, info.Open().Epoch).End())
 	}
-	if len(ends) == 0 || info.RebuiltIn == info.Open().Epoch {
+	if len(ends) < 2 || info.RebuiltIn == info.Open().Epoch {
 		return 0
 	}
-	return slices.Min(ends)
+	slices.Sort(ends)
+	return ends[len(ends)-2]
+}
+
+// heedCommitNotes takes for sure what the unsure records themselves say was committed.
+func (s *shardRemains) heedCommitNotes() {
+	for _, p := range s.pieces {
+		if p.To <= s.unsureFrom {
+			continue
+		}
+		_ = p.read(func(entries []record.Entry) error { // The copy reports what can't be read.
+			for _, e := range entries {
+				s.unsureFrom = max(s.unsureFrom, streams.CommittedBelow(e))
+			}
+			return nil
+		})
+	}
 }
 
 // spanOf returns the offsets at which an epoch's records count. later has what the disks hold, from that epoch on.

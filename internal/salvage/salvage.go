@@ -6,6 +6,7 @@
 package salvage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -25,7 +26,9 @@ type Remains struct {
 	// known has only the cluster's id, histories and shards for sure.
 	known      *shardmap.Map
 	namespaces []shardmap.Namespace
-	shards     []shardRemains
+	// unconfirmed says that the cluster may have changed those since.
+	unconfirmed bool
+	shards      []shardRemains
 
 	// Spared is set by each iteration of Parts. It counts, by stream, the first events that an unsure trim or deletion would have removed.
 	Spared map[string]int
@@ -43,6 +46,8 @@ type shardRemains struct {
 	// unreached lies between the last piece and the checkpoint, if that is ahead. Its trims and deletions
 	// are not obeyed, since the events that made them safe are missing.
 	unreached record.Range
+	// evicted has the offsets that come from an archive, if the rest come from disks.
+	evicted record.Ranges
 }
 
 // A piece is some consecutive records. read gives them a page at a time, perhaps with others, and fails with errGone if it never can.
@@ -94,14 +99,14 @@ func (c *copying) run() error {
 	for round := range backup.Rounds {
 		passes = append(passes, func(id record.ShardID) error { return c.turn(id, round) })
 	}
-	for _, pass := range passes {
+	for _, pass := range append(passes, c.finish) {
 		for id := range c.shards {
 			if err := pass(record.ShardID(id)); err != nil {
 				return fmt.Errorf("shard %d: %w", id, err)
 			}
 		}
 	}
-	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: c.events}}})
+	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed}}})
 }
 
 func (c *copying) endOf(id record.ShardID) record.Offset {
@@ -171,6 +176,14 @@ func (c *copying) turn(id record.ShardID, round int) error {
 	return nil
 }
 
+// finish reports what only the copying has shown.
+func (c *copying) finish(id record.ShardID) error {
+	if purged := c.states[id].purgedSince; purged.To > 0 {
+		return c.sendPage(id, c.lack(id, purged, "have been thinned out in the archive since the disks were last written"))
+	}
+	return nil
+}
+
 func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []record.Entry) error {
 	const pageBytes = 1 << 20
 	st, page, size := c.states[id], new(api.BackupPart_Page), 0
@@ -195,6 +208,9 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 		// Only a stub may tell of a later floor. That took the stream's earlier events too, and a hole would follow them.
 		if below := st.removedBelow(e); below > 0 && below > startOf(e.Record.Name()) {
 			page.Floors, size = append(page.Floors, &api.BackupPart_Floor{Name: string(e.Record.Name()), Offset: uint64(below)}), size+len(e.Record)
+			if c.shards[id].evicted.Has(e.Offset) { // The cluster outlived these disks, so they may lack what made that removal safe.
+				st.purgedSince = record.Range{From: min(e.Offset, cmp.Or(st.purgedSince, within).From), To: e.Offset + 1}
+			}
 		}
 		if removal.Removes(e) || e.Record.Kind() == record.Deleted || e.Record.IsOfStream() && e.Offset < startOf(e.Record.Name()) {
 			if page.ThinnedBelow = uint64(e.Offset) + 1; e.Record.IsOfStream() {
@@ -204,8 +220,10 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 		} else if e.Record.Kind() != record.Event {
 			continue
 		}
-		if e.Offset < st.perhapsRemoved[string(e.Record.Name())] {
-			c.Spared[string(e.Record.Name())]++
+		if name := string(e.Record.Name()); e.Offset < st.perhapsRemoved[name].Before {
+			if c.Spared[name]++; c.Spared[name] == 1 {
+				page.LeftOut = append(page.LeftOut, &api.BackupPart_Floor{Name: name, Offset: uint64(st.perhapsRemoved[name].At) + 1})
+			}
 		}
 		fields := e.Record.Fields()
 		headers, _ := fields.Get(record.TagHeaders)

@@ -45,15 +45,17 @@ func TestADeletionThatMayHaveBeenRefusedLeavesItsEventsAsTheyWere(t *testing.T) 
 		"perhaps refused":        {eventThen(record.Deleted, conditional, 1), []bool{false}, 1},
 	} {
 		var unsure []bool
+		var listed int
 		for part, err := range c.remains.Parts() {
 			if err != nil {
 				t.Fatal(err)
 			}
+			listed += len(part.GetPage().GetLeftOut())
 			for _, e := range part.GetPage().GetEvents() {
 				unsure = append(unsure, e.Unsure)
 			}
 		}
-		if c.remains.Spared["orders"] != c.spared {
+		if c.remains.Spared["orders"] != c.spared || listed != c.spared {
 			t.Errorf("%s: the spared events are %v", name, c.remains.Spared)
 		}
 		if !slices.Equal(unsure, c.unsure) {

@@ -24,16 +24,18 @@ type state struct {
 	info *shardmap.Shard
 	// perhapsRemoved has where each stream would begin by the trims and deletions from unsureFrom on. They may have been
 	// committed or not, so the events are kept. Those that a recovery left unsure are known to have removed nothing.
-	perhapsRemoved map[string]record.Offset
+	perhapsRemoved map[string]record.Trim
 	unsureFrom     record.Offset
 	// thinned spans the records that the replay found removed. Any of them may have changed the state: even an event can raise a fence.
 	thinned record.Range
+	// purgedSince spans the evicted events that the archive has removed, and the disks had not.
+	purgedSince record.Range
 }
 
 func newState(id record.ShardID, saved shardlog.SavedState, info shardmap.Shard, unsureFrom record.Offset) (*state, error) {
 	info.Unsure = slices.Clone(info.Unsure).Add(record.Range{From: unsureFrom, To: shardmap.NoEnd})
 	machines, err := backup.DecodeMachines(id, saved.Sections)
-	return &state{machines: machines, applier: machines.Applier(), next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Offset{}}, err
+	return &state{machines: machines, applier: machines.Applier(), next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Trim{}}, err
 }
 
 func (st *state) replay(p piece) error {
@@ -67,7 +69,7 @@ func (st *state) apply(e record.Entry) {
 	st.applier.Apply(e, st.info)
 	if st.info.IsVoid(e) && e.Offset >= st.unsureFrom {
 		name := string(e.Record.Name())
-		st.perhapsRemoved[name] = max(st.perhapsRemoved[name], streams.Asked(e))
+		st.perhapsRemoved[name] = record.Trim{Before: max(st.perhapsRemoved[name].Before, streams.Asked(e)), At: e.Offset}
 	}
 }
 

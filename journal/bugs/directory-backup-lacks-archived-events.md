@@ -1,11 +1,13 @@
-# A backup of data directories lacks the events that they gave up to an archive
+# A backup of data directories lacked the events that they had given up to an archive
 
-**Open.** Rank 322: `backup --data` fails if the disks have given events up to an archive, and leaves the rest in `FILE.incomplete`. `backup --from-archive` has those events but not the newest, and nothing joins the two.
+**Found by** a review of restores.
 
-**How it shows.** A review of restores found it. With `--local`, a backup of all three directories exits 1, and says that records are missing.
+**How it showed.** With `--local`, a backup of all three directories exited 1, and said that records were missing. `backup --from-archive` had those but not the newest, and nothing joined the two.
 
-**Cause.** `salvage/disks.go` reads only the directories.
+**Cause.** The salvage read only the directories.
 
-**What could be done.** Take the older pieces from the archive, as `salvage/archive.go` does. The directories' map says which era is theirs.
+**Fix.** `backup` takes `--data` and `--from-archive` together. The directories' map says which packs are theirs, and those fill the gaps. If the archive has removed events that the directories still retain, that counts as a lack.
 
-**Test.** `TestABackupOfADirectoryHasWhatItGaveUpToTheArchive` is expected to fail.
+**Test.** `TestABackupOfADirectoryHasWhatItGaveUpToTheArchive`. It now gives the URL, which no directory knows, and compares every event.
+
+**Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** All after the last checkpoint counted as unsure, however many disks held it.
 
-**Fix.** What every replica of the open epoch holds is sure. With fewer directories the deletion stays unsure, and its events are kept.
+**Fix.** What every replica of the open epoch holds is sure. Fewer directories took [another fix](lone-disk-undoes-a-recent-deletion.md).
 
 **Test.** `TestWhatEveryReplicasDirectoryHoldsIsSure`.
 

@@ -1,9 +1,13 @@
-# A restore into fewer shards repeats events for a group that is behind in over 4,096 streams
+# A restore into fewer shards repeated events for a group that was behind in over 4,096 streams
 
-**Open.** Rank 160: A restore into fewer shards repeats events for a group that is behind in over 4,096 streams.
+**Found by** an independent check of every promise.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/reshard-repeats-a-groups-events.py).
+**How it showed.** A group was behind in 4,400 streams of four shards. After a restore into one, it got again events that it had acknowledged.
 
-**Cause.** A shard's progress has room for only so many streams (`backup/regroup.go`).
+**Cause.** A shard's progress was imported as one record, which has room for only so many backlogs and parked events.
 
-**Test.** `make test-open BUGS=reshard-repeats-a-groups-events` expects the script to fail.
+**Fix.** The import takes as many records as it needs. Only streams that are behind the group's last handled event get a backlog, so a group that has not begun needs none.
+
+**Tests.** `TestOtherShardsSkipNoEventAndRepeatNoneInSilence` and `TestTheParkedEventsOfManyShardsStayParkedInOne`, which both used to allow repeats.
+
+**Cost.** Progress that doesn't fit a shard's 256 MiB of state now fails the restore.

@@ -1,11 +1,13 @@
-# A backup of a stale directory restores a retention that had since been lengthened
+# A backup of a stale directory restored a retention that had since been lengthened
 
-**Open.** Rank 115: `backup --data` of a node that missed a change of namespaces has their old settings, so the restored cluster drops events by a retention that had since been lengthened. Check `namespace list` straight after such a restore.
+**Found by** a reading of the code.
 
-**How it shows.** A reading of the code found it. A node is killed while a namespace keeps events for 2 s, and the others raise that to 90 days. A cluster that is restored from the dead node's directory drops the event within seconds, unasked.
+**How it showed.** A node was killed while a namespace kept events for 2 s, and the others raised that to 90 days. A cluster that was restored from the dead node's directory dropped the event within seconds, unasked.
 
-**Cause.** `salvage/disks.go` takes the namespaces from the newest map that it was given, and the restore confirms them itself. By a reading of the code, a backup between `recover` and `confirm-recovery` does the same.
+**Cause.** The restore confirmed the backup's namespaces itself, also those of a backup between `recover` and `confirm-recovery`.
 
-**What could be done.** Mark such a backup's namespaces as unconfirmed, and have the restore hold them as `recover` does (`shardmap/unconfirmed.go`).
+**Fix.** Such backups say that their namespaces are unconfirmed, and so do the archive's snapshots of that time. The restore's claim then takes the same pin as [a recovery](../confirming-a-recovery.md). Every backup of directories counts, since even all of them may lack word that the last change was committed.
 
-**Test.** `TestAStaleDirectorysRetentionDropsNoRestoredEvent` is expected to fail.
+**Test.** `TestAStaleDirectorysRetentionDropsNoRestoredEvent`.
+
+**Cost.** Such a restore needs `confirm-recovery`. Until then the disks fill, and `--max-bytes` refuses events, also the restore's own.

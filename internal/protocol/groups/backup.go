@@ -30,6 +30,29 @@ func (c *Change) ExportTo(entry *api.BackupPart_State, shard record.ShardID) {
 	entry.Data = codec.Append(nil, c)
 }
 
+// Split returns an entry as some that each fit a record, and are imported in order.
+func Split(entry *api.BackupPart_State) (entries []*api.BackupPart_State) {
+	const backlogsEach = 4096
+	var rest Change
+	if codec.Decode(entry.Data, &rest) != nil || len(entry.Places) != 1+2*(len(rest.Backlogs)+len(rest.Parked)) {
+		return []*api.BackupPart_State{entry} // Import refuses it.
+	}
+	next, places := entry.Places[0], entry.Places[1:]
+	for len(entries) == 0 || len(places) > 0 {
+		c := Change{Begin: rest.Begin, Marks: rest.Marks, Backlogs: rest.Backlogs[:min(len(rest.Backlogs), backlogsEach)]}
+		if len(c.Backlogs) == len(rest.Backlogs) {
+			c.Parked = rest.Parked[:min(len(rest.Parked), api.MaxParked)]
+		}
+		n := 2 * (len(c.Backlogs) + len(c.Parked))
+		entries = append(entries, &api.BackupPart_State{
+			Machine: entry.Machine, Shard: entry.Shard, Name: entry.Name, Data: codec.Append(nil, c), Places: append([]*api.BackupPart_Place{next}, places[:n]...),
+		})
+		rest = Change{Backlogs: rest.Backlogs[len(c.Backlogs):], Parked: rest.Parked[len(c.Parked):]}
+		next, places = &api.BackupPart_Place{Shard: next.Shard, Next: next.Next}, places[n:]
+	}
+	return entries
+}
+
 // ProgressIn returns what ExportTo put in an entry, with the offsets that it had then.
 func ProgressIn(entry *api.BackupPart_State) (*Progress, error) {
 	var c Change
@@ -40,9 +63,11 @@ func ProgressIn(entry *api.BackupPart_State) (*Progress, error) {
 }
 
 // Import implements machine.Durable. If the backup lacks events that the group had yet to handle, that is a gap.
+// An entry without a beginning adds to the one before it, since a group's progress may not fit one record.
 func (l *Ledger) Import(w machine.Write, entry *api.BackupPart_State) machine.Proposal {
 	var old Change
-	if codec.Decode(entry.Data, &old) != nil || old.Begin == nil || len(entry.Places) != 1+2*(len(old.Backlogs)+len(old.Parked)) {
+	current := l.Current(w.Name)
+	if codec.Decode(entry.Data, &old) != nil || old.Begin == nil && current == nil || len(entry.Places) != 1+2*(len(old.Backlogs)+len(old.Parked)) {
 		return machine.Refuse(api.Code_CONFLICT)
 	}
 	places, missed := entry.Places, false
@@ -51,8 +76,12 @@ func (l *Ledger) Import(w machine.Write, entry *api.BackupPart_State) machine.Pr
 		places, missed = places[1:], missed || p.Overtaken
 		return min(record.Offset(p.Next), w.Offset)
 	}
-	old.Begin.Tenant = w.Tenant
 	c := &Change{Begin: old.Begin, Marks: Marks{Next: take(), Gaps: old.Marks.Gaps}}
+	if c.Begin != nil {
+		c.Begin.Tenant = w.Tenant
+	} else {
+		c.Marks = current.Marks
+	}
 	for _, b := range old.Backlogs {
 		if b.From, b.End = take(), take(); b.From < b.End {
 			c.Backlogs = append(c.Backlogs, b)

@@ -22,6 +22,8 @@ type Snapshot struct {
 	// That tells an empty shard from one whose objects are gone.
 	Ends []record.Offset `cbor:"6,keyasint"`
 	Eras shardmap.Eras   `cbor:"7,keyasint"`
+	// Unconfirmed says that an operator had yet to confirm the namespaces.
+	Unconfirmed bool `cbor:"8,keyasint,omitempty"`
 }
 
 // ErrNoState refuses a snapshot that would lack the effects of removed records, and displace one that has them.
@@ -61,7 +63,7 @@ func (s *Shard) afterSnapshot(job func()) {
 			return
 		}
 		m, basis := s.all.Map, s.snapshotBasis()
-		snapshot := Snapshot{MapVersion: m.Version, Histories: m.Histories, Shard: s.Info(), Floors: s.Info().Floors(), Eras: m.Eras}
+		snapshot := Snapshot{MapVersion: m.Version, Histories: m.Histories, Shard: s.Info(), Floors: s.Info().Floors(), Eras: m.Eras, Unconfirmed: m.UnconfirmedRecovery() != 0}
 		if m.TableRevision > 0 {
 			snapshot.Namespaces = m.Namespaces()
 		}

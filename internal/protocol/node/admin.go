@@ -77,8 +77,8 @@ func (s *Session) vouch(r *api.Request) {
 // changePin succeeds once no horizon can move for the records' age, so that the holder can then note them.
 func (s *Session) changePin(r *api.Request, c shardmap.PinChange) {
 	switch m := s.node.host.Map; {
-	case m.Includes(c.ID):
-		s.fail(r, api.Code_INVALID, "a hold can't have the id of a history")
+	case m.IsOperatorsPin(c.ID):
+		s.fail(r, api.Code_INVALID, "a hold can't have the id of a history or a restore")
 	case !m.Made(c):
 		s.propose(shardmap.Command{Pin: &c})
 		s.fail(r, api.Code_RETRY, "the map does not have the change yet")

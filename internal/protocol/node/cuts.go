@@ -105,6 +105,7 @@ func (s *shard) beginCut(session *Session, r *api.Request, c *cut) {
 			}
 			answer := s.answerOf(c, r)
 			answer.Horizon, answer.Floors = uint64(c.horizon), wireFloors(c.floors)
+			answer.Unconfirmed = s.node.host.Map.UnconfirmedRecovery() != 0
 			session.Send(answer)
 		}
 	})

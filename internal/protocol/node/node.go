@@ -59,6 +59,7 @@ type Node struct {
 	shards  []*shard
 	watches *watch.Watches
 	groups  *dispatch.Groups
+	unnoted []*shard // See commitnotes.go.
 	doubts  doubts
 	reach   Reach
 
@@ -229,6 +230,7 @@ func (n *Node) Flush() (next time.Duration) {
 	var watchAt time.Duration
 	if n.log != nil {
 		n.log.ApplyCommitted()
+		n.writeCommitNotes()
 		watchAt = n.detector.Watch(now)
 	}
 	// A failover is several steps of news, and none should wait for the next tick.

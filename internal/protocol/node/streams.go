@@ -15,6 +15,7 @@ import (
 func (s *shard) startStreams() {
 	trims := s.machine(streams.Definition).(*streams.Machine)
 	trims.Retained = func() (record.Floors, record.Offset) { return s.Floors(), s.Info().Purged }
+	trims.OnRemoval = s.oweCommitNote
 	s.History.Trims, s.History.Remember = trims, s.node.config.Tuning.Remember
 }
 

@@ -70,7 +70,7 @@ func (m *Map) Recover(r Recovery) *Map {
 	if r.Above != 0 {
 		next.raiseFloor(record.Offset(r.Above + 1)) // For the shards that end on no guess.
 	}
-	next.awaitConfirmation()
+	next.awaitConfirmation(r.History)
 	next.cancelDrains()
 	next.cover()
 	next.giveVotes()

@@ -6,6 +6,8 @@ import "github.com/harborline/tideline/internal/protocol/record"
 type Restore struct {
 	ID    uint64 `cbor:"1,keyasint"`
 	Ended bool   `cbor:"2,keyasint,omitempty"`
+	// Unconfirmed says that its namespaces may be out of date. See unconfirmed.go.
+	Unconfirmed bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Admits reports whether a restore has the claim, or may still get it.
@@ -15,6 +17,9 @@ func (m *Map) Admits(r Restore) bool { return m.Restore == nil || m.Restore.ID =
 func (m *Map) IsBeingRestored() bool { return m.Restore != nil && !m.Restore.Ended }
 
 func (m *Map) noteRestore(r Restore) {
+	if m.Restore == nil && r.Unconfirmed {
+		m.awaitConfirmation(r.ID)
+	}
 	if m.Restore == nil || r.Ended {
 		m.Restore = &r
 	}

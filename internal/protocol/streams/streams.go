@@ -31,6 +31,8 @@ var Definition = &machine.Definition{Name: api.StreamsMachine, New: func(machine
 type Machine struct {
 	// Retained returns the shard's floors, and the offset below which trims are being purged. Only the writer asks.
 	Retained func() (floors record.Floors, purged record.Offset)
+	// OnRemoval, unless it is nil, is called as each trim or deletion is applied.
+	OnRemoval func()
 
 	state
 	room    *machine.Room
@@ -187,6 +189,9 @@ func (m *Machine) Apply(e record.Entry) {
 	if stream := string(e.Record.Name()); stream != "" {
 		m.set(stream, decode[change](e).after(m.trims[stream], e.Offset))
 		m.pending.Applied(stream, e.Offset)
+		if m.OnRemoval != nil {
+			m.OnRemoval()
+		}
 		return
 	}
 	floors := decode[record.Floors](e)

@@ -67,14 +67,20 @@ func (f Folder) Eras() []shardmap.EraID {
 
 // Remains returns what a line of eras has left.
 func (f Folder) Remains(eras shardmap.Eras) (r Remains) {
-	var of history.ArchivedShard
+	of := history.ArchivedShard{Eras: eras}
 	if r.Snapshot = f.lastSnapshot(eras); r.Snapshot != nil {
 		of.Archive = r.Snapshot.Shard.Archive
 	}
-	foreign := func(o shardmap.Object) bool { return isForeign(of, o) }
-	r.Packs, r.Indexes = slices.DeleteFunc(inLine(eras, f.packs), foreign), slices.DeleteFunc(inLine(eras, f.indexes), foreign)
+	r.Packs, r.Indexes = ownOf(of, f.packs), ownOf(of, f.indexes)
 	r.Snapshots = inLine(eras, newestFirst(f.sizes, snapshotKind))
 	return r
+}
+
+// PacksOf returns those of the history that a map is of, the newest first.
+func (f Folder) PacksOf(of history.ArchivedShard) []shardmap.Object { return ownOf(of, f.packs) }
+
+func ownOf(of history.ArchivedShard, objects []shardmap.Object) []shardmap.Object {
+	return slices.DeleteFunc(inLine(of.Eras, objects), func(o shardmap.Object) bool { return isForeign(of, o) })
 }
 
 // CheckSnapshot fails if a line has had a newer one than that of its Remains. begun has the eras in which the shard has saved any.

@@ -1,0 +1,42 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+func TestReadersMeetALossWhereARestoreLeavesOutWhatIsUnsure(t *testing.T) {
+	t.Parallel()
+	sure := &api.Event{Stream: "s", Data: []byte("a")}
+	for name, page := range map[string]*api.BackupPart_Page{
+		"an event":   {Events: []*api.Event{sure, {Stream: "s", Offset: 1, Unsure: true}}},
+		"a deletion": {Events: []*api.Event{sure}, LeftOut: []*api.BackupPart_Floor{{Name: "s", Offset: 2}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file := fileOf(t, []*api.BackupPart{
+				{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}},
+				{Part: &api.BackupPart_Cursor{Cursor: &api.BackupPart_SavedCursor{Name: "reader", Next: new(uint64(1))}}},
+				{Part: &api.BackupPart_Page_{Page: page}},
+				{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: uint64(len(page.Events))}}},
+			})
+			contents, err := Verify(bytes.NewReader(file), quiet)
+			check(t, err)
+			c, _ := start(t, 1)
+			done, err := Restore(t.Context(), c, bytes.NewReader(file), contents, Options{Unsure: DropUnsure}, quiet)
+			if check(t, err); !slices.Equal(done.OvertakenCursors, []string{"reader"}) {
+				t.Errorf("the overtaken cursors are %q", done.OvertakenCursors)
+			}
+			first, err := c.Read(t.Context(), "s", client.ReadOptions{})
+			check(t, err)
+			if _, err = c.Read(t.Context(), "s", client.ReadOptions{After: first.Cursor()}); len(first.Events) != 1 || !errors.Is(err, client.ErrLost) {
+				t.Errorf("a reader gets %d events, and then %v", len(first.Events), err)
+			}
+		})
+	}
+}
