@@ -17,6 +17,11 @@ const (
 	// It takes an offset to begin at, as a uvarint. Each entry's data is such an offset too, below which it asked to
 	// remove events. The answer's revision is where the next page begins, or 0.
 	OpUnsureTrims = "streams.unsure"
+	// OpRemoved is a look-up of what is left of removed events and of deletions, for a backup. It takes the offsets to
+	// begin and end at, as uvarints, and gives floors. The answer's revision is where the next page begins.
+	OpRemoved = "streams.removed"
+	// OpInheritTrim gives a stream a head and a trim, as if all its events had been trimmed. With any argument it gives no head. Only a restore sends it.
+	OpInheritTrim = "streams.inherit"
 )
 
 const (

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -55,6 +56,29 @@ func (c *Client) RestoreLoss(ctx context.Context, id uint64, shard uint32) (next
 	}
 	next = end.Response.Next + lostOffsets
 	return next, c.tellOfRestore(ctx, &api.Admin{Restore: id, Losses: []*api.Loss{{Shard: shard, To: next}}})
+}
+
+// ListRemoved returns a page of what is left of a shard's removed events, and of its deletions, between two offsets. It is for a backup.
+func (c *Client) ListRemoved(ctx context.Context, shard uint32, from, to uint64) (_ []*api.BackupPart_Floor, next uint64, _ error) {
+	r := c.lookUpIn(ctx, shard, api.OpRemoved, "", binary.AppendUvarint(binary.AppendUvarint(nil, from), to))
+	return r.Response.GetFloors(), r.Response.GetRevision(), r.Err
+}
+
+// RestoreTrim leaves a stream as if it had had events, and all had been trimmed or deleted. It is refused unless a restore is under way.
+func (c *Client) RestoreTrim(ctx context.Context, stream string, deleted bool) (Ack, error) {
+	command := &api.Command{Operation: api.OpInheritTrim}
+	if deleted {
+		command.Args = []byte{1}
+	}
+	return c.changeStream(ctx, stream, "", func(uint64) *api.Write { return &api.Write{Command: command} })
+}
+
+// RestoreFloors has the events below each page's NamespaceFloors expire, in its shard.
+func (c *Client) RestoreFloors(ctx context.Context, id uint64, floors []*api.BackupPart_Page) error {
+	if len(floors) == 0 {
+		return nil
+	}
+	return c.tellOfRestore(ctx, &api.Admin{Restore: id, RestoreFloors: floors})
 }
 
 // EndRestore says that the restore which has claimed the cluster has written everything.

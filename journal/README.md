@@ -88,6 +88,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Renewals in batches that keep their phase](renewing-in-batches.md)
 - [Repair and room: files in order of age, and a disk that runs out](repair-and-room.md)
 - [A restore skips to the floor first, and readers pass the gap in silence](restoring-above-the-floor.md)
+- [A restore makes heads by removing something of each stream](restoring-heads.md)
 - [Archives, lone disks and other shards all go through the ordinary restore](salvage.md)
 - [Scaling out](scaling-out.md)
 - [The scrub is paced by a period, and an overdue check fails status](scrub-period.md)

@@ -46,7 +46,10 @@ type Contents struct {
 	// prefixes has each group's, and thinnedUnder where the removed events under those end.
 	prefixes     map[string]string
 	thinnedUnder map[prefixInShard]uint64
-	ended        bool
+	// removed and risen have the pages' Removed: the streams, and the namespaces.
+	removed Removed
+	risen   map[prefixInShard]bool
+	ended   bool
 }
 
 type shardContents struct {
@@ -74,6 +77,7 @@ func (c *Contents) add(part *api.BackupPart) error {
 		c.Cluster, c.Shards, c.Began = header.Cluster, header.Shards, time.UnixMilli(header.UnixMs)
 		c.shards, c.Namespaces = make([]shardContents, header.Shards), header.Namespaces
 		c.floors, c.prefixes, c.thinnedUnder = map[string]uint64{}, map[string]string{}, map[prefixInShard]uint64{}
+		c.removed, c.risen = Removed{}, map[prefixInShard]bool{}
 	case cursor != nil && cursor.Shard < c.Shards && (cursor.Nexts == nil || len(cursor.Nexts) == int(c.Shards)):
 		c.Cursors = append(c.Cursors, cursor)
 	case part.GetState() != nil && c.hasShardsOf(part.GetState()):
@@ -133,6 +137,13 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 			c.thinnedUnder[under] = max(c.thinnedUnder[under], f.Offset)
 		} else {
 			c.floors[f.Name] = max(c.floors[f.Name], f.Offset)
+		}
+	}
+	for _, f := range page.Removed {
+		if f.IsPrefix {
+			c.risen[prefixInShard{f.Name, page.Shard}] = true
+		} else {
+			c.removed.Add(f)
 		}
 	}
 	for _, f := range page.LeftOut {

@@ -48,7 +48,7 @@ func splitFloors(all []*api.BackupPart_Floor) (namespaces record.Floors, streams
 
 // fill gives a part those of a page's events that the shard had at the backup's moment, and says what it lacks.
 func (t *taking) fill(s *takingShard, part *api.BackupPart_Page, page client.Page) {
-	m := s.moment
+	m, gone := s.moment, Removed{}
 	lacks := func(stream string, offset uint64) {
 		part.ThinnedBelow = max(part.ThinnedBelow, offset+1)
 		t.groups.NoteRemoved(part, stream, offset+1)
@@ -66,6 +66,7 @@ func (t *taking) fill(s *takingShard, part *api.BackupPart_Page, page client.Pag
 		case e.Type != client.Appended || e.Offset >= m.end:
 		case !m.retains(e.Name, e.Offset):
 			lacks(e.Name, e.Offset)
+			gone.Add(&api.BackupPart_Floor{Name: e.Name, Offset: e.Offset + 1})
 		default:
 			t.copied.add(e.Name)
 			part.Events = append(part.Events, &api.Event{Stream: e.Name, Data: e.Data, Epoch: e.Epoch, Offset: e.Offset, Unsure: e.Unsure, TimeMs: e.UnixMs(), Headers: e.Headers})
@@ -77,6 +78,7 @@ func (t *taking) fill(s *takingShard, part *api.BackupPart_Page, page client.Pag
 		if f.Offset > m.end {
 			continue
 		}
+		gone.Add(f)
 		if lacks(f.Name, f.Offset-1); offset < s.firstFloors.Of(name) {
 			continue
 		}
@@ -86,6 +88,7 @@ func (t *taking) fill(s *takingShard, part *api.BackupPart_Page, page client.Pag
 			part.Floors, noted[f.Name] = append(part.Floors, f), true
 		}
 	}
+	part.Removed = gone.List()
 }
 
 // trims reports whether a namespace gives up its oldest events at a quota. No hold stops that, so it fails no backup.

@@ -103,5 +103,6 @@ func (t *taking) move(s *takingShard, to *moment, newGroups GroupPrefixes) *api.
 		}
 		page.NamespaceFloors = append(page.NamespaceFloors, floor)
 	}
+	s.voidBelow = max(s.voidBelow, page.ThinnedBelow)
 	return page
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // takeNamespaces returns none for a cluster that never had one set, so that a new cluster's --retention stands.
@@ -25,13 +24,6 @@ func restoreRetentions(ctx context.Context, c *client.Client, saved []*api.Names
 		}
 	}
 	return nil
-}
-
-// countWrite notes an append to a stream, for its namespace.
-func (r *restoring) countWrite(stream string) {
-	if saved := r.contents.Namespaces; len(saved) > 0 && saved[0].Prefix == "" {
-		r.writes[saved[record.LongestPrefix([]byte(stream), len(saved), func(i int) string { return saved[i].Prefix })].Prefix]++
-	}
 }
 
 // writeGrowth is the most by which a restore's append is larger than the original, since its producer has counted further.

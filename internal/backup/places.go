@@ -50,9 +50,11 @@ func (r *restoring) target(shard uint32) uint32 {
 	return 0
 }
 
-func (r *restoring) followPlaces(floor uint64) {
-	r.shards, r.ends = make([]restoringShard, r.contents.Shards), slices.Repeat([]*uint64{&floor}, r.cluster.Shards)
-	r.lastLoss = make([]*uint64, r.cluster.Shards)
+func (r *restoring) followPlaces() {
+	r.shards, r.lastLoss = make([]restoringShard, r.contents.Shards), make([]*uint64, r.cluster.Shards)
+	for i := range r.starts {
+		r.ends = append(r.ends, &r.starts[i])
+	}
 	var places []*api.BackupPart_Place
 	for _, cursor := range r.contents.Cursors {
 		places = append(places, placesOf(cursor)...)
@@ -68,8 +70,10 @@ func (r *restoring) followPlaces(floor uint64) {
 		slices.Sort(s.ahead)
 		s.losses = slices.DeleteFunc(slices.Sorted(slices.Values(r.contents.shards[i].losses)), func(end uint64) bool { return end <= r.contents.shards[i].horizon })
 		s.moved = map[uint64][]*gap{}
-		for range r.target(uint32(len(r.ends)-1)) + 1 {
-			s.gaps = append(s.gaps, &gap{from: &floor})
+		for shard, start := range r.ends {
+			if r.reshards() || shard == i {
+				s.gaps = append(s.gaps, &gap{from: start})
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -33,7 +34,8 @@ func TestOtherShardsSkipNoEventAndRepeatNoneInSilence(t *testing.T) {
 		if err := r.followGroups(); err != nil {
 			t.Fatal(err)
 		}
-		r.followPlaces(floor)
+		r.starts = slices.Repeat([]uint64{floor}, r.cluster.Shards)
+		r.followPlaces()
 
 		due := map[*api.Event]bool{}
 		var oldEnds [oldShards]uint64
@@ -76,7 +78,8 @@ func TestTheParkedEventsOfManyShardsStayParkedInOne(t *testing.T) {
 		if err := r.followGroups(); err != nil {
 			t.Fatal(err)
 		}
-		r.followPlaces(1 << 60)
+		r.starts = slices.Repeat([]uint64{1 << 60}, r.cluster.Shards)
+		r.followPlaces()
 		sent := map[groups.ParkedKey]bool{}
 		for old, p := range r.regroupings[0].old {
 			p.Parked = map[groups.ParkedKey]groups.Parked{}

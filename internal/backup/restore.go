@@ -104,9 +104,12 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 	release := c.HoldRetention(ctx)
 	defer release()
 	r.result = Restored{Cluster: cluster.ID, Floor: floor, RaisedQuotas: map[string]uint64{}}
-	r.followPlaces(floor)
 	err = restoreRetentions(ctx, c, contents.Namespaces)
 	if err == nil {
+		r.starts, err = r.restoreHeads(ctx)
+	}
+	if err == nil {
+		r.followPlaces()
 		err = r.appendEvents(ctx, file, progress)
 	}
 	if err == nil {
@@ -147,6 +150,10 @@ type restoring struct {
 	ends        []*uint64
 	regroupings []*regrouping
 	room        *semaphore.Weighted // of bytesInFlight
+	// starts has where the events begin in each new shard.
+	starts []uint64
+	// namespaces has the new cluster's, which may be more than the backup's.
+	namespaces []*api.Namespace
 	// id is that of its claim. lastLoss has, for each new shard, the offset after the last loss that it was given.
 	id       uint64
 	lastLoss []*uint64
@@ -256,7 +263,7 @@ func (r *restoring) appendBatch(ctx context.Context, shard uint32, events []*api
 		return err
 	}
 	r.result.Events += uint64(len(events))
-	r.countWrite(first.Stream)
+	r.writes[namespaceOf(r.contents.Namespaces, first.Stream)]++
 	return nil
 }
 
@@ -319,7 +326,7 @@ func (r *restoring) checkKept(ctx context.Context) error {
 	horizons, err := r.settledHorizons(ctx)
 	for id, horizon := range horizons {
 		switch next := *r.ends[id]; {
-		case next == r.result.Floor || horizon <= r.result.Floor:
+		case next == r.starts[id] || horizon <= r.starts[id]:
 		case horizon < next:
 			r.result.TrimmedShards++
 		default:

@@ -2,9 +2,14 @@ package backup
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,8 +22,8 @@ import (
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
-func start(t *testing.T, shards int) (*client.Client, *localcluster.Cluster) {
-	cluster := clustertest.Start(t, localcluster.Config{Shards: shards})
+func start(t *testing.T, shards int, args ...string) (*client.Client, *localcluster.Cluster) {
+	cluster := clustertest.Start(t, localcluster.Config{Shards: shards, Args: args})
 	c, err := client.New(client.Config{Addrs: cluster.Addrs(), Timeout: time.Minute})
 	check(t, err)
 	t.Cleanup(func() { c.Close() })
@@ -43,17 +48,16 @@ func take(t *testing.T, c *client.Client, between func(*api.BackupPart)) []byte 
 func restoreInto(t *testing.T, c *client.Client, file []byte, progress func(uint64)) (Restored, error) {
 	contents, err := Verify(bytes.NewReader(file), quiet)
 	check(t, err)
-	return Restore(t.Context(), c, bytes.NewReader(file), contents, Options{}, progress)
+	return Restore(t.Context(), c, bytes.NewReader(file), contents, Options{Unsure: KeepUnsure}, progress)
 }
 
-// A holding describes each stream, value and fence under a prefix.
+// A holding has what the calls that read say of each name under a prefix.
 type holding map[string]string
 
 // A worker makes one random change after another under its prefix, in all shards.
 type worker struct {
-	prefix  string
-	random  *rand.Rand
-	streams map[string][]client.Event
+	prefix string
+	random *rand.Rand
 	// held has what the cluster held after each change, and changes counts those.
 	held    []holding
 	changes atomic.Int64
@@ -64,79 +68,138 @@ const namesPerWorker = 6
 func describe(events []client.Event) (text string) {
 	for _, e := range events {
 		if e.Type == client.Appended {
-			text += fmt.Sprintf("%s%v ", e.Data, e.Headers)
+			text += fmt.Sprintf("%s%v@%d ", e.Data, e.Headers, e.UnixMs())
 		}
 	}
 	return text
 }
 
-func (w *worker) change(t *testing.T, c *client.Client) (err error) {
-	ctx, step := t.Context(), len(w.held)
+func (w *worker) change(ctx context.Context, c *client.Client) error {
+	step := len(w.held)
 	name, text, now := fmt.Sprint(w.prefix, w.random.IntN(namesPerWorker)), fmt.Sprint(step), maps.Clone(w.held[step-1])
-	switch events, kind := w.streams[name], w.random.IntN(10); {
+	page, err := c.ReadLast(ctx, name, 1000, 0)
+	switch events, kind := page.Events, w.random.IntN(13); {
+	case err != nil:
 	case kind == 0:
 		_, err = c.DeleteStream(ctx, name, nil)
 	case kind == 1:
 		_, err = c.Put(ctx, name, []byte(text), client.PutOptions{})
-		now["value "+name] = text
 	case kind == 2:
 		_, err = c.RaiseFence(ctx, client.KeptFence{Name: name, Fence: client.Fence{Lock: "lock", Token: uint64(step)}})
-		now["fence "+name] = text
-	case kind < 5 && len(events) > 1:
-		_, err = c.TrimStream(ctx, name, events[len(events)-2].Cursor())
+	case kind == 3:
+		if err = c.DeleteGroup(ctx, name); errors.Is(err, client.ErrNoGroup) {
+			err = c.CreateGroup(ctx, client.Group{Name: name, Streams: name, ParkAfter: step}, client.Start{})
+		}
+	case kind == 4 && len(events) > 0:
+		_, err = c.Put(ctx, name+"/reader", []byte(events[w.random.IntN(len(events))].Cursor()), client.PutOptions{})
+	case kind < 8 && len(events) > 0:
+		_, err = c.TrimStream(ctx, name, events[w.random.IntN(len(events))].Cursor())
 	default:
 		_, err = c.AppendWith(ctx, name, client.AppendOptions{Headers: map[string]string{"step": text}}, []byte("a"), []byte("b"))
 	}
 	if err != nil {
 		return err
 	}
-	page, err := c.ReadLast(ctx, name, 1000, 0)
-	w.streams[name], now["stream "+name] = page.Events, describe(page.Events)
+	now[name], err = observe(ctx, c, name)
 	w.held = append(w.held, now)
 	w.changes.Add(1)
 	return err
 }
 
-func holdingOf(t *testing.T, c *client.Client, prefix string) holding {
-	h := holding{}
-	values, err := c.SavedCursors(t.Context())
-	check(t, err)
-	for i := range namesPerWorker {
-		name := fmt.Sprint(prefix, i)
-		page, err := c.ReadLast(t.Context(), name, 1000, 0)
-		check(t, err)
-		if h["stream "+name] = describe(page.Events); values[name] != "" {
-			h["value "+name] = string(values[name])
+// observe describes a name's stream, value, fence and group, and what its saved cursor leads to.
+func observe(ctx context.Context, c *client.Client, name string) (string, error) {
+	last, err1 := c.ReadLast(ctx, name, 1000, 0)
+	listed, err2 := c.ListStreams(ctx, name, "", 0)
+	value, err3 := c.LoadCursor(ctx, name)
+	fences, err4 := c.Fences(ctx, name)
+	groups, err5 := c.Groups(ctx, name)
+	cursor, err6 := c.LoadCursor(ctx, name+"/reader")
+	unread, err7 := readOn(ctx, c, name, cursor)
+	return fmt.Sprintf("events %s, head %t, trimmed %t, listed %d, value %q, fences %v, groups %v, unread %s",
+		describe(last.Events), last.Last != "", last.StartMayBeTrimmed, len(listed.Streams), value, fences, groups, describe(unread)), errors.Join(err1, err2, err3, err4, err5, err6, err7)
+}
+
+// readOn goes past gaps, since a restored cursor says resync for any event that its shard has removed.
+func readOn(ctx context.Context, c *client.Client, stream string, after client.Cursor) (events []client.Event, _ error) {
+	for {
+		page, err := c.Read(ctx, stream, client.ReadOptions{After: after})
+		if gap, ok := errors.AsType[*client.GapError](err); ok {
+			after = gap.Resume
+		} else if events, after = append(events, page.Events...), page.Cursor(); err != nil || !page.More {
+			return events, err
 		}
 	}
-	fences, err := c.Fences(t.Context(), prefix)
-	check(t, err)
-	for _, f := range fences {
-		h["fence "+f.Name] = fmt.Sprint(f.Fence.Token)
+}
+
+func holdingOf(t *testing.T, c *client.Client, prefix string) holding {
+	h := holding{}
+	for i := range namesPerWorker {
+		var err error
+		name := fmt.Sprint(prefix, i)
+		h[name], err = observe(t.Context(), c, name)
+		check(t, err)
 	}
 	return h
+}
+
+// salvage kills a cluster, and backs up what is left of it.
+func salvage(t *testing.T, cluster *localcluster.Cluster, archive string) []byte {
+	path := filepath.Join(t.TempDir(), "backup")
+	args := []string{"backup", path}
+	if archive == "" {
+		for _, n := range cluster.Nodes() {
+			args = append(args, "--data", n.Dir)
+		}
+	} else {
+		args = append(args, "--from-archive", archive)
+		untilArchived(t, cluster)
+	}
+	localcluster.Kill(cluster.Nodes()...)
+	if output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), args...).CombinedOutput(); err != nil {
+		t.Fatalf("the backup gave %v: %s", err, output)
+	}
+	file, err := os.ReadFile(path)
+	check(t, err)
+	return file
+}
+
+func untilArchived(t *testing.T, cluster *localcluster.Cluster) {
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
+		statuses := cluster.Statuses(t.Context())
+		if len(statuses) == len(cluster.Nodes()) && !slices.ContainsFunc(statuses, func(s *api.NodeStatus) bool { return s.GetArchive().GetUnarchivedRecords() > 0 }) {
+			return
+		}
+	}
+	t.Fatal("some records are never archived")
 }
 
 func TestARestoreGivesAStateThatTheClusterHadDuringTheBackup(t *testing.T) {
 	t.Parallel()
 	for seed, test := range []struct {
+		from   string
 		shards int
 		kills  bool
-	}{{4, false}, {3, true}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+	}{{"cluster", 4, false}, {"cluster", 3, true}, {"disks", 4, false}, {"disks", 3, true}, {"archive", 4, false}, {"archive", 3, true}} {
+		t.Run(fmt.Sprint(test.from, " into ", test.shards), func(t *testing.T) {
 			t.Parallel()
-			old, cluster := start(t, 4)
+			var archive string
+			var args []string
+			if test.from == "archive" {
+				archive = "file://" + t.TempDir()
+				args = []string{"--archive", archive, "--pack-after", "200ms"}
+			}
+			old, cluster := start(t, 4, args...)
 			var workers []*worker
 			var working sync.WaitGroup
 			var done atomic.Bool
 			stop := func() { done.Store(true); working.Wait() }
 			defer stop()
 			for i := range uint64(8) {
-				w := &worker{prefix: fmt.Sprint(i, "/"), random: rand.New(rand.NewPCG(uint64(seed), i)), streams: map[string][]client.Event{}}
+				w := &worker{prefix: fmt.Sprint(i, "/"), random: rand.New(rand.NewPCG(uint64(seed), i))}
 				w.held, workers = []holding{holdingOf(t, old, w.prefix)}, append(workers, w)
 				working.Go(func() {
 					for !done.Load() && !t.Failed() {
-						if err := w.change(t, old); err != nil {
+						if err := w.change(t.Context(), old); err != nil {
 							t.Error(err)
 						}
 					}
@@ -148,18 +211,31 @@ func TestARestoreGivesAStateThatTheClusterHadDuringTheBackup(t *testing.T) {
 				}
 			}
 			await(40)
+			if test.from != "cluster" { // Each shard's remains end at a moment of their own, so the work ends first.
+				if test.kills {
+					cluster.Nodes()[0].Kill()
+					await(10)
+					check(t, cluster.Nodes()[0].Start())
+					check(t, cluster.WaitRepaired(t.Context()))
+				}
+				stop()
+			}
 			before := map[*worker]int64{}
 			for _, w := range workers {
 				before[w] = w.changes.Load()
 			}
-			parts := 0
-			file := take(t, old, func(*api.BackupPart) {
-				if parts++; parts == 1 && test.kills {
-					cluster.Nodes()[0].Kill()
-				} else if parts < 60 {
-					await(1)
-				}
-			})
+			var file []byte
+			if parts := 0; test.from != "cluster" {
+				file = salvage(t, cluster, archive)
+			} else {
+				file = take(t, old, func(*api.BackupPart) {
+					if parts++; parts == 1 && test.kills {
+						cluster.Nodes()[0].Kill()
+					} else if parts < 60 {
+						await(1)
+					}
+				})
+			}
 			stop()
 
 			restored, _ := start(t, test.shards)
@@ -168,7 +244,7 @@ func TestARestoreGivesAStateThatTheClusterHadDuringTheBackup(t *testing.T) {
 			for _, w := range workers {
 				got := holdingOf(t, restored, w.prefix)
 				if !slices.ContainsFunc(w.held[before[w]:], func(h holding) bool { return maps.Equal(h, got) }) {
-					t.Errorf("at no time in the backup did the cluster hold %q", got)
+					t.Errorf("at no time in the backup did the cluster hold %q. At last it held %q", got, w.held[len(w.held)-1])
 				}
 			}
 		})

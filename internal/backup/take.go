@@ -59,6 +59,9 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if err := t.copyEvents(ctx); err != nil {
 		return err
 	}
+	if err := t.eachShard(func(s *takingShard) error { return t.copyHeads(ctx, s) }); err != nil {
+		return err
+	}
 	if err := t.eachShard(t.finish); err != nil {
 		return err
 	}
@@ -89,6 +92,8 @@ type takingShard struct {
 	// firstFloors has the floors from when the backup began.
 	firstFloors                 record.Floors
 	next, horizon, thinnedBelow uint64
+	// voidBelow is above the events that were removed after they had been copied.
+	voidBelow uint64
 }
 
 func (t *taking) eachShard(do func(*takingShard) error) error {

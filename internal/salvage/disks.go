@@ -101,7 +101,7 @@ func (d *Disks) shard(id record.ShardID) shardRemains {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Range.From, b.Range.From))
 	})
 	s.unsureFrom = max(info.Open().Start, info.Committed(), s.saved.Next, min(d.heldByTwo(id), s.spanOf(info, info.Open().Epoch, held).To))
-	next := info.Horizon
+	next := info.Base()
 	for i, stretch := range held {
 		counted := stretch.Range.Within(s.spanOf(info, stretch.Epoch, held[i:]))
 		for _, r := range info.Lost.Gaps(counted) {
@@ -112,7 +112,7 @@ func (d *Disks) shard(id record.ShardID) shardRemains {
 		}
 	}
 	s.heedCommitNotes()
-	if s.end = max(s.unsureFrom, next); !isReplica {
+	if s.end = max(s.unsureFrom, next, info.Horizon); !isReplica {
 		s.end++ // The open epoch may have any number of records, all of them elsewhere.
 	}
 	return s

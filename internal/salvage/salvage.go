@@ -127,7 +127,7 @@ func (c *copying) begin(id record.ShardID) error {
 	if c.states = append(c.states, st); err != nil {
 		return err
 	}
-	pages, accounted := []*api.BackupPart_Page{{}}, record.Ranges{}
+	pages, accounted := []*api.BackupPart_Page{{Removed: backup.Risen(s.floors)}}, record.Ranges{}
 	for _, lost := range info.Lost {
 		if accounted = accounted.Add(lost); lost.To > info.Horizon && len(info.Skipped.Gaps(lost)) > 0 {
 			pages = append(pages, &api.BackupPart_Page{LostUntil: uint64(lost.To)})
@@ -166,7 +166,9 @@ func (c *copying) turn(id record.ShardID, round int) error {
 	pieces := c.shards[id].pieces
 	for _, p := range pieces[len(pieces)*round/backup.Rounds : len(pieces)*(round+1)/backup.Rounds] {
 		err := p.read(func(entries []record.Entry) error { return c.sendEvents(id, p.Range, entries) })
-		if errors.Is(err, errGone) {
+		if errors.Is(err, errGone) && p.To <= min(c.known.Shards[id].Horizon, c.shards[id].saved.Next) {
+			err = nil // It had only heads, which a running cluster forgets too when they are lost.
+		} else if errors.Is(err, errGone) {
 			err = c.sendPage(id, c.lack(id, p.Range, "can't all be read"))
 		}
 		if err != nil {
@@ -187,20 +189,26 @@ func (c *copying) finish(id record.ShardID) error {
 func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []record.Entry) error {
 	const pageBytes = 1 << 20
 	st, page, size := c.states[id], new(api.BackupPart_Page), 0
-	removal, trims := record.Removal{Floors: c.shards[id].floors}, st.machines.Trims()
+	removal, trims, base := record.Removal{Floors: c.shards[id].floors}, st.machines.Trims(), st.info.Base()
 	startOf := func(stream []byte) record.Offset {
 		trim := trims.Of(string(stream))
 		if unreached := c.shards[id].unreached; unreached.To > 0 {
 			trim.Before = trim.Purged(unreached.From)
 		}
-		return max(removal.Floors.Of(stream), trim.Before)
+		return max(st.info.Horizon, removal.Floors.Of(stream), trim.Before)
+	}
+	removed := backup.Removed{}
+	send := func() error {
+		page.Removed = removed.List()
+		clear(removed)
+		return c.sendPage(id, page)
 	}
 	for _, e := range entries {
-		if e.Offset < max(within.From, st.info.Horizon) || e.Offset >= within.To {
+		if e.Offset < max(within.From, base) || e.Offset >= within.To {
 			continue
 		}
 		if size >= pageBytes {
-			if err := c.sendPage(id, page); err != nil {
+			if err := send(); err != nil {
 				return err
 			}
 			page, size = new(api.BackupPart_Page), 0
@@ -215,6 +223,10 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 		if removal.Removes(e) || e.Record.Kind() == record.Deleted || e.Record.IsOfStream() && e.Offset < startOf(e.Record.Name()) {
 			if page.ThinnedBelow = uint64(e.Offset) + 1; e.Record.IsOfStream() {
 				c.groups.NoteRemoved(page, string(e.Record.Name()), page.ThinnedBelow)
+			}
+			if e.Record.IsOfStream() && !st.info.IsVoid(e) {
+				removed.Add(&api.BackupPart_Floor{Name: string(e.Record.Name()), Offset: page.ThinnedBelow, Deleted: e.Record.EndsStream()})
+				size += len(e.Record.Name())
 			}
 			continue
 		} else if e.Record.Kind() != record.Event {
@@ -233,5 +245,5 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 		})
 		size += len(e.Record)
 	}
-	return c.sendPage(id, page)
+	return send()
 }

@@ -28,6 +28,8 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 			session.fail(r, api.Code_LOST, doubt)
 		case l.Command.GetOperation() == api.OpUnsureTrims:
 			s.listUnsureTrims(session, r, answer)
+		case l.Command.GetOperation() == api.OpRemoved:
+			s.listRemoved(session, r, answer)
 		case op.Machine == nil:
 			s.lookUpStreams(session, r, answer)
 		case op.Machine != registry.Definition || l.Subset != nil:

@@ -20,6 +20,8 @@ func (s *Session) restore(r *api.Request) {
 		s.fail(r, api.Code_CONFLICT, "another restore has claimed this cluster")
 	case len(r.Admin.Losses) > 0:
 		s.inheritLoss(r, r.Admin.Losses[0])
+	case len(r.Admin.RestoreFloors) > 0:
+		s.inheritFloors(r)
 	case s.refusesAbove(r, r.Admin.GetRaiseFloorAbove(), 2*api.MaxAbove):
 	case m.Restore == nil || claim.Ended && !m.Restore.Ended:
 		s.propose(shardmap.Command{Restore: claim})

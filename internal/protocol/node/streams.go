@@ -15,7 +15,7 @@ import (
 func (s *shard) startStreams() {
 	trims := s.machine(streams.Definition).(*streams.Machine)
 	trims.Retained = func() (record.Floors, record.Offset) { return s.Floors(), s.Info().Purged }
-	trims.OnRemoval = s.oweCommitNote
+	trims.OnRemoval, trims.IsBeingRestored = s.oweCommitNote, func() bool { return s.node.host.Map.IsBeingRestored() }
 	s.History.Trims, s.History.Remember = trims, s.node.config.Tuning.Remember
 }
 
@@ -100,14 +100,18 @@ func (s *shard) isTrimmed(e record.Entry) bool {
 }
 
 // floorsForCopy returns api.Response.Floors. Without them, a stream that is trimmed while it is being copied would get a gap.
-func (s *shard) floorsForCopy(m *api.Scan, page record.Page) (floors []*api.BackupPart_Floor) {
+func (s *shard) floorsForCopy(m *api.Scan, page record.Page) []*api.BackupPart_Floor {
 	if !m.SkipTrimmed && !m.ListRemoved || m.Filter.GetKind() != api.Filter_SHARD {
 		return nil
 	}
-	floors = wireFloors(s.Floors())
+	return append(wireFloors(s.Floors()), s.removedIn(page, m.SkipTrimmed)...)
+}
+
+// removedIn returns a floor for each stub and deletion, and for each trimmed event if those count.
+func (s *shard) removedIn(page record.Page, trimmed bool) (floors []*api.BackupPart_Floor) {
 	for _, e := range page.Entries {
-		if history.IsRemoved(e) || m.SkipTrimmed && s.isTrimmed(e) || e.Record.Kind() == record.Deleted && !s.Info().IsVoid(e) {
-			floors = append(floors, &api.BackupPart_Floor{Name: string(e.Record.Name()), Offset: uint64(e.Offset) + 1})
+		if history.IsRemoved(e) || trimmed && s.isTrimmed(e) || e.Record.Kind() == record.Deleted && !s.Info().IsVoid(e) {
+			floors = append(floors, &api.BackupPart_Floor{Name: string(e.Record.Name()), Offset: uint64(e.Offset) + 1, Deleted: e.Record.EndsStream()})
 		}
 	}
 	return floors

@@ -121,7 +121,7 @@ func (s *shard) number(w *write, proposal machine.Proposal, refusal byte, answer
 		first.Fields = first.Fields.With(record.TagMachine, []byte(w.op.Machine.Name))
 	}
 	if refusal == 0 && first.Kind == record.Deleted {
-		first.Fields = s.eventFields(first.Fields, w)
+		first.Fields = s.deletionFields(first.Fields, w)
 	}
 	if decidesKey(refusal) {
 		first.Key = w.key

@@ -14,6 +14,9 @@ const (
 	TagFence Tag = 3
 	// TagConditional is empty, and marks the events of a conditional append. Replicas keep such a stream's head at hand.
 	TagConditional Tag = 12
+	// TagInherited is empty, and marks a Deleted that stands for the events which a stream had lost before a restore.
+	// It keeps the stream's head, and no reader gets it.
+	TagInherited Tag = 157
 	// TagMachine is the name of a Command's state machine.
 	TagMachine Tag = 20
 )

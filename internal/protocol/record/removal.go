@@ -26,7 +26,16 @@ func (r Record) IsOfStream() bool {
 func (r Record) IsStub() bool { return r.Kind() == Removed && len(r.Name()) > 0 }
 
 // EndsStream reports whether r is a stream's deletion, or the stub of one.
-func (r Record) EndsStream() bool { return r.Kind() == Deleted || r.IsStub() && len(r.Data()) > 0 }
+func (r Record) EndsStream() bool { return r.IsDeletion() || r.IsStub() && len(r.Data()) > 0 }
+
+// IsDeletion reports whether r is one that a client asked for. See TagInherited.
+func (r Record) IsDeletion() bool {
+	if r.Kind() != Deleted {
+		return false
+	}
+	_, inherited := r.Fields().Get(TagInherited)
+	return !inherited
+}
 
 // RemovesEvents reports whether r trims or deletes a stream.
 func (r Record) RemovesEvents() bool {

@@ -61,7 +61,7 @@ func (m *Map) floorsOf(s *Shard) record.Floors {
 	return floors
 }
 
-// A QuotaTrim gives up the oldest events of a namespace that is over its quota, and chose to trim.
+// A QuotaTrim gives up the oldest events of a namespace that is over its quota, and chose to trim. A restore may do so for any.
 type QuotaTrim struct {
 	// Revision is that of the table which its writer went by. With any other, the quota may have been raised.
 	Revision uint64         `cbor:"1,keyasint"`
@@ -72,12 +72,15 @@ type QuotaTrim struct {
 }
 
 func (m *Map) trim(t QuotaTrim) {
-	at, exists := m.Table.Find(t.Entry)
-	if !exists || t.Revision != m.TableRevision || !m.HasShard(t.Shard) || m.Table[m.Table.Of(t.Entry)].WhenFull != api.WhenFull_TRIM {
+	at, exists := m.Namespaces().Find(t.Entry)
+	if !exists || t.Revision != m.TableRevision || !m.HasShard(t.Shard) {
+		return
+	}
+	if table := m.Namespaces(); table[table.Of(t.Entry)].WhenFull != api.WhenFull_TRIM && !m.IsBeingRestored() {
 		return
 	}
 	s := m.edit(t.Shard)
-	aged := slices.Clone(s.AgedBy)
+	aged := slices.Clone(s.agedBy())
 	aged[at] = max(aged[at], t.Below)
 	m.setAged(s, aged)
 }

@@ -31,6 +31,8 @@ var Definition = &machine.Definition{Name: api.StreamsMachine, New: func(machine
 type Machine struct {
 	// Retained returns the shard's floors, and the offset below which trims are being purged. Only the writer asks.
 	Retained func() (floors record.Floors, purged record.Offset)
+	// IsBeingRestored is the map's. Only the writer asks.
+	IsBeingRestored func() bool
 	// OnRemoval, unless it is nil, is called as each trim or deletion is applied.
 	OnRemoval func()
 
@@ -131,7 +133,13 @@ func CheckTrim(r *api.Request) error {
 
 // Propose implements machine.Machine.
 func (m *Machine) Propose(w machine.Write) machine.Proposal {
-	if w.Command.Operation == api.OpDeleteStream {
+	if w.Command.Operation == api.OpInheritTrim && !m.IsBeingRestored() {
+		return machine.Refuse(api.Code_CONFLICT) // It would remove what has been appended since.
+	}
+	if w.Command.Operation == api.OpInheritTrim && len(w.Command.Args) > 0 {
+		return m.trim(w, record.Command, w.Offset)
+	}
+	if w.Command.Operation != api.OpTrimStream {
 		return m.trim(w, record.Deleted, w.Offset+1)
 	}
 	before, _ := binary.Uvarint(w.Command.Args)

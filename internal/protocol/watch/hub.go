@@ -90,7 +90,7 @@ func (h *Hub) Publish(e record.Entry) {
 	switch kind := e.Record.Kind(); {
 	case x.size == 0:
 		return
-	case kind == record.Event || kind == record.Deleted:
+	case kind == record.Event || e.Record.IsDeletion():
 		byName, byPrefix = record.Stream, record.Streams
 	case kind.IsChange():
 		byName, byPrefix = record.Service, record.Prefix
@@ -144,7 +144,7 @@ func entriesFor(f record.Filter, page record.Page) []*api.Entry {
 			if name != string(e.Record.Name()) {
 				name = string(e.Record.Name())
 			}
-			if kind := e.Record.Kind(); kind == record.Event || kind == record.Deleted || kind.IsChange() || f.Machine != "" {
+			if kind := e.Record.Kind(); kind == record.Event || e.Record.IsDeletion() || kind.IsChange() || f.Machine != "" {
 				entries = append(entries, flat.Describe(&out[i], e, name))
 			}
 		}

@@ -1,0 +1,138 @@
+package backup
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+func TestHeadsAndTrimmedStartsOutlastRestores(t *testing.T) {
+	t.Parallel()
+	for _, from := range []string{"cluster", "disks", "archive"} {
+		t.Run(from, func(t *testing.T) {
+			t.Parallel()
+			ctx, archive := t.Context(), "file://"+t.TempDir()
+			c, cluster := start(t, 2, "--archive", archive, "--pack-after", "200ms", "--retention", "1s")
+			appendTo := func(stream string) client.Cursor {
+				ack, err := c.Append(ctx, stream, []byte("x"))
+				check(t, err)
+				return ack.Cursor()
+			}
+			appendTo("deleted")
+			_, err := c.DeleteStream(ctx, "deleted", nil)
+			check(t, err)
+			appendTo("expired")
+			for more := true; more; time.Sleep(20 * time.Millisecond) {
+				page, err := c.ReadLast(ctx, "expired", 1, 0)
+				check(t, err)
+				more = len(page.Events) > 0
+			}
+			check(t, c.SetNamespace(ctx, "", client.NamespaceOptions{Retention: time.Hour}))
+			_, err = c.TrimStream(ctx, "finished", appendTo("finished"))
+			check(t, err)
+			neighbour := "n" // Its upload follows a snapshot that has the floor.
+			for api.ShardOf(neighbour, 2) != api.ShardOf("expired", 2) {
+				neighbour += "n"
+			}
+			appendTo(neighbour)
+			expect := map[string]string{}
+			for _, name := range []string{"deleted", "expired", "finished"} {
+				expect[name], err = observe(ctx, c, name)
+				check(t, err)
+			}
+
+			file := take(t, c, quiet)
+			if from == "disks" {
+				file = salvage(t, cluster, "")
+			} else if from == "archive" {
+				file = salvage(t, cluster, archive)
+			}
+			for _, shards := range []int{2, 3} {
+				c, _ = start(t, shards)
+				if shards == 3 { // The backup knows nothing of this one's floor.
+					check(t, c.SetNamespace(ctx, "exp", client.NamespaceOptions{Retention: time.Hour, Confirm: true}))
+				}
+				done, err := restoreInto(t, c, file, quiet)
+				if check(t, err); done.Events != 1 || done.TrimmedShards > 0 {
+					t.Errorf("the restore gave %+v", done)
+				}
+				for _, name := range []string{"deleted", "expired", "finished"} {
+					if got, err := observe(ctx, c, name); got != expect[name] {
+						t.Errorf("in %d shards, %s has %s (%v), and had %s", shards, name, got, err, expect[name])
+					}
+				}
+				file = take(t, c, quiet)
+			}
+			for _, name := range []string{"expired", "finished"} {
+				if _, err := c.AppendIf(ctx, name, "", nil); !errors.Is(err, client.ErrConflict) {
+					t.Errorf("beginning %s again gave %v", name, err)
+				}
+				page, err := c.ReadLast(ctx, name, 1, 0)
+				check(t, err)
+				_, err = c.AppendIf(ctx, name, page.Last, nil)
+				check(t, err)
+			}
+		})
+	}
+}
+
+func TestNoReaderGetsARestoredHead(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	page := &api.BackupPart_Page{
+		Events:  []*api.Event{{Stream: "cut", Offset: 5, TimeMs: 1000}, {Stream: "cut", Offset: 6, TimeMs: 2000}, {Stream: "whole", Offset: 7, TimeMs: 3000}},
+		Removed: []*api.BackupPart_Floor{{Name: "old/", IsPrefix: true, Offset: 2}, {Name: "old/s", Offset: 1}, {Name: "cut", Offset: 3}, {Name: "gone", Offset: 4, Deleted: true}},
+	}
+	c, _ := start(t, 1)
+	_, err := restoreInto(t, c, fileOf(t, []*api.BackupPart{
+		{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}},
+		{Part: &api.BackupPart_Page_{Page: page}},
+		{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: 3, Namespaces: []*api.Namespace{{RetentionMs: 1e7}, {Prefix: "old/", RetentionMs: 1e7}}}}},
+	}), quiet)
+	check(t, err)
+	for since, want := range map[int64]int{0: 3, 500: 3, 1500: 2} {
+		got, err := c.ReadShard(ctx, 0, client.ReadOptions{Since: time.UnixMilli(since)})
+		if check(t, err); len(got.Events) != want {
+			t.Errorf("since %d the shard has %+v", since, got.Events)
+		}
+	}
+	for stream, want := range map[string]bool{"old/s": true, "cut": true, "whole": false} {
+		got, err := c.ReadLast(ctx, stream, 5, 0)
+		if check(t, err); got.StartMayBeTrimmed != want || got.Last == "" {
+			t.Errorf("%s ends with %+v", stream, got)
+		}
+	}
+	if _, err := c.RestoreTrim(ctx, "whole", false); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("after the restore, its kind of trim gave %v", err)
+	}
+}
+
+func TestARestoreKeepsAStartThatIsStillAhead(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	old, _ := start(t, 1)
+	page, err := old.Read(ctx, "s", client.ReadOptions{Since: time.Now().Add(time.Hour)})
+	check(t, err)
+	_, err = old.SaveCursor(ctx, "reader", page.Cursor())
+	check(t, err)
+	check(t, old.CreateGroup(ctx, client.Group{Name: "workers"}, client.StartAt(time.Now().Add(time.Hour))))
+	file := take(t, old, quiet)
+	for _, shards := range []int{1, 2} {
+		c, _ := start(t, shards)
+		_, err = restoreInto(t, c, file, quiet)
+		check(t, err)
+		_, err = c.Append(ctx, "s", []byte("early"))
+		check(t, err)
+		cursor, err := c.LoadCursor(ctx, "reader")
+		check(t, err)
+		if events, err := readOn(ctx, c, "s", cursor); len(events) > 0 || err != nil {
+			t.Errorf("in %d shards, the cursor gives %d events, and %v", shards, len(events), err)
+		}
+		if status, err := c.GroupStatus(ctx, "workers"); err != nil || status.Lag.Events > 0 {
+			t.Errorf("in %d shards, the group has %+v, and %v", shards, status, err)
+		}
+	}
+}

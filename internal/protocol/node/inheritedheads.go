@@ -1,0 +1,75 @@
+package node
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// This file has the nodes' part in backing up and restoring the streams whose first events are gone. See backup/heads.go.
+
+// listRemoved answers api.OpRemoved from one page of the log.
+func (s *shard) listRemoved(session *Session, r *api.Request, answer *api.Response) {
+	from, n := binary.Uvarint(r.Lookup.Command.Args)
+	to, _ := binary.Uvarint(r.Lookup.Command.Args[max(n, 0):])
+	q := record.Query{
+		Range:  record.Range{From: max(record.Offset(from), s.Info().Base()), To: record.Offset(to)},
+		Filter: record.Filter{Class: record.Streams}, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt,
+	}
+	if !s.withinLog(session, r, to) {
+		return
+	}
+	if !session.takeScan() {
+		session.fail(r, api.Code_BUSY, tooManyScans)
+		return
+	}
+	s.History.Read(q, func(page record.Page, err error) {
+		session.giveScan()
+		if outcome, lost := history.OutcomeOf(err); outcome == history.Lost { // The backup has met it among the events.
+			page.Next = lost.Range.To
+		} else if err != nil {
+			session.fail(r, api.Code_RETRY, err.Error())
+			return
+		}
+		answer.Floors, answer.Revision = s.removedIn(page, true), uint64(page.Next)
+		session.Send(answer)
+	})
+}
+
+func (s *shard) deletionFields(fields record.Fields, w *write) record.Fields {
+	if w.Command.Operation == api.OpInheritTrim { // With a time, it would keep the restored events from having theirs.
+		return fields.With(record.TagInherited, nil)
+	}
+	return s.eventFields(fields, w)
+}
+
+func (s *Session) inheritFloors(r *api.Request) {
+	m := s.node.host.Map
+	table := m.Namespaces()
+	var trims []shardmap.QuotaTrim
+	for _, page := range r.Admin.RestoreFloors {
+		id := record.ShardID(page.GetShard())
+		for _, f := range page.GetNamespaceFloors() {
+			at, exists := table.Find(f.GetName())
+			if !m.IsBeingRestored() || !m.HasShard(id) || !exists {
+				s.fail(r, api.Code_INVALID, "a floor must name a shard and a namespace of a cluster that is being restored")
+				return
+			}
+			for _, floor := range m.Floors(id) { // A removed namespace has a floor of its own for a while.
+				if below := record.Offset(f.GetOffset()); table.Of(floor.Prefix) == at && floor.Offset < below {
+					trims = append(trims, shardmap.QuotaTrim{Revision: m.TableRevision, Shard: id, Entry: floor.Prefix, Below: below})
+				}
+			}
+		}
+	}
+	if len(trims) == 0 {
+		s.Send(&api.Response{Id: r.Id})
+		return
+	}
+	s.propose(shardmap.Command{Trims: trims})
+	s.fail(r, api.Code_RETRY, "the floors have yet to rise")
+}
