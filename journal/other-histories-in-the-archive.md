@@ -33,3 +33,16 @@ Two rules make sure that a live original shows. It saves a snapshot before it ev
 ## What no rule can do
 
 A copy of a stopped cluster has the same disks and the same bucket as that cluster after a power cut. Whatever the one deletes, the other does. So either [removed events wait for a claim](bugs/whole-restart-keeps-removed-events.md), or a drill loses data, and [a false claim](bugs/claim-on-a-copy-of-a-stopped-cluster.md) can't be told from a true one. The same holds for [a clone of running machines](bugs/clone-of-running-machines-deletes-objects.md) and a cluster that was paused.
+
+The stories of these bugs show it: the copy and its original are two runs of one seed, so they agree in every bit until they part. A node can go only by its memory, its disk, its peers and the bucket, and the stopped original changes none of those. Each way round that was weighed:
+
+| idea | why it fails |
+| --- | --- |
+| Tell a copy by its machine: addresses, inodes, the file system's id. | A snapshot of a virtual machine has the same. It would then delete without any claim, which is worse. And a real move to new machines looks like a copy, so a claim must still be able to overrule the sign. |
+| A lease or a compare-and-set in the bucket. | The copy wins it, just as the restarted cluster must. |
+| Delete only after a delay. | The original may be stopped for longer, and removed events stay for all of it. The wait of one and a half collections is this, for an original that runs. |
+| Each era copies the objects that it needs. | The old era's copies still have the removed events, and nobody can tell whether they are needed. |
+| Encrypt each stream, and erase its key from the disks. | A restore from the archive alone needs the keys in the bucket, where the same question returns. Expired objects would stay too. |
+| Compare the records of packs that have one number. | [Built](bugs/clone-in-step-goes-unnoticed.md). It helps only once both have uploaded. |
+
+What does separate them is outside the cluster: a drill with a copy of the bucket, or with keys that may not delete.

@@ -22,3 +22,9 @@ An old shard's events go to many new ones, so no place in the old log is a place
 | A prefix's cursor | Before the first event that it had not passed. | It may repeat, and then says resync. |
 
 **A wrong guess.** We first took any removed record of a shard for a gap of every consumer behind it. A group then said resync because another tenant had trimmed a stream. Pages now say what is removed under each group's prefix. Saved cursors still get the cautious answer.
+
+## Checks
+
+The seeded round trip on real nodes compares the same reads after a backup of a running cluster, of its directories and of its archive. It covers groups' definitions, and leaves their progress to other tests.
+
+In the simulator, a job's puts and deletes reach the bucket one by one, among those of other jobs. Its reads still come at one moment: to pause a job among them would take a goroutine for each, and the cache's single flight would block the others. Seeds lose or change objects for good only while nothing is evicted, since any other damage is beyond the promises. A seed that loses two disks ends with a claim, and some history's salvage must then have every event that was archived before.

@@ -2,6 +2,8 @@ package test
 
 import (
 	"bytes"
+	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -72,5 +74,19 @@ func TestABackupOfADirectoryHasWhatItGaveUpToTheArchive(t *testing.T) {
 	page, err := target.ownClient().ReadLast(deadline(t), "orders", len(events)+1, 0)
 	if check(t, err); !slices.EqualFunc(page.Events, events, func(e client.Event, data []byte) bool { return bytes.Equal(e.Data, data) }) {
 		t.Errorf("%d events were restored, of %d", len(page.Events), len(events))
+	}
+}
+
+func TestABackupLeavesADirectoryWithoutAnIdentityAsItIs(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, localcluster.Config{})
+	source.run("append", "orders", "precious")
+	localcluster.Kill(source.Nodes()...)
+	dir := source.Node(0).Dir
+	check(t, errors.Join(os.Remove(filepath.Join(dir, "identity.0")), os.Remove(filepath.Join(dir, "identity.1"))))
+	before, _ := filepath.Glob(filepath.Join(dir, "*"))
+	source.start("backup", filepath.Join(t.TempDir(), "backup"), "--data", dir).fails("no backup was made")
+	if after, _ := filepath.Glob(filepath.Join(dir, "*")); !slices.Equal(before, after) {
+		t.Errorf("the directory had %q, and has %q", before, after)
 	}
 }

@@ -16,10 +16,11 @@ import (
 
 // A regrouping is one group's progress on its way to other shards.
 type regrouping struct {
-	definition *api.BackupPart_State
-	identity   groups.Identity
-	old        []*groups.Progress
-	shards     []regroupedShard
+	definition  *api.BackupPart_State
+	identity    groups.Identity
+	notBeforeMs int64
+	old         []*groups.Progress
+	shards      []regroupedShard
 	// overtaken is set if the group has yet to be told that it missed events.
 	overtaken bool
 }
@@ -81,8 +82,9 @@ func (r *restoring) newRegrouping(entry *api.BackupPart_State) (*regrouping, err
 	d := new(api.GroupDefinition)
 	err := d.UnmarshalVT(entry.Data)
 	g := &regrouping{
-		identity: groups.Identity{Generation: d.Generation, Streams: d.Streams},
-		shards:   make([]regroupedShard, r.cluster.Shards),
+		identity:    groups.Identity{Generation: d.Generation, Streams: d.Streams},
+		notBeforeMs: d.NotBeforeMs,
+		shards:      make([]regroupedShard, r.cluster.Shards),
 	}
 	for _, shard := range r.contents.shards {
 		g.old = append(g.old, &groups.Progress{Marks: groups.Marks{Next: record.Offset(shard.horizon)}})
@@ -107,7 +109,8 @@ func (g *regrouping) sending(old uint32, e *api.Event, shard uint32, next *uint6
 	p, s, offset := g.old[old], &g.shards[shard], record.Offset(e.Offset)
 	backlog := p.Backlogs[e.Stream]
 	parked, isParked := p.Parked[groups.ParkedKey{Stream: e.Stream, Offset: offset}]
-	due := !isParked && (offset >= p.Next || backlog.From <= offset && offset < backlog.End)
+	early := (&api.Entry{TimeMs: e.TimeMs}).IsBefore(g.notBeforeMs)
+	due := !isParked && (offset >= p.Next && !early || backlog.From <= offset && offset < backlog.End)
 	switch b := s.later[e.Stream]; {
 	case isParked:
 		s.parked = append(s.parked, newParked{parked, next})

@@ -117,3 +117,19 @@ func TestTheParkedEventsOfManyShardsStayParkedInOne(t *testing.T) {
 type idleDriver struct{ groups.Driver }
 
 func (idleDriver) Replaced(string) {}
+
+func TestOtherShardsGiveAGroupNoEventFromBeforeItsStart(t *testing.T) {
+	definition, _ := (&api.GroupDefinition{Generation: 1, NotBeforeMs: 2000}).MarshalVT()
+	r := &restoring{cluster: client.Cluster{Shards: 1}, starts: []uint64{100}, contents: &Contents{
+		Shards: 2, shards: make([]shardContents, 2),
+		States: []*api.BackupPart_State{{Machine: groups.Definitions.Name, Name: "workers", Data: definition, Places: []*api.BackupPart_Place{{Shard: 1, Next: 1}}}},
+	}}
+	check(t, r.followGroups())
+	r.followPlaces()
+	for old, stream := range []string{"unscanned", "passed"} {
+		*r.sending(uint32(old), &api.Event{Stream: stream, TimeMs: 1000}) = 101 + uint64(old)
+	}
+	if p, _ := groups.ProgressIn(r.movedStates()[1]); len(p.Backlogs) > 0 {
+		t.Errorf("the group is to get %v", p.Backlogs)
+	}
+}

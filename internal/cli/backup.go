@@ -123,8 +123,11 @@ func saveBackup(out *output, path, ifLost string, next nextPart) error {
 }
 
 func printContents(out *output, file string, c *backup.Contents) error {
-	if c.Losses > 0 {
-		out.note("Warning: the cluster had lost %d stretches of records, so the backup lacks them too.", c.Losses)
+	if lost := c.Losses - c.Unaccepted; lost > 0 {
+		out.note("Warning: the cluster had lost %d stretches of records, so the backup lacks them too.", lost)
+	}
+	if c.Unaccepted > 0 {
+		out.note("Warning: %d stretches of records could not be read, so the backup lacks them.", c.Unaccepted)
 	}
 	if c.Overtaken > 0 {
 		out.note("Warning: retention removed the oldest events of %d shards before the backup had copied them, so it begins later there.", c.Overtaken)

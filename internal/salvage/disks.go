@@ -37,8 +37,8 @@ func OpenDisks(dirs []string) (*Disks, error) {
 }
 
 func (d *Disks) open(dir string) error {
-	if names, err := os.ReadDir(dir); len(names) == 0 { // Opening it would make it a data directory.
-		return cmp.Or(err, fmt.Errorf("%s is empty", dir))
+	if names, err := os.ReadDir(dir); !storage.HasIdentity(names) { // Opening it would make it a new data directory.
+		return cmp.Or(err, fmt.Errorf("%s is no data directory, or has lost its identity", dir))
 	}
 	// Nothing here waits for a write, so one that fails costs the backup nothing.
 	store, err := storage.Open(storage.Options{Dir: dir, Post: func(done func()) { done() }, Fail: func(error) {}})

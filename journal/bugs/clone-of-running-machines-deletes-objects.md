@@ -4,7 +4,7 @@
 
 **Found by** an independent review of the docs and the journal.
 
-**How it shows.** The clone goes on in the same era, and purges a pack that both name. Until one of them uploads, it sees just what the original would after a pause. Packs that both have uploaded under one number could be told apart by their records, which has not been tried.
+**How it shows.** The clone goes on in the same era, and purges a pack that both name. Until one of them uploads, it sees just what the original would after a pause. Once both have uploaded, [their records tell them apart](clone-in-step-goes-unnoticed.md).
 
 **Why it stays.** [No rule can tell the two cases apart](../other-histories-in-the-archive.md#what-no-rule-can-do).
 

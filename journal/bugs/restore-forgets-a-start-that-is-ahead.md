@@ -1,8 +1,8 @@
 # A restore forgot a saved cursor's start that was still ahead
 
-**Found by** an independent test of the fixes, as a lead.
+**Found by** two independent tests of the fixes.
 
-**How it showed.** A cursor from a read since an hour ahead was saved, backed up and restored. It then gave an event of now. A group kept its time.
+**How it showed.** A cursor from a read since an hour ahead was saved, backed up and restored. It then gave an event of now.
 
 **Cause.** A backup had only the cursor's offsets.
 

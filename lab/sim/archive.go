@@ -19,7 +19,8 @@ import (
 )
 
 // The nodes run package archive itself, on buckets in memory. Each job runs all at once, some time after it
-// was started, so it goes by a map that may be stale. Reads may be made at the same time, and so draw no random numbers.
+// was started, so it goes by a map that may be stale. Its changes may
+// then reach the bucket one by one, among those of other jobs (interleave.go). Reads may be made at the same time, and so draw no random numbers.
 
 // A Bucket is an archive.Bucket whose faults may be changed at any time.
 type Bucket struct {
@@ -27,6 +28,8 @@ type Bucket struct {
 	BucketFaults
 	cluster *Cluster
 	asked   atomic.Bool
+	// hasLostOne is set once Harm has deleted an object.
+	hasLostOne bool
 }
 
 // BucketFaults leave the objects as they are.
@@ -36,6 +39,8 @@ type BucketFaults struct {
 	Hung bool
 	// Delay is the longest that a job waits to run, and then again to be finished.
 	Delay time.Duration
+	// Stagger is the longest that each put or delete of a job takes.
+	Stagger time.Duration
 	// Flaky is the chance that a put or a delete fails. Half of those take effect all the same, up to seconds later.
 	Flaky float64
 	// The objects whose names contain Hidden seem to be missing, and those with Garbled are read with a wrong byte.
@@ -133,10 +138,11 @@ func (p *process) openArchive() history.Archive {
 		return nil
 	}
 	later := func(f func()) { c.After(c.Between(0, time.Millisecond+bucket.Delay), f) }
-	return archive.New(bucket, c.NewBucket(), func(work, done func()) {
+	view := &jobView{Bucket: bucket}
+	return archive.New(view, c.NewBucket(), func(work, done func()) {
 		later(func() {
 			bucket.asked.Store(false)
-			work()
+			changes := view.run(work)
 			var finish func()
 			asked := bucket.asked.Load()
 			finish = func() {
@@ -146,7 +152,7 @@ func (p *process) openArchive() history.Archive {
 					p.input(done)
 				}
 			}
-			later(finish)
+			p.makeChanges(bucket, changes, func() { later(finish) })
 		})
 	})
 }

@@ -18,13 +18,13 @@ import (
 )
 
 // CheckSalvage checks rule A5 on a copy of the bucket, as it is and then with more and more lasting damage.
-// A restore of any era has only committed events. One of the present era has all that are archived and the state at their end, or refuses.
+// A restore of any era has only committed events. It has all up to its end, and the state there, or refuses. The present era's goes as far as the archive.
 func (c *Cluster) CheckSalvage() {
 	if c.checker.Waived() || len(c.Bucket.Objects) == 0 {
 		return
 	}
 	const harms = 3
-	b, random := &Bucket{Objects: maps.Clone(c.Bucket.Objects)}, rand.New(rand.NewPCG(c.config.Seed, 0))
+	b, random := &Bucket{Objects: maps.Clone(c.Bucket.Objects), hasLostOne: c.Bucket.hasLostOne}, rand.New(rand.NewPCG(c.config.Seed, 0))
 	var harmed []string
 	for {
 		for _, era := range c.newest.Eras.Line {
@@ -32,16 +32,66 @@ func (c *Cluster) CheckSalvage() {
 				c.Failf("A5: with the damaged objects %v, a restore of era %016x %v", harmed, era.ID, err)
 			}
 		}
-		names := slices.DeleteFunc(b.Names(""), func(name string) bool { return len(b.Objects[name]) == 0 })
-		if len(harmed) == harms || len(names) == 0 {
+		if len(harmed) == harms {
 			return
 		}
-		name := names[random.IntN(len(names))]
-		contents := slices.Clone(b.Objects[name])
-		contents[random.IntN(len(contents))] ^= 1
-		// Only one goes missing, since nothing shows an upload all of whose objects are gone.
-		if b.Objects[name], harmed = contents, append(harmed, name); len(harmed) == 1 && random.IntN(2) == 0 {
-			delete(b.Objects, name)
+		harmed = append(harmed, b.Harm(random))
+	}
+}
+
+// Harm changes or loses an object for good, and returns its name, or "" if there is none.
+func (b *Bucket) Harm(random *rand.Rand) string {
+	names := slices.DeleteFunc(b.Names(""), func(name string) bool { return len(b.Objects[name]) == 0 })
+	if len(names) == 0 {
+		return ""
+	}
+	name := names[random.IntN(len(names))]
+	contents := slices.Clone(b.Objects[name])
+	contents[random.IntN(len(contents))] ^= 1
+	// Only one goes missing, since nothing shows an upload all of whose objects are gone.
+	if b.Objects[name] = contents; !b.hasLostOne && random.IntN(2) == 0 {
+		delete(b.Objects, name)
+		b.hasLostOne = true
+	}
+	return name
+}
+
+// GuardArchive is called before the promises are waived. What it returns checks, whatever has been recovered, accepted
+// and claimed since, that some history's salvage has each event that is archived now, unless it has expired.
+func (c *Cluster) GuardArchive() (check func()) {
+	archived := make([]map[record.Offset]record.Entry, len(c.newest.Shards))
+	for id, s := range c.newest.Shards {
+		archived[id] = map[record.Offset]record.Entry{}
+		for _, e := range c.Log(record.ShardID(id)) {
+			if e.Record.Kind() == record.Event && e.Offset < s.Archived().To && !c.checker.IsRemoved(record.ShardID(id), e.Offset) {
+				archived[id][e.Offset] = e
+			}
+		}
+	}
+	return func() {
+		found := make([]record.Ranges, len(archived))
+		for _, era := range slices.Concat(c.newest.Eras.Line, c.newest.Eras.Copies) {
+			remains, err := salvage.FromArchive(archive.New(c.Bucket, nil, nil), c.newest.Cluster, len(archived), era.ID)
+			if err != nil {
+				continue
+			}
+			for part := range remains.Parts() {
+				shard := part.GetPage().GetShard()
+				for _, e := range part.GetPage().GetEvents() {
+					offset := record.Offset(e.Offset)
+					if old, known := archived[shard][offset]; known && !bytes.Equal(e.Data, old.Record.Data()) {
+						c.Failf("A5: a restore of era %016x has another event at offset %d of shard %d than was committed", era.ID, offset, shard)
+					}
+					found[shard] = found[shard].Add(record.Range{From: offset, To: offset + 1})
+				}
+			}
+		}
+		for id, s := range c.newest.Shards {
+			for _, offset := range slices.Sorted(maps.Keys(archived[id])) {
+				if !c.ArchiveHarmed && offset >= s.Floors().Of(archived[id][offset].Record.Name()) && !found[id].Has(offset) {
+					c.Failf("A5: no history's restore has offset %d of shard %d", offset, id)
+				}
+			}
 		}
 	}
 }
@@ -67,12 +117,16 @@ func (c *Cluster) checkSalvage(b *Bucket, era shardmap.EraID) error {
 			restored[page.Shard] = restored[page.Shard].Add(record.Range{From: offset, To: offset + 1})
 		}
 	}
-	if refused || era != c.newest.Eras.Present() {
+	if refused {
 		return nil
 	}
 	for id, s := range c.newest.Shards {
+		end := ends[id]
+		if era == c.newest.Eras.Present() {
+			end = max(end, s.Archived().To)
+		}
 		for _, e := range c.Log(record.ShardID(id)) {
-			if e.Record.Kind() == record.Event && e.Offset < s.Archived().To && e.Offset >= s.Horizon && !restored[id].Has(e.Offset) && !c.checker.IsRemoved(record.ShardID(id), e.Offset) {
+			if e.Record.Kind() == record.Event && e.Offset < end && e.Offset >= s.Horizon && !restored[id].Has(e.Offset) && !c.checker.IsRemoved(record.ShardID(id), e.Offset) {
 				return fmt.Errorf("lacks offset %d of shard %d, and reports no loss", e.Offset, id)
 			}
 		}

@@ -78,7 +78,8 @@ type shardArchiver struct {
 	snapshotEnd record.Offset
 	basis       snapshotBasis
 	// snapshotNext is how far that snapshot's checkpoint had come.
-	snapshotNext record.Offset
+	snapshotNext   record.Offset
+	snapshotFloors record.Floors
 }
 
 // SweepArchive starts the jobs that are due, and tells the map of those that are done.

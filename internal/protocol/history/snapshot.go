@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -45,10 +46,11 @@ func (s *Shard) snapshotIsStale(now time.Duration) bool {
 	return a.snapshotAt == 0 || now-a.snapshotAt >= s.all.collectionPeriod() || a.basis != s.snapshotBasis()
 }
 
-// removalPassedSnapshot reports whether the next upload may lack records that the last snapshot doesn't cover.
+// removalPassedSnapshot reports whether the next upload may lack records that the last snapshot doesn't cover,
+// or follows a rise of the floors, which no record tells of.
 func (s *Shard) removalPassedSnapshot() bool {
 	whole := s.Info().WholeFrom()
-	return whole > s.archiver.snapshotNext && whole >= s.Info().Archived().To
+	return whole > s.archiver.snapshotNext && whole >= s.Info().Archived().To || !slices.Equal(s.Info().Floors(), s.archiver.snapshotFloors)
 }
 
 // snapshotIsAhead reports whether a restore can't use the last one yet, and so needs the packs as they were at an earlier one.
@@ -85,7 +87,7 @@ func (s *Shard) afterSnapshot(job func()) {
 		}, func() {
 			if s.endArchiveJob(err); err == nil && s.all.keepsEra() {
 				s.archiver.snapshotAt, s.archiver.basis, s.archiver.snapshotEnd = s.all.Now(), basis, snapshot.Shard.Archived().To
-				s.archiver.snapshotNext = next
+				s.archiver.snapshotNext, s.archiver.snapshotFloors = next, snapshot.Floors
 				job()
 			}
 		})

@@ -74,7 +74,7 @@ func (e Eras) Hold() uint64 {
 }
 
 // IsNews reports whether an object shows that there is a copy of which e and a shard's archive don't know. A copy of the
-// machines' memory goes on in the same era, and shows only by the number of a change that this cluster has yet to reach.
+// machines' memory goes on in the same era, and shows by the number of a change that this cluster has yet to reach, or by its records.
 func (e Eras) IsNews(o Object, a Archive) bool {
 	if o.Era == e.Present() {
 		return o.Change > a.NextChange && len(e.Keepers) > 0

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/harborline/tideline/internal/protocol/history"
@@ -22,6 +23,10 @@ type collection struct {
 	named   map[shardmap.Object]bool
 	unknown record.Ranges
 	damage  []*history.ArchiveDamage
+	// hasClone is set once a pack of the present era has shown other records than this cluster's.
+	hasClone bool
+	// last is the named pack that was read last.
+	last checkedPack
 }
 
 // Collect implements history.Archive.
@@ -51,6 +56,9 @@ func (a *Archive) Collect(of history.ArchivedShard, suspects []shardmap.Object) 
 		o, k, ours := parseName(base)
 		return !ours || held && mayBeShared(of, o, k)
 	}))
+	if c.hasClone { // The map knows a clone by a change that it has yet to reach.
+		return history.Collected{Found: &shardmap.Object{Era: of.Eras.Present(), Change: math.MaxUint64}}, nil
+	}
 	if result.Unsettled = errors.Is(unsurveyed, errUnsettled); !result.Unsettled {
 		result.Undeleted = cmp.Or(result.Undeleted, unsurveyed)
 	}
@@ -107,7 +115,21 @@ func (c *collection) findNamed(suspects []shardmap.Object) error {
 }
 
 // deleteGarbage goes on after a failure, and returns the first. Only a bucket that doesn't answer stops it.
-func (c *collection) deleteGarbage(names []string) (failure error) {
+func (c *collection) deleteGarbage(names []string) error {
+	garbage, failure := c.findGarbage(names)
+	if c.hasClone {
+		return nil
+	}
+	for _, base := range garbage {
+		err := c.bucket.Delete(folderOf(c.of) + base)
+		if failure = cmp.Or(failure, err); errors.Is(err, context.DeadlineExceeded) {
+			break
+		}
+	}
+	return failure
+}
+
+func (c *collection) findGarbage(names []string) (garbage []string, failure error) {
 	of, snapshots := c.of, inLine(c.of.Eras, newestFirst(c.folder.sizes, snapshotKind))
 	for _, base := range names {
 		o, k, _ := parseName(base)
@@ -122,26 +144,29 @@ func (c *collection) deleteGarbage(names []string) (failure error) {
 			if !of.Eras.InLine(o.Era) {
 				panic("archive: about to delete another history's object " + base)
 			}
-			err = c.bucket.Delete(folderOf(of) + base)
+			garbage = append(garbage, base)
 		}
 		if failure = cmp.Or(failure, err); errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
 	}
-	return failure
+	return garbage, failure
 }
 
-// mayBeLastCopy reads the packs that have replaced one, and reports whether any is damaged.
-// Its records that no volume has are on the disks, which keep them until one does.
+// mayBeLastCopy reads the packs that have replaced one, and reports whether any is damaged, or lacks one of
+// its records. That is so of this cluster's own only until it uploads them again, but the pack may be a clone's.
 func (c *collection) mayBeLastCopy(old shardmap.Object) (bool, error) {
 	for next := max(old.Range.From, c.of.Floor); next < old.Range.To; {
 		p, found, err := c.downloadNamed(next)
-		if !found {
-			return err != nil, c.note(err)
+		if err != nil {
+			return true, c.note(err)
+		} else if !found {
+			break
 		}
 		next = p.Range.To
 	}
-	return false, nil
+	spare, err := c.addsNothing(old)
+	return !spare, c.note(err)
 }
 
 func (c *collection) downloadNamed(offset record.Offset) (p checkedPack, found bool, _ error) {
@@ -149,8 +174,13 @@ func (c *collection) downloadNamed(offset record.Offset) (p checkedPack, found b
 	if !found {
 		return p, false, blame(err, c.of, v, v.Index, indexKind)
 	}
-	p, err = c.downloadPack(c.of, o)
-	return p, err == nil, blame(err, c.of, v, o, packKind)
+	if c.last.Object != o {
+		if p, err = c.downloadPack(c.of, o); err != nil {
+			return p, false, blame(err, c.of, v, o, packKind)
+		}
+		c.last = p
+	}
+	return c.last, true, nil
 }
 
 // mostUrgentDamage returns the newest, if the disks may still have those

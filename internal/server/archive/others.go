@@ -159,7 +159,7 @@ func (c *collection) otherHistories() (others []shardmap.EraID, _ error) {
 	return others, nil
 }
 
-// addsNothing reports whether each record of a foreign pack has expired, or is in a sound pack of the cluster's, or was
+// addsNothing reports whether each record of a pack that no volume names has expired, or is in a sound pack of the cluster's, or was
 // removed from that. Only this tells an upload that a power cut broke off from the one upload of another history.
 func (c *collection) addsNothing(o shardmap.Object) (bool, error) {
 	if o.Range.To <= c.of.Horizon {
@@ -167,7 +167,7 @@ func (c *collection) addsNothing(o shardmap.Object) (bool, error) {
 	}
 	entries, err := c.Entries(c.of, o)
 	if isDamage(err) {
-		return false, nil
+		return !isForeign(c.of, o), nil
 	}
 	var own checkedPack
 	var kept []record.Entry
@@ -187,7 +187,11 @@ func (c *collection) addsNothing(o shardmap.Object) (bool, error) {
 		}
 		sameEpoch := slices.ContainsFunc(own.opened.Stretches, func(s record.Stretch) bool { return s.Epoch == e.Epoch && has(s.Range, e.Offset) })
 		removed := len(kept) == 0 || kept[0].Offset > e.Offset || history.IsRemoved(kept[0])
-		if !sameEpoch || !removed && !bytes.Equal(kept[0].Record, e.Record) {
+		differs := !removed && !bytes.Equal(kept[0].Record, e.Record)
+		if differs && o.Era == c.of.Eras.Present() {
+			c.hasClone = true
+		}
+		if differs || !sameEpoch {
 			return false, nil
 		}
 	}

@@ -36,6 +36,11 @@ const (
 // that is good is the newest.
 var identityNames = []string{"identity.0", "identity.1"}
 
+// HasIdentity reports whether the entries of a directory have a copy, sound or not. Open sets all the others aside if they don't.
+func HasIdentity(entries []fs.DirEntry) bool {
+	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return slices.Contains(identityNames, e.Name()) })
+}
+
 // A copy with a bad inode can't be written, but may come back when the file system is mended.
 // So before the other changes, an empty file with this suffix says that it doesn't count.
 const outdatedSuffix = ".outdated"

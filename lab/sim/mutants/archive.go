@@ -60,11 +60,20 @@ var ofArchive = []Mutant{
 	{"A4d", "an unknown copy's objects are garbage", []Edit{
 		{"server/archive/collect.go", "found != nil {", "found != nil && false {"},
 	}},
+	{"A4g", "a shard goes on without its state in the same era", []Edit{
+		{"protocol/shardmap/fork.go", "m.Eras.Keepers = nil", ""},
+	}},
+	{"A4h", "a claim acts while a shard may yet lose its state", []Edit{
+		{"server/archive/others.go", "return earlier != nil && ", "return false && "},
+	}},
+	{"A4i", "a clone's records don't show it", []Edit{
+		{"server/archive/others.go", "c.hasClone = true", ""},
+	}},
 	{"A5a", "mending takes a copy's packs", []Edit{
 		{"server/archive/mend.go", "case !of.Eras.InLine(o.Era):", "case false:"},
 	}},
 	{"A5b", "a restore takes a copy's packs", []Edit{
-		{"server/archive/remains.go", "inLine(eras, f.packs)", "slices.Clone(f.packs)"},
+		{"server/archive/remains.go", "inLine(of.Eras, objects)", "slices.Clone(objects)"},
 	}},
 	{"A5c", "a restore takes a copy for a restart, though the original went on", []Edit{
 		{"server/archive/others.go", "return of.WentOn(changes)", "return of.WentOn(nil)"},

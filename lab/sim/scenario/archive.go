@@ -18,7 +18,12 @@ func (s *story) troubleBucket() {
 		sim.BucketFaults{Down: true}, sim.BucketFaults{Hung: true}, sim.BucketFaults{Flaky: 0.3}, sim.BucketFaults{Hidden: some}, sim.BucketFaults{Garbled: some},
 		sim.BucketFaults{Delay: s.spread(10*time.Millisecond, 3*time.Second)},
 	)
+	s.Bucket.Stagger = pick(s.Rand, 0, s.spread(time.Millisecond, time.Second))
 	s.Tracef("the bucket has the faults %+v", s.Bucket.BucketFaults)
+	if s.config.Local == 0 && s.Chance(0.1) { // The disks then have all records, so every promise still holds.
+		s.ArchiveHarmed = true
+		s.Tracef("the bucket has changed or lost %q", s.Bucket.Harm(s.Rand))
+	}
 	if s.Chance(0.05) {
 		s.anyNode().Bucket = s.NewBucket()
 	}
@@ -33,6 +38,16 @@ func (s *story) calmBucket() {
 	s.Bucket.BucketFaults = sim.BucketFaults{}
 	for _, n := range s.Nodes {
 		n.ShareBucket()
+	}
+}
+
+// claimAfterCatastrophe does so as the runbook says, and lets the claim act.
+func (s *story) claimAfterCatastrophe() {
+	for range 3 {
+		if hold := s.Map().Eras.Hold(); hold != 0 {
+			s.Dial(s.Leader()).Send(&api.Request{Admin: &api.Admin{ClaimArchive: hold}})
+		}
+		s.Run(10 * s.config.ArchiveAfter)
 	}
 }
 

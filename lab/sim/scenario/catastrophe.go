@@ -19,6 +19,10 @@ func (s *story) catastrophe() {
 		u.appendMany()
 	}
 	s.Run(s.Between(0, 3*time.Millisecond))
+	var checkArchive func()
+	if s.Bucket != nil {
+		checkArchive = s.GuardArchive()
+	}
 	s.WaiveLost()
 	nodes := s.Others(s.retired...)
 	s.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
@@ -60,6 +64,10 @@ func (s *story) catastrophe() {
 	for shard := range record.ShardID(s.config.Shards) {
 		s.users[0].Lookup(shard, sim.Service(s.NameIn(shard)), 0).Must()
 		s.readWhatIsLeft(shard)
+	}
+	if checkArchive != nil {
+		s.claimAfterCatastrophe()
+		checkArchive()
 	}
 }
 

@@ -120,19 +120,39 @@ func TestAClaimOnACopySparesAStoppedOriginal(t *testing.T) {
 	f.drill.expect(f.drill.Bucket.Objects[needed] != nil, "the copy has deleted %s", needed)
 }
 
-func TestACloneOfRunningMachinesDeletesNothingThatTheOriginalNeeds(t *testing.T) {
-	if knownbug.Expect(t, "clone-of-running-machines-deletes-objects", `the clone has deleted`) {
-		return
-	}
+func newClone(t *testing.T) (original, clone *story) {
 	config := archiving(time.Millisecond)
 	config.Seed = *seed
-	original, clone := newStory(t, config), newStory(t, config)
+	original, clone = newStory(t, config), newStory(t, config)
 	for _, s := range []*story{original, clone} {
 		s.archiveMany(2)
 		s.untilEvicted()
 	}
-	needed := original.Bucket.Names(".pack")[0]
 	clone.Bucket.Objects = original.Bucket.Objects
+	return original, clone
+}
+
+func TestACloneThatUploadsInStepWithItsOriginalFindsIt(t *testing.T) {
+	t.Parallel()
+	original, clone := newClone(t)
+	original.save("the original's")
+	original.untilAllArchived()
+	needed := original.Bucket.Names(".pack")
+	clone.save("the clone's")
+	clone.untilAllArchived()
+	clone.client.Delete(orders, nil).Must()
+	clone.Run(10 * time.Second)
+	for _, name := range needed {
+		original.expect(original.Bucket.Objects[name] != nil, "the clone has deleted %s", name)
+	}
+}
+
+func TestACloneOfRunningMachinesDeletesNothingThatTheOriginalNeeds(t *testing.T) {
+	if knownbug.Expect(t, "clone-of-running-machines-deletes-objects", `the clone has deleted`) {
+		return
+	}
+	original, clone := newClone(t)
+	needed := original.Bucket.Names(".pack")[0]
 	clone.client.Delete(orders, nil).Must()
 	clone.Run(10 * time.Second)
 	original.expect(original.Bucket.Objects[needed] != nil, "the clone has deleted %s", needed)

@@ -226,3 +226,18 @@ func TestARestoreTakesAnOlderSnapshotForOneWithoutAState(t *testing.T) {
 	s.expect(err == nil, "saving the snapshot: %v", err)
 	s.expectRestored("ledger/a", "kept job=1")
 }
+
+func TestARestoreFromTheArchiveHasNothingThatExpiredBeforeTheLastUpload(t *testing.T) {
+	config := archiving(0)
+	config.ArchiveAfter, config.Retention = 20*time.Second, time.Minute
+	s := begin(t, config)
+	s.save("expired")
+	s.untilAllArchived()
+	s.Run(20 * time.Second)
+	s.save("kept")
+	s.untilAllArchived()
+	s.RunUntil(time.Minute, func() bool { return s.Map().Shards[0].Horizon > 0 })
+	more := s.archiveMany(1)
+	events, _ := s.salvageArchive()
+	s.expectList(events, append([]string{"kept"}, more...)...)
+}
