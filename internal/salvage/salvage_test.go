@@ -79,3 +79,16 @@ func TestACursorFromBeyondTheRemainsSaysResync(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAnArchiveHasRemovedSinceADiskStoppedIsLacking(t *testing.T) {
+	for floor, lacks := range []bool{true, false} {
+		r := eventThen(record.Event, nil, 2)
+		stub := record.Entry{Epoch: 1, Record: record.Parts{Kind: record.Event, Name: "orders"}.Encode().Stub()}
+		pack := piece{record.Range{To: 1}, func(take func([]record.Entry) error) error { return take([]record.Entry{stub}) }}
+		r.shards[0] = shardRemains{floors: record.Floors{{Offset: record.Offset(floor)}}, pieces: []piece{pack}, evicted: record.Ranges{pack.Range}, end: 1, unsureFrom: 1}
+		r.shards[0].saved.Next = 1
+		if contents, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {}); err != nil || (contents.Unaccepted > 0) != lacks {
+			t.Errorf("with the floor %d, the backup lacks %v, and gives %v", floor, r.Lacks, err)
+		}
+	}
+}

@@ -177,7 +177,8 @@ func (c *collection) addsNothing(o shardmap.Object) (bool, error) {
 		}
 		if found := has(own.Range, e.Offset); !found {
 			if own, found, err = c.downloadNamed(e.Offset); !found {
-				return false, err
+				// Rejected uploads must not pile up. The disks keep their records until a volume has them.
+				return err == nil && c.of.Failing > 0 && !isForeign(c.of, o), err
 			} else if kept, err = own.opened.Entries(); err != nil {
 				return false, err
 			}

@@ -14,8 +14,15 @@ func TestADeletionLeavesTheRunningDisksInTimeThoughItsWriterCrashes(t *testing.T
 	if knownbug.Expect(t, "short-pack-after-purges-late", `the event left the running disks after`) {
 		return
 	}
+	for wait := time.Duration(0); wait < time.Second; wait += 100 * time.Millisecond {
+		t.Run(wait.String(), func(t *testing.T) { deleteAndCrashAfter(t, wait) })
+	}
+}
+
+func deleteAndCrashAfter(t *testing.T, wait time.Duration) {
 	s := begin(t, sim.Config{Retention: 24 * time.Hour})
 	s.save("secret")
+	s.Run(wait)
 	s.client.Delete(orders, nil).Must()
 	began, writer := s.Now(), s.Writer(0)
 	writer.Crash()
