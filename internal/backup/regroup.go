@@ -146,6 +146,9 @@ func (s *regroupedShard) passLater() {
 func (g *regrouping) progress(ends []*uint64) (entries []*api.BackupPart_State) {
 	for shard, s := range g.shards {
 		c := &groups.Change{Begin: &g.identity, Marks: groups.Marks{Next: record.Offset(*ends[shard])}}
+		for old := shard; old < len(g.old); old += len(g.shards) { // Only their sum is shown.
+			c.Marks.Gaps += g.old[old].Gaps
+		}
 		if s.unhandled != nil {
 			c.Marks.Next = record.Offset(*s.unhandled - 1)
 		}

@@ -133,3 +133,15 @@ func TestOtherShardsGiveAGroupNoEventFromBeforeItsStart(t *testing.T) {
 		t.Errorf("the group is to get %v", p.Backlogs)
 	}
 }
+
+func TestOtherShardsKeepAGroupsCountOfGaps(t *testing.T) {
+	g := regrouping{definition: new(api.BackupPart_State), shards: make([]regroupedShard, 3), old: []*groups.Progress{{Marks: groups.Marks{Gaps: 2}}, {Marks: groups.Marks{Gaps: 3}}}}
+	var gaps uint64
+	for _, entry := range g.progress(slices.Repeat([]*uint64{new(uint64)}, 3)) {
+		p, _ := groups.ProgressIn(entry)
+		gaps += p.Gaps
+	}
+	if gaps != 5 {
+		t.Errorf("the group counts %d gaps", gaps)
+	}
+}

@@ -65,6 +65,7 @@ shares with them. Once the archive is claimed, 'tideline status' names their era
 This command deletes the other history's objects of the era ID, for good. They may be the last
 copy of acknowledged events, which 'tideline backup FILE --from-archive URL --era ID' saves.
 Be sure that --addr names the real cluster, and that the other is stopped for good.
+It refuses until the archive has been claimed for that cluster.
 
 It goes to the bucket itself, and needs its keys. Without --yes it only counts the objects.`,
 		Example: `  tideline archive discard 5f0c2a9e41d7b683 --archive s3://history/tideline --yes`,

@@ -205,18 +205,21 @@ type Leftovers struct {
 	Names []string
 	Packs int
 	Bytes int64
+	// unclaimed says that the cluster may itself be the copy.
+	unclaimed bool
 }
 
 // AddLeftovers adds those of an era in a shard's folder. It fails if the cluster, whose eras are in of, may need any to mend its own.
 func (a *Archive) AddLeftovers(l *Leftovers, of history.ArchivedShard, f Folder, era shardmap.EraID) error {
 	own := f.Remains(of.Eras)
+	l.unclaimed = of.Eras.Held
 	if own.Snapshot != nil {
 		of.Archive, of.Floor = own.Snapshot.Shard.Archive, own.Snapshot.Shard.ArchiveFloor()
 	}
 	if !slices.Contains(f.Eras(), era) {
 		return nil
-	} else if of.Eras.InLine(era) && f.Snapshots[of.Eras.Present()] == nil {
-		return fmt.Errorf("shard %d has yet to save a snapshot in the present era: try again soon", of.Shard)
+	} else if of.Eras.InLine(era) && (f.Snapshots[of.Eras.Present()] == nil || !own.reachesSnapshotOf(of.Eras.Present())) {
+		return fmt.Errorf("shard %d has yet to save a snapshot in the present era, and the records up to it: try again soon", of.Shard)
 	}
 	var theirs, covered record.Ranges
 	for _, k := range []kind{indexKind, packKind, snapshotKind} {
@@ -245,8 +248,20 @@ func (a *Archive) AddLeftovers(l *Leftovers, of history.ArchivedShard, f Folder,
 	return nil
 }
 
+// reachesSnapshotOf reports whether a restore could replay from one of an era.
+func (r Remains) reachesSnapshotOf(era shardmap.EraID) bool {
+	end := r.Snapshot.Shard.Horizon
+	for _, o := range r.Packs {
+		end = max(end, o.Range.To)
+	}
+	return slices.ContainsFunc(r.Snapshots, func(o shardmap.Object) bool { return o.Era == era && o.Range.To <= r.Snapshot.Shard.Lost.Reach(end) })
+}
+
 // Discard deletes them.
 func (a *Archive) Discard(l Leftovers) error {
+	if l.unclaimed {
+		return errors.New("nothing was deleted, since this cluster may be a copy: if it is the real one, run `tideline archive claim`, and try again a few seconds later")
+	}
 	for _, name := range l.Names {
 		if err := a.bucket.Delete(name); err != nil {
 			return fmt.Errorf("deleting %s: %w", name, err)

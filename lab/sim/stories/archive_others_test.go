@@ -109,6 +109,16 @@ func (f fork) claimAndEmptyTheCopy() {
 	f.drill.claimArchive()
 }
 
+func TestACopyThatHasClaimedNothingDiscardsNothing(t *testing.T) {
+	f := newFork(t)
+	f.events = append(f.events, f.original.archiveMany(2)...)
+	f.drill.startEveryNode()
+	f.drill.rehearse()
+	err := f.drill.discardEra(f.original.Map().Eras.Present())
+	f.drill.expect(strings.Contains(fmt.Sprint(err), "archive claim"), "a discard gave %v", err)
+	f.original.end(f.events...)
+}
+
 func TestAClaimOnACopySparesAStoppedOriginal(t *testing.T) {
 	if knownbug.Expect(t, "claim-on-a-copy-of-a-stopped-cluster", `the copy has deleted`) {
 		return
