@@ -52,7 +52,7 @@ func TestAStaleDirectorysRetentionDropsNoRestoredEvent(t *testing.T) {
 
 	heir := startCluster(t, localcluster.Config{})
 	heir.run("restore", target.backUp())
-	heir.start("confirm-recovery").fails("no event ages out yet")
+	heir.start("confirm-recovery").fails("add --yes")
 	target.run("confirm-recovery", "--yes")
 	eventually(t, "the confirmed retention drops the event", func() bool { return len(target.read("orders")) == 0 })
 }
