@@ -2252,6 +2252,8 @@ type Admin struct {
 	Restore uint64 `protobuf:"fixed64,157,opt,name=restore,proto3" json:"restore,omitempty"`
 	// With a restore's claim: no event is dropped until confirm_recovery.
 	RestoreUnconfirmed bool `protobuf:"varint,158,opt,name=restore_unconfirmed,json=restoreUnconfirmed,proto3" json:"restore_unconfirmed,omitempty"`
+	// With a restore's end: no state is served until confirm_state.
+	RestoreInDoubt bool `protobuf:"varint,221,opt,name=restore_in_doubt,json=restoreInDoubt,proto3" json:"restore_in_doubt,omitempty"`
 	// With restore: raises the namespace_floors of each page's shard. The answer is RETRY until reads obey them.
 	RestoreFloors []*BackupPart_Page `protobuf:"bytes,159,rep,name=restore_floors,json=restoreFloors,proto3" json:"restore_floors,omitempty"`
 	// Proposes to move the cluster to the newest version that any member knows, and at least to this one. The
@@ -2437,6 +2439,13 @@ func (x *Admin) GetRestore() uint64 {
 func (x *Admin) GetRestoreUnconfirmed() bool {
 	if x != nil {
 		return x.RestoreUnconfirmed
+	}
+	return false
+}
+
+func (x *Admin) GetRestoreInDoubt() bool {
+	if x != nil {
+		return x.RestoreInDoubt
 	}
 	return false
 }
@@ -3025,6 +3034,8 @@ type Response struct {
 	Applied uint64 `protobuf:"varint,157,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Of a cut: an operator has yet to confirm the namespaces.
 	Unconfirmed bool `protobuf:"varint,158,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Of a cut: the state may have gone back in a loss.
+	StateInDoubt bool `protobuf:"varint,221,opt,name=state_in_doubt,json=stateInDoubt,proto3" json:"state_in_doubt,omitempty"`
 	// Where the retained log begins, of the shard or of the scan's streams.
 	Horizon uint64 `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// A scan of several streams may have passed records that were removed, all of them below this offset.
@@ -3220,6 +3231,13 @@ func (x *Response) GetApplied() uint64 {
 func (x *Response) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Response) GetStateInDoubt() bool {
+	if x != nil {
+		return x.StateInDoubt
 	}
 	return false
 }
@@ -5214,7 +5232,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xb6\b\n" +
+	"\b_history\"\xe1\b\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -5237,7 +5255,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\rconfirm_locks\x18\xd3\x01 \x01(\x04R\fconfirmLocks\x12(\n" +
 	"\x0flocks_outwaited\x18\xd4\x01 \x01(\bR\x0elocksOutwaited\x12\x19\n" +
 	"\arestore\x18\x9d\x01 \x01(\x06R\arestore\x120\n" +
-	"\x13restore_unconfirmed\x18\x9e\x01 \x01(\bR\x12restoreUnconfirmed\x12D\n" +
+	"\x13restore_unconfirmed\x18\x9e\x01 \x01(\bR\x12restoreUnconfirmed\x12)\n" +
+	"\x10restore_in_doubt\x18\xdd\x01 \x01(\bR\x0erestoreInDoubt\x12D\n" +
 	"\x0erestore_floors\x18\x9f\x01 \x03(\v2\x1c.tideline.v1.BackupPart.PageR\rrestoreFloors\x12&\n" +
 	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgrade\x12-\n" +
 	"\x0flist_namespaces\x18\x82\x01 \x01(\tH\x01R\x0elistNamespaces\x88\x01\x01\x12B\n" +
@@ -5304,7 +5323,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xd4\r\n" +
+	"\x06_maker\"\xfb\r\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5322,7 +5341,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\arestart\x18\f \x01(\x0e2\x14.tideline.v1.RestartR\arestart\x12\x10\n" +
 	"\x03end\x18\r \x01(\x04R\x03end\x12\x19\n" +
 	"\aapplied\x18\x9d\x01 \x01(\x04R\aapplied\x12!\n" +
-	"\vunconfirmed\x18\x9e\x01 \x01(\bR\vunconfirmed\x12\x18\n" +
+	"\vunconfirmed\x18\x9e\x01 \x01(\bR\vunconfirmed\x12%\n" +
+	"\x0estate_in_doubt\x18\xdd\x01 \x01(\bR\fstateInDoubt\x12\x18\n" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12#\n" +
 	"\rthinned_below\x18- \x01(\x04R\fthinnedBelow\x126\n" +
 	"\x06floors\x18\x83\x01 \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x06floors\x12\x16\n" +

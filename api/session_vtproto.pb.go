@@ -1664,6 +1664,18 @@ func (m *Admin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.RestoreInDoubt {
+		i--
+		if m.RestoreInDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.LocksOutwaited {
 		i--
 		if m.LocksOutwaited {
@@ -2437,6 +2449,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.StateInDoubt {
+		i--
+		if m.StateInDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Unsure {
 		i--
@@ -4968,6 +4992,9 @@ func (m *Admin) SizeVT() (n int) {
 	if m.LocksOutwaited {
 		n += 3
 	}
+	if m.RestoreInDoubt {
+		n += 3
+	}
 	if m.ClaimArchive != 0 {
 		n += 10
 	}
@@ -5359,6 +5386,9 @@ func (m *Response) SizeVT() (n int) {
 		n += 10
 	}
 	if m.Unsure {
+		n += 3
+	}
+	if m.StateInDoubt {
 		n += 3
 	}
 	if m.LostBeforeMs != 0 {
@@ -10467,6 +10497,26 @@ func (m *Admin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LocksOutwaited = bool(v != 0)
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreInDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoreInDoubt = bool(v != 0)
 		case 230:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClaimArchive", wireType)
@@ -13043,6 +13093,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unsure = bool(v != 0)
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateInDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StateInDoubt = bool(v != 0)
 		case 261:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostBeforeMs", wireType)
@@ -21322,6 +21392,26 @@ func (m *Admin) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LocksOutwaited = bool(v != 0)
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreInDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoreInDoubt = bool(v != 0)
 		case 230:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClaimArchive", wireType)
@@ -23932,6 +24022,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unsure = bool(v != 0)
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateInDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StateInDoubt = bool(v != 0)
 		case 261:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostBeforeMs", wireType)

@@ -20,6 +20,8 @@ type ShardCut struct {
 	State []byte
 	// Unconfirmed says that the namespaces were waiting for ConfirmRecovery.
 	Unconfirmed bool
+	// InDoubt says that the State may have gone back in a loss, and was waiting too.
+	InDoubt bool
 }
 
 const (
@@ -76,7 +78,7 @@ func (c *Client) cut(ctx context.Context, cut *api.Cut) (began []*api.Response, 
 func isSameCut(a, b *api.Response) bool { return a.Epoch == b.Epoch && a.Offset == b.Offset }
 
 func (c *Client) readCut(ctx context.Context, shard uint32, cut *api.Cut, began *api.Response) (ShardCut, error) {
-	s := ShardCut{End: began.Offset, Horizon: began.Horizon, Floors: began.Floors, Unconfirmed: began.Unconfirmed}
+	s := ShardCut{End: began.Offset, Horizon: began.Horizon, Floors: began.Floors, Unconfirmed: began.Unconfirmed, InDoubt: began.StateInDoubt}
 	for {
 		piece := &api.Cut{Backup: cut.Backup, Attempt: cut.Attempt, Format: cut.Format, At: uint64(len(s.State))}
 		r := c.lookUpIn(ctx, shard, api.OpReadCut, "", marshal(piece))

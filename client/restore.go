@@ -82,8 +82,9 @@ func (c *Client) RestoreFloors(ctx context.Context, id uint64, floors []*api.Bac
 }
 
 // EndRestore says that the restore which has claimed the cluster has written everything.
-func (c *Client) EndRestore(ctx context.Context, id uint64) error {
-	return c.tellOfRestore(ctx, &api.Admin{Restore: id})
+// If its state is in doubt, the cluster serves none of it until ConfirmRecovery.
+func (c *Client) EndRestore(ctx context.Context, id uint64, inDoubt bool) error {
+	return c.tellOfRestore(ctx, &api.Admin{Restore: id, RestoreInDoubt: inDoubt})
 }
 
 func (c *Client) tellOfRestore(ctx context.Context, request *api.Admin) error {

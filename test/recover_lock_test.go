@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/overview"
 )
@@ -85,14 +84,16 @@ func TestLocksAndValuesWaitForTheOperatorAfterARecovery(t *testing.T) {
 }
 
 func TestARestoreDoesNotPassStateInDoubtForSure(t *testing.T) {
-	if knownbug.Expect(t, "restore-serves-state-in-doubt", `the lost value is said to be absent`) {
-		return
-	}
+	t.Parallel()
 	file := filepath.Join(t.TempDir(), "backup")
 	recoverWithoutAValueAndALock(t).run("backup", file)
 	fresh := startCluster(t, localcluster.Config{})
 	fresh.run("restore", file)
-	if _, err := fresh.ownClient().Get(deadline(t), "limit"); errors.Is(err, client.ErrNoValue) {
-		t.Error("the lost value is said to be absent")
+	reader := fresh.ownClient()
+	gives := func(want error) func() bool {
+		return func() bool { return errors.Is(errOf(reader.Get(deadline(t), "limit")), want) }
 	}
+	eventually(t, "the value is in doubt", gives(client.ErrLost))
+	fresh.run("confirm-recovery", "--yes")
+	eventually(t, "the value is absent", gives(client.ErrNoValue))
 }

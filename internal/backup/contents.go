@@ -34,6 +34,8 @@ type Contents struct {
 	Apart bool
 	// Unconfirmed says that the cluster may have had a longer retention or a larger quota than Namespaces.
 	Unconfirmed bool
+	// InDoubt says that its state may have gone back in a loss.
+	InDoubt bool
 	// Spared names the streams that keep events which an unsure trim or deletion would have removed.
 	Spared []string
 
@@ -91,6 +93,7 @@ func (c *Contents) add(part *api.BackupPart) error {
 		c.addPage(page)
 	case end != nil && begun && end.Events == c.Events:
 		c.ended, c.Apart, c.Unconfirmed, c.Namespaces = true, end.Apart, end.Unconfirmed, slices.Concat(c.Namespaces, end.Namespaces)
+		c.InDoubt = end.StateInDoubt
 		order := operation.BackedUp()
 		slices.SortStableFunc(c.States, func(a, b *api.BackupPart_State) int {
 			return slices.Index(order, a.Machine) - slices.Index(order, b.Machine)

@@ -47,6 +47,7 @@ func (t *taking) moveToNow(ctx context.Context) error {
 		return fmt.Errorf("reading the namespaces: %w", err)
 	}
 	t.unconfirmed = slices.ContainsFunc(cuts, func(cut client.ShardCut) bool { return cut.Unconfirmed })
+	t.inDoubt = slices.ContainsFunc(cuts, func(cut client.ShardCut) bool { return cut.InDoubt })
 	known, moments := len(t.groups), make([]*moment, len(cuts))
 	for id, cut := range cuts {
 		if moments[id], err = t.momentOf(ctx, uint32(id), cut); err != nil {

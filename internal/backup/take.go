@@ -65,7 +65,8 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if err := t.eachShard(t.finish); err != nil {
 		return err
 	}
-	return send(&api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: t.events, Namespaces: t.namespaces, Apart: !t.together, Unconfirmed: t.unconfirmed}}})
+	end := &api.BackupPart_End{Events: t.events, Namespaces: t.namespaces, Apart: !t.together, Unconfirmed: t.unconfirmed, StateInDoubt: t.inDoubt}
+	return send(&api.BackupPart{Part: &api.BackupPart_End_{End: end}})
 }
 
 type taking struct {
@@ -80,6 +81,7 @@ type taking struct {
 	together    bool
 	namespaces  []*api.Namespace
 	unconfirmed bool
+	inDoubt     bool
 	groups      GroupPrefixes
 }
 

@@ -144,6 +144,9 @@ func printContents(out *output, file string, c *backup.Contents) error {
 	if c.Unconfirmed {
 		out.note("The namespaces' settings may be out of date. So after a restore no event ages out, or is dropped for a limit, until you run `tideline confirm-recovery`.")
 	}
+	if c.InDoubt {
+		out.note("Values, fences and groups may have gone back in a loss. So after a restore none is served until you run `tideline confirm-recovery`.")
+	}
 	cluster, began := fmt.Sprintf("%016x", c.Cluster), c.Began.UTC().Format(time.RFC3339)
 	return out.result(map[string]any{
 		"type": "backup", "file": file, "cluster": cluster, "began": began, "shards": c.Shards,

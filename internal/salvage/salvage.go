@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -106,7 +107,8 @@ func (c *copying) run() error {
 			}
 		}
 	}
-	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed}}})
+	end := &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed, StateInDoubt: slices.ContainsFunc(c.known.Shards, c.known.DoubtsState)}
+	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: end}})
 }
 
 func (c *copying) endOf(id record.ShardID) record.Offset {

@@ -1,11 +1,11 @@
-# A restore serves as sure the state that a loss had put in doubt
+# A restore served state that a loss had put in doubt
 
-**Open.** Rank 142: A backup from after a loss has no mark on values, fences and groups that may have gone back, so a restore serves them as sure. Put them right before the backup.
-
-**How it shows.** A reading of [the rule for such state](../doubt-after-a-loss.md) found it. The backup warns of the loss, and readers of events meet it, but a look-up in the restored cluster doesn't.
+**How it showed.** The author of [the rule for such state](../doubt-after-a-loss.md) found it by reading. A value that was lost was said to be absent in the restored cluster.
 
 **Cause.** The doubt is in the map, which no backup has.
 
-**What could be done.** Note it in the backup, and have the restore put those shards in doubt. To refuse the backup would risk the data just when it is most wanted. Neither was tried.
+**Fix.** Every kind of backup notes it, and the restore's end puts all shards in doubt until `confirm-recovery`. To refuse the backup would risk the data just when it is most wanted.
 
-**Test.** `TestARestoreDoesNotPassStateInDoubtForSure` is expected to fail.
+**Cost.** Until then not even a value that is written again is served. A node that is behind refuses only once it has the map with the end of the restore.
+
+**Test.** `TestARestoreDoesNotPassStateInDoubtForSure`.

@@ -13,6 +13,7 @@ const restoreProblem = "a restore has not ended, so data may be missing: keep cl
 // restore claims the cluster for a restore and raises its floor, or gives a shard a loss, or notes that the restore has ended.
 func (s *Session) restore(r *api.Request) {
 	m, claim := s.node.host.Map, &shardmap.Restore{ID: r.Admin.Restore, Ended: r.Admin.RaiseFloorAbove == nil, Unconfirmed: r.Admin.RestoreUnconfirmed}
+	claim.InDoubt = r.Admin.RestoreInDoubt
 	switch {
 	case m.ClusterVersion() < api.ClusterVersionCertain:
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("a restore needs cluster version %d: run `tideline upgrade finish`", api.ClusterVersionCertain))

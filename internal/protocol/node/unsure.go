@@ -28,7 +28,8 @@ func (s *shard) doubtsLocks() bool { return s.Info().Doubts.Locks != 0 }
 
 // mayHaveGoneBack reports whether lost records may have changed a value that has this revision.
 func (s *shard) mayHaveGoneBack(revision uint64) bool {
-	return record.Offset(revision) <= s.Info().Fork.At && s.doubtsState()
+	fork := s.Info().Fork // Without one, the doubt has come with a restore.
+	return (fork.Epoch == 0 || record.Offset(revision) <= fork.At) && s.doubtsState()
 }
 
 // isUnsureValue is also true, for good, of a value that an unsure record wrote. Its revision is the end of that loss.

@@ -8,6 +8,8 @@ type Restore struct {
 	Ended bool   `cbor:"2,keyasint,omitempty"`
 	// Unconfirmed says that its namespaces may be out of date. See unconfirmed.go.
 	Unconfirmed bool `cbor:"3,keyasint,omitempty"`
+	// InDoubt, with Ended, says that its state may have gone back in a loss. See doubt.go.
+	InDoubt bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Admits reports whether a restore has the claim, or may still get it.
@@ -19,6 +21,11 @@ func (m *Map) IsBeingRestored() bool { return m.Restore != nil && !m.Restore.End
 func (m *Map) noteRestore(r Restore) {
 	if m.Restore == nil && r.Unconfirmed {
 		m.awaitConfirmation(r.ID)
+	}
+	if m.IsBeingRestored() && r.Ended && r.InDoubt {
+		for id := range m.Shards {
+			m.edit(record.ShardID(id)).Doubts.State = m.Version
+		}
 	}
 	if m.Restore == nil || r.Ended {
 		m.Restore = &r
