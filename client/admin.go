@@ -34,11 +34,21 @@ type Status struct {
 
 // Status asks every member and each of Config.Addrs, and fails only if none has answered by the
 // deadline. It needs no quorum, and works before the cluster has formed.
-func (c *Client) Status(ctx context.Context) (Status, error) {
+func (c *Client) Status(ctx context.Context) (Status, error) { return c.statusWith(ctx, membersOf) }
+
+func membersOf(n *api.NodeStatus) (addrs []string) {
+	for _, m := range n.Members {
+		addrs = append(addrs, m.Address)
+	}
+	return addrs
+}
+
+// statusWith asks the known nodes, and those that leads finds in any answer.
+func (c *Client) statusWith(ctx context.Context, leads func(*api.NodeStatus) []string) (Status, error) {
 	deadline := c.deadline(ctx)
 	var earlier error
 	for {
-		status, err := c.survey(ctx, deadline)
+		status, err := c.survey(ctx, deadline, leads)
 		if !errors.Is(err, context.DeadlineExceeded) {
 			earlier = err
 		} else if earlier != nil { // It says why, which a survey that was cut short can't.
@@ -56,7 +66,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 }
 
 // survey asks each member once.
-func (c *Client) survey(ctx context.Context, deadline time.Duration) (Status, error) {
+func (c *Client) survey(ctx context.Context, deadline time.Duration, leads func(*api.NodeStatus) []string) (Status, error) {
 	status := Status{Silent: make(map[string]error)}
 	asked, answered := make(map[string]bool), make(map[string]*api.NodeStatus)
 	var failure error
@@ -71,9 +81,7 @@ func (c *Client) survey(ctx context.Context, deadline time.Duration) (Status, er
 			asked[addrs[i]] = true
 			if node := r.Response.GetStatus(); node != nil {
 				asked[node.Address], answered[node.Address] = true, node
-				for _, m := range node.Members {
-					named = append(named, m.Address)
-				}
+				named = append(named, leads(node)...)
 				continue
 			}
 			status.Silent[addrs[i]] = cmp.Or(r.Err, errors.New("its answer has no status"))
@@ -232,7 +240,7 @@ func (c *Client) propose(ctx context.Context, addr string, change *api.Admin, ma
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
 	if !slices.Contains(c.nodes(), addr) {
-		_, _ = c.survey(ctx, deadline) // The first node to answer may have an old map.
+		_, _ = c.survey(ctx, deadline, membersOf) // The first node to answer may have an old map.
 	}
 	c.mu.Lock()
 	members, listedAt := c.session.Nodes(), c.session.NodesVersion()

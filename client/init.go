@@ -17,9 +17,6 @@ import (
 // leastFounders is how many nodes a cluster begins with, at least.
 const leastFounders = 3
 
-// neighbourPatience is how long Init waits for a node that it can do without.
-const neighbourPatience = 500 * time.Millisecond
-
 // A Founding is a cluster that Init has founded.
 type Founding struct {
 	ID uint64
@@ -28,13 +25,13 @@ type Founding struct {
 }
 
 // Init founds a cluster on the empty nodes at Config.Addrs, and returns when all are its members.
-// Empty nodes in their --join lists are founders too. It waits for Config.Addrs to start, and if
-// those are fewer than three, for all in the lists. Call it once for a cluster, and never as part of starting a node:
-// nodes that have lost their disks and are cut off from the rest would found a second one.
+// Empty nodes in their --join lists are founders too. It waits for every address in those lists, but for any in absent,
+// since a silent one may be a member of a cluster that the founders belonged to before they lost their disks.
+// Call it once for a cluster, and never as part of starting a node: the lists need not name every member.
 //
 // If a node belongs to a cluster, or hears one that it is to join, Init changes nothing and fails
 // with ErrConflict. Nodes with TLS have no tokens yet, so it takes a node's certificate.
-func (c *Client) Init(ctx context.Context) (Founding, error) {
+func (c *Client) Init(ctx context.Context, absent ...string) (Founding, error) {
 	deadline := c.deadline(ctx)
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
@@ -42,14 +39,16 @@ func (c *Client) Init(ctx context.Context) (Founding, error) {
 	if err == nil && len(founders) < leastFounders {
 		addrs := slices.Clone(c.config.Addrs)
 		for _, f := range founders {
-			addrs = append(addrs, slices.DeleteFunc(f.Join, func(addr string) bool { return addr == f.Address })...)
+			addrs = append(addrs, slices.DeleteFunc(f.Join, func(addr string) bool { return addr == f.Address || slices.Contains(absent, addr) })...)
 		}
 		founders, err = c.meetEmpty(ctx, deadline, addrs)
+	}
+	if err == nil {
+		err = c.addNeighbours(ctx, deadline, founders, absent)
 	}
 	if err != nil {
 		return Founding{}, err
 	}
-	c.addNeighbours(ctx, deadline, founders)
 
 	order, founding := newOrder(), Founding{Nodes: slices.Sorted(maps.Keys(founders))}
 	founding.ID = order.Id
@@ -92,23 +91,31 @@ func (c *Client) meetEmpty(ctx context.Context, deadline time.Duration, addrs []
 	return founders, nil
 }
 
-// addNeighbours adds the empty nodes that answer now, and that a founder's --join names and whose own names it back.
+// addNeighbours waits for an empty node at each address that a founder's --join names, and adds those whose own name a founder.
 // They would join at once anyway. As founders, they can't be given to an Init that runs at the same time.
-func (c *Client) addNeighbours(ctx context.Context, deadline time.Duration, founders map[string]founder) {
-	var addrs []string
-	for _, f := range founders {
-		addrs = append(addrs, f.Join...)
-	}
-	addrs = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addrs))), func(addr string) bool { return founders[addr].NodeStatus != nil })
-	if len(addrs) == 0 {
-		return
-	}
-	results, _ := c.ask(ctx, min(deadline, c.now()+neighbourPatience), addrs, &api.Admin{Status: true})
-	for i, r := range results {
-		n := r.Response.GetStatus()
-		if n != nil && n.Cluster == 0 && n.Address == addrs[i] && slices.ContainsFunc(n.Join, func(addr string) bool { return founders[addr].NodeStatus != nil }) {
-			founders[n.Address] = founder{n, addrs[i]}
+func (c *Client) addNeighbours(ctx context.Context, deadline time.Duration, founders map[string]founder, absent []string) error {
+	isFounder := func(addr string) bool { return founders[addr].NodeStatus != nil }
+	for settled := slices.Clone(absent); ; {
+		var addrs []string
+		for _, f := range founders {
+			addrs = append(addrs, f.Join...)
 		}
+		addrs = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addrs))), func(addr string) bool { return isFounder(addr) || slices.Contains(settled, addr) })
+		if len(addrs) == 0 {
+			return nil
+		}
+		met, err := c.meetEmpty(ctx, deadline, addrs)
+		if errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("%w. A silent node in --join may be in a cluster already: start it, mend the network, or name it in --lost if it is in none", err)
+		} else if err != nil {
+			return err
+		}
+		for addr, n := range met {
+			if slices.Contains(addrs, addr) && slices.ContainsFunc(n.Join, isFounder) {
+				founders[addr] = founder{n.NodeStatus, addr}
+			}
+		}
+		settled = append(settled, addrs...)
 	}
 }
 

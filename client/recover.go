@@ -16,6 +16,7 @@ import (
 // RecoverOptions say what Recover gives up.
 type RecoverOptions struct {
 	// Lost has the addresses of the members whose disks are gone for good. Every other member must be running.
+	// So must a node at each address in a --join list, unless that is here too: the map may be too old to have it.
 	Lost []string
 	// Above, if set, is a number that every new offset and incarnation exceeds. They go on from this machine's
 	// time of day in any case.
@@ -94,7 +95,7 @@ func (c *Client) recoverIf(ctx context.Context, o RecoverOptions, hasWaited func
 	defer cancel()
 	// A node that has just stopped may not be missed yet, and one that has just started may not answer.
 	for patientUntil := min(c.now()+conflictPatience, deadline-2*adminTimeout); ; {
-		status, err := c.Status(ctx)
+		status, err := c.statusWith(ctx, func(n *api.NodeStatus) []string { return append(membersOf(n), n.Join...) })
 		if err != nil {
 			return Recovery{}, err
 		}
@@ -151,7 +152,14 @@ func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.Nod
 		return refuse("no node that answers has a map, so there is nothing to go on from")
 	}
 	order = newOrder()
-	order.Lost, order.Above = slices.Compact(slices.Sorted(slices.Values(o.Lost))), o.Above
+	isListed := func(addr string) bool {
+		return slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return slices.Contains(n.Join, addr) })
+	}
+	// A node that has moved lists no members. It passes over those of its own --join itself.
+	isOnlyListed := func(addr string) bool {
+		return isListed(addr) && len(newest.Members) > 0 && findMember(newest.Members, addr) == nil
+	}
+	order.Lost, order.Above = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(o.Lost))), isOnlyListed), o.Above
 	accounted := slices.Clone(o.Lost)
 	for _, n := range s.Nodes {
 		if n.MovedFrom != "" && n.Cluster == newest.Cluster || findMember(newest.Members, n.Address) != nil && !slices.Contains(o.Lost, n.Address) {
@@ -177,6 +185,8 @@ func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.Nod
 		case slices.Contains(accounted, addr):
 		case findMember(newest.Members, addr) != nil:
 			return refuse("%s doesn't answer, and may have a newer map or last copies: start it, or add it to --lost if its disk is gone for good", addr)
+		case isListed(addr):
+			return refuse("%s of --join doesn't answer, and may have an epoch store that works: start it, mend the network, or add it to --lost if it is gone for good", addr)
 		default:
 			return refuse("%s doesn't answer, and may have an epoch store that works: start it, or mend the network. Leave it out of --addr only if it is no member", addr)
 		}

@@ -66,6 +66,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A namespace is a prefix with a floor in each shard, and its writers keep its limits alone](namespaces.md)
 - [Making old epochs cheap](old-epochs.md)
 - [One table of calls, and no gRPC connection in memory](one-front-end.md)
+- [Of two histories that have heard of each other, the later one serves](one-history-serves.md)
 - [A claim frees nothing while the bucket has another history's objects](other-histories-in-the-archive.md)
 - [Packs and the directory share one sorted file format of our own](pack-format.md)
 - [Packages for TypeScript and Python, and one suite for all clients](packages-for-other-languages.md)

@@ -19,13 +19,15 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Go on without a quorum that is gone for good, as a new history",
 		Long: `When most of the epoch store's voters have lost their disks, go on from the disks that
 are left, even a single one. Name the members that are gone in --lost, by their addresses.
-Every other member must be running. Empty nodes can then join, at any address.
+Every other member must be running, and so must every node in a --join list that you
+don't name there too. Empty nodes can then join, at any address.
 
 It gives up whatever only the lost disks had, acknowledged writes included. So first put
 back any disk that you still have, and see 'tideline vouch' if one machine is missing.
 
 No node can know that the lost ones are not just cut off, or that its own disk is not an
-old copy from before other members joined. If you are wrong, the cluster splits in two.
+old copy from before other members joined. If you are wrong, the cluster splits in two,
+and the side that you gave up stops as soon as it hears of this one.
 Make sure that they are stopped, check the members that 'tideline status' lists, and give
 --addr every node that you know of. The command refuses whatever it can see to be wrong.
 

@@ -177,6 +177,12 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		}
 	}
 
+	superseded := supersededFile(c.Dir, store.Identity())
+	if err := superseded.check(); err != nil {
+		return err
+	}
+	defer func() { err = superseded.note(err) }()
+
 	// The node goes on reading the archive while it hands over, after ctx has ended.
 	archiving, stopArchiving := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopArchiving()

@@ -1,9 +1,13 @@
-# Nodes that `recover` gave up go on acknowledging writes if they were only cut off, even once they hear of the recovery
+# Nodes that `recover` gave up went on acknowledging writes after they had heard of the recovery
 
-**Open.** Rank 101: Nodes that `recover` gave up go on acknowledging writes if they were only cut off, even once they hear of the recovery. The new history never gets those writes. Stop them before you recover.
+**Found by** an independent check of every promise, on real nodes.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/given-up-voters-serve-on.py).
+**How it showed.** Two given-up voters started behind a partition. 15 s after it healed, one acknowledged an append that the new history never got.
 
-**Cause.** A node whose epoch store still works serves on when it learns of a descendant (`epochstore/history.go`). No fix is possible until it hears.
+**Cause.** A node whose epoch store worked took the recovery for a mistake, and served on.
 
-**Test.** `make test-open BUGS=given-up-voters-serve-on` expects the script to fail.
+**Fix.** Such a node [always stops, and stays stopped](../one-history-serves.md). No fix is possible for the writes that it acknowledges before it hears.
+
+**Test.** `TestNodesThatWereGivenUpWhileTheyRanStopOnceTheyHearOfIt`, `TestNodesWithAQuorumStopBesideALoneSurvivorAndLoseNothing`, and `lab/model/histories`. The script passes unchanged.
+
+**Cost.** A mistaken `recover` stops the sound side until an operator chooses. A given-up disk from before the fork no longer joins unasked.

@@ -1,9 +1,13 @@
-# `init` on wiped nodes that are cut off founds a second cluster, though `--join` names the first one's nodes
+# `init` on wiped nodes founded a second cluster, though `--join` named the nodes of the first
 
-**Open.** Rank 106: `init` on wiped nodes that are cut off founds a second cluster, though `--join` names the first one's nodes.
+**Found by** an independent check of every promise, on real nodes.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/init-founds-a-second-cluster.py).
+**How it showed.** Three nodes of six were wiped and cut off, and `init` on them exited 0.
 
-**Cause.** A silent `--join` address doesn't stop it (`client/init.go`).
+**Cause.** With three founders, it gave the other addresses in `--join` half a second, and passed over those that were silent.
 
-**Test.** `make test-open BUGS=init-founds-a-second-cluster` expects the script to fail.
+**Fix.** It waits for every one that `--lost` does not name, and refuses if one is in a cluster.
+
+**Test.** `TestInitWaitsForASilentAddressInJoinUnlessItIsLost`. The script passes unchanged.
+
+**Cost.** Founding a cluster before all of `--join` has started takes `--lost`.

@@ -1,9 +1,13 @@
-# `recover` on an old disk begins a second history beside a sound cluster that it can't reach, though `--join` names that cluster's nodes
+# `recover` on an old disk began a second history, though `--join` named the nodes of the sound cluster
 
-**Open.** Rank 105: `recover` on an old disk begins a second history beside a sound cluster that it can't reach, though `--join` names that cluster's nodes.
+**Found by** an independent check of every promise, on real nodes.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/recover-beside-a-sound-cluster.py).
+**How it showed.** A node came back on a disk from before two members had joined, and was cut off from them. `recover` exited 0 while they served.
 
-**Cause.** A silent `--join` address doesn't stop it (`epochstore/recover.go`).
+**Cause.** The command asked only the members of the old map, and `--addr`.
 
-**Test.** `make test-open BUGS=recover-beside-a-sound-cluster` expects the script to fail.
+**Fix.** It asks every address in any `--join` list too, and refuses if one has a leader, or is silent and not in `--lost`. If no list names a newer member, [nothing can tell](rebuild-beside-a-sound-store.md).
+
+**Test.** `TestRecoverRefusesBesideASilentAddressInJoinUnlessItIsLost`. The script passes unchanged.
+
+**Cost.** A retired address that is still in `--join` must be named in `--lost`.

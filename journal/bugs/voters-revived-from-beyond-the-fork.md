@@ -1,6 +1,6 @@
 # Voters that a recovery had given up served their old history
 
-**Fixed.** A quorum whose voters have all started in the last 2 s no longer counts as a side that works, wherever their logs end. Each node says in its status whether it has just started.
+**Fixed.** Such voters now [always stop](../one-history-serves.md). What follows is the earlier rule. A quorum whose voters have all started in the last 2 s no longer counts as a side that works, wherever their logs end. Each node says in its status whether it has just started.
 
 **How it showed.** An independent review killed three real nodes, restarted one, and ran `recover`. The other two then started on their own disks, with the survivor in reach. They proved those disks, elected a leader, and went on acknowledging appends that the cluster never got, in 6 runs of 6.
 

@@ -138,6 +138,10 @@ func (n *Node) Start() {
 	if n.Running() {
 		return
 	}
+	if n.Disk.Superseded != nil {
+		n.Err = n.Disk.Superseded
+		return
+	}
 	if !n.stoppedCleanly && len(n.identities) > 0 {
 		n.cluster.disturb()
 	}

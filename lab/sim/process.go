@@ -258,6 +258,9 @@ func (p *process) flush() {
 		n.end("exits: " + err.Error())
 		n.Disk.LoseNote()
 		n.Err = err
+		if errors.Is(err, node.ErrSuperseded) {
+			n.Disk.Superseded = err
+		}
 	case p.leaving && p.node.Left():
 		n.end("exits")
 		n.Disk.LoseNote()

@@ -6,28 +6,23 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Nodes of different histories (shardmap/history.go) share no Raft group and no shard. To each other they are as
-// good as silent, except that they ask for each other's status. A node that thereby gets the map of a descendant
+// good as silent, except that they ask for each other's status, and so get each other's maps. A node whose
+// history is superseded leaves it at once, whether or not that still works:
 //
-//   - follows it as a member, or under a new identity if its disk was given up, provided that its own map is
-//     from no later than the fork;
-//   - otherwise stops if its disk was given up, so that no client takes the old history for the cluster; and
-//   - otherwise stays where it is, and says so.
+//   - It follows a descendant that has it as a member, if it has had no part in its own history since the fork.
+//   - Otherwise it stops, with its records and its map as they are, and stays so until an operator has chosen.
 //
-// But a node whose own epoch store works stays: the operator was wrong, and this side has writes of its own.
-// A store whose voters have only just resumed, after a restart, a pause or a partition, doesn't count as working.
-// lab/model/revival has a model of that rule. Change that first.
+// lab/model/histories has a model of that rule. Change that first.
 
-var errGivenUp = errors.New("`tideline recover` has given up this node's disk, and the cluster has gone on as a new history." +
-	" The disk is from after the fork, so it may have acknowledged writes that the cluster lacks: keep it if you want those." +
-	" If the recovery was a mistake, stop every node of the new history, and start this one again as it is." +
-	" Otherwise, to add the node again, delete only the identity.* files, since it may have the only copy of some older records")
+// ErrSuperseded means that the node has heard of a history that supersedes its own. Whoever runs the node
+// must not start it again under this identity without an operator's word, since it may not hear a second time.
+var ErrSuperseded = errors.New("the cluster has gone on as another history")
 
 // A call is the last that was heard from an address.
 type call struct {
@@ -53,20 +48,51 @@ func (s *Store) consider(m *shardmap.Map) {
 		s.publish(m)
 		return
 	}
-	fork, descends := m.ChildOf(own.History())
-	if descends {
-		s.descendant = m
-	}
-	_, givenUp := m.Tombstone(s.host.ID())
-	switch _, lastIndex := s.log.last(); {
-	case !descends || s.log.savingSince != 0 || s.Retiring():
-	case s.host.Map != nil && m.History() != s.pledge.order && !(givenUp && s.isRevived(fork)) && s.mayStillWork():
-	case givenUp && max(own.Version, lastIndex) > fork.ForkedAt:
-		s.err = errGivenUp
-	case own.Version > fork.ForkedAt, s.hasVotedSinceMove(m, fork):
-	case s.admits(m) || s.host.Map == nil && s.hasMember(m):
+	switch {
+	case !m.Supersedes(own) || s.err != nil:
+	case !s.mayFollow(m):
+		s.giveWayTo(m)
+	case s.log.savingSince == 0 && !s.Retiring() && (s.admits(m) || s.hasMember(m)):
 		s.host.Log.Warn("following the cluster into a new history", "history", fmt.Sprintf("%016x", m.History()))
 		s.begin(m, m.History() == s.pledge.order)
+	}
+}
+
+// mayFollow reports whether m descends from this node's history, and the node can be its member without taking anything from that.
+func (s *Store) mayFollow(m *shardmap.Map) bool {
+	own := s.known()
+	fork, descends := m.ChildOf(own.History())
+	if !descends || !m.Has(s.host.ID()) || own.Version > fork.ForkedAt || s.hasVotedSinceMove(m, fork) {
+		return false
+	}
+	return s.host.Map == nil || m.Addr(s.host.ID()) == s.host.From.Addr && (fork.ID == s.pledge.order || !s.Available())
+}
+
+// giveWayTo stops the node, and passes m on to the other members, which its own nodes may not know of or reach.
+func (s *Store) giveWayTo(m *shardmap.Map) {
+	own, why := s.known(), "began with a recovery, or with copies of the disks at other addresses"
+	if _, gone := m.Tombstone(s.host.ID()); gone {
+		why = "has given up this node's disk"
+	}
+	s.err = fmt.Errorf("%w: this node is in history %016x, and %016x, at %s, %s. The disk may have acknowledged writes which that one lacks",
+		ErrSuperseded, own.History(), m.History(), addresses(m.Members), why)
+	encoded := m.Encode()
+	for _, member := range own.Members {
+		s.host.To(member.Addr, peer.Control).Map = encoded
+	}
+}
+
+// seekOtherHistories calls the addresses at which another history may be running, which need not know of this one's.
+func (s *Store) seekOtherHistories(now time.Duration) {
+	m := s.host.Map
+	if m.History() == 0 || now-s.soughtAt < timing.RaftStatusMemory/2 && s.Leader() != s.host.ID() {
+		return
+	}
+	s.soughtAt = now
+	for _, addr := range slices.Concat(m.FormerAddresses(), s.Join) {
+		if _, taken := m.MemberAt(addr); !taken {
+			s.askSoon(addr)
+		}
 	}
 }
 
@@ -76,54 +102,6 @@ func (s *Store) hasVotedSinceMove(m *shardmap.Map, fork shardmap.History) bool {
 	self, _ := m.Member(s.host.ID())
 	lastTerm, lastIndex := s.log.last()
 	return fork.LastTerm != 0 && (self.Voter || self.VotedUntil > fork.ForkedAt) && older(fork.LastTerm, fork.ForkedAt, lastTerm, lastIndex)
-}
-
-// noteOutage treats a long time without the store like a restart, since a recovery may have been right to give this node up meanwhile.
-// It must run before availableAt is renewed: a node that thaws still believes in its old leader.
-func (s *Store) noteOutage() {
-	if now := s.host.Now(); now-s.availableAt > host.Padded(timing.RebuildDelay) && s.host.Map != nil && !s.outlived {
-		s.resumedAt = now
-		_, s.resumedIndex = s.log.last()
-	}
-}
-
-// mayBeRevived reports whether the other voters' answers have yet to decide isRevived.
-func (s *Store) mayBeRevived() bool { return s.descendant != nil && s.justResumed() }
-
-func (s *Store) justResumed() bool { return s.host.Now()-s.resumedAt < 2*timing.RaftStatusMemory }
-
-// isRevived reports whether this node has only just resumed, and no quorum of its history can have been working meanwhile.
-// Crashed voters prove their disks and elect a leader before a survivor answers, which says nothing against the recovery.
-func (s *Store) isRevived(fork shardmap.History) bool {
-	return s.justResumed() && (s.resumedIndex <= fork.ForkedAt || s.mostVotersJustResumed())
-}
-
-// mostVotersJustResumed is false if another voter has answered that has been working for longer.
-func (s *Store) mostVotersJustResumed() bool {
-	voters, resumed := s.host.Map.VoterList(), 0
-	for _, voter := range voters {
-		if a := s.whereabouts[voter.ID]; voter.ID == s.host.ID() || s.isRecent(a) && a.JustResumed {
-			resumed++
-		} else if s.isRecent(a) {
-			return false
-		}
-	}
-	return 2*resumed > len(voters)
-}
-
-// mayStillWork reports, once a descendant is known, whether this node's history may have outlived its recovery.
-// If it has, that stands for the rest of the boot, so that no later outage ends it.
-func (s *Store) mayStillWork() bool {
-	s.outlived = s.outlived || s.Available() && !s.justResumed()
-	for _, a := range s.whereabouts {
-		if a.Available && s.isRecent(a) {
-			return true
-		}
-	}
-	if s.raft == nil { // It has just started, and any member that runs has soon answered.
-		return s.host.Now()-s.availableAt < timing.RaftStatusMemory/2
-	}
-	return s.outlived || !s.LongUnavailable()
 }
 
 // isSwitching reports whether the first map of another history is on its way to the disk.
@@ -144,7 +122,6 @@ func (s *Store) begin(m *shardmap.Map, witnessed bool) {
 		clear(s.answers)
 		clear(s.whereabouts)
 		clear(s.visits)
-		s.outlived, s.descendant = false, nil
 		s.fence, s.fenceRequests, s.farewell, s.lastAsk, s.otherHistory = 0, nil, nil, 0, call{}
 		if s.publish(m); s.host.Map == nil || s.host.Map.Recorded() != m || !witnessed || m.IsLone() {
 			return
@@ -156,12 +133,48 @@ func (s *Store) begin(m *shardmap.Map, witnessed bool) {
 	})
 }
 
+// noteOtherHistory takes an answer from a node of another history, and the map that came with it, if any.
+func (s *Store) noteOtherHistory(a answer, m *shardmap.Map) {
+	s.otherHistory = call{a.from.Addr, a.History, a.at}
+	if m != nil {
+		s.consider(m)
+	}
+	if !a.Moved && s.noteLeftBehind(a.from) {
+		s.host.To(a.from.Addr, peer.Control).Map = s.encodedMap()
+	}
+}
+
+// noteLeftBehind reports whether a node that has published a map is in another history, and no member here that is about to follow.
+// It stops as soon as it has this node's map, so this may be all that is ever heard of it.
+func (s *Store) noteLeftBehind(from peer.Sender) bool {
+	own := s.host.Map
+	if own == nil || s.err != nil || own.History() == 0 || from.History == own.History() || own.Addr(from.Node) == from.Addr {
+		return false
+	}
+	if s.leftBehind.at == 0 || s.leftBehind.history != from.History {
+		s.host.Log.Warn("a node of another history is running", "node", from.Addr, "history", fmt.Sprintf("%016x", from.History))
+	}
+	s.leftBehind = call{from.Addr, from.History, s.host.Now()}
+	return true
+}
+
+const chooseAdvice = "Each may have the only copy of some writes, so keep the disks of both until you have chosen one: see Histories in docs/failures.md"
+
 // OtherHistory says so if a node of another history has lately answered, or returns "".
 func (s *Store) OtherHistory() string {
 	c := s.otherHistory
 	if c.at == 0 || s.host.Now()-c.at > timing.RaftStatusMemory {
 		return ""
 	}
-	return fmt.Sprintf("%s is in history %016x, and this node in %016x, since one side has been recovered, or copied to other addresses."+
-		" Each may have the only copy of some writes: choose one, and stop the other's nodes, but keep their disks", c.addr, c.history, s.known().History())
+	return fmt.Sprintf("%s is in history %016x, and this node in %016x, since one side has been recovered, or copied to other addresses. %s",
+		c.addr, c.history, s.known().History(), chooseAdvice)
+}
+
+// LeftBehind says so for a day after this boot has told a node of another history to stop, or returns "".
+func (s *Store) LeftBehind() string {
+	c := s.leftBehind
+	if c.at == 0 || s.host.Now()-c.at > 24*time.Hour {
+		return ""
+	}
+	return fmt.Sprintf("nodes of history %016x have run beside this one, which supersedes it, and were told to stop. %s", c.history, chooseAdvice)
 }

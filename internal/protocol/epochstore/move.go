@@ -118,7 +118,7 @@ func (s *Store) moveTogether() {
 	if s.sharedAddr = shared; shared == "" {
 		s.host.Log.Warn("moving the cluster to its new addresses, as a new history", "history", fmt.Sprintf("%016x", order.ID), "members", addresses(m.Members))
 		s.moveID = 0
-		s.begin(m.Moved(order.ID), true)
+		s.begin(m.Moved(order.ID).Succeeding(s.log.fullyApplied(), s.TimeOfDay().Unix()), true)
 	}
 }
 

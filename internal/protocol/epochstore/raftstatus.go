@@ -32,7 +32,7 @@ func (s *Store) ask() {
 	if m == nil {
 		addrs = slices.Concat(addrs, s.callers)
 	}
-	if known := s.known(); known != nil && (adrift || s.behind || s.mayBeRevived()) {
+	if known := s.known(); known != nil && (adrift || s.behind) {
 		for _, member := range known.Members {
 			addrs = append(slices.Clip(addrs), member.Addr)
 		}
@@ -88,7 +88,7 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	standing := &peer.RaftStatus{
 		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone,
 		Term: s.log.savedTerm, Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
-		SavedMap: s.log.savedMap(), Blank: s.isBlank(), Moved: s.MovedFrom() != "", JustResumed: s.justResumed(),
+		SavedMap: s.log.savedMap(), Blank: s.isBlank(), Moved: s.MovedFrom() != "",
 	}
 	if s.foreign(from) {
 		standing.Join = s.Join
@@ -112,8 +112,11 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	if m := s.host.Map; ask.Survey && m != nil && m.Version >= ask.MapVersion {
 		standing.Surveyed, standing.WholeShards = true, s.WholeShards()
 	}
-	if shown != nil && shown.Version > ask.MapVersion && !s.foreign(from) {
+	if shown != nil && (shown.Version > ask.MapVersion || shown.History() != from.History) && !s.foreign(from) {
 		standing.Map = s.encodedMap()
+		if ask.MapVersion != 0 {
+			s.noteLeftBehind(from)
+		}
 	}
 	s.host.To(from.Addr, peer.Control).RaftStatus = standing
 }
@@ -138,20 +141,11 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 		s.pledges[standing.Asked] = a
 	}
 	if own := s.known(); own != nil && !s.foreign(from) && standing.MapVersion != 0 && standing.History != own.History() {
-		s.otherHistory = call{from.Addr, standing.History, a.at}
-		if err == nil {
-			s.consider(m)
-		}
+		s.noteOtherHistory(a, m)
 		return
 	}
 	if !s.foreign(from) {
 		s.noteWhereabouts(a)
-	}
-	if s.mayBeRevived() {
-		// The answer that shows this node to be revived would also let it vote, and so serve.
-		if s.consider(s.descendant); s.err != nil {
-			return
-		}
 	}
 	if s.host.Map != nil && (standing.Moved || s.heedsOldAddress(a)) && !s.foreign(from) {
 		if err == nil {

@@ -41,6 +41,9 @@ func (s *Store) Recover(o Order, lost []string, r shardmap.Recovery) error {
 	}
 	for _, addr := range lost {
 		member, ok := m.MemberAt(addr)
+		if !ok && slices.Contains(s.Join, addr) {
+			continue
+		}
 		if !ok {
 			return fmt.Errorf("no member has the address %q: they are %s", addr, addresses(m.Members))
 		}
@@ -68,7 +71,7 @@ func (s *Store) Recover(o Order, lost []string, r shardmap.Recovery) error {
 	r.History = o.ID
 	next, _ := m.Recover(r).WithAddresses(addrs) // Each survivor has answered at an address of its own.
 	s.host.Log.Warn("recovering, as a new history", "history", fmt.Sprintf("%016x", o.ID), "map", m.Version, "lost", addresses(r.Lost))
-	s.begin(next.WithFound(heldBy(survivors, len(m.Shards))), true)
+	s.begin(next.WithFound(heldBy(survivors, len(m.Shards))).Succeeding(m, r.UnixSeconds), true)
 	return pendingf("%s is saving the new map", s.host.From.Addr)
 }
 
@@ -149,6 +152,8 @@ func heldBy(survivors []answer, shards int) [][]record.Stretch {
 func (s *Store) takeSecond(from peer.Sender, join peer.Join) {
 	m, change := s.host.Map, shardmap.MemberChange{Op: shardmap.Join, ID: from.Node, Addr: from.Addr}
 	if m.Allows(change) && s.log.savingSince == 0 && !s.Retiring() {
-		s.begin(m.WithSecond(s.host.Rand.Uint64()|1, shardmap.Member{ID: from.Node, Addr: from.Addr, Zone: join.Zone}), true)
+		next := m.WithSecond(s.host.Rand.Uint64()|1, shardmap.Member{ID: from.Node, Addr: from.Addr, Zone: join.Zone})
+		// No operator has asked for this, and a later sibling can only be from an old copy of the disk. So the first ranks highest.
+		s.begin(next.Succeeding(m, -s.TimeOfDay().Unix()), true)
 	}
 }

@@ -43,6 +43,9 @@ import (
 // The node can start again with a new identity and the same records.
 var ErrReplaced = epochstore.ErrReplaced
 
+// ErrSuperseded means that another history has superseded this node's. It must stay stopped until an operator has chosen one.
+var ErrSuperseded = epochstore.ErrSuperseded
+
 // A Node is one boot of one member.
 type Node struct {
 	config  Config
@@ -146,7 +149,7 @@ func New(given Config, w World) *Node {
 		Zone: c.Zone, Join: c.Join, Shards: c.Shards,
 		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes, Version: c.Tuning.NewestVersion},
 		AwayAfter: c.Tuning.AwayAfter, CompactAfter: c.Tuning.RaftEntries,
-		WholeShards: n.verifiedShards,
+		WholeShards: n.verifiedShards, TimeOfDay: w.TimeOfDay,
 	}, n.host, n.detector, n.onMap)
 	n.store.Start()
 	return n

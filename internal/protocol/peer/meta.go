@@ -50,7 +50,7 @@ type Order struct {
 	HeldFrom []record.Epoch `cbor:"3,keyasint,omitempty"`
 }
 
-// RaftStatus is a node's place in the epoch store.
+// RaftStatus is a node's place in the epoch store. Key 22 is taken: a2e46cfa sends it.
 type RaftStatus struct {
 	// Asker is the boot that asked, which proves that this was said after it began.
 	Asker shardmap.Boot `cbor:"1,keyasint"`
@@ -69,9 +69,7 @@ type RaftStatus struct {
 	LastIndex uint64 `cbor:"7,keyasint,omitempty"`
 	// Checked means that the sender is past the check that follows a restart.
 	Checked bool `cbor:"8,keyasint,omitempty"`
-	// JustResumed means that the sender started, or was without a quorum, too recently to show that its history has gone on working.
-	JustResumed bool `cbor:"22,keyasint,omitempty"`
-	// Map is the sender's map, if that is newer than the asker's.
+	// Map is the sender's map, if that is newer than the asker's, or of another history.
 	Map []byte `cbor:"9,keyasint,omitempty"`
 	// Handovers are those by which the sender is ahead of the epoch store.
 	Handovers []shardmap.Handover `cbor:"21,keyasint,omitempty"`

@@ -18,6 +18,10 @@ type History struct {
 	// LastTerm is the term of that version, if the history began with a move to new addresses. That gives
 	// nothing up, so no voter with a newer Raft log may follow it.
 	LastTerm uint64 `cbor:"3,keyasint,omitempty"`
+	// Rank orders siblings, and Left has the parent's addresses that it began without: see succession.go.
+	// No command reads either, so they need no cluster version.
+	Rank int64    `cbor:"4,keyasint,omitempty"`
+	Left []string `cbor:"5,keyasint,omitempty"`
 }
 
 // History returns the id of the map's history.

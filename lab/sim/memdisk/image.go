@@ -25,6 +25,8 @@ import (
 type Image struct {
 	// ClockAhead is how far Disk.Clock is ahead of the true time.
 	ClockAhead time.Duration
+	// Superseded stands for the file by which the server keeps a node stopped, or is nil.
+	Superseded error
 
 	identity    disk.Identity
 	serial      uint64
@@ -96,7 +98,7 @@ func (im *Image) Clone() *Image {
 
 // RenewIdentity makes the next Open draw a new identity. Records and checkpoints stay.
 func (im *Image) RenewIdentity() {
-	im.identity.Node = 0
+	im.identity.Node, im.Superseded = 0, nil
 	im.LoseNote()
 	im.keepRaft(0)
 }

@@ -61,7 +61,7 @@ func TestCrashedVotersFromBeyondTheForkDoNotReviveTheirHistory(t *testing.T) {
 	}
 }
 
-func TestNodesThatAMistakenRecoveryGaveUpCanRestartInTurn(t *testing.T) {
+func TestNodesThatAMistakenRecoveryGaveUpCanRestartInTurnOnceTheyAreChosen(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			s := begin(t, sim.Config{Nodes: nodes})
@@ -72,6 +72,8 @@ func TestNodesThatAMistakenRecoveryGaveUpCanRestartInTurn(t *testing.T) {
 			s.Run(5 * time.Second)
 			s.recover(working...)
 			s.Heal()
+			s.expectSuperseded(working...)
+			s.chooseSuperseded(working...)
 			for _, n := range working {
 				s.Run(5 * time.Second)
 				n.Kill()

@@ -169,12 +169,17 @@ func TestSeveralSurvivorsGoOnWithoutNewNodes(t *testing.T) {
 	}
 }
 
-func TestALostDiskFromBeforeTheForkComesBackAsANewMember(t *testing.T) {
+func TestALostDiskFromBeforeTheForkComesBackAsANewMemberIfItIsAsked(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.save("before")
 	lost := s.keepOnly(s.Nodes[0])
 	s.recover(lost...)
 	for _, n := range lost {
+		n.Start()
+	}
+	s.expectSuperseded(lost...)
+	for _, n := range lost {
+		n.Disk.RenewIdentity()
 		n.Start()
 	}
 	s.Run(time.Second)
@@ -265,7 +270,7 @@ func TestACursorFromASiblingHistoryGetsOneResyncWhateverTheClock(t *testing.T) {
 }
 
 // The operator is wrong: the two nodes are only cut off, and go on.
-func TestNodesThatWereGivenUpWhileTheyRanStopOnlyOnceTheyHaveNoQuorum(t *testing.T) {
+func TestNodesThatWereGivenUpWhileTheyRanStopOnceTheyHearOfIt(t *testing.T) {
 	s := begin(t, sim.Config{})
 	a, b, survivor := s.cast()
 	s.save("everywhere")
@@ -283,21 +288,15 @@ func TestNodesThatWereGivenUpWhileTheyRanStopOnlyOnceTheyHaveNoQuorum(t *testing
 	problems := overview.Summarize(askAll(s.Nodes...)).Problems
 	s.expect(strings.Contains(problems[0], "not all of one cluster"), "status says %q", problems)
 
+	s.until(func() bool { return len(w.Events()) == 2 })
 	s.Heal()
-	s.Run(10 * time.Second)
-	s.save("after the healing")
-	s.until(func() bool { return len(w.Events()) == 3 })
-	b.Crash()
-	s.Run(10 * time.Second)
-	s.expect(a.Running() && a.Map().History() == 0, "an outage has ended the history that went on")
-	a.Restart()
-	s.until(func() bool { return !a.Running() })
+	s.expectSuperseded(a, b)
 	s.until(func() bool { return slices.Contains(w.Events(), "in the child") })
-	s.expectList(w.Events(), "in the parent", "still in the parent", "after the healing", "in the child")
+	s.expectList(w.Events(), "in the parent", "still in the parent", "in the child")
 	s.expect(w.Resyncs == 1, "the watcher had %d resyncs", w.Resyncs)
 }
 
-func TestNodesWithAQuorumGoOnBesideALoneSurvivor(t *testing.T) {
+func TestNodesWithAQuorumStopBesideALoneSurvivorAndLoseNothing(t *testing.T) {
 	s := begin(t, sim.Config{})
 	a, b, survivor := s.cast()
 	s.Run(time.Second)
@@ -308,13 +307,10 @@ func TestNodesWithAQuorumGoOnBesideALoneSurvivor(t *testing.T) {
 	s.Isolate(survivor)
 	s.recover(a, b)
 	s.Heal()
-	s.Run(10 * time.Second)
+	s.expectSuperseded(a, b)
+	s.chooseSuperseded(a, b)
 	s.save("afterwards")
 	s.expectList(s.client.Read(orders), "while cut off", "afterwards")
-	s.expect(strings.Contains(strings.Join(a.Status().Problems, "; "), "is in history"), "%v says %q", a, a.Status().Problems)
-
-	summary := overview.Summarize(askAll(s.Nodes...))
-	s.expect((summary.History == "") == (summary.ShardsServing > 0), "status mixes the two histories: %v", summary)
 }
 
 // The survivor has no shard and no vote, so under most seeds the others' map stays that of the fork.
@@ -328,7 +324,8 @@ func TestNodesWithAQuorumNeverFollowARecovery(t *testing.T) {
 	s.recover(working...)
 	s.save("in the parent")
 	s.Heal()
-	s.Run(10 * time.Second)
+	s.expectSuperseded(working...)
+	s.chooseSuperseded(working...)
 	for _, n := range working {
 		s.expect(n.Running() && n.Map().History() == 0, "%v has left a history that works", n)
 		n.Stop()
@@ -355,17 +352,14 @@ func TestARecoveryBesideASoundStoreNeverPassesForIt(t *testing.T) {
 	other := s.NewClientOf(restored)
 	other.Append(orders, "in the child").Must()
 
-	s.Heal()
-	s.Run(10 * time.Second)
 	s.expect(s.client.Admin(restored, &api.Admin{Status: true}).Wait().Err != nil, "a client of the parent uses a node of the child")
 	s.save("in the parent")
-	for _, n := range append(newer, restored) {
-		s.expect(strings.Contains(strings.Join(n.Status().Problems, "; "), "is in history"), "%v says %q", n, n.Status().Problems)
-	}
 	s.expectList(s.client.Read(orders), "acknowledged", "in the parent")
 	s.until(func() bool { return len(w.Events()) > 0 })
 	s.expectList(w.Events(), "in the parent")
 	s.expect(w.Resyncs == 0, "a watcher of the sound store had to resync")
+	s.Heal()
+	s.expectSuperseded(newer...)
 	s.client = other
 	entries, _ := s.surviving(orders)
 	s.expectList(payloads(entries), "in the child")

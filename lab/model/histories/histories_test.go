@@ -1,4 +1,4 @@
-package revival
+package histories
 
 import "testing"
 
