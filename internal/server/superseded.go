@@ -44,6 +44,5 @@ func (m supersededMark) note(ended error) error {
 
 func (m supersededMark) advise(why error) error {
 	return fmt.Errorf("%w. Keep the disk until you have chosen a history: see Histories in docs/failures.md."+
-		" To go on with this one, stop every node of the other for good, and delete %s."+
-		" To add this node to the other, delete only the identity.* files, since it may have the only copy of some older records", why, m)
+		" To go on with this one, stop every node of the other for good, and delete %s", why, m)
 }

@@ -174,8 +174,8 @@ func (c *Cluster) checkArchive() {
 				c.Failf("L3: the archive lacks offset %d of shard %d: %v", q.Range.From, id, err)
 			}
 			for i, e := range page.Entries {
-				at := int(e.Offset - log[0].Offset)
-				if e.Offset != q.Range.From+record.Offset(i) || at >= len(log) || e.Epoch != log[at].Epoch ||
+				at := indexIn(log, e.Offset)
+				if at != indexIn(log, q.Range.From)+i || at >= len(log) || e.Offset != log[at].Offset || e.Epoch != log[at].Epoch ||
 					!bytes.Equal(e.Record, log[at].Record) && (!history.IsRemoved(e) || !c.checker.IsPurgeable(of.Shard, e.Offset)) {
 					c.Failf("P1: offset %d of shard %d is not in the archive as it was committed", e.Offset, id)
 				}

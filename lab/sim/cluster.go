@@ -360,6 +360,12 @@ func (c *Cluster) find(match func(*Node) bool) *Node {
 // Log returns all that is known to be committed in a shard, trimmed or not.
 func (c *Cluster) Log(shard record.ShardID) []record.Entry { return c.checker.Log(shard) }
 
+// indexIn counts the records of a log that are below an offset.
+func indexIn(log []record.Entry, offset record.Offset) int {
+	i, _ := slices.BinarySearchFunc(log, offset, func(e record.Entry, offset record.Offset) int { return cmp.Compare(e.Offset, offset) })
+	return i
+}
+
 // observe shows the checkers what a process takes to be committed.
 func (c *Cluster) observe(p *process) {
 	m := p.node.Map()
@@ -442,6 +448,9 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 	for id, s := range m.Shards {
 		if previous != nil && previous.Shards[id] == s {
 			continue // Maps share the shards that a change has left alone.
+		}
+		for _, leap := range s.Leaps {
+			c.checker.Leapt(record.ShardID(id), leap.Offsets)
 		}
 		var segments []shardmap.Segment
 		for segment := range s.Backward(shardmap.NoEnd) {

@@ -111,7 +111,7 @@ func (c *Cluster) checkSalvage(b *Bucket, era shardmap.EraID) error {
 		log := c.Log(record.ShardID(page.GetShard()))
 		for _, e := range page.GetEvents() {
 			offset := record.Offset(e.Offset)
-			if at := int(offset - log[0].Offset); at >= len(log) || !bytes.Equal(e.Data, log[at].Record.Data()) || offset < restored[page.Shard].End() {
+			if at := indexIn(log, offset); at >= len(log) || log[at].Offset != offset || !bytes.Equal(e.Data, log[at].Record.Data()) || offset < restored[page.Shard].End() {
 				return fmt.Errorf("has another event at offset %d of shard %d than was committed, or has it out of order", offset, page.Shard)
 			}
 			restored[page.Shard] = restored[page.Shard].Add(record.Range{From: offset, To: offset + 1})

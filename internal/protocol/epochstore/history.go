@@ -41,7 +41,7 @@ func (s *Store) askSoon(addr string) {
 // consider takes up a map that a peer has sent, if it is newer.
 func (s *Store) consider(m *shardmap.Map) {
 	own := s.known()
-	if m.Cluster != own.Cluster || s.isSwitching() {
+	if m.Cluster != own.Cluster || s.isSwitching() || s.hasPartedFrom(m) {
 		return
 	}
 	if m.History() == own.History() {

@@ -54,7 +54,7 @@ func (s *Store) ask() {
 }
 
 func (s *Store) askAt(addr string) *peer.StatusRequest {
-	ask := &peer.StatusRequest{Addr: addr, Farewell: s.farewellFor(addr), Fence: s.fence}
+	ask := &peer.StatusRequest{Addr: addr, Farewell: s.farewellFor(addr), Fence: s.fence, First: s.answers[addr].at == 0}
 	if m := s.host.Map; m != nil {
 		ask.MapVersion = m.Version
 	}
@@ -112,7 +112,7 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	if m := s.host.Map; ask.Survey && m != nil && m.Version >= ask.MapVersion {
 		standing.Surveyed, standing.WholeShards = true, s.WholeShards()
 	}
-	if shown != nil && (shown.Version > ask.MapVersion || shown.History() != from.History) && !s.foreign(from) {
+	if shown != nil && (shown.Version > ask.MapVersion || shown.History() != from.History || ask.First && shown.HasLeaps()) && !s.foreign(from) {
 		standing.Map = s.encodedMap()
 		if ask.MapVersion != 0 {
 			s.noteLeftBehind(from)
@@ -135,6 +135,10 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 		return
 	}
 	m, err := shardmap.Decode(standing.Map)
+	if s.hasPartedFrom(m) {
+		s.host.To(from.Addr, peer.Control).Map = s.encodedMap()
+		return
+	}
 	standing.Map = nil
 	a := answer{from: from, RaftStatus: standing, at: s.host.Now()}
 	if standing.Order != 0 {

@@ -19,8 +19,8 @@ type Host struct {
 	peer.Outbox
 	// Map is the newest map that the node knows, or nil until it is a member.
 	Map *shardmap.Map
-	// Vouched is set once an operator has said that this boot's disk is not an old copy.
-	Vouched bool
+	// VouchedAt is the Unix time, in seconds, at which an operator said that this boot's disk is not an old copy, or 0.
+	VouchedAt int64
 
 	Now   func() time.Duration
 	Rand  *rand.Rand
@@ -46,7 +46,7 @@ func (h *Host) DiskDamaged() bool { return h.Disk.Damage() != 0 }
 
 // DiskTrusted reports whether what the disk lacks may be taken as never written. An
 // operator can't know of damage beforehand, so damage overrules the operator's word.
-func (h *Host) DiskTrusted() bool { return h.Vouched && !h.DiskDamaged() }
+func (h *Host) DiskTrusted() bool { return h.VouchedAt != 0 && !h.DiskDamaged() }
 
 // ToNode returns the envelope to put messages for a member in, this node included.
 func (h *Host) ToNode(id shardmap.NodeID, lane peer.Lane) *peer.Envelope {

@@ -66,10 +66,10 @@ func (s *Session) vouch(r *api.Request) {
 	case len(running) > 0:
 		s.fail(r, api.Code_RETRY, strings.Join(running, " and ")+" is running, but doesn't answer this node: mend the network, or stop it")
 	default:
-		if !h.Vouched {
+		if h.VouchedAt == 0 {
 			h.Log.Warn("an operator has vouched for this node's disk, until the node next restarts")
 		}
-		h.Vouched = true
+		h.VouchedAt = max(1, (s.node.timeOfDay.bounded+h.Now().Milliseconds())/1000)
 		s.Send(&api.Response{Id: r.Id})
 	}
 }

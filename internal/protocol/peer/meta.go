@@ -36,6 +36,8 @@ type StatusRequest struct {
 	Farewell *Farewell `cbor:"65,keyasint,omitempty"`
 	// Fence is a Raft term that the receiver must move to and sync: see epochstore/check.go.
 	Fence uint64 `cbor:"3,keyasint,omitempty"`
+	// First says that the receiver has yet to answer this boot. A map with leaps is then sent whatever its version.
+	First bool `cbor:"211,keyasint,omitempty"`
 	// Survey asks which shards the receiver has whole, since an operator wants a member removed.
 	Survey bool `cbor:"4,keyasint,omitempty"`
 	// Order asks the receiver to pledge itself to an operator's order: see epochstore/order.go.

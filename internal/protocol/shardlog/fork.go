@@ -61,7 +61,7 @@ func (s *Shard) followFork() bool {
 	switch {
 	case s.tentative() && st.forkedIn == info.Fork.Epoch:
 		st.skippedTo = 0
-	case s.tentative() && st.forkedIn != info.Open().Epoch, info.Fork.Overrules(st.applied, st.forkedIn):
+	case s.tentative() && st.forkedIn != info.Open().Epoch, info.Overrules(st.applied, st.forkedIn):
 		s.app.Abandon()
 		s.dropState()
 		s.caughtUp = false
@@ -73,5 +73,5 @@ func (s *Shard) followFork() bool {
 
 // overruled reports whether there is a checkpoint, and it is not of the state that the shard went on with.
 func (s *Shard) overruled(c *decodedCheckpoint) bool {
-	return c != nil && s.Info().Fork.Overrules(c.Next, c.ForkedIn)
+	return c != nil && s.Info().Overrules(c.Next, c.ForkedIn)
 }

@@ -47,7 +47,16 @@ func (c *checkpoint) belongsTo(info *shardmap.Shard) bool {
 	if c.Epoch > info.Open().Epoch || c.ForkedIn > info.Fork.Epoch || info.Fork.Overrules(c.Next, c.ForkedIn) {
 		return false
 	}
-	// What another history went on to write lies inside a loss of this one.
-	lost := info.LostOrUnsure()
-	return !lost.Has(c.Next-1) || !lost.Has(c.Next)
+	// What another history went on to write lies inside a loss of this one or, after a move, in another segment.
+	if lost := info.LostOrUnsure(); lost.Has(c.Next - 1) {
+		return !lost.Has(c.Next)
+	}
+	own, _, indexed := c.Index.Epochs.Locate(c.Next - 1)
+	epoch, _, known := info.Locate(c.Next - 1)
+	if !indexed || !known {
+		return true // The map forgets a segment only once two replicas have later checkpoints.
+	}
+	theirs, _, _ := c.Index.Epochs.Segment(own)
+	segment, _, _ := info.Segment(epoch)
+	return own == epoch && (len(segment.Replicas) == 0 || len(theirs.Replicas) == 0 || theirs.Writer() == segment.Writer())
 }

@@ -56,6 +56,9 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 			Trusted: s.log.DiskTrusted() || s.isProvedIn(at.Epoch),
 			Damaged: s.log.DiskDamaged(),
 		}
+		if s.log.DiskTrusted() && !current && !s.isProvedIn(at.Epoch) {
+			sealed.VouchedAt = s.log.VouchedAt
+		}
 		sealed.LostRecords = s.log.Disk.LostRecords()
 		sealed.Sure = current || s.foundEpoch != 0 && s.foundEpoch <= at.Epoch
 		if s.isReplica && at == s.at() {

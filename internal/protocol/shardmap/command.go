@@ -74,6 +74,8 @@ type Close struct {
 	Confirmed bool `cbor:"6,keyasint,omitempty"`
 	// Sure is how far the records are known to have been committed.
 	Sure record.Offset `cbor:"8,keyasint,omitempty"`
+	// LeapTo is the clock's floor, if End rests on an operator's word. It needs api.ClusterVersionCertain: see leaps.go.
+	LeapTo record.Offset `cbor:"211,keyasint,omitempty"`
 }
 
 // So many offsets and epochs are skipped after a guessed end if the Floor is no help, so that no
@@ -188,6 +190,9 @@ func (m *Map) close(c Close) {
 	if c.Epoch != open.Epoch || c.End < open.Start {
 		return
 	}
+	if c.LeapTo != 0 {
+		m.edit(c.Shard).awaitLeap(c)
+	}
 	if s := m.Shards[c.Shard]; s.Planned != nil && !s.IsAbandoned() {
 		// A takeover must not pass for a handover, after which lease timers follow and no routes are pushed.
 		next := s.PlannedFrom(c.End)
@@ -212,7 +217,7 @@ func (m *Map) close(c Close) {
 	}
 	s.Found, s.Planned = nil, nil
 	m.noteBranch(s, record.Range{From: shared, To: c.End})
-	c.Epoch, c.End = s.skip(c.Epoch, c.End)
+	c.Epoch, c.End = s.skipAll(c.Epoch, c.End)
 	s.Add(Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
 	}, s.Base())

@@ -37,7 +37,9 @@ func (h Handover) Close() Close {
 }
 
 // TakesPlan reports whether the open epoch has no plan, and its close would skip no epochs or offsets.
-func (s *Shard) TakesPlan() bool { return s.Planned == nil && !s.IsAbandoned() && s.SkipTo == 0 }
+func (s *Shard) TakesPlan() bool {
+	return s.Planned == nil && !s.IsAbandoned() && s.SkipTo == 0 && s.SkipToEpoch == 0
+}
 
 func (m *Map) plan(p Plan) {
 	if !m.HasShard(p.Shard) || !m.canServe(p.Replicas) {

@@ -100,6 +100,7 @@ func (m *Map) branch(history uint64) *Map {
 	next.recorded = nil
 	next.Eras.Keepers, next.Eras.Waiting = nil, nil // The history that is given up may go on in the era.
 	next.Histories, next.Shards = append(slices.Clip(m.Histories), History{ID: history, ForkedAt: m.Version}), slices.Clone(m.Shards)
+	next.partEpochs()
 	return &next
 }
 

@@ -83,6 +83,10 @@ type Shard struct {
 	// restored from. SkipInherits says that the next skip is such a one. Both need api.ClusterVersionCertain.
 	Inherited    record.Ranges `cbor:"157,keyasint,omitempty"`
 	SkipInherits bool          `cbor:"158,keyasint,omitempty"`
+	// SkipToEpoch is one that the next unplanned epoch must exceed, or 0. WillLeap says that the skip is then one of the Leaps. See leaps.go.
+	SkipToEpoch record.Epoch `cbor:"211,keyasint,omitempty"`
+	WillLeap    bool         `cbor:"212,keyasint,omitempty"`
+	Leaps       []Leap       `cbor:"213,keyasint,omitempty"`
 	// Abandoned is an epoch that an operator lets close though its end can't be known.
 	Abandoned record.Epoch `cbor:"8,keyasint,omitempty"`
 	// RebuiltIn is the epoch that was open when the map was last rebuilt. The lost store may have closed it.

@@ -147,7 +147,7 @@ func (c *Checker) Next(shard record.ShardID) record.Offset { return c.ledger.nex
 // NextAt returns what Next was at an earlier time, as far as the checker remembers.
 func (c *Checker) NextAt(shard record.ShardID, at time.Duration) record.Offset {
 	s := &c.ledger.shards[shard]
-	return s.base + record.Offset(sort.Search(len(s.log), func(i int) bool { return s.log[i].known > at }))
+	return s.offsetAfter(sort.Search(len(s.log), func(i int) bool { return s.log[i].known > at }))
 }
 
 // An Exchange is one request on the wire, and the answers to it.

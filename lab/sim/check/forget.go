@@ -20,7 +20,7 @@ func (c *Checker) Forget(memory time.Duration) {
 	for i := range c.ledger.shards {
 		s := &c.ledger.shards[i]
 		count := 0
-		for count < int(s.forgotten-s.base) && s.log[count].trimmed < cutoff {
+		for count < s.below(s.forgotten) && s.log[count].trimmed < cutoff {
 			c.saved.forgetRecord(s.log[count])
 			count++
 		}
@@ -49,8 +49,8 @@ func (c *Checker) Forget(memory time.Duration) {
 
 // forget drops the first count records of the log.
 func (s *shardLedger) forget(count int) {
+	s.base = s.offsetAfter(count)
 	s.log = slices.Delete(s.log, 0, count)
-	s.base += record.Offset(count)
 	for len(s.epochs) > 1 && s.epochs[1].start < s.base {
 		s.epochs = s.epochs[1:]
 	}

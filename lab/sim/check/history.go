@@ -95,14 +95,14 @@ func (c *Checker) Dropped(serial uint64, run record.Run, atHomes []record.Ranges
 	horizon := max(h.shards[run.Shard].horizon, h.shards[run.Shard].evicted)
 	spells := h.spells[serial]
 	kept := len(spells) == 0 || spells[len(spells)-1].kept[run.Shard]
-	for offset := max(run.First, horizon); offset < min(run.End(), h.next(run.Shard)); offset++ {
+	for _, e := range h.between(run.Shard, max(run.First, horizon), min(run.End(), h.next(run.Shard))) {
 		holders := 0
 		for _, held := range atHomes {
-			if held.Has(offset) {
+			if held.Has(e.Offset) {
 				holders++
 			}
 		}
-		if e := h.at(run.Shard, offset); e.Epoch == run.Epoch && (kept || holders < copies) {
+		if e.Epoch == run.Epoch && (kept || holders < copies) {
 			h.failf("L3", "a disk dropped %v, which %d other homes hold, and the horizon is only at %d", e, holders, horizon)
 		}
 	}
@@ -115,7 +115,7 @@ func (c *history) trimmed(shard record.ShardID, horizon record.Offset) {
 	}
 	c.commit(shard, horizon)
 	var youngest *entry // Of those that are within the retention.
-	for _, e := range c.from(shard, s.horizon)[:horizon-s.horizon] {
+	for _, e := range c.between(shard, s.horizon, horizon) {
 		e.trimmed = c.Now()
 		if c.Now()-e.safe < c.retentionOf(e) {
 			youngest = e

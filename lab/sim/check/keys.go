@@ -98,7 +98,11 @@ func (c *keys) wasSentInTime(w *api.Write, earlier decision) bool {
 		return w.KeyMark != nil
 	}
 	known := record.Offset(*w.KeyKnown)
-	return known <= earlier.Offset || (known > c.shards[earlier.shard].base && c.at(earlier.shard, known-1).known-earlier.safe < c.KeyLifetime*7/8)
+	if known <= earlier.Offset {
+		return true
+	}
+	last := c.before(earlier.shard, known)
+	return last != nil && last.known-earlier.safe < c.KeyLifetime*7/8
 }
 
 func (c *keys) arrived(w *api.Write) {

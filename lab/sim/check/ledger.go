@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -32,6 +33,8 @@ type ledger struct {
 type shardLedger struct {
 	base    record.Offset // Where log begins: 0, unless Forget has moved it.
 	log     []*entry      // Committed.
+	end     record.Offset // Where log ends.
+	leaps   record.Ranges // Offsets that a map has leapt over, which log lacks.
 	keyed   []*entry      // The part of log that changes keys.
 	epochs  []epochStart
 	horizon record.Offset
@@ -94,19 +97,67 @@ func (l *ledger) synced(machine int, run record.Run) {
 	}
 }
 
-func (l *ledger) next(shard record.ShardID) record.Offset {
-	return l.shards[shard].base + record.Offset(len(l.shards[shard].log))
+func (l *ledger) next(shard record.ShardID) record.Offset { return l.shards[shard].end }
+
+// below counts the records of log that are below an offset.
+func (s *shardLedger) below(offset record.Offset) int {
+	if len(s.leaps) == 0 {
+		return int(offset - s.base)
+	}
+	return sort.Search(len(s.log), func(i int) bool { return s.log[i].Offset >= offset })
+}
+
+// offsetAfter returns where the first count records of log end.
+func (s *shardLedger) offsetAfter(count int) record.Offset {
+	if count == 0 {
+		return s.base
+	}
+	return s.log[count-1].Offset + 1
 }
 
 // from returns a shard's committed records from an offset on.
 func (l *ledger) from(shard record.ShardID, offset record.Offset) []*entry {
 	l.requireKnown(shard, offset)
-	return l.shards[shard].log[offset-l.shards[shard].base:]
+	s := &l.shards[shard]
+	return s.log[s.below(offset):]
+}
+
+// between is from, up to a committed offset.
+func (l *ledger) between(shard record.ShardID, from, to record.Offset) []*entry {
+	if from >= to {
+		return nil
+	}
+	s := &l.shards[shard]
+	return l.from(shard, from)[:s.below(to)-s.below(from)]
 }
 
 // at returns a committed record.
 func (l *ledger) at(shard record.ShardID, offset record.Offset) *entry {
+	if l.shards[shard].leaps.Has(offset) {
+		l.failf("P1", "offset %d of shard %d is said to have a record, though the shard has leapt over it", offset, shard)
+	}
 	return l.from(shard, offset)[0]
+}
+
+// before returns the last known record below a committed offset, or nil.
+func (l *ledger) before(shard record.ShardID, offset record.Offset) *entry {
+	s := &l.shards[shard]
+	if i := s.below(max(offset, s.base)); i > 0 {
+		return s.log[i-1]
+	}
+	return nil
+}
+
+// Leapt notes that a map skips some offsets, of which none may be committed.
+func (c *Checker) Leapt(shard record.ShardID, r record.Range) {
+	s := &c.ledger.shards[shard]
+	if c.Waived() || s.leaps.Reach(r.From) >= r.To {
+		return
+	}
+	if r.From < s.end {
+		c.ledger.failf("P2", "shard %d leaps from %d, though it is committed up to %d", shard, r.From, s.end)
+	}
+	s.leaps = s.leaps.Add(r)
 }
 
 func (l *ledger) requireKnown(shard record.ShardID, offset record.Offset) {
@@ -118,14 +169,17 @@ func (l *ledger) requireKnown(shard record.ShardID, offset record.Offset) {
 // commit extends a shard's log to next.
 func (l *ledger) commit(shard record.ShardID, next record.Offset) {
 	s := &l.shards[shard]
-	for offset := l.next(shard); offset < next; offset++ {
+	for offset := l.next(shard); offset < next; offset = s.end {
+		if s.end = s.leaps.Reach(offset); s.end > offset {
+			continue
+		}
 		e := l.numbered[position{shard, s.epochAt(offset), offset}]
 		if e == nil {
 			l.failf("P1", "shard %d is committed up to %d, but no disk has seen offset %d of epoch %d",
 				shard, next, offset, s.epochAt(offset))
 		}
 		e.known = l.Now()
-		s.log = append(s.log, e)
+		s.log, s.end = append(s.log, e), offset+1
 		if kind := e.Record.Kind(); kind.IsChange() || kind == record.CursorSaved {
 			s.keyed = append(s.keyed, e)
 		}

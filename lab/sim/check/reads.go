@@ -20,8 +20,8 @@ func (c *reads) fresh(shard record.ShardID, next uint64, asOf time.Duration) {
 	if record.Offset(next) >= c.next(shard) {
 		return
 	}
-	if e := c.at(shard, record.Offset(next)); e.known < asOf {
-		c.failf("P4", "an answer claims to be current as of %v, but lacks %v, committed by %v", asOf, e, e.known)
+	if later := c.from(shard, record.Offset(next)); len(later) > 0 && later[0].known < asOf {
+		c.failf("P4", "an answer claims to be current as of %v, but lacks %v, committed by %v", asOf, later[0], later[0].known)
 	}
 }
 
@@ -205,14 +205,15 @@ func (c *reads) scan(shard record.ShardID, s *api.Scan, r *api.Response, asOf ti
 // exact checks that shown is all that matches in [from, to), and nothing else. The reader has been told
 // that removed records below excused may be missing.
 func (c *reads) exact(promise string, shard record.ShardID, f *api.Filter, from, to, excused uint64, shown []*api.Entry) {
-	for offset := from; offset < to; offset++ {
+	if from < to {
 		c.commit(shard, record.Offset(to))
-		e := c.at(shard, record.Offset(offset))
+	}
+	for _, e := range c.between(shard, record.Offset(from), record.Offset(to)) {
 		if !e.matches(f) {
 			continue
 		}
 		if len(shown) == 0 || !e.same(shown[0]) {
-			if offset < excused && c.shards[shard].isPurgeable(e) {
+			if uint64(e.Offset) < excused && c.shards[shard].isPurgeable(e) {
 				continue
 			}
 			c.failf(promise, "an answer that covers %d to %d lacks %v, and goes on with %v", from, to, e, shown[:min(1, len(shown))])

@@ -118,7 +118,7 @@ func (c *history) raised(shard record.ShardID, old, floors record.Floors) {
 	}
 	c.commit(shard, to)
 	was, is := removals{floors: old}, removals{floors: floors}
-	for _, e := range c.from(shard, from)[:to-from] {
+	for _, e := range c.between(shard, from, to) {
 		if age := c.Now() - e.safe; is.isPurgeable(e) && !was.isPurgeable(e) && age < c.retentionOf(e) {
 			c.failf("L3", "%v was removed at the age of %v, and its namespace's retention is %v", e, age, c.retentionOf(e))
 		}
@@ -128,7 +128,7 @@ func (c *history) raised(shard record.ShardID, old, floors record.Floors) {
 // forgot checks that heads are remembered for long enough after their events have gone.
 func (c *history) forgot(shard record.ShardID, base record.Offset) {
 	if s := &c.shards[shard]; base > s.base && base <= s.horizon {
-		if e := c.at(shard, base-1); c.Now()-e.safe < c.Remember {
+		if e := c.before(shard, base); e != nil && c.Now()-e.safe < c.Remember {
 			c.failf("L3", "the head at %v was forgotten at the age of %v, and is to be remembered for %v", e, c.Now()-e.safe, c.Remember)
 		}
 	}
@@ -178,7 +178,7 @@ func (c *reads) streams(shard record.ShardID, l *api.Lookup, r *api.Response) {
 		c.failf("P4", "a listing is garbled")
 	}
 	s, last := &c.shards[shard], map[string]*entry{}
-	for _, e := range s.log[:record.Offset(r.Next)-s.base] {
+	for _, e := range s.log[:s.below(record.Offset(r.Next))] {
 		if name := string(e.Record.Name()); e.Record.IsOfStream() && strings.HasPrefix(name, l.Filter.Name) && name > asked.After && (page.Next == "" || name <= page.Next) {
 			last[name] = e
 		}

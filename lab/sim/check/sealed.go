@@ -64,8 +64,8 @@ func (c *sealed) opened(shard record.ShardID, epoch record.Epoch, start record.O
 	}
 	s.epochs = append(s.epochs, epochStart{epoch, start, c.Now()})
 	c.commit(shard, start)
-	if start > s.base && c.at(shard, start-1).Record.More() {
-		c.failf("P1", "an epoch was closed in the middle of a batch, after %v", c.at(shard, start-1))
+	if last := c.before(shard, start); last != nil && last.Record.More() {
+		c.failf("P1", "an epoch was closed in the middle of a batch, after %v", last)
 	}
 }
 

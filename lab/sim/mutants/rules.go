@@ -506,11 +506,17 @@ var All = append([]Mutant{
 	{"23e", "a client leaves a history that works for a descendant of an old map", []Edit{
 		{"clientcore/history.go", " && s.healthyLinks() > 0", " && false"},
 	}},
-	{"23f", "a node leaves an epoch store that works for a recovery's history", []Edit{
-		{"protocol/epochstore/history.go", " && s.mayStillWork()", " && false"},
+	{"23f", "a node whose epoch store works serves on beside a history that supersedes it", []Edit{
+		{"protocol/epochstore/history.go", "!m.Supersedes(own) ||", "!m.Supersedes(own) || s.host.Map != nil && s.Available() ||"},
 	}},
-	{"23g", "voters that were given up while they were frozen or cut off pass for a side that works", []Edit{
-		{"protocol/epochstore/history.go", "s.host.Map != nil && !s.outlived", "false"},
+	{"23g", "a moved cluster doesn't call its old addresses", []Edit{
+		{"protocol/epochstore/history.go", "m.FormerAddresses(), s.Join", "s.Join"},
+	}},
+	{"23v", "a shard goes on at the next offset after a vouch", []Edit{
+		{"protocol/shardlog/close.go", " LeapTo: s.leapTo(),", ""},
+	}},
+	{"23w", "a disk of the parent brings its checkpoints to a moved cluster", []Edit{
+		{"protocol/shardlog/reclaim.go", "!indexed || !known", "true || !indexed || !known"},
 	}},
 	{"24a", "a member is heeded at any address", []Edit{
 		{"protocol/epochstore/move.go", `(addr == "" || addr == from.Addr)`, `(addr == "" || true)`},

@@ -54,7 +54,10 @@ func (s *story) claimAfterCatastrophe() {
 // requireArchiving waits for all that is committed now to be archived, and then tries to restore it.
 func (s *story) requireArchiving() {
 	for shard := range record.ShardID(s.config.Shards) {
-		committed := record.Offset(len(s.Log(shard)))
+		var committed record.Offset
+		if log := s.Log(shard); len(log) > 0 {
+			committed = log[len(log)-1].Offset + 1
+		}
 		s.Await("the archive", func() error {
 			if end := s.Map().Shards[shard].Archived().To; end < committed {
 				return fmt.Errorf("shard %d is archived up to %d of %d", shard, end, committed)

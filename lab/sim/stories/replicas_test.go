@@ -159,7 +159,7 @@ func TestALateAckFromAnEarlierBootIsHonouredByRecovery(t *testing.T) {
 }
 
 func TestALateAckSaysNothingOfALaterEpoch(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}}) // A vouch then skips no offsets.
 	writer, a, b := s.cast()
 	epoch := s.Epoch(0)
 

@@ -107,3 +107,35 @@ func TestOfTwoCopiesTheLaterGoesOn(t *testing.T) {
 	s.expectSuperseded(first...)
 	s.NewClientOf(second...).Append(orders, "after").Must()
 }
+
+// Both sides have written the same offsets, and the parent's disks have checkpoints of theirs.
+func TestDisksOfAMovedClustersParentBringNothingOfTheirOwn(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{CheckpointBytes: 1}})
+	s.WaivePromises() // The checkers know of one history.
+	s.save("shared")
+	old := slices.Clone(s.Nodes)
+	for _, n := range old {
+		n.Crash()
+	}
+	moved := s.startCopies(old)
+	s.cutPower(moved...)
+	s.client = s.NewClientOf(old...)
+	s.saveMany(300)
+	s.Run(5 * time.Second)
+	for _, n := range moved {
+		n.Start()
+	}
+	s.client = s.NewClientOf(moved...)
+	events := append([]string{"shared"}, s.saveMany(3)...)
+	s.Heal()
+	s.expectSuperseded(old...)
+	for i, n := range moved {
+		n.Crash()
+		old[i].MoveDiskTo(n)
+		n.Disk.LoseIdentity()
+		n.Start()
+		s.Run(20 * time.Second)
+		s.expect(n.Applied(0) == moved[(i+1)%len(moved)].Applied(0), "%v has a state at %d", n, n.Applied(0))
+	}
+	s.expectList(s.client.Read(orders), events...)
+}

@@ -1,0 +1,44 @@
+package shardlog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// leapTo returns where the shard must go on because some reply rests on an operator's word, or 0. See shardmap/leaps.go.
+func (s *Shard) leapTo() (floor record.Offset) {
+	if s.log.Map.ClusterVersion() < api.ClusterVersionCertain {
+		return 0
+	}
+	unvouched := slices.Clone(s.recovery.answers)
+	for i, reply := range unvouched {
+		if reply.VouchedAt != 0 {
+			floor, unvouched[i].Trusted = max(floor, shardmap.FloorAbove(reply.VouchedAt, 0)), false
+		}
+	}
+	// Every disk is not enough, since the map too may be only as good as that word.
+	if _, evidence := ChooseEnd(s.segment, s.Info().Committed(), unvouched, s.log.Map.Has); evidence == AllButOne || evidence == TheWriter {
+		return 0
+	}
+	return floor
+}
+
+// LeaptOver says so if this disk has records beyond an end that rests on an operator's word, or returns "".
+// No disk shows whether they were acknowledged: if the word was true, they were not.
+func (l *Log) LeaptOver() string {
+	var shards []record.ShardID
+	for _, s := range l.shards {
+		if slices.ContainsFunc(s.Info().Leaps, func(leap shardmap.Leap) bool { return l.Disk.Held(s.ID, leap.Ended).End() > leap.Offsets.From }) {
+			shards = append(shards, s.ID)
+		}
+	}
+	if len(shards) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("this disk has records of shards %v that the cluster went on without after `tideline vouch`."+
+		" If a disk that was vouched for was old or had lost data, they may have been acknowledged, and are lost. Otherwise none was", shards)
+}

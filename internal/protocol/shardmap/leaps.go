@@ -1,0 +1,86 @@
+package shardmap
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// An end that rests on an operator's word is too early if a disk was old after all, and the map may then lack later
+// epochs too. So the shard leaps over every offset and epoch that may have been given out. Readers pass a leap in
+// silence, since as a rule nothing is lost. But a cursor, a state or a map from inside one proves that something is.
+//
+// All of this needs api.ClusterVersionCertain.
+
+// A Leap is what a shard has skipped after such an end.
+type Leap struct {
+	// Ended is the epoch that ended, and Resumed the next that the shard has.
+	Ended   record.Epoch `cbor:"1,keyasint"`
+	Resumed record.Epoch `cbor:"2,keyasint"`
+	Offsets record.Range `cbor:"3,keyasint"`
+}
+
+// awaitLeap has the next close that may skip anything go beyond the floor that c names.
+func (s *Shard) awaitLeap(c Close) {
+	s.SkipTo, s.WillLeap = max(s.SkipTo, c.LeapTo), true
+	if c.LeapTo <= c.End { // The clock is behind.
+		s.SkipTo = max(s.SkipTo, c.End+guessedOffsets)
+	}
+	s.SkipToEpoch = max(s.SkipToEpoch, c.Epoch+guessedEpochs, record.Epoch(c.LeapTo))
+}
+
+// skipAll is skip, with any epochs that are to be skipped as well.
+func (s *Shard) skipAll(epoch record.Epoch, end record.Offset) (record.Epoch, record.Offset) {
+	leap := Leap{Ended: s.Open().Epoch, Resumed: max(epoch, s.SkipToEpoch) + 1}
+	last, next := s.skip(leap.Resumed-1, end)
+	if leap.Offsets = (record.Range{From: end, To: next}); s.WillLeap && end < next {
+		s.Leaps = append(slices.Clip(s.Leaps), leap)
+	}
+	s.SkipToEpoch, s.WillLeap = 0, false
+	return last, next
+}
+
+// partEpochs has a new history's shards go on in epochs that its parent won't reach. A disk
+// of the one may then join the other, and none of its later records are taken for that one's.
+func (m *Map) partEpochs() {
+	if m.ClusterVersion() < api.ClusterVersionCertain {
+		return
+	}
+	for id, s := range m.Shards {
+		m.edit(record.ShardID(id)).SkipToEpoch = max(s.SkipToEpoch, s.Open().Epoch) + guessedEpochs + record.Epoch(scatter(m.History()))
+	}
+}
+
+// LeapOver returns the leap that a cursor or a state is inside, if any. It has then passed records that the shard lacks.
+func (s *Shard) LeapOver(next record.Offset) (Leap, bool) {
+	for _, leap := range s.Leaps {
+		if leap.Offsets.From < next && next < leap.Offsets.To {
+			return leap, true
+		}
+	}
+	return Leap{}, false
+}
+
+// Overrules reports whether a state is void, by the shard's fork or by a leap.
+func (s *Shard) Overrules(next record.Offset, forkedIn record.Epoch) bool {
+	_, inside := s.LeapOver(next)
+	return inside || s.Fork.Overrules(next, forkedIn)
+}
+
+// HasLeaps reports whether any shard has one.
+func (m *Map) HasLeaps() bool {
+	return slices.ContainsFunc(m.Shards, func(s *Shard) bool { return len(s.Leaps) > 0 })
+}
+
+// HasLeaptOver reports whether another map of m's history has an epoch or a checkpoint that m has forgotten.
+func (m *Map) HasLeaptOver(other *Map) bool {
+	for id, s := range m.Shards[:min(len(m.Shards), len(other.Shards))] {
+		theirs := other.Shards[id]
+		skips := func(l Leap) bool { return l.Ended < theirs.Open().Epoch && theirs.Open().Epoch < l.Resumed }
+		if _, inside := s.LeapOver(theirs.Saved); inside || slices.ContainsFunc(s.Leaps, skips) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,67 @@
+package stories
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// vouchForAnOldDisk loses an event and a lock that only the writer and the old disk had. then runs before the power fails.
+func (s *story) vouchForAnOldDisk(then func(follower *sim.Node)) (writer *sim.Node) {
+	writer, restored, behind := s.cast()
+	before := s.client.Append(orders, "before").Must().Response
+	s.Run(2 * time.Second)
+	s.WaivePromises()
+	old := restored.Disk.Clone()
+	behind.Crash()
+	token := s.client.Register(billing, "lock", ttl).Must().Renewal().Incarnation
+	lost := s.client.Append(orders, "lost").Must().Response
+	then(restored)
+	writer.Crash()
+	restored.Crash()
+	restored.Disk = old
+	s.vouch(s.cutPower(writer)...)
+
+	s.client = s.NewClient()
+	again := s.client.Register(billing, "lock", ttl).Must().Renewal().Incarnation
+	s.expect(again > token && again > lost.Offset, "token %d follows token %d and offset %d", again, token, lost.Offset)
+	s.save("after")
+	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: new(lost.Offset + 1), History: &lost.History}), clientcore.ErrLost)
+	for resyncs, seen := range []*api.Response{before, lost} {
+		w := s.client.Subscribe(watchFrom(seen))
+		s.Run(time.Second)
+		s.expectList(w.Events(), "after")
+		s.expect(w.Resyncs == resyncs, "the cursor after %v got %d resyncs", seen, w.Resyncs)
+	}
+	return writer
+}
+
+func TestAMistakenVouchGivesNothingTwiceAndIsReported(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer := s.vouchForAnOldDisk(func(*sim.Node) {})
+	writer.Start()
+	s.until(func() bool { return strings.Contains(fmt.Sprint(writer.Status().Advice), "may have been acknowledged") })
+	s.Settle()
+	s.expectList(s.NewClientOf(writer).Read(orders), "before", "after")
+}
+
+func TestANodeWithEpochsThatAMistakenVouchForgotStops(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer := s.vouchForAnOldDisk(func(follower *sim.Node) {
+		for range 8 { // Its map gets ahead of the cluster's.
+			follower.Kill()
+			follower.Start()
+			s.saveMany(1)
+			s.Run(2 * time.Second)
+		}
+	})
+	writer.Start()
+	s.expectSuperseded(writer)
+	s.save("later")
+	s.expectList(s.client.Read(orders), "before", "after", "later")
+}
