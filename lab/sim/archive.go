@@ -169,7 +169,13 @@ func (c *Cluster) checkArchive() {
 		of := history.ArchivedShard{Archive: s.Archive, Cluster: c.newest.Cluster, Shard: record.ShardID(id), Floor: s.ArchiveFloor()}
 		log := c.Log(of.Shard)
 		for q := (record.Query{Shard: of.Shard, Range: s.Archived(), MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}); q.Range.From < q.Range.To; {
-			page, err := reader.Read(of, q)
+			kept := s.Skipped.Gaps(q.Range)
+			if len(kept) == 0 {
+				break
+			}
+			next := q
+			next.Range = kept[0]
+			page, err := reader.Read(of, next)
 			if err != nil {
 				c.Failf("L3: the archive lacks offset %d of shard %d: %v", q.Range.From, id, err)
 			}

@@ -21,6 +21,8 @@ type Host struct {
 	Map *shardmap.Map
 	// VouchedAt is the Unix time, in seconds, at which an operator said that this boot's disk is not an old copy, or 0.
 	VouchedAt int64
+	// CopiedAt is such a time of this boot while the disk is a copy, and some epoch from before that is open, or 0.
+	CopiedAt int64
 
 	Now   func() time.Duration
 	Rand  *rand.Rand

@@ -69,7 +69,7 @@ func (s *Session) vouch(r *api.Request) {
 		if h.VouchedAt == 0 {
 			h.Log.Warn("an operator has vouched for this node's disk, until the node next restarts")
 		}
-		h.VouchedAt = max(1, (s.node.timeOfDay.bounded+h.Now().Milliseconds())/1000)
+		h.VouchedAt = s.node.unixSeconds()
 		s.Send(&api.Response{Id: r.Id})
 	}
 }

@@ -115,6 +115,8 @@ type Node struct {
 
 	// clearingDamage is set while the disk has a ClearDamage under way.
 	clearingDamage bool
+	// settleCopy is World.SettleCopy, until that is called.
+	settleCopy func()
 	// toldToStop is when Leave was called, or 0.
 	toldToStop time.Duration
 	// thawLeft is thawLeftAt(lastTick), and thawBegan is the first tick since it was last 0.
@@ -136,7 +138,7 @@ func New(given Config, w World) *Node {
 	}}
 	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag}
 	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: w.TimeOfDay}
-	n.rationing.writeLag = w.WriteLag
+	n.rationing.writeLag, n.settleCopy = w.WriteLag, w.SettleCopy
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	w.Disk.NoteBoot(uint64(n.host.From.Boot))
@@ -325,6 +327,7 @@ func (n *Node) tick(now time.Duration) {
 		n.clearMendedDamage() // First, since the leader's tick leaves Raft with work that is not synced.
 	}
 	n.timeOfDay.tick(now, n.host.Map.Members)
+	n.doubtCopy()
 	n.detector.Tick()
 	n.tickRationing(now, now-n.lastTick)
 	n.store.Tick()

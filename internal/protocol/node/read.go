@@ -68,7 +68,7 @@ func (s *shard) scan(session *Session, r *api.Request) {
 		if next, diverges := s.diverges(r.Scan.History, r.Scan.From); diverges {
 			session.Send(&api.Response{
 				Id: r.Id, Code: api.Code_LOST, Next: uint64(next), End: uint64(next), LossAccepted: true,
-				Message: "the cursor is from a history that a recovery or a vouch has given up",
+				Message: "the cursor is from a history that the cluster has given up",
 			})
 		} else if s.withinLog(session, r, max(r.Scan.GetFrom(), r.Scan.GetTo())) {
 			s.readPage(session, r)

@@ -9,16 +9,20 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// leapTo returns where the shard must go on because some reply rests on an operator's word, or 0. See shardmap/leaps.go.
+// leapTo returns where the shard must go on because the replies rest on an operator's word or on copies, or 0. See shardmap/leaps.go.
 func (s *Shard) leapTo() (floor record.Offset) {
 	if s.log.Map.ClusterVersion() < api.ClusterVersionCertain {
 		return 0
 	}
-	unvouched := slices.Clone(s.recovery.answers)
+	unvouched, vouched, copies := slices.Clone(s.recovery.answers), false, 0
 	for i, reply := range unvouched {
-		if reply.VouchedAt != 0 {
-			floor, unvouched[i].Trusted = max(floor, shardmap.FloorAbove(reply.VouchedAt, 0)), false
+		if reply.DoubtedAt != 0 {
+			floor, unvouched[i].Trusted = max(floor, shardmap.FloorAbove(reply.DoubtedAt, 0)), false
+			vouched, copies = vouched || reply.Trusted, copies+1
 		}
+	}
+	if !vouched && copies < 2 { // One old disk hides nothing.
+		return 0
 	}
 	// Every disk is not enough, since the map too may be only as good as that word.
 	if _, evidence := ChooseEnd(s.segment, s.Info().Committed(), unvouched, s.log.Map.Has); evidence == AllButOne || evidence == TheWriter {

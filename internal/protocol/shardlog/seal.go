@@ -56,8 +56,8 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 			Trusted: s.log.DiskTrusted() || s.isProvedIn(at.Epoch),
 			Damaged: s.log.DiskDamaged(),
 		}
-		if s.log.DiskTrusted() && !current && !s.isProvedIn(at.Epoch) {
-			sealed.VouchedAt = s.log.VouchedAt
+		if since := max(s.log.VouchedAt, s.log.CopiedAt); since != 0 && !current && !s.isProvedIn(at.Epoch) {
+			sealed.DoubtedAt = since
 		}
 		sealed.LostRecords = s.log.Disk.LostRecords()
 		sealed.Sure = current || s.foundEpoch != 0 && s.foundEpoch <= at.Epoch

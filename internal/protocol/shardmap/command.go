@@ -74,7 +74,7 @@ type Close struct {
 	Confirmed bool `cbor:"6,keyasint,omitempty"`
 	// Sure is how far the records are known to have been committed.
 	Sure record.Offset `cbor:"8,keyasint,omitempty"`
-	// LeapTo is the clock's floor, if End rests on an operator's word. It needs api.ClusterVersionCertain: see leaps.go.
+	// LeapTo is the clock's floor, if End may be too early. It needs api.ClusterVersionCertain: see leaps.go.
 	LeapTo record.Offset `cbor:"211,keyasint,omitempty"`
 }
 

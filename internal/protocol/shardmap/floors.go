@@ -36,6 +36,11 @@ func (s *Shard) agedBy() []record.Offset {
 
 // setAged takes an offset for each namespace, and keeps the slice.
 func (m *Map) setAged(s *Shard, aged []record.Offset) {
+	for i := range aged {
+		if leap, inside := s.LeapOver(aged[i]); inside { // A floor becomes a cursor.
+			aged[i] = leap.Offsets.To
+		}
+	}
 	if s.Aged = slices.Max(aged); m.Table != nil {
 		s.AgedBy = aged
 	}

@@ -7,8 +7,9 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// An end that rests on an operator's word is too early if a disk was old after all, and the map may then lack later
-// epochs too. So the shard leaps over every offset and epoch that may have been given out. Readers pass a leap in
+// An end that rests on an operator's word, or on copied directories, is too early if those were old, and the map may
+// then lack later epochs too.
+// So the shard leaps over every offset and epoch that may have been given out. Readers pass a leap in
 // silence, since as a rule nothing is lost. But a cursor, a state or a map from inside one proves that something is.
 //
 // All of this needs api.ClusterVersionCertain.

@@ -232,7 +232,15 @@ func (u *user) offset(shard record.ShardID) *uint64 {
 	if u.s.Chance(0.4) {
 		return nil
 	}
-	return new(pick(u.s.Rand, u.shardNext[shard], u.s.Rand.Uint64N(u.shardNext[shard]+1)))
+	offset := pick(u.s.Rand, u.shardNext[shard], u.s.Rand.Uint64N(u.shardNext[shard]+1))
+	for offset > 0 {
+		leap, inside := u.s.Map().Shards[shard].LeapOver(record.Offset(offset))
+		if !inside {
+			break
+		}
+		offset %= uint64(leap.Offsets.From) + 1 // Only a reader of lost records can have a cursor there.
+	}
+	return &offset
 }
 
 func (u *user) logFilter() (record.ShardID, *api.Filter) {
