@@ -56,6 +56,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Large services are sent in pages of one state](large-services.md)
 - [A late attempt with an idempotency key is never a second copy](late-keyed-attempts.md)
 - [A late request undoes nothing](late-requests.md)
+- [A shard leaps after an end that may be too early](leaping-after-a-doubtful-end.md)
 - [Links after a silent partition](links-after-a-partition.md)
 - [A lock is a queue in the registry, and a value is a saved cursor](locks-are-queues.md)
 - [Disks that fill, and runs that last](long-runs.md)

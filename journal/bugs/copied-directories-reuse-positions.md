@@ -1,9 +1,15 @@
-# If all data directories are put back from copies, positions and fencing tokens are given again, and cursors skip events
+# Directories that were put back from copies gave positions and fencing tokens again
 
-**Open.** Rank 104: If all data directories are put back from copies, positions and fencing tokens are given again, and cursors skip events. Restore from a backup instead.
+**Found by** an independent check of every promise, on real nodes.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/copied-directories-reuse-positions.py).
+**How it showed.** All three directories were put back from an earlier `cp -a`. A lock got the same token again, and a cursor skipped two new events.
 
-**Cause.** Such a start begins no new history.
+**Cause.** Such a start looked like any other.
 
-**Test.** `make test-open BUGS=copied-directories-reuse-positions` expects the script to fail.
+**Fix.** Each start leaves a file that is named for its own inode and time of birth, which no copy keeps. If an epoch ends on the word of two copies, the shard [leaps](../leaping-after-a-doubtful-end.md).
+
+**Test.** `TestDirectoriesThatArePutBackFromCopiesGiveNoPositionTwice`. The script passes unchanged.
+
+**Cost.** Offsets jump after a move by copying too. It takes cluster version 3.
+
+**What remains.** [Snapshots of whole disks](snapshots-of-all-disks-reuse-positions.md) keep their inodes.

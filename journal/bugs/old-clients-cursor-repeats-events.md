@@ -6,4 +6,6 @@
 
 **Cause.** Such a cursor names no history.
 
+**No fix.** After a move, its bytes are those of a cursor that the old machines gave for another event at that offset. To go on from it would skip events in silence for that reader, where the resync only repeats some and says so. Upgrade the clients before a move.
+
 **Test.** `make test-open BUGS=old-clients-cursor-repeats-events` expects the script to fail.

@@ -1,9 +1,15 @@
-# After a mistaken `vouch` for an old disk, acknowledged writes vanish, and nothing reports that even once their node is back
+# After a mistaken `vouch`, positions were given twice, and nothing reported the lost writes
 
-**Open.** Rank 103: After a mistaken `vouch` for an old disk, acknowledged writes vanish, and nothing reports that even once their node is back.
+**Found by** an independent check of every promise, on real nodes.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/vouch-for-an-old-disk-loses-writes.py).
+**How it showed.** One replica of an acknowledged event was absent, and the other came back on an old disk, which an operator vouched for. The next event got its offset. Status said nothing, even once the absent node was back.
 
-**Cause.** A seal has one bit for both a proof and an operator's word, and nobody compares a returning node's records with the close.
+**Cause.** A seal had one bit for both a proof and an operator's word, and nobody compared a returning node with what had been decided.
 
-**Test.** `make test-open BUGS=vouch-for-an-old-disk-loses-writes` expects the script to fail.
+**Fix.** The shard [leaps over](../leaping-after-a-doubtful-end.md) all that may have been given out. A cursor from the lost records gets a resync or an error. A returning node that has a forgotten change of the map stops, and one that has only records beyond the end names them in its status.
+
+**Test.** `TestAMistakenVouchGivesNothingTwiceAndIsReported`, `TestANodeWithEpochsThatAMistakenVouchForgotStops` and `TestANodeWithASettingThatAMistakenVouchForgotStops`. The script took only a failed read or `status --check` for a report, and still fails so. It passes once it also reads the advice in status.
+
+**Cost.** Offsets, epochs and fencing tokens jump after a `vouch`. It takes cluster version 3.
+
+**What remains.** Records beyond the end are advice, and no problem. No disk notes which records were acknowledged, so all three are just as they would be if the writer had died before it sent them and the word was true.

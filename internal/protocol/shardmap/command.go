@@ -3,6 +3,7 @@ package shardmap
 import (
 	"slices"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -98,6 +99,9 @@ type Loss struct {
 // wait for a cluster version, since a node of an older release would skip it.
 func (m *Map) Apply(index, term uint64, c Command) *Map {
 	next := *m.Recorded()
+	if term != m.Term && m.ClusterVersion() >= api.ClusterVersionCertain {
+		next.TermBegan = index
+	}
 	next.Version, next.Term = index, term
 	if !m.Heeds(c) {
 		return &next
@@ -217,7 +221,7 @@ func (m *Map) close(c Close) {
 	}
 	s.Found, s.Planned = nil, nil
 	m.noteBranch(s, record.Range{From: shared, To: c.End})
-	c.Epoch, c.End = s.skipAll(c.Epoch, c.End)
+	c.Epoch, c.End = m.skipAll(s, c.Epoch, c.End)
 	s.Add(Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
 	}, s.Base())

@@ -20,6 +20,10 @@ type Leap struct {
 	Ended   record.Epoch `cbor:"1,keyasint"`
 	Resumed record.Epoch `cbor:"2,keyasint"`
 	Offsets record.Range `cbor:"3,keyasint"`
+	// These are those of the map that first had the leap.
+	Version   uint64 `cbor:"4,keyasint"`
+	Term      uint64 `cbor:"5,keyasint"`
+	TermBegan uint64 `cbor:"6,keyasint"`
 }
 
 // awaitLeap has the next close that may skip anything go beyond the floor that c names.
@@ -32,8 +36,8 @@ func (s *Shard) awaitLeap(c Close) {
 }
 
 // skipAll is skip, with any epochs that are to be skipped as well.
-func (s *Shard) skipAll(epoch record.Epoch, end record.Offset) (record.Epoch, record.Offset) {
-	leap := Leap{Ended: s.Open().Epoch, Resumed: max(epoch, s.SkipToEpoch) + 1}
+func (m *Map) skipAll(s *Shard, epoch record.Epoch, end record.Offset) (record.Epoch, record.Offset) {
+	leap := Leap{Ended: s.Open().Epoch, Resumed: max(epoch, s.SkipToEpoch) + 1, Version: m.Version, Term: m.Term, TermBegan: m.TermBegan}
 	last, next := s.skip(leap.Resumed-1, end)
 	if leap.Offsets = (record.Range{From: end, To: next}); s.WillLeap && end < next {
 		s.Leaps = append(slices.Clip(s.Leaps), leap)
@@ -74,13 +78,16 @@ func (m *Map) HasLeaps() bool {
 	return slices.ContainsFunc(m.Shards, func(s *Shard) bool { return len(s.Leaps) > 0 })
 }
 
-// HasLeaptOver reports whether another map of m's history has an epoch or a checkpoint that m has forgotten.
+// HasLeaptOver reports whether another map of m's history has an entry that m's epoch store had forgotten when it made a leap.
+// A true forerunner is older than the leap and, if it is of an earlier term, than the leap's term.
 func (m *Map) HasLeaptOver(other *Map) bool {
 	for id, s := range m.Shards[:min(len(m.Shards), len(other.Shards))] {
 		theirs := other.Shards[id]
-		skips := func(l Leap) bool { return l.Ended < theirs.Open().Epoch && theirs.Open().Epoch < l.Resumed }
-		if _, inside := s.LeapOver(theirs.Saved); inside || slices.ContainsFunc(s.Leaps, skips) {
-			return true
+		for _, l := range s.Leaps[min(len(s.Leaps), len(theirs.Leaps)):] {
+			tooNew := other.Version >= l.Version || other.Term > l.Term || other.Term < l.Term && l.TermBegan != 0 && other.Version >= l.TermBegan
+			if open := theirs.Open().Epoch; tooNew || l.Ended < open && open < l.Resumed {
+				return true
+			}
 		}
 	}
 	return false

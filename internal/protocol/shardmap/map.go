@@ -99,6 +99,8 @@ type Map struct {
 	Members  []Member    `cbor:"5,keyasint"`
 	Gone     []Tombstone `cbor:"6,keyasint,omitempty"`
 	Shards   []*Shard    `cbor:"7,keyasint"`
+	// TermBegan is the version of the first entry of Term, or 0. It needs api.ClusterVersionCertain: see leaps.go.
+	TermBegan uint64 `cbor:"211,keyasint,omitempty"`
 	// Age is the clock that retention runs on. See retention.go.
 	Age time.Duration `cbor:"8,keyasint,omitempty"`
 	// Tokens are here so that every node can check one by itself.

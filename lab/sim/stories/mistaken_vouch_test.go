@@ -8,7 +8,9 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
+	"github.com/harborline/tideline/lab/sim/memdisk"
 )
 
 // vouchForAnOldDisk loses an event and a lock that only the writer and the old disk had. then runs before the power fails.
@@ -64,4 +66,36 @@ func TestANodeWithEpochsThatAMistakenVouchForgotStops(t *testing.T) {
 	s.expectSuperseded(writer)
 	s.save("later")
 	s.expectList(s.client.Read(orders), "before", "after", "later")
+}
+
+func TestANodeWithASettingThatAMistakenVouchForgotStops(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer := s.vouchForAnOldDisk(func(*sim.Node) {
+		s.expect(s.repeat(s.Leader(), &api.Admin{Hold: 7}).Code == api.Code_OK, "the hold was refused")
+		s.Run(2 * time.Second)
+	})
+	writer.Start()
+	s.expectSuperseded(writer)
+	s.save("later")
+}
+
+func TestSnapshotsOfAllDisksGiveNoPositionTwice(t *testing.T) {
+	if knownbug.Expect(t, "snapshots-of-all-disks-reuse-positions", `offset \d+ was given twice`) {
+		return
+	}
+	s := begin(t, sim.Config{})
+	s.save("before")
+	s.WaivePromises()
+	var snapshots []*memdisk.Image
+	for _, n := range s.Nodes {
+		snapshots = append(snapshots, n.Disk.Clone())
+	}
+	lost := s.client.Append(orders, "lost").Must().Response
+	for i, n := range s.Nodes {
+		n.Crash()
+		n.Disk = snapshots[i]
+	}
+	s.cutPower()
+	next := s.NewClient().Append(orders, "next").Must().Response
+	s.expect(next.Offset > lost.Offset, "offset %d was given twice", next.Offset)
 }
