@@ -173,7 +173,7 @@ func (s *Store) OtherHistory() string {
 // LeftBehind says so for a day after this boot has told a node of another history to stop, or returns "".
 func (s *Store) LeftBehind() string {
 	c := s.leftBehind
-	if c.at == 0 || s.host.Now()-c.at > 24*time.Hour {
+	if c.at == 0 || s.host.Now()-c.at > timing.LeftBehindMemory {
 		return ""
 	}
 	return fmt.Sprintf("nodes of history %016x have run beside this one, which supersedes it, and were told to stop. %s", c.history, chooseAdvice)

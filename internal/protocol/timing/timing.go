@@ -284,6 +284,8 @@ const (
 	UnaskedMapGap = 2 * time.Second
 	// RivalMemory is how long a call from another cluster with the same founders is reported.
 	RivalMemory = 10 * time.Second
+	// LeftBehindMemory is how long a node says that it has told one of another history to stop.
+	LeftBehindMemory = 24 * time.Hour
 	// RaftStatusMemory is how long an answer stands for who is at an address, and how long
 	// the store may be unavailable before a node asks every member why.
 	RaftStatusMemory = time.Second
