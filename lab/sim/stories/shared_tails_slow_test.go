@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -51,7 +52,7 @@ func TestASharedTailOutlastsASecondFaultAtAnyStep(t *testing.T) {
 
 // The epoch closes without the record that one follower has shared, so the next begins at that record's offset.
 func TestASharedTailOfAClosedEpochChangesNothing(t *testing.T) {
-	s := beginApart(t, sim.Config{})
+	s := beginApart(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}}) // A vouch then skips no offsets.
 	writer, a, b := s.cast()
 	epoch := s.Epoch(0)
 	writer.StallDisk()
