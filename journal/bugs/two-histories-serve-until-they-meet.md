@@ -1,0 +1,9 @@
+# Two histories both acknowledge writes until they hear of each other
+
+**Open.** Rank 101: Nodes that `recover` gave up, or the old machines of a cluster that was moved by copying, acknowledge writes for as long as they are cut off from the new history. It never gets those writes, which stay only on their disks. Stop such nodes first.
+
+**How it showed.** An independent check of every promise found it. [They now stop once they hear](given-up-voters-serve-on.md).
+
+**Cause.** No fix is possible. A majority that is cut off from one node sees the same whether or not an operator has recovered from that node, and it must serve if none has.
+
+**Test.** `TestNodesThatWereGivenUpAcknowledgeNothingWhileTheyAreCutOff` is expected to fail.
