@@ -34,12 +34,17 @@ func (c cluster) eachConsumer(name string, test func(t *testing.T, stream string
 func (s shell) startJob(args ...string) (job *exec.Cmd, said func(marker string) string) {
 	job = exec.CommandContext(deadline(s.t), clustertest.Binary(s.t), append([]string{"--addr", strings.Join(s.addrs, ","), "--timeout", patience.String()}, args...)...)
 	job.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return job, s.listenTo(job)
+}
+
+// listenTo starts a job, and returns startJob's said.
+func (s shell) listenTo(job *exec.Cmd) func(marker string) string {
 	stderr, err := job.StderrPipe()
 	check(s.t, err)
 	check(s.t, job.Start())
 	s.t.Cleanup(func() { _ = job.Wait() }) // By now the context has killed it.
 	lines := bufio.NewScanner(stderr)
-	return job, func(marker string) string {
+	return func(marker string) string {
 		s.t.Helper()
 		for lines.Scan() {
 			if _, rest, found := strings.Cut(lines.Text(), marker); found {
@@ -47,7 +52,7 @@ func (s shell) startJob(args ...string) (job *exec.Cmd, said func(marker string)
 			}
 			s.t.Log(lines.Text())
 		}
-		s.t.Fatalf("%v never said %q", args, marker)
+		s.t.Fatalf("%v never said %q", job.Args, marker)
 		return ""
 	}
 }

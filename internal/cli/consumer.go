@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/supervisor"
 )
@@ -83,7 +85,32 @@ func (c batchCommand) supervise(ctx, allowed context.Context, batch []byte) (sup
 		time.AfterFunc(consumerGrace, terminate)
 		time.AfterFunc(2*consumerGrace, kill)
 	})()
-	return supervisor.RunBatch(overdue, allowed, supervisor.Command{Args: c.args, Env: append(os.Environ(), c.env...), Stdin: input, Stdout: c.stdout, Stderr: c.stderr}, c.leaseEnd)
+	outcome, err := supervisor.RunBatch(overdue, allowed, supervisor.Command{Args: c.args, Env: append(os.Environ(), c.env...), Stdin: input, Stdout: c.stdout, Stderr: c.stderr}, c.leaseEnd)
+	switch {
+	case outcome != supervisor.Failed && outcome != supervisor.LacksProgram:
+	case hasNoReader(c.stdout) || hasNoReader(c.stderr):
+		return supervisor.NotRunnable, fmt.Errorf("%w, and its output is closed", err)
+	case outcome == supervisor.LacksProgram && isUnread(input):
+		return supervisor.NoVerdict, fmt.Errorf("%w, before it had read any", err)
+	}
+	return outcome, err
+}
+
+// isUnread relies on the program having shared the file's position.
+func isUnread(input *os.File) bool {
+	position, _ := input.Seek(0, io.SeekCurrent) // It can't fail on a regular file.
+	return position == 0
+}
+
+// hasNoReader reports whether w is a pipe, socket or terminal whose other end has gone.
+func hasNoReader(w io.Writer) bool {
+	file, ok := w.(*os.File)
+	if !ok {
+		return false
+	}
+	polled := []unix.PollFd{{Fd: int32(file.Fd()), Events: unix.POLLOUT}}
+	_, _ = unix.Poll(polled, 0) // A failure reports nothing.
+	return polled[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
 }
 
 // checkOneLine refuses an event that COMMAND would take for several, if it got it as text.

@@ -38,6 +38,8 @@ const (
 	Failed
 	// Signalled is Failed by a SIGINT or SIGTERM that did not reach the supervisor.
 	Signalled
+	// LacksProgram is Failed with a status by which env, shells and the dynamic loader say that they could not run something.
+	LacksProgram
 )
 
 // RunBatch runs command, and returns when it and its descendants are all gone. They get SIGTERM when
@@ -111,6 +113,8 @@ func outcomeOf(err error) Outcome {
 		return Succeeded
 	case fatalSignal(syscall.SIGINT), fatalSignal(syscall.SIGTERM), ExitStatus(signalled + syscall.SIGINT), ExitStatus(signalled + syscall.SIGTERM):
 		return Signalled
+	case ExitStatus(126), ExitStatus(127):
+		return LacksProgram
 	}
 	switch err.(type) {
 	case ExitStatus, fatalSignal:

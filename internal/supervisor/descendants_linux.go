@@ -102,13 +102,16 @@ func signalAll(sig syscall.Signal, command *os.Process, pids iter.Seq[int]) {
 
 // descendants yields this process's descendants, a generation at a time. Parents
 // go first, so that a script can't go on to its next step.
-func descendants(yield func(pid int) bool) {
+func descendants(yield func(pid int) bool) { descendantsBut(func(int) bool { return false }, yield) }
+
+// descendantsBut leaves out the spared ones, and theirs.
+func descendantsBut(spared, yield func(pid int) bool) {
 	childrenOf, self, seen := childFinder(), os.Getpid(), make(map[int]bool)
 	for parents := []int{self}; len(parents) > 0; {
 		var generation []int
 		for _, parent := range parents {
 			for _, pid := range childrenOf(parent) {
-				if seen[pid] {
+				if seen[pid] || spared(pid) {
 					continue
 				}
 				seen[pid], generation = true, append(generation, pid)

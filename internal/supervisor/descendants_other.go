@@ -11,7 +11,9 @@ import (
 
 func adoptOrphans() error { return nil }
 
-func dieWithParent() *syscall.SysProcAttr { return nil }
+func dieWithParent() *syscall.SysProcAttr { return new(syscall.SysProcAttr) }
+
+func orphanKiller(bool) func() { return func() {} }
 
 func outweighDescendants() {}
 

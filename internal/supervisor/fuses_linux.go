@@ -154,6 +154,7 @@ type fuses struct {
 
 // newFuses lights the first ones. It must be called while the supervisor is still in the holder's job.
 // It gives the command a new group, unless that would take a terminal away from it.
+// With the deadline never, there are only tripwires.
 func newFuses(command *syscall.SysProcAttr, d deadline) (*fuses, error) {
 	f := &fuses{job: unix.Getpgrp(), room: freeDescriptors(), waking: noFuse, groups: make(map[int]fuse), tripwires: tripwires{}}
 	if terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
@@ -161,6 +162,7 @@ func newFuses(command *syscall.SysProcAttr, d deadline) (*fuses, error) {
 		f.groups[f.job] = noFuse
 	} else if command.Setpgid, command.Pgid = true, newGroup(); command.Pgid != 0 {
 		f.groups[command.Pgid] = noFuse
+		f.tripwires.cover([]int{-command.Pgid})
 	}
 	return f, f.moveTo(d)
 }
@@ -261,6 +263,9 @@ func (f *fuses) moveTo(d deadline) error {
 
 // relight lights each new fuse before it puts out the old one.
 func (f *fuses) relight() error {
+	if f.deadline == never {
+		return nil
+	}
 	began := systemClock()
 	for group, old := range f.groups {
 		lit, err := f.light(group)
@@ -280,6 +285,9 @@ func (f *fuses) relight() error {
 
 // light leaves the supervisor a moment to be first, so that as a rule the job is not stopped.
 func (f *fuses) light(group int) (fuse, error) {
+	if f.deadline == never {
+		return noFuse, nil
+	}
 	if group == 0 {
 		return noFuse, errors.New("it can't reach a job outside this PID namespace, so run tideline under setsid or script")
 	}

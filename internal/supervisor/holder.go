@@ -138,6 +138,7 @@ func awaitReport(kill context.Context, child *exec.Cmd, deadlines *Deadlines, re
 	}
 	defer failureIn.Close()
 
+	killOrphans := orphanKiller(child.SysProcAttr != nil && child.SysProcAttr.Setsid)
 	err = startWithPipes(child, deadlinesIn, failureOut)
 	failureOut.Close()
 	if err != nil {
@@ -160,13 +161,3 @@ func awaitReport(kill context.Context, child *exec.Cmd, deadlines *Deadlines, re
 type ExitStatus uint8
 
 func (s ExitStatus) Error() string { return fmt.Sprint("exit status ", uint8(s)) }
-
-// killOrphans kills the processes that a dead supervisor has left to this one.
-func killOrphans() {
-	gone := make(chan struct{})
-	go func() {
-		defer close(gone)
-		reapChildren(func(int, syscall.WaitStatus) {})
-	}()
-	killUntil(gone, func() { killDescendants(nil) })
-}

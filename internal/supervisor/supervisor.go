@@ -112,7 +112,7 @@ type supervisor struct {
 	deadlines <-chan deadline
 	deadline  deadline // the latest; zero, and so past, once the holder has died
 	command   *os.Process
-	fuses     *fuses        // nil unless the lease is a lock
+	fuses     *fuses        // a lock's, or only tripwires for a batch, or else nil
 	unlit     error         // why the fuses could not follow the last renewal
 	ended     chan error    // gets the command's result
 	allGone   chan struct{} // closed when no descendant is left
@@ -127,10 +127,14 @@ func (s *supervisor) start(command []string) error {
 	child := exec.Command(command[0], command[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.SysProcAttr = dieWithParent()
-	if s.deadline != never && !s.isBatch {
-		if s.fuses, s.unlit = newFuses(child.SysProcAttr, s.deadline); s.unlit != nil {
-			return fmt.Errorf("not started: %w", s.unlit)
-		}
+	if s.isBatch {
+		child.SysProcAttr.Setpgid = true // Or a signal to its own group would pass for a service manager's.
+		s.fuses, s.unlit = newFuses(child.SysProcAttr, never)
+	} else if s.deadline != never {
+		s.fuses, s.unlit = newFuses(child.SysProcAttr, s.deadline)
+	}
+	if s.unlit != nil {
+		return fmt.Errorf("not started: %w", s.unlit)
 	}
 	if err := child.Start(); err != nil {
 		return ExplainStart(child, err)
@@ -141,7 +145,7 @@ func (s *supervisor) start(command []string) error {
 	// A command with a terminal stays in the holder's job, and the supervisor leaves. Or whatever
 	// stops or kills the job, such as Ctrl-Z, would leave nobody to end the processes outside it.
 	_, _ = syscall.Setsid() // It fails only in a group's leader, which the supervisor never is.
-	if s.fuses != nil {
+	if s.fuses != nil && !s.isBatch {
 		outweighDescendants()
 	}
 	go func() {
@@ -159,7 +163,7 @@ func (s *supervisor) start(command []string) error {
 
 // setDeadline leaves the fuses as they are if the holder has died. A renewal that they can't follow doesn't count.
 func (s *supervisor) setDeadline(d deadline) {
-	if s.fuses != nil && d != (deadline{}) {
+	if s.fuses != nil && !s.isBatch && d != (deadline{}) {
 		if s.unlit = s.fuses.moveTo(d); s.unlit != nil {
 			return
 		}

@@ -1,0 +1,112 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// memberAfter prepares a shell that runs prelude and then becomes a member, whose COMMAND is script.
+func (c cluster) memberAfter(prelude, script string) *exec.Cmd {
+	return exec.CommandContext(deadline(c.t), "sh", "-c", prelude+"\n"+`exec "$@"`, "-", c.Binary(), "consume", "g", "--addr", strings.Join(c.addrs, ","),
+		"--timeout", patience.String(), "--streams", "s", "--park-after", "1", "--", "sh", "-c", script)
+}
+
+// isAtWork is false for a zombie too.
+func isAtWork(pid int) bool {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	return err == nil && !strings.Contains(string(stat), ") Z ")
+}
+
+func TestAMissingInterpreterBlamesNoEvent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s", "good event")
+	interpreter := t.TempDir() + "/sh"
+	_, said := c.startJob("consume", "g", "--streams", "s", "--park-after", "1", "--", "env", interpreter, "-c", "cat >&2; exit 127")
+	if rest := said("exit status 127"); !strings.Contains(rest, "trying again") {
+		t.Fatal("the event has failed")
+	}
+	check(t, os.Symlink("/bin/sh", interpreter))
+	said("good event")
+	said("has failed") // Now it has read the event.
+}
+
+func TestAMemberWhoseOutputIsClosedBlamesNoEvent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s", "good")
+	reader, writer, err := os.Pipe()
+	check(t, err)
+	defer writer.Close()
+	check(t, reader.Close())
+	member := c.memberAfter("", "exec yes")
+	member.Stdout = writer
+	if err := member.Run(); member.ProcessState.ExitCode() != 1 {
+		t.Fatalf("the member ended with %v", err)
+	}
+	c.expectToBeGiven("good", []string{"consume", "g", "--streams", "s"})
+}
+
+func TestACommandMaySignalItsOwnGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s", "event 1")
+	c.run("append", "s", "event 2")
+	_, said := c.startJob("consume", "g", "--streams", "s", "--max-batch", "1", "--", "sh", "-c", `cat >&2; trap "" TERM; kill 0`)
+	if got := said("event ") + said("event "); got != "12" {
+		t.Errorf("it was given the events %s", got)
+	}
+}
+
+func TestACommandsChildrenStopIfMemberAndSupervisorAreKilled(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s", "a")
+	member, said := c.startJob("consume", "g", "--streams", "s", "--", "sh", "-c", `sleep 600 & echo "busy $PPID $!" >&2; wait`)
+	var supervisor, child int
+	check(t, errOf(fmt.Sscan(said("busy "), &supervisor, &child)))
+	check(t, member.Process.Signal(syscall.SIGSTOP)) // So the two kills are as one.
+	check(t, errOf(syscall.Wait4(member.Process.Pid, nil, syscall.WUNTRACED, nil)))
+	check(t, syscall.Kill(supervisor, syscall.SIGKILL))
+	check(t, member.Process.Kill())
+	eventually(t, "COMMAND's child has gone", func() bool { return !isAtWork(child) })
+}
+
+func TestADeadSupervisorsMemberKillsOnlyItsCommandsProcesses(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s", "a")
+	said := c.listenTo(c.memberAfter(`sleep 600 & echo "sidecar $!" >&2`, `setsid sleep 600 & echo "busy $PPID $!" >&2; wait`))
+	var sidecar, supervisor, child int
+	check(t, errOf(fmt.Sscan(said("sidecar "), &sidecar)))
+	defer syscall.Kill(sidecar, syscall.SIGKILL)
+	check(t, errOf(fmt.Sscan(said("busy "), &supervisor, &child)))
+	check(t, syscall.Kill(supervisor, syscall.SIGKILL))
+	if said("its supervisor died"); !isAtWork(sidecar) || isAtWork(child) {
+		t.Errorf("the sidecar lives: %v, and COMMAND's child: %v", isAtWork(sidecar), isAtWork(child))
+	}
+}
+
+func TestACommandThatIsSignalledFirstDoesNotAcknowledge(t *testing.T) {
+	if knownbug.Expect(t, "command-signalled-first-acknowledges", "the interrupted event was acknowledged") {
+		return
+	}
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s", "1")
+	c.run("append", "s", "2")
+	script := `trap "exit 0" TERM; echo "busy $$ $(cat)" >&2; while :; do sleep 0.01; done`
+	_, said := c.startJob("watch", "--stream", "s", "--name", "s", "--since", "oldest", "--max-batch", "1", "--", "sh", "-c", script)
+	var command int
+	check(t, errOf(fmt.Sscan(said("busy "), &command)))
+	check(t, syscall.Kill(command, syscall.SIGTERM))
+	if !strings.HasSuffix(said("busy "), " 1") {
+		t.Error("the interrupted event was acknowledged")
+	}
+}
