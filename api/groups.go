@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 )
@@ -32,6 +33,10 @@ const (
 	// MaxFailureBytes is how much of a failure's text is kept.
 	MaxFailureBytes = 256
 )
+
+// JoinedGeneration is no group's. A member that has registered sends an OpUpdateGroup with it. That is
+// refused and changes nothing, but overtakes any reset or deletion whose caller had found no members.
+const JoinedGeneration uint64 = math.MaxUint64
 
 const membersSuffix = "#members"
 

@@ -180,9 +180,11 @@ type GroupDefinition struct {
 	// Set by the node: whom the group's state is charged to.
 	Tenant uint64 `protobuf:"varint,7,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The Unix time at which it starts, if that was then still ahead. It gets no earlier event.
-	NotBeforeMs   int64 `protobuf:"varint,61,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NotBeforeMs int64 `protobuf:"varint,61,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
+	// The same in a command. It is never stored, since earlier releases' resets send back what they have read.
+	NewNotBeforeMs int64 `protobuf:"varint,62,opt,name=new_not_before_ms,json=newNotBeforeMs,proto3" json:"new_not_before_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupDefinition) Reset() {
@@ -267,6 +269,13 @@ func (x *GroupDefinition) GetTenant() uint64 {
 func (x *GroupDefinition) GetNotBeforeMs() int64 {
 	if x != nil {
 		return x.NotBeforeMs
+	}
+	return 0
+}
+
+func (x *GroupDefinition) GetNewNotBeforeMs() int64 {
+	if x != nil {
+		return x.NewNotBeforeMs
 	}
 	return 0
 }
@@ -663,7 +672,7 @@ var File_api_groups_proto protoreflect.FileDescriptor
 
 const file_api_groups_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/groups.proto\x12\vtideline.v1\x1a\x12api/tideline.proto\"\xee\x01\n" +
+	"\x10api/groups.proto\x12\vtideline.v1\x1a\x12api/tideline.proto\"\x99\x02\n" +
 	"\x0fGroupDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\astreams\x18\x02 \x01(\tR\astreams\x12\x1e\n" +
@@ -675,7 +684,8 @@ const file_api_groups_proto_rawDesc = "" +
 	"\x05start\x18\x05 \x03(\x04R\x05start\x12\x1c\n" +
 	"\tovertaken\x18\x06 \x03(\rR\tovertaken\x12\x16\n" +
 	"\x06tenant\x18\a \x01(\x04R\x06tenant\x12\"\n" +
-	"\rnot_before_ms\x18= \x01(\x03R\vnotBeforeMs\"H\n" +
+	"\rnot_before_ms\x18= \x01(\x03R\vnotBeforeMs\x12)\n" +
+	"\x11new_not_before_ms\x18> \x01(\x03R\x0enewNotBeforeMs\"H\n" +
 	"\x10GroupDefinitions\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.tideline.v1.GroupDefinitionR\x06groups\"\xbe\x01\n" +
 	"\bGroupRef\x12\x1e\n" +

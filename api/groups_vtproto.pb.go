@@ -49,6 +49,13 @@ func (m *GroupDefinition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewNotBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewNotBeforeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.NotBeforeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotBeforeMs))
 		i--
@@ -511,6 +518,9 @@ func (m *GroupDefinition) SizeVT() (n int) {
 	if m.NotBeforeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NotBeforeMs))
 	}
+	if m.NewNotBeforeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewNotBeforeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -972,6 +982,25 @@ func (m *GroupDefinition) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NotBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewNotBeforeMs", wireType)
+			}
+			m.NewNotBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewNotBeforeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2204,6 +2233,25 @@ func (m *GroupDefinition) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NotBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewNotBeforeMs", wireType)
+			}
+			m.NewNotBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewNotBeforeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -25,15 +25,18 @@ func (c *Client) Consume(ctx context.Context, group, streams string, o ConsumeOp
 // ConsumeBatches is Consume for a caller that takes batches from the Member itself. serve is called each time that
 // it has joined. It must finish its batches, and return the error of Next.
 func (c *Client) ConsumeBatches(ctx context.Context, group, streams string, o ConsumeOptions, serve func(context.Context, *Member) error) error {
-	g, err := c.groupToJoin(ctx, group, streams, o)
-	for joined := false; ctx.Err() == nil; {
-		if err != nil && !(joined && passing(err)) {
-			return err
-		}
-		var m *Member
-		if m, err = c.join(ctx, g, o); err == nil {
-			joined, err = true, cmp.Or(serve(ctx, m), ErrClosed)
+	for ctx.Err() == nil {
+		m, err := c.Join(ctx, group, streams, o)
+		if err == nil {
+			o.Generation, err = m.generation, cmp.Or(serve(ctx, m), ErrClosed)
 			_ = m.Leave(context.WithoutCancel(ctx)) // If that fails, the lease expires.
+		}
+		switch {
+		case ctx.Err() != nil:
+		case !passing(err):
+			return err
+		case o.Generation == 0: // The address may be wrong.
+			slog.Warn("tideline: a member has yet to join its group, and tries again", "group", group, "error", err)
 		}
 	}
 	return nil

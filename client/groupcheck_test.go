@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/knownbug"
 )
 
 // The first made every backup fail, and the second every list of groups over HTTP.
@@ -44,9 +42,7 @@ func TestCreatingAGroupAgainHasEachShardBegin(t *testing.T) {
 }
 
 func TestALargeEventInHandHoldsUpNoOtherStream(t *testing.T) {
-	if knownbug.Expect(t, "large-event-holds-up-its-member", "another stream's event did not come") {
-		return
-	}
+	t.Parallel()
 	ctx, c := connect(t, client.Config{})
 	cluster, name := must(c.Cluster(ctx)), newName()
 	other := name + "/"
@@ -57,9 +53,36 @@ func TestALargeEventInHandHoldsUpNoOtherStream(t *testing.T) {
 	must(c.Append(ctx, name, make([]byte, cluster.MaxEventBytes)))
 	must(m.Next(ctx, 1))
 	must(c.Append(ctx, other, []byte("small")))
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
 	if _, err := m.Next(ctx, 1); err != nil {
 		t.Errorf("another stream's event did not come: %v", err)
+	}
+}
+
+func TestAStreamThatIsGivenBackUntouchedFillsNoBuffer(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name := newName()
+	must(c.Append(ctx, name, []byte("a"), []byte("b"), []byte("c")))
+	m := must(c.Join(ctx, name, name, client.ConsumeOptions{}))
+	for events := 3; events > 1; { // A new writer sends all again.
+		b := must(m.Next(ctx, 3))
+		events = len(b.Events)
+		b.Release(0)
+	}
+	must(0, m.Leave(ctx))
+	if got := drain(ctx, c, name); got != "a b c end" {
+		t.Errorf("the next member got %q", got)
+	}
+}
+
+// An earlier release's reset sends back the definition that it has read, with the fields that it doesn't know.
+func TestAResetThatRepeatsTheDefinitionDropsAStartThatIsAhead(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name := newName()
+	must(0, c.CreateGroup(ctx, client.Group{Name: name, Streams: name}, client.StartAt(time.Now().Add(time.Hour))))
+	must(c.Command(ctx, api.OpResetGroup, name, must(c.Query(ctx, api.OpGetGroup, name, nil))))
+	if got := drain(ctx, c, name); got != "end" {
+		t.Errorf("it got %q", got)
 	}
 }

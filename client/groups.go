@@ -53,96 +53,116 @@ func checkParkAfter(failures int) error {
 // CreateGroup creates a group, unless it exists. It fails with ErrConflict if that one has other
 // Streams, or another ParkAfter than a g.ParkAfter above 0. A member that joins does the same.
 func (c *Client) CreateGroup(ctx context.Context, g Group, start Start) error {
+	_, err := c.EnsureGroup(ctx, g, start)
+	return err
+}
+
+// EnsureGroup is CreateGroup, and says whether it made the group. One that exists keeps its place, whatever start is.
+func (c *Client) EnsureGroup(ctx context.Context, g Group, start Start) (created bool, _ error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	ctx, err := c.prepaid(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
-	defined, err := c.ensureGroup(ctx, g, start, true)
+	defined, created, err := c.ensureGroup(ctx, g, start, true)
 	if err == nil {
 		// An earlier call may have failed before the shards began, and they would then miss what retention removes.
 		_, err = c.lag(ctx, defined)
 	}
-	return err
+	return created, err
 }
 
 // ensureGroup creates a group, unless it exists. With confirm it asks for that even so, and thus overtakes a deletion that was given up.
-func (c *Client) ensureGroup(ctx context.Context, want Group, start Start, confirm bool) (*api.GroupDefinition, error) {
+func (c *Client) ensureGroup(ctx context.Context, want Group, start Start, confirm bool) (_ *api.GroupDefinition, created bool, _ error) {
 	if err := cmp.Or(checkPrefix(want.Streams), checkParkAfter(want.ParkAfter)); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	g, err := c.findGroup(ctx, want.Name)
 	if errors.Is(err, ErrNoGroup) || err == nil && confirm && g.Streams == want.Streams {
 		g = &api.GroupDefinition{Name: want.Name, Streams: want.Streams, ParkAfter: uint32(want.ParkAfter)}
-		if err = c.startGroup(ctx, api.OpCreateGroup, g, start); errors.Is(err, ErrConflict) {
+		err = c.createGroup(ctx, g, start)
+		if created = err == nil; errors.Is(err, ErrConflict) {
 			g, err = c.findGroup(ctx, want.Name) // It exists, or another member was first.
 		}
 	}
 	switch {
 	case err != nil:
-		return nil, err
 	case g.Streams != want.Streams:
-		return nil, fmt.Errorf("%w: the group %q consumes the streams under %q: use another name, or delete it", ErrConflict, g.Name, g.Streams)
+		err = fmt.Errorf("%w: the group %q consumes the streams under %q: use another name, or delete it", ErrConflict, g.Name, g.Streams)
 	case want.ParkAfter != 0 && int(g.ParkAfter) != want.ParkAfter:
-		return nil, fmt.Errorf("%w: the group %q exists, and doesn't park after %d failures: change that setting first", ErrConflict, g.Name, want.ParkAfter)
+		err = fmt.Errorf("%w: the group %q exists, and doesn't park after %d failures: change that setting first", ErrConflict, g.Name, want.ParkAfter)
 	}
-	return g, nil
+	return g, created, err
 }
 
 func (c *Client) findGroup(ctx context.Context, name string) (*api.GroupDefinition, error) {
-	if err := checkGroupName(name); err != nil {
-		return nil, err
-	}
-	encoded, err := c.Query(ctx, api.OpGetGroup, name, nil)
-	if err == nil && len(encoded) == 0 {
-		err = fmt.Errorf("%w: %q", ErrNoGroup, name)
-	}
-	g := new(api.GroupDefinition)
-	return g, cmp.Or(err, g.UnmarshalVT(encoded))
+	g, _, err := c.seeGroup(ctx, name)
+	return g, err
 }
 
-// startGroup begins a generation of g, and sets its number.
-func (c *Client) startGroup(ctx context.Context, operation string, g *api.GroupDefinition, start Start) (err error) {
-	g.NotBeforeMs = stillAhead(start.time)
-	if g.Start, err = c.offsetsOf(ctx, g.Streams, start); err != nil {
-		return err
+// seeGroup is findGroup, and says how far the group's shard had got.
+func (c *Client) seeGroup(ctx context.Context, name string) (_ *api.GroupDefinition, seen uint64, _ error) {
+	if err := checkGroupName(name); err != nil {
+		return nil, 0, err
 	}
-	ack, err := c.Command(ctx, operation, g.Name, marshal(g))
+	deadline, err := c.begin(ctx)
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
-	// This has each shard begin, so that it notices from now on what retention removes.
-	g.Generation = ack.Offset + 1
-	lag, err := c.lag(ctx, g)
-	if err != nil || lag.FullShards == 0 || operation != api.OpCreateGroup {
+	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: &api.Filter{Name: name}, Command: &api.Command{Operation: api.OpGetGroup}})
+	if r.Err == nil && len(r.Response.Result) == 0 {
+		r.Err = fmt.Errorf("%w: %q", ErrNoGroup, name)
+	}
+	g := new(api.GroupDefinition)
+	return g, r.Response.GetNext(), cmp.Or(r.Err, g.UnmarshalVT(r.Response.GetResult()))
+}
+
+func (c *Client) createGroup(ctx context.Context, g *api.GroupDefinition, start Start) error {
+	lag, err := c.startGroup(ctx, g, start, func() (Ack, error) { return c.Command(ctx, api.OpCreateGroup, g.Name, marshal(g)) })
+	if err != nil || lag.FullShards == 0 {
 		return err
 	}
 	_, err = c.Command(ctx, api.OpDeleteGroup, g.Name, marshal(g))
 	return cmp.Or(err, fmt.Errorf("%w, or for another group: a cluster has %d at most, and a tenant no more than it leaves free", ErrStateFull, api.MaxGroups))
 }
 
+// startGroup begins a generation of g by a command that send makes, and sets its number.
+func (c *Client) startGroup(ctx context.Context, g *api.GroupDefinition, start Start, send func() (Ack, error)) (_ *api.GroupLag, err error) {
+	g.NewNotBeforeMs = stillAhead(start.time)
+	if g.Start, err = c.offsetsOf(ctx, g.Streams, start); err != nil {
+		return nil, err
+	}
+	ack, err := send()
+	if err != nil {
+		return nil, err
+	}
+	// This has each shard begin, so that it notices from now on what retention removes.
+	g.Generation = ack.Offset + 1
+	return c.lag(ctx, g)
+}
+
 // ResetGroup has a group start again, and discards its parked events. It fails with ErrConflict while the group has members.
 func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	g, err := c.findIdleGroup(ctx, name)
+	g, err := c.findGroup(ctx, name)
 	if err == nil {
 		ctx, err = c.prepaid(ctx)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = c.startGroup(ctx, g, start, func() (Ack, error) { return c.endGeneration(ctx, api.OpResetGroup, g) })
 	}
-	return c.startGroup(ctx, api.OpResetGroup, g, start)
+	return err
 }
 
 // DeleteGroup removes a group and its progress. It fails with ErrConflict while the group has members.
 func (c *Client) DeleteGroup(ctx context.Context, name string) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	g, err := c.findIdleGroup(ctx, name)
+	g, err := c.findGroup(ctx, name)
 	if err == nil {
-		_, err = c.Command(ctx, api.OpDeleteGroup, name, marshal(g))
+		_, err = c.endGeneration(ctx, api.OpDeleteGroup, g)
 	}
 	return err
 }
@@ -157,18 +177,6 @@ func (c *Client) SetParkAfter(ctx context.Context, name string, failures int) er
 		_, err = c.Command(ctx, api.OpUpdateGroup, name, marshal(g))
 	}
 	return err
-}
-
-func (c *Client) findIdleGroup(ctx context.Context, name string) (*api.GroupDefinition, error) {
-	g, err := c.findGroup(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	members, err := c.members(ctx, g)
-	if len(members) > 0 {
-		return nil, fmt.Errorf("%w: the group %q has %d members: stop them first, and wait out the TTL of any that died", ErrConflict, name, len(members))
-	}
-	return g, err
 }
 
 func (c *Client) members(ctx context.Context, g *api.GroupDefinition) ([]Instance, error) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,23 +26,13 @@ func consume(ctx context.Context, t *testing.T, c *client.Client, name string, o
 	return func() { cancel(); running.Wait() }
 }
 
-// epochs returns each shard's present epoch.
-func epochs(ctx context.Context, c *client.Client) (all [testShards]uint64) {
-	for slices.Contains(all[:], 0) {
-		ack := must(c.Append(ctx, newName(), nil))
-		all[ack.Shard] = ack.Epoch
-	}
-	return all
-}
-
-// A failover during a join or a leave may repeat events, and a busy machine can cause one. Only that shard's events are excused.
 func TestMembersThatComeAndGoHandleEachEventOnceAndInOrder(t *testing.T) {
 	t.Parallel()
 	const streams, rounds = 20, 6
 	ctx, c := connect(t, client.Config{})
-	name, handled := newName(), make(chan client.Event, streams*rounds*rounds)
+	name, handled := newName(), make(chan client.Event, 2*streams*rounds)
 	var stops []func()
-	before := epochs(ctx, c)
+	counts := map[string]int{}
 	for round := range rounds {
 		stops = append(stops, consume(ctx, t, c, name, client.ConsumeOptions{}, func(_ context.Context, e client.Event) error {
 			handled <- e
@@ -56,38 +45,18 @@ func TestMembersThatComeAndGoHandleEachEventOnceAndInOrder(t *testing.T) {
 			}
 		}
 	}
-	counts, following := map[string]int{}, map[string]int{}
-	var repeats []client.Event
-	isNew := func(e client.Event) bool {
-		round := must(strconv.Atoi(string(e.Data)))
-		if round > following[e.Name] && round != counts[e.Name] {
-			t.Fatalf("%s of %s came after %d events", e.Data, e.Name, following[e.Name])
-		}
-		if following[e.Name] = round + 1; round < counts[e.Name] {
-			repeats = append(repeats, e)
-			return false
-		}
-		counts[e.Name]++
-		return true
-	}
 	for range streams * rounds {
-		for !isNew(<-handled) {
+		if e := <-handled; string(e.Data) != fmt.Sprint(counts[e.Name]) {
+			t.Fatalf("%s of %s came after %d events", e.Data, e.Name, counts[e.Name])
+		} else {
+			counts[e.Name]++
 		}
 	}
 	for _, stop := range stops {
 		stop()
 	}
-	for len(handled) > 0 {
-		isNew(<-handled)
-	}
-	status, after := must(c.GroupStatus(ctx, name)), epochs(ctx, c)
-	for _, e := range repeats {
-		if after[e.Shard] == before[e.Shard] {
-			t.Errorf("%s of %s was repeated without a failover", e.Data, e.Name)
-		}
-	}
-	if status.Lag.Events != 0 && after == before || len(status.Members) != 0 {
-		t.Errorf("in the end the group is %+v", status)
+	if status := must(c.GroupStatus(ctx, name)); status.Lag.Events != 0 || len(status.Members) != 0 || len(handled) != 0 {
+		t.Errorf("in the end, %d events were repeated and the group is %+v", len(handled), status)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -64,11 +63,15 @@ type Member struct {
 // Join makes a member of a group, which it creates if need be. It is for those who want batches, or to do
 // their own scheduling: most should use Consume. ctx covers only the joining.
 func (c *Client) Join(ctx context.Context, group, streams string, o ConsumeOptions) (*Member, error) {
-	g, err := c.groupToJoin(ctx, group, streams, o)
-	if err != nil {
-		return nil, err
+	for {
+		g, err := c.groupToJoin(ctx, group, streams, o)
+		if err != nil {
+			return nil, err
+		}
+		if m, err := c.join(ctx, g, o); o.Generation != 0 || !errors.Is(err, errGroupReplaced) {
+			return m, err
+		}
 	}
-	return c.join(ctx, g, o)
 }
 
 // groupToJoin finds or creates a group, unless the member would be refused for its options.
@@ -78,12 +81,11 @@ func (c *Client) groupToJoin(ctx context.Context, group, streams string, o Consu
 		return nil, err
 	}
 	if o.Generation == 0 {
-		return c.ensureGroup(ctx, Group{group, streams, o.ParkAfter}, o.Start, false)
+		g, _, err := c.ensureGroup(ctx, Group{group, streams, o.ParkAfter}, o.Start, false)
+		return g, err
 	}
-	g, err := c.findGroup(ctx, group)
-	if errors.Is(err, ErrNoGroup) || err == nil && (g.Generation != o.Generation || g.Streams != streams) {
-		return nil, fmt.Errorf("%w: the group %q has been reset or deleted", ErrConflict, group)
-	}
+	g := &api.GroupDefinition{Name: group, Streams: streams, Generation: o.Generation}
+	_, err = c.seeGeneration(ctx, g)
 	return g, err
 }
 
@@ -94,10 +96,16 @@ func (c *Client) join(ctx context.Context, g *api.GroupDefinition, o ConsumeOpti
 		Meta: map[string]string{api.GenerationKey: strconv.FormatUint(g.Generation, 10)},
 	}
 	lease, err := c.Register(ctx, in, LeaseOptions{})
-	if err == nil {
+	if err != nil {
+		return nil, err
+	}
+	if err = c.holdGeneration(ctx, g); err == nil {
 		err = c.lock()
 	}
 	if err != nil {
+		leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leavingPatience)
+		defer cancel()
+		_ = lease.release(leaving) // If that fails, the lease expires.
 		return nil, err
 	}
 	defer c.unlock()

@@ -14,37 +14,6 @@ import (
 // fussy is a COMMAND that prints its batch, unless that has a poisoned event.
 var fussy = []string{"--", "sh", "-c", `batch=$(cat); case "$batch" in *poison*) exit 3;; esac; printf '%s\n' "$batch"`}
 
-// epochs returns each shard's latest epoch that any node knows.
-func (c cluster) epochs() (latest [shards]uint64) {
-	for _, status := range c.Statuses(deadline(c.t)) {
-		for _, s := range status.GetShards() {
-			for _, segment := range s.Segments {
-				latest[s.Shard] = max(latest[s.Shard], segment.Epoch)
-			}
-		}
-	}
-	return latest
-}
-
-// startMember runs `consume GROUP ...`. Once it has handled every event, leave stops it with its progress saved.
-// A leave promises that only if no shard fails over meanwhile, which a busy machine can cause. If one has, another member handles the repeats.
-func (c cluster) startMember(args ...string) (member *process, leave func()) {
-	before := c.epochs()
-	member = c.start(args...)
-	return member, func() {
-		member.signal(syscall.SIGTERM).finish(0)
-		if c.run("groups", args[1]); c.epochs() == before { // Each shard's writer has answered, so no failover is under way.
-			return
-		}
-		_, leave := c.startMember(args...)
-		eventually(c.t, "the group has caught up", func() bool {
-			group := c.run("groups", args[1])[0]
-			return len(group.Members) > 0 && group.Lag+group.Unread == 0
-		})
-		leave()
-	}
-}
-
 func TestAGroupsProgressAndParkedEventsOutliveARestore(t *testing.T) {
 	t.Parallel()
 	source, target := startCluster(t, localcluster.Config{}), startCluster(t, localcluster.Config{})
@@ -52,13 +21,13 @@ func TestAGroupsProgressAndParkedEventsOutliveARestore(t *testing.T) {
 	poisoned := nameInShard("orders/", 0)
 	source.run("append", poisoned, "poison")
 	appendToEachShard(t, source.ownClient(), "first")
-	member, leave := source.startMember(append(consume, fussy...)...)
+	member := source.start(append(consume, fussy...)...)
 	expectFromEachShard(t, member, "first")
 	if groups := source.run("groups"); len(groups) != 1 || len(groups[0].Members) != 1 {
 		t.Errorf("the groups are %+v", groups)
 	}
 	source.start("group", "delete", "workers").fails("stop them first")
-	leave()
+	member.signal(syscall.SIGTERM).finish(0)
 	source.run("group", "create", "latecomers", "--streams", "orders/", "--from", "now")
 	appendToEachShard(t, source.ownClient(), "second")
 
@@ -91,9 +60,9 @@ func TestARestoreKeepsAGroupsProgressThoughItsDefinitionComesLate(t *testing.T) 
 	}
 	consume := []string{"consume", group, "--streams", "orders/", "--", "cat"}
 	appendToEachShard(t, c, "first")
-	member, leave := source.startMember(consume...)
+	member := source.start(consume...)
 	expectFromEachShard(t, member, "first")
-	leave()
+	member.signal(syscall.SIGTERM).finish(0)
 	appendToEachShard(t, c, "second")
 	target.run("restore", source.backUp())
 	expectFromEachShard(t, target.start(consume...), "second")

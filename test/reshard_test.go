@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/harborline/tideline/client"
@@ -38,10 +39,10 @@ func TestARestoreIntoAnotherNumberOfShards(t *testing.T) {
 			}
 		}
 	}
-	member, leave := source.startMember(append(consume, fussy...)...)
+	member := source.start(append(consume, fussy...)...)
 	untilEach(t, member, "first")
 	eventually(t, "the poison is parked", func() bool { return source.run("groups", "workers")[0].Parked == 1 })
-	leave()
+	member.signal(syscall.SIGTERM).finish(0)
 	source.run("group", "create", "latecomers", "--streams", "orders/", "--from", "now")
 	for i := range streams {
 		check(t, errOf(old.Append(deadline(t), name(i), []byte("second"))))

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,9 +37,9 @@ func fillToSalvage(t *testing.T, c cluster) (expectRestored func(cluster)) {
 	check(t, errOf(c.ownClient().SaveCursor(deadline(t), "reader", client.Cursor(acks[41].Cursor))))
 	check(t, errOf(c.ownClient().SaveCursor(deadline(t), "overtaken", client.Cursor(acks[3].Cursor))))
 	appendToEachShard(t, c.ownClient(), "first")
-	member, leave := c.startMember(consume...)
+	member := c.start(consume...)
 	expectFromEachShard(t, member, "first")
-	leave()
+	member.signal(syscall.SIGTERM).finish(0)
 	c.Node(1).Kill()
 	check(t, c.Node(1).Start())
 	check(t, c.WaitRepaired(deadline(t)))

@@ -154,6 +154,8 @@ func (c *consumeCommand) setAside(ctx context.Context, b *client.Batch, handled 
 	if offset, ok := c.named[e.Name]; !ok || offset != e.Offset {
 		c.named[e.Name] = e.Offset
 		c.out.note("%v; its stream waits", why)
+		b.Release(0) // The events behind it would fill the member's buffer. From now on it comes alone.
+		return
 	}
 	pause, cancel := context.WithTimeout(ctx, noVerdictPause)
 	context.AfterFunc(pause, func() {

@@ -42,13 +42,22 @@ func groupCommand(use, short, done string, change func(*client.Client, context.C
 func newGroupCreateCommand() *cobra.Command {
 	var g client.Group
 	var from string
-	cmd := groupCommand("create GROUP --streams PREFIX", "Create a group before its first member, unless it exists", "created", func(c *client.Client, ctx context.Context, name string) error {
+	cmd := &cobra.Command{Use: "create GROUP --streams PREFIX", Short: "Create a group before its first member, unless it exists", Args: arguments(1, 1)}
+	clientCommand(cmd, func(ctx context.Context, in invocation) error {
 		start, err := parseStart(from)
 		if err != nil {
 			return err
 		}
-		g.Name = name
-		return c.CreateGroup(ctx, g, start)
+		g.Name = in.args[0]
+		created, err := in.client.EnsureGroup(ctx, g, start)
+		if err != nil {
+			return err
+		}
+		line := map[string]any{"group": g.Name, "created": created}
+		if created {
+			return in.out.result(line, "created %s", g.Name)
+		}
+		return in.out.result(line, "%s exists already, and keeps its place", g.Name)
 	})
 	addDefinitionFlags(cmd, &g.Streams, &from, &g.ParkAfter)
 	return cmd

@@ -77,8 +77,8 @@ func (m *Member) End(cause error) {
 	m.continueLeaving()
 }
 
-// Leave starts no more batches. Once those in hand are done and the nodes have saved the
-// acknowledgements, it ends the member and calls left. The driver should then deregister it.
+// Leave starts no more batches. Once those in hand are done and all that it has handled is
+// committed, it ends the member and calls left. The driver should then deregister it.
 func (m *Member) Leave(left func()) {
 	m.leaving, m.left = true, append(m.left, left)
 	m.continueLeaving()
@@ -101,8 +101,9 @@ func (m *Member) continueLeaving() {
 				seat.say(&api.RunAck{Kind: api.RunAck_LEAVING})
 			}
 		}
+		m.ackSoon()
 	}
-	if !slices.ContainsFunc(m.seats, (*seat).delaysLeave) {
+	if !slices.ContainsFunc(m.seats, (*seat).delaysLeave) && !m.awaitsCommit() {
 		m.s.timers.set(&m.leaveBy, m.s.world.Now())
 	}
 }
@@ -147,6 +148,12 @@ func (m *Member) ackSoon() {
 func (m *Member) sendAcks() {
 	for _, seat := range m.seats {
 		seat.flush()
+	}
+	if m.leaveBy.armed { // A shard's writer may have changed.
+		for _, seat := range m.seats {
+			seat.askAbout((*memberStream).awaitsCommit)
+		}
+		m.ackSoon()
 	}
 }
 

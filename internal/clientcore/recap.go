@@ -51,15 +51,31 @@ func (m *Member) forgetIdleStreams() {
 		if st.idle++; st.busy || len(st.queue) > 0 {
 			st.idle = 0
 		}
-		return st.idle > idleSweeps && (!st.confirms || st.handled <= st.committed && len(st.replayed) == 0)
+		return st.idle > idleSweeps && !st.awaitsCommit()
 	})
 	for _, t := range m.seats {
-		// Until it has answered, the node may be of another history, in which the offsets are those of other events.
-		if t.answered && t.writes && m.history == m.s.History() {
-			t.recap(func(st *memberStream) bool {
-				return st.idle >= idleSweeps && st.confirms && slices.Index(m.s.shards[st.shard].replicas, t.at) == 0
-			})
+		t.askAbout(func(st *memberStream) bool { return st.idle >= idleSweeps && st.confirms })
+	}
+}
+
+func (st *memberStream) awaitsCommit() bool {
+	return st.confirms && (st.handled > st.committed || len(st.replayed) > 0)
+}
+
+func (m *Member) awaitsCommit() bool {
+	for _, st := range m.streams {
+		if st.awaitsCommit() {
+			return true
 		}
+	}
+	return false
+}
+
+// askAbout recaps those of the picked streams that the node writes, which then says what is committed.
+func (t *seat) askAbout(pick func(*memberStream) bool) {
+	// Until it has answered, the node may be of another history, in which the offsets are those of other events.
+	if m := t.m; t.answered && t.writes && m.history == m.s.History() {
+		t.recap(func(st *memberStream) bool { return pick(st) && slices.Index(m.s.shards[st.shard].replicas, t.at) == 0 })
 	}
 }
 

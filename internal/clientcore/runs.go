@@ -39,6 +39,7 @@ type run struct {
 	// next is what to acknowledge, and unreported is set while it is in seat.unreported.
 	next                        uint64
 	unreported, recalled, ended bool
+	lent                        int
 }
 
 // A Batch is consecutive events of one stream, which the driver must pass to Done.
@@ -66,11 +67,13 @@ type barrier struct {
 func (m *Member) receive(from *seat, r *api.Run, entries []*api.Entry) {
 	if r.Kind == api.Run_SAVED {
 		from.saving = false
+		from.askAbout((*memberStream).awaitsCommit)
 		m.continueLeaving()
 		return
 	}
 	if r.Kind == api.Run_COMMITTED {
 		m.noteCommitted(r.Committed)
+		m.continueLeaving()
 		return
 	}
 	if known := m.epochs[r.Shard]; r.Epoch < known {
@@ -164,6 +167,7 @@ func (st *memberStream) acknowledge(n int) {
 // endRun drops the stream's run, without a word.
 func (st *memberStream) endRun() {
 	if r, dropped := st.run, st.queue; r != nil {
+		r.repay()
 		if r.ended, st.run, st.queue = true, nil, nil; len(dropped) > 0 {
 			r.seat.free(dropped)
 		}
@@ -190,6 +194,7 @@ func (m *Member) Take(most int) *Batch {
 			b.Failures = first.Failures
 		}
 		m.inHand.add(b)
+		st.run.lend(b.Entries)
 		return b
 	}
 	return nil
@@ -200,6 +205,7 @@ func (m *Member) HasReady() bool { return len(m.ready) > 0 }
 
 // Done says that the first n events of a batch have been handled. If failure is not nil, the next has
 // failed, and comes again after a wait. Otherwise the rest can be taken again at once.
+// But with n of 0 the stream goes back to its node, so that its events take no room meanwhile.
 func (m *Member) Done(b *Batch, n int, failure error) {
 	st, r := b.stream, b.run
 	m.inHand.remove(b)
@@ -209,7 +215,9 @@ func (m *Member) Done(b *Batch, n int, failure error) {
 		st.replayed = append(st.replayed, b.Entries[0].Offset)
 	}
 	if st.run == r {
+		r.repay()
 		st.acknowledge(n)
+		r.recalled = r.recalled || n == 0
 		if failure != nil && n < len(b.Entries) {
 			st.endRun()
 			r.seat.say(&api.RunAck{Kind: api.RunAck_FAILED, Run: r.id, Next: r.next, Error: api.FailureText(failure.Error())})

@@ -1,9 +1,11 @@
-# Without `--json`, about 1 MiB of events behind events with line breaks stops all the other streams of a `consume` with a COMMAND. Give `--json`
+# Events behind events with line breaks stopped a member's other streams
 
-**Open.** Rank 372: Without `--json`, about 1 MiB of events behind events with line breaks stops all the other streams of a `consume` with a COMMAND. Give `--json`.
+**Fixed.** A batch that is released untouched takes its stream back to the node, which then sends the first event alone.
 
-**How it showed.** A test of a fix to `consume` showed it on real nodes, with [this script](../../test/open/testdata/members/backlog-behind-newlines-fills-a-member.py).
+**How it showed.** A test of a fix to `consume` put 400 KB behind each of twelve such events.
 
-**Cause.** A stream that waits keeps its share of the member's buffer, which only a failure frees.
+**Cause.** A stream that waited kept its share of the member's buffer, which only a failure freed.
 
-**Test.** `make test-open BUGS=backlog-behind-newlines-fills-a-member` expects the script to fail.
+**Cost.** A round trip and a read for each `Release(0)`, and up to 100 ms before that stream's second event.
+
+**Test.** `TestAStreamThatIsGivenBackUntouchedFillsNoBuffer`.

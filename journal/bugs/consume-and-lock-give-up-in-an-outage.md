@@ -1,9 +1,11 @@
-# A consumer that starts during an outage gives up after its timeout
+# A consumer that started during an outage gave up after its timeout
 
-**Open.** Rank 323: A consumer that starts during an outage gives up after its timeout.
+**Fixed.** In all three clients the first join is tried again, like any later one.
 
-**How it showed.** An independent test of groups and commands showed it on real nodes, with [this script](../../test/open/testdata/groups/consume-and-lock-give-up-in-an-outage.py).
+**How it showed.** An independent test of groups and commands found it. `consume` exited after 30 s without a majority.
 
-**Cause.** The wait through any outage exempts the first call.
+**Cause.** The wait through any outage exempted the first call.
 
-**Test.** `make test-open BUGS=consume-and-lock-give-up-in-an-outage` expects the script to fail.
+**Cost.** With a wrong address a member waits until it is stopped. Go logs a warning after each timeout.
+
+**Test.** `TestAMemberWaitsThroughAnOutageThatBeganBeforeIt`, and `TestPackages`, "early member".

@@ -8,4 +8,6 @@
 
 **What could be done.** Count a lease's expiry against an event that was alone in hand, and hand out suspects alone. A handler that hangs can't be told from a slow one without a time limit, so the test leaves that out.
 
+That was thought through, and not built. A writer knows only what it has sent, so the member would have to run a suspect alone, and first have that confirmed. Its other streams would wait meanwhile, after every death of a member. Counting expiries without that parks good events after a kill or a partition, which is worse.
+
 **Test.** `TestAnEventThatCrashesEveryMemberIsParked` is expected to fail.

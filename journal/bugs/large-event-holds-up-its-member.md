@@ -1,9 +1,11 @@
-# A large event in a slow handler holds up its member's other streams
+# A large event in a slow handler held up its member's other streams
 
-**Open.** Rank 354: While a member of a group handles an event as large as its buffer (1 MiB in Go, 128 KiB over gRPC and HTTP), it gets no other stream's events from that node. Nothing is lost. In Go, set `BufferBytes` to several times the largest event. Otherwise keep such handlers short.
+**Fixed.** An event over a quarter of the buffer takes no room in it while it is in hand. A gateway charges the token for all that a member holds.
 
-**How it shows.** A seat's credit comes back only when an event has been handled (`clientcore/seat.go`). A stream is held to a quarter of the window, but one event may exceed that.
+**How it showed.** A review found it: with one event of 1 MiB in hand, a member got nothing else from that node.
 
-**What could be done.** Give the credit back when a batch is taken, since the caller already bounds those in hand. That is safe in Go. But a gateway would then hold up to 1,000 large batches for a member, so it must first charge those to the token.
+**Cause.** Credit came back only when an event had been handled.
 
-**Test.** `TestALargeEventInHandHoldsUpNoOtherStream` is expected to fail.
+**Cost.** A member holds those events beside its buffers. [Events that wait behind slow handlers](slow-streams-fill-their-member.md) still fill them.
+
+**Test.** `TestALargeEventInHandHoldsUpNoOtherStream`.

@@ -6,6 +6,6 @@
 
 **Cause.** A creation had no bound, since it replaces only an absence. That of an existing group was only a read, and so overtook nothing.
 
-**Cost.** One more round trip for a creation, and a record for that of an existing group. A member that joins an existing group still only reads.
+**Cost.** One more round trip for a creation, and a record for that of an existing group. [A join](reset-succeeds-beside-a-member.md) has since come to do likewise.
 
 **Test.** The cases for groups in `TestGoSaysWhatItHasSeenWheneverItReplacesOrDestroys`.

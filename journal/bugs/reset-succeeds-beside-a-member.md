@@ -1,9 +1,11 @@
-# A group's reset succeeds if a member joins meanwhile, and ends that member
+# A group's reset succeeded if a member joined meanwhile, and ended that member
 
-**Open.** Rank 167: A group's reset succeeds if a member joins meanwhile, and ends that member.
+**Fixed.** A member that has registered overtakes resets and deletions, and then checks the generation. A reset or deletion that is overtaken looks for members again (`client/generation.go`). So a deletion that was given up can't undo a later join either.
 
-**How it showed.** An independent test of groups and commands showed it on real nodes, with [this script](../../test/open/testdata/groups/reset-succeeds-beside-a-member.py).
+**How it showed.** An independent test of groups and commands found it. It started a reset and a member together.
 
 **Cause.** The check for members is in one shard, and the write in another.
 
-**Test.** `make test-open BUGS=reset-succeeds-beside-a-member` expects the script to fail.
+**Cost.** A join takes two more round trips and one more record, and needs the shard of the group's name each time. The member, the operator's client and that shard's writer must all be of this release.
+
+**Test.** `TestAJoinOvertakesAResetOrDeletionThatFoundNoMembers`, `TestAJoinThatAResetOvertakesIsOfTheNewGeneration`.

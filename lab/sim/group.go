@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim/check"
 )
 
@@ -198,7 +199,12 @@ func (k *Consumer) stop() (m *membership) {
 func (k *Consumer) Leave() {
 	if m, cl := k.stop(), k.client; m != nil {
 		cl.after(0, func() {
+			began := cl.cluster.Now()
 			m.Leave(func() {
+				const drift = 100 * time.Millisecond
+				if errors.Is(m.Err(), clientcore.ErrClosed) && cl.cluster.Now()-began < timing.LongestLeave-drift {
+					m.checker.Left()
+				}
 				m.lease.Abandon()
 				cl.Deregister(m.lease.Registration)
 			})

@@ -56,7 +56,7 @@ export async function consume(
   let call = prepare("consume", request);
   try {
     for (let joined = false, backoff = FIRST_BACKOFF; ;) {
-      const { addr } = await cluster.current(joined ? Infinity : cluster.deadline(), signal);
+      const { addr } = await cluster.current(Infinity, signal);
       // A member that moves leaves its streams waiting for a TTL. So it has a connection of its own, and stays while its lease does.
       const member = new Member(new Connection(addr, cluster.config), handler, options);
       const began = now();

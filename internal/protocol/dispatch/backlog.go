@@ -162,5 +162,13 @@ func (s *stream) skipTo(next record.Offset) {
 		s.Failures = 0
 	}
 	s.d.noteGap(next)
+	s.recount()
 	s.wake()
+}
+
+// recount has a read find what retention has left of the backlog, though no member may want it yet.
+func (s *stream) recount() {
+	if !s.reading && s.unread < s.End {
+		s.wantRead()
+	}
 }

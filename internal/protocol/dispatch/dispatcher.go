@@ -42,8 +42,9 @@ type dispatcher struct {
 	recapped map[string]record.Offset
 	// resting has those that wait for a time.
 	resting []*stream
-	// horizon is the shard's, when the streams were last held against it.
+	// horizon and floors are the shard's, when the streams were last held against them.
 	horizon record.Offset
+	floors  record.Floors
 
 	// countedLag is for the status, while there are many streams. See summary.go.
 	countedLag *api.GroupLag
@@ -204,6 +205,14 @@ func (d *dispatcher) sweep(now time.Duration) {
 		d.horizon = horizon
 		for _, s := range d.list {
 			s.skipTo(horizon)
+		}
+	}
+	if floors := d.shard.log.Floors(); !slices.Equal(floors, d.floors) {
+		d.floors = floors
+		for _, s := range d.list {
+			if s.unread < floors.Of([]byte(s.Stream)) {
+				s.recount()
+			}
 		}
 	}
 	if d.full() {

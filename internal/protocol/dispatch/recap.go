@@ -50,11 +50,18 @@ func (d *dispatcher) holdsRecaps() bool {
 	return len(d.recapped) > 0 || slices.ContainsFunc(d.list, func(s *stream) bool { return s.From < min(s.recapped, s.End) })
 }
 
-// passRecapped moves the backlog past events that have been handled already, and reports whether there were any.
+// passRecapped moves the backlog past events that have been handled already, and reports whether there were any, or may be.
 // It passes only those that it has read, since any among them that are gone may call for a notice.
 func (s *stream) passRecapped() bool {
+	if s.run.id != 0 || len(s.replays) > 0 {
+		return false
+	}
+	if len(s.cached) == 0 && s.unread < min(s.recapped, s.End) {
+		s.wantRead()
+		return true
+	}
 	n := 0
-	for s.run.id == 0 && n < len(s.cached) && record.Offset(s.cached[n].Offset) < s.recapped {
+	for n < len(s.cached) && record.Offset(s.cached[n].Offset) < s.recapped {
 		n++
 	}
 	if n > 0 {

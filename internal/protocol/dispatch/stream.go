@@ -40,6 +40,8 @@ type stream struct {
 	unread record.Offset
 	// recapped is the offset below which a member has said that it is through. See recap.go.
 	recapped record.Offset
+	// returned is set from when a member gives the stream back of its own accord, until an event is handled.
+	returned bool
 	parking
 
 	// awake is set while it is in Groups.ready, and reading while it waits for a read.
@@ -94,18 +96,22 @@ func (s *stream) advance() {
 	switch owner := s.findOwner(); {
 	case s.holder != nil && (s.holder != owner || !hasWork):
 		s.recall()
-	case owner == nil || owner.seat == nil || s.reading || s.restsUntil != 0 || s.awaitsParking:
-	case s.run.id != 0 && (s.run.recalled || s.run.kind != api.Run_EVENTS || s.Failures > 0 || len(s.replays) > 0):
+	case s.reading || s.restsUntil != 0 || s.awaitsParking:
+	case s.passRecapped(): // A member that leaves waits for this, so it needs no seat.
+	case owner == nil || owner.seat == nil:
+	case s.run.id != 0 && (s.run.recalled || s.run.kind != api.Run_EVENTS || s.isStuck() || len(s.replays) > 0):
 	case len(s.replays) == 0 && len(s.cached) == 0 && s.unread >= s.End:
 	case s.holder == nil && !s.d.mayBegin(s, owner), !owner.seat.admits(s):
 	case len(s.replays) > 0:
 		s.sendReplay(owner)
-	case !s.passRecapped():
+	default:
 		s.sendEvents(owner)
 	}
 }
 
-// sendEvents sends an event that has failed alone, since it will probably fail again.
+// isStuck reports whether the first event has failed or come back. It is then sent alone, since that will probably happen again.
+func (s *stream) isStuck() bool { return s.Failures > 0 || s.returned }
+
 func (s *stream) sendEvents(to *member) {
 	most := min(maxRunBytes, to.seat.window/4+1)
 	if len(s.cached) == 0 {
@@ -115,7 +121,7 @@ func (s *stream) sendEvents(to *member) {
 		return
 	}
 	n := 0
-	for room := min(most-s.run.bytes, to.seat.credit); room > 0 && n < len(s.cached) && (n == 0 || s.Failures == 0); n++ {
+	for room := min(most-s.run.bytes, to.seat.credit); room > 0 && n < len(s.cached) && (n == 0 || !s.isStuck()); n++ {
 		room -= s.cached[n].Cost()
 	}
 	if n == 0 {
@@ -161,6 +167,7 @@ func (s *stream) acknowledge(ack *api.RunAck) {
 	case len(s.run.sent) > 0 && ack.Kind == api.RunAck_FAILED:
 		s.fail(ack.Error)
 	case len(s.run.sent) == 0 || ack.Kind != api.RunAck_HANDLED:
+		s.returned = len(s.run.sent) > 0 && !s.run.recalled
 		s.release()
 	}
 	s.wake()

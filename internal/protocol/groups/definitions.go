@@ -83,7 +83,7 @@ func (m *definitions) Propose(w machine.Write) machine.Proposal {
 	}
 	return m.replace(w, &api.GroupDefinition{
 		Name: w.Name, Streams: g.Streams, Generation: machine.Revision(w.Offset), ParkAfter: g.ParkAfter, Start: g.Start,
-		NotBeforeMs: g.NotBeforeMs, Tenant: uint64(w.Tenant),
+		NotBeforeMs: g.NewNotBeforeMs, Tenant: uint64(w.Tenant),
 	})
 }
 
@@ -97,9 +97,10 @@ func (m *definitions) replace(w machine.Write, g *api.GroupDefinition) machine.P
 	return machine.Proposal{Kind: record.Command, Data: data}
 }
 
-// Confirms reports whether w would create a group that exists. A deletion that was sent before it must then fail.
+// Confirms reports whether w would create a group that exists, or is a new member's word. A reset or deletion that was sent before it must then fail.
 func (m *definitions) Confirms(w machine.Write) bool {
-	return w.Command.Operation == api.OpCreateGroup && len(m.current(w.Name)) > 0
+	return w.Command.Operation == api.OpCreateGroup && len(m.current(w.Name)) > 0 ||
+		w.Command.Operation == api.OpUpdateGroup && definition(w.Command.Args).decode().Generation == api.JoinedGeneration
 }
 
 // Frees implements machine.Freer.

@@ -179,3 +179,12 @@ func FuzzTextToEvents(f *testing.F) {
 		}
 	})
 }
+
+func TestAnUpdateOfAGroupMustSayWhenToPark(t *testing.T) {
+	h, _ := serveAppends(t) // Its service answers 501 to an update that gets through.
+	for fields, want := range map[string]int{``: 400, `, "park_after": null`: 400, `, "park_after": 0`: 501, `, "parkAfter": 3`: 501} {
+		if code, answer := do(h, "POST /v1/update-group", `{"group": "g"`+fields+`}`); code != want {
+			t.Errorf("with %q, it answered %d %s", fields, code, answer)
+		}
+	}
+}

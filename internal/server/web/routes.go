@@ -161,7 +161,15 @@ func (r *request) decodeJSON(message proto.Message) error {
 	if err := protojson.Unmarshal(body, message); err != nil {
 		return errors.New(explainBase64(err.Error()))
 	}
+	if r.URL.Path == "/v1/update-group" && !givesField(body, "park_after") && !givesField(body, "parkAfter") {
+		return errors.New(`give "park_after": 0 is never`) // Once it is decoded, none would pass for 0.
+	}
 	return checkFields(message, r.elements)
+}
+
+func givesField(body []byte, name string) bool {
+	_, _, value := findField(body, name)
+	return value != nil && string(value) != "null"
 }
 
 // checkFields holds a request to the limit on fields that it would meet over gRPC.

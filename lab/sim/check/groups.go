@@ -18,7 +18,7 @@ import (
 //	G2  no event is begun before the earlier ones of its stream are through
 //	G3  no two members have one stream in hand, unless the registration of one has ended
 //	G4  what a member finishes after its stream has gone to its successor is no progress
-//	G5  an event that has been handled comes again only if the registration of its member has ended
+//	G5  an event that has been handled comes again only if the registration of its member has ended, and not by a clean leave
 type consumption struct {
 	*leases
 	generations map[generationName]*generation
@@ -196,12 +196,16 @@ type Member struct {
 	lease *lease
 	// noticed has, by shard, the events that were gone when it took the notice that it has in hand.
 	noticed map[record.ShardID][]*fate
+	left    bool
 }
+
+// Left notes that the member has left without running out of time.
+func (m *Member) Left() { m.left = !m.waived && m.lease.ended == nil }
 
 // Member notes that a member has been registered.
 func (c *Checker) Member(group string, ref *api.GroupRef) *Member {
 	shard := record.ShardID(api.ShardOf(api.MembersOf(group), c.ledger.Shards))
-	return &Member{c.consumption, c.consumption.generations[generationName{group, ref.Generation}], c.leases.all[incarnation{shard, ref.Incarnation}], map[record.ShardID][]*fate{}}
+	return &Member{c.consumption, c.consumption.generations[generationName{group, ref.Generation}], c.leases.all[incarnation{shard, ref.Incarnation}], map[record.ShardID][]*fate{}, false}
 }
 
 // Took checks events that the member's handler is given.
@@ -229,7 +233,7 @@ func (m *Member) Took(kind api.Run_Kind, shard record.ShardID, shown []*api.Entr
 		if !e.same(got) || got.Name != stream || !strings.HasPrefix(stream, g.definition.Streams) || i > 0 && got.Offset <= shown[i-1].Offset || kind == api.Run_PARKED && !g.fate(e).parked {
 			m.failf("G2", "%v was given %v as %v, where the log has %v", m.lease, got, kind, e)
 		}
-		if by := g.fate(e).by; by != nil && by.lease.ended == nil {
+		if by := g.fate(e).by; by != nil && (by.lease.ended == nil || by.left) {
 			m.failf("G5", "%v was given %v, which %v has handled", m.lease, e, by.lease)
 		}
 		batch = append(batch, e)

@@ -40,4 +40,7 @@ var ofGroups = []Mutant{
 		{"protocol/dispatch/stream.go", "delete(s.run.seat.runs, s.run.id)", "if s.holder.listed { delete(s.run.seat.runs, s.run.id) }"},
 		{"clientcore/seat.go", "t.freed >= t.m.config.Window/16", "true"}, // Or the member would hear of its end first.
 	}},
+	{"G5", "a member leaves before what it has handled is committed", []Edit{
+		{"clientcore/member.go", " && !m.awaitsCommit()", ""},
+	}},
 }

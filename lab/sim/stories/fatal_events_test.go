@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,4 +30,21 @@ func TestAnEventThatCrashesEveryMemberIsParked(t *testing.T) {
 	_, times := s.handlers("next")
 	parked := s.producer.Lag(s.group).Parked
 	s.expect(parked == 1 && times == 1, "after %d crashes, %d events are parked, and the next was handled %d times", crashes, parked, times)
+}
+
+func TestBacklogsBehindSlowHandlersHoldUpNoOtherStream(t *testing.T) {
+	if knownbug.Expect(t, "slow-streams-fill-their-member", "another stream's event was not handled") {
+		return
+	}
+	s := beginGroup(t, sim.Config{}, 0, 1)
+	s.everyHandler(takes(10 * time.Second))
+	for i := range 4 * 30 {
+		s.producer.Append(job(i%4), strings.Repeat("x", 10<<10)).Must()
+	}
+	s.Run(time.Second)
+	s.everyHandler(takes(time.Millisecond))
+	s.producer.Append(job(4), "quick").Must()
+	s.Run(time.Second)
+	_, times := s.handlers("quick")
+	s.expect(times == 1, "another stream's event was not handled")
 }

@@ -65,3 +65,17 @@ func TestAMemberForgetsWhatHasBeenCommitted(t *testing.T) {
 	s.expect(k.Remembered() == jobStreams, "it remembers %d streams", k.Remembered())
 	s.RunUntil(15*time.Second, func() bool { return k.Remembered() == 0 })
 }
+
+func TestALeaveDuringAFailoverRepeatsNothing(t *testing.T) {
+	for name, fault := range map[string]func(*sim.Node){"crash": (*sim.Node).Crash, "pause": (*sim.Node).Pause} {
+		t.Run(name, func(t *testing.T) {
+			s := beginGroup(t, sim.Config{}, 0, 2)
+			s.round("a", 10*time.Millisecond)
+			fault(s.Writer(0))
+			s.members[0].Leave()
+			s.round("b", 2*time.Second)
+			_, times := s.handlers("a")
+			s.expect(times == jobStreams, "%d events were handled %d times", jobStreams, times)
+		})
+	}
+}

@@ -28,7 +28,7 @@ async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handle
     joined, backoff = False, FIRST_BACKOFF
     while True:
         # A member that moves leaves its streams waiting for a TTL. So it has its own connection, and stays there.
-        node = cluster.dial((await cluster.current(math.inf if joined else cluster.deadline())).addr)
+        node = cluster.dial((await cluster.current(math.inf)).addr)
         member = _Member(node, request, handler, on_resync)
         began = monotonic()
         running = asyncio.create_task(member.run(cluster))

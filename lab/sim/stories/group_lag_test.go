@@ -1,0 +1,60 @@
+package stories
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// expectLagAfterRetention has a namespace's retention take ten events of a stream, and leave the later ones.
+func expectLagAfterRetention(t *testing.T, later ...string) {
+	s := beginGroup(t, sim.Config{}, 0, 0)
+	s.producer.Lag(s.group) // This has the shard begin.
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "jobs/", Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 60_000}, Confirm: true})
+	end := record.Offset(s.producer.Append(job(0), slices.Repeat([]string{"early"}, 10)...).Must().Response.Offset + 10)
+	s.Run(50 * time.Second)
+	for _, event := range later {
+		s.producer.Append(job(0), event).Must()
+	}
+	s.RunUntil(50*time.Second, func() bool { return s.Map().Shards[0].Floors().Of([]byte(job(0))) >= end })
+	s.Run(time.Second)
+	lag := s.producer.Lag(s.group)
+	s.expect(lag.Events == uint64(len(later)) && lag.Gaps == 1, "with %d events left, the lag is %v", len(later), lag)
+}
+
+func TestAGroupsLagLeavesOutWhatRetentionHasRemoved(t *testing.T) {
+	t.Run("all", func(t *testing.T) { expectLagAfterRetention(t) })
+	t.Run("some", func(t *testing.T) { expectLagAfterRetention(t, "a", "b") })
+}
+
+func TestTheLagOfALongBacklogLeavesOutWhatRetentionHasRemoved(t *testing.T) {
+	if knownbug.Expect(t, "lag-of-a-long-backlog-counts-removed-events", `with 20 events left, the lag is events: ?30`) {
+		return
+	}
+	expectLagAfterRetention(t, slices.Repeat([]string{strings.Repeat("x", 10<<10)}, 20)...)
+}
+
+func TestARecoveryIsOneGap(t *testing.T) {
+	for _, members := range []int{0, 1} {
+		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
+			s := beginGroup(t, sim.Config{}, 0, members)
+			s.producer.Lag(s.group)
+			s.appendToAll("a")
+			s.Run(time.Second)
+			s.loseTheQuorum()
+			s.untilSaid(noQuorum)
+			s.recover()
+			s.appendToAll("b")
+			s.Run(10 * time.Second)
+			lag := s.producer.Lag(s.group)
+			s.expect(lag.Gaps == 1, "the lag is %v", lag)
+		})
+	}
+}
