@@ -24,6 +24,7 @@ func (s *stream) add(e *api.Entry) {
 	if s.unread >= s.End {
 		s.cache(e)
 	}
+	s.afterGap = max(s.afterGap, s.d.feedGap)
 	s.End, s.Count = record.Offset(e.Offset+1), s.Count+1
 	s.d.noteChange(s)
 	s.wake()
@@ -162,6 +163,7 @@ func (s *stream) skipTo(next record.Offset) {
 		s.Failures = 0
 	}
 	s.d.noteGap(next)
+	s.afterGap = s.d.gaps
 	s.recount()
 	s.wake()
 }

@@ -30,6 +30,8 @@ type dispatcher struct {
 	feed    *watch.Subscription
 	inbox   []*api.Response
 	scanned record.Offset
+	// feedGap is the number of the last gap that the feed has met.
+	feedGap uint64
 	// fed is set while it is in Groups.fed, and restless if it is then to wake all its streams.
 	fed, restless bool
 	// pausedWith is how many streams it had when it ended its feed, or 0. See idle.go.
@@ -62,7 +64,7 @@ func (s *Shard) startDispatcher(g *group, p *groups.Progress) {
 		groups: s.groups, group: g, shard: s, generation: p.Generation, epoch: uint64(s.log.Epoch()), scanned: p.Next,
 		streams: map[string]*stream{}, admitted: p.Roster, settled: p.Settled, barriers: barriers{p.Roster, map[*member]*Seat{}},
 	}
-	d.gaps, d.recapped = p.Gaps, map[string]record.Offset{}
+	d.gaps, d.committedGaps, d.recapped = p.Gaps, p.Gaps, map[string]record.Offset{}
 	if s.byGroup == nil {
 		s.byGroup = map[string]*dispatcher{}
 	}
@@ -158,6 +160,7 @@ func (d *dispatcher) digest() {
 		}
 		if d.scanned = record.Offset(r.Next); r.Restart == api.Restart_RESTART_RESYNC {
 			d.noteGap(max(d.scanned, d.feed.ThinnedBelow()))
+			d.feedGap = d.gaps
 		}
 		shift(&d.inbox)
 	}

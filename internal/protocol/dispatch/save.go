@@ -28,8 +28,8 @@ type saving struct {
 	savedAt time.Duration
 	noRoom  bool
 	// gaps is as in groups.Marks, and lastGap is the offset of the last notice.
-	gaps    uint64
-	lastGap record.Offset
+	gaps, committedGaps uint64
+	lastGap             record.Offset
 	// proposed is the offset after the last record, until that is committed. waiters wait for such records.
 	proposed record.Offset
 	waiters  []waiter
@@ -54,11 +54,16 @@ func (d *dispatcher) hasNewcomer() bool {
 	return r.count(d.progress().Roster) < len(r.members)
 }
 
+// hasNotice reports whether a notice waits to be saved, and no event's parking.
+func (d *dispatcher) hasNotice() bool {
+	return len(d.parked) == 1 && d.parked[0].Key.Stream == groups.NoticeStream
+}
+
 func (d *dispatcher) saveIsDue(now time.Duration) bool {
 	next := d.progress().Next
 	// A writer that found Next below the horizon would have to report a gap.
 	overtaken := d.scanned > next && d.shard.log.Horizon() > next
-	return d.hasNewcomer() || overtaken || (d.unsaved || d.scanned >= next+longestRescan) && now-d.savedAt >= timing.ProgressGap
+	return d.hasNewcomer() || d.hasNotice() || overtaken || (d.unsaved || d.scanned >= next+longestRescan) && now-d.savedAt >= timing.ProgressGap
 }
 
 // save proposes all that has changed, and reports whether it could.
@@ -77,7 +82,12 @@ func (d *dispatcher) save() bool {
 	}
 	offset, code := d.shard.ledger.Append(d.group.name, c)
 	d.savedAt, d.noRoom = d.groups.Now(), code == api.Code_STATE_FULL
-	if d.noRoom && d.hasNewcomer() { // It may be the one who will make room.
+	if d.noRoom && d.hasNotice() { // Streams wait for it, and alone it takes no room.
+		marks.Next = p.Next
+		if _, code := d.shard.ledger.Append(d.group.name, &groups.Change{Marks: marks, Parked: d.parked, Unparked: d.unparked}); code == api.Code_OK {
+			d.parked, d.unparked = nil, nil
+		}
+	} else if d.noRoom && d.hasNewcomer() { // It may be the one who will make room.
 		marks.Next, marks.Gaps = p.Next, p.Gaps
 		d.shard.ledger.Append(d.group.name, &groups.Change{Marks: marks})
 	}
@@ -100,8 +110,8 @@ func (d *dispatcher) whenSaved(done func()) {
 
 // committed takes a record of the group's progress, which is its own or an operator's.
 func (d *dispatcher) committed(c *groups.Change, offset record.Offset) {
-	if c.Marks.Roster > d.admitted {
-		d.admitted = c.Marks.Roster
+	if c.Marks.Roster > d.admitted || c.Marks.Gaps > d.committedGaps {
+		d.admitted, d.committedGaps = max(d.admitted, c.Marks.Roster), c.Marks.Gaps
 		d.wakeAll()
 	}
 	d.noteParked(c)

@@ -40,6 +40,9 @@ type stream struct {
 	unread record.Offset
 	// recapped is the offset below which a member has said that it is through. See recap.go.
 	recapped record.Offset
+	// afterGap is the number of a gap that must be committed before the stream goes on. The next writer's disk
+	// may still have the missed events, and would pass them in silence once a member had handled a later one.
+	afterGap uint64
 	// returned is set from when a member gives the stream back of its own accord, until an event is handled.
 	returned bool
 	parking
@@ -89,14 +92,15 @@ func (s *stream) advance() {
 		s.release()
 	}
 	hasWork := s.From < s.End || len(s.replays) > 0
-	if !hasWork && s.holder == nil && !s.awaitsParking {
+	awaitsCommit := s.awaitsParking || s.afterGap > s.d.committedGaps
+	if !hasWork && s.holder == nil && !awaitsCommit {
 		s.d.remove(s)
 		return
 	}
 	switch owner := s.findOwner(); {
 	case s.holder != nil && (s.holder != owner || !hasWork):
 		s.recall()
-	case s.reading || s.restsUntil != 0 || s.awaitsParking:
+	case s.reading || s.restsUntil != 0 || awaitsCommit:
 	case s.passRecapped(): // A member that leaves waits for this, so it needs no seat.
 	case owner == nil || owner.seat == nil:
 	case s.run.id != 0 && (s.run.recalled || s.run.kind != api.Run_EVENTS || s.isStuck() || len(s.replays) > 0):

@@ -78,7 +78,13 @@ type Parked struct {
 	Retry bool
 }
 
-func (p Parked) bytes() int { return entryBytes + len(p.Key.Stream) + len(p.Error) }
+// bytes is 0 for a notice. Each replaces the last, and a full shard must not refuse it.
+func (p Parked) bytes() int {
+	if p.Key.Stream == NoticeStream {
+		return 0
+	}
+	return entryBytes + len(p.Key.Stream) + len(p.Error)
+}
 
 // A Change is the data of one record. It names no stream or parked event twice.
 type Change struct {

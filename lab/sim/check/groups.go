@@ -242,8 +242,12 @@ func (m *Member) Took(kind api.Run_Kind, shard record.ShardID, shown []*api.Entr
 		if e.Offset >= batch[len(batch)-1].Offset {
 			break
 		}
-		if string(e.Record.Name()) == stream && !g.fate(e).handled && !m.isGone(e) && !slices.Contains(batch, e) {
+		switch {
+		case string(e.Record.Name()) != stream || g.fate(e).handled || slices.Contains(batch, e):
+		case !m.isGone(e):
 			m.failf("G2", "%v was given %v before %v was through", m.lease, batch[len(batch)-1], e)
+		case len(g.shards[shard].notices) == 0 && !g.fate(e).excused:
+			m.failf("G1", "%v was given %v before a notice that %v is gone was committed", m.lease, batch[len(batch)-1], e)
 		}
 	}
 }

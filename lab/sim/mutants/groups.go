@@ -11,6 +11,9 @@ var ofGroups = []Mutant{
 	{"G1c", "a group passes trimmed events in silence", []Edit{
 		{"protocol/dispatch/backlog.go", "s.d.noteGap(next)", "s.d.unsaved = true"},
 	}},
+	{"G1d", "a stream goes on before the notice of its gap is committed", []Edit{
+		{"protocol/dispatch/stream.go", " || s.afterGap > s.d.committedGaps", ""},
+	}},
 	{"G2a", "a member goes on with a stream after an event has failed", []Edit{
 		{"clientcore/runs.go", "first: r, recalled: true}", "first: r}"},
 	}},

@@ -61,3 +61,17 @@ func TestARetryOfParkedEventsThatAreGoneHidesNoLaterGap(t *testing.T) {
 	s.expectNotice("the parked events")
 	miss("the last event")
 }
+
+// The next writer's disk may still have the missed event, and the member's recap of a later one would pass it in silence.
+func TestAStreamWaitsUntilTheNoticeOfItsGapIsCommitted(t *testing.T) {
+	s := beginGroup(t, sim.Config{}, 0, 0)
+	s.producer.Lag(s.group)
+	end := record.Offset(s.producer.Append(job(0), "missed").Must().Response.Offset + 1)
+	s.producer.Delete(job(0), nil).Must()
+	s.untilPurged(job(0), end)
+	k := s.join()
+	s.until(func() bool { return len(k.Handled) > 0 })
+	s.Writer(0).Crash()
+	s.AwaitConsumed(s.group)
+	s.expect(k.Gaps > 0, "it was not told")
+}
