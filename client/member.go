@@ -85,8 +85,7 @@ func (c *Client) groupToJoin(ctx context.Context, group, streams string, o Consu
 		return g, err
 	}
 	g := &api.GroupDefinition{Name: group, Streams: streams, Generation: o.Generation}
-	_, err = c.seeGeneration(ctx, g)
-	return g, err
+	return g, c.checkGeneration(ctx, g)
 }
 
 func (c *Client) join(ctx context.Context, g *api.GroupDefinition, o ConsumeOptions) (*Member, error) {
