@@ -82,9 +82,9 @@ func (c *Cluster) exposed(mayBeAway func(shard int) bool) error {
 		if !n.Running() || n.process.leaving || n.ID() != member.ID || member.State == shardmap.Away {
 			return fmt.Errorf("the member at %v is absent", n)
 		}
-		if status := n.Status(); !status.Ready || status.MapVersion != m.Version || status.RepairShards > 0 {
-			return fmt.Errorf("%v has ready = %t, map %d of %d and %d to repair",
-				n, status.Ready, status.MapVersion, m.Version, status.RepairShards)
+		if status := n.Status(); !status.Ready || status.DiskDamaged || status.MapVersion != m.Version || status.RepairShards > 0 {
+			return fmt.Errorf("%v has ready = %t, damaged = %t, map %d of %d and %d to repair",
+				n, status.Ready, status.DiskDamaged, status.MapVersion, m.Version, status.RepairShards)
 		}
 	}
 	for id, s := range m.Shards {

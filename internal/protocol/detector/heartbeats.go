@@ -53,7 +53,7 @@ func (d *Detector) Beat(said peer.Health) {
 		personal.DeadLanes, personal.Streaming = s.lanes.dead, beat.Streaming && d.isPartner(member.ID)
 		if d.isPartner(member.ID) {
 			personal.Queueing, personal.Ping = s.queueing().Truncate(timing.BackgroundDelay/2), d.ping(s)
-			personal.Packets = s.packets()
+			personal.Packets = s.work.loss.Report()
 		}
 		s.owed = false
 		d.host.To(member.Addr, peer.Control).Heartbeat = &personal

@@ -2,7 +2,6 @@ package detector
 
 import (
 	"github.com/harborline/tideline/internal/protocol/health"
-	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -25,20 +24,8 @@ func (d *Detector) compareLosses() {
 			s.work.loss = health.Loss{} // What an outage lost says nothing of the time after it.
 			continue
 		}
-		s.work.loss.In = peer.Packets{}
-		if s.beat.Packets != nil {
-			s.work.loss.In = *s.beat.Packets
-		}
-		s.work.loss.Measure(step, is.Sent-was.Sent, is.Resent-was.Resent)
+		s.work.loss.Measure(step, is.Sent-was.Sent, is.Resent-was.Resent, s.beat.Packets)
 		losses = append(losses, &s.work.loss)
 	}
 	health.CompareLosses(losses)
-}
-
-// packets returns what a heartbeat tells a partner of the way to it, which is nothing while none is lost.
-func (s *state) packets() *peer.Packets {
-	if s.work.loss.Out.Resent < 0.5 {
-		return nil
-	}
-	return new(s.work.loss.Out)
 }

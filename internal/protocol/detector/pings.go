@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -24,6 +25,8 @@ type work struct {
 	awaited time.Duration
 	// answered is when the latest ping that has been answered was sent, and took how long that took.
 	answered, took time.Duration
+	// echoed is like answered, but only an answer moves it.
+	echoed time.Duration
 	// quickest is the least that one has taken lately, which is the way there and back with no queue.
 	// nextQuickest is the least since renewedAt, and takes its place, in case the way has become longer.
 	quickest, nextQuickest, renewedAt time.Duration
@@ -47,7 +50,16 @@ func (w *work) forgetPings(now time.Duration) {
 	w.awaited, w.answered, w.took = 0, now-1, w.quickest
 }
 
+// Backlog returns about how long what now comes from a partner may have been on its way, or have lain
+// unread. Only this node's own stamps can show that, so it is how overdue the answer to a ping is.
+func (d *Detector) Backlog(partner shardmap.NodeID) time.Duration {
+	return max(d.host.Now()-d.state(partner).work.echoed-d.period(), 0)
+}
+
 func (d *Detector) onPong(s *state, pong peer.Ping) {
+	if pong.Boot == d.host.From.Boot {
+		s.work.echoed = max(s.work.echoed, pong.Stamp)
+	}
 	if w := &s.work; pong.Boot == d.host.From.Boot && pong.Stamp > w.answered {
 		w.awaited, w.answered, w.took = 0, pong.Stamp, d.host.Now()-pong.Stamp
 		w.quickest, w.nextQuickest = min(cmp.Or(w.quickest, w.took), w.took), min(cmp.Or(w.nextQuickest, w.took), w.took)

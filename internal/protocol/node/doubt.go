@@ -72,11 +72,16 @@ type writersWord struct {
 	reason api.HoldReason
 	epoch  record.Epoch
 	at     time.Duration
+	// late is how old it may have been by then.
+	late time.Duration
 }
+
+// freshUntil returns until when the writer is known to have been at work a moment ago.
+func (w writersWord) freshUntil() time.Duration { return w.at - w.late + timing.LongestGap }
 
 // justHeard reports whether the writer of an epoch was at work a moment ago.
 func (w writersWord) justHeard(epoch record.Epoch, now time.Duration) bool {
-	return w.epoch == epoch && now-w.at <= timing.LongestGap
+	return w.epoch == epoch && now <= w.freshUntil()
 }
 
 func (s *shard) hearWriter(w writersWord) {
@@ -136,7 +141,7 @@ func (n *Node) announceHolds(e *peer.Envelope) {
 func (n *Node) noteHolds(e *peer.Envelope) {
 	note := func(at peer.At, reason api.HoldReason) {
 		if s := n.shards[at.Shard]; at.Epoch == s.Epoch() && s.Info().Open().Writer() == e.From.Replica() {
-			s.hearWriter(writersWord{reason, at.Epoch, n.host.Now()})
+			s.hearWriter(writersWord{reason, at.Epoch, n.host.Now(), n.detector.Backlog(e.From.Node)})
 		}
 	}
 	n.eachConfirmed(e, func(_ *shard, at peer.At) { note(at, "") })

@@ -101,7 +101,7 @@ func (s *shard) takeUpLeases() {
 	s.leasesEpoch = s.Epoch()
 	s.writingSince, s.timersDue, s.timersAdopted = s.Epoch(), 0, 0
 	if s.Info().Open().Reason.IsHandover() && s.writersWord.reason == "" && s.writersWord.epoch+1 == s.Epoch() {
-		s.timersDue = s.writersWord.at + timing.LongestGap
+		s.timersDue = s.writersWord.freshUntil()
 	}
 	s.onTimers(s.handed)
 }

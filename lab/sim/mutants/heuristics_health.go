@@ -212,6 +212,10 @@ var healthHeuristics = []Heuristic{
 		story("TestANodeThatLosesPacketsIsRelieved"), []Edit{
 			{"protocol/detector/pings.go", "case w.loss.Lossy():", "case false:"},
 		}},
+	{"forget-lost-packets", "a node counts as slow for half a minute after it has stopped losing packets",
+		story("TestShardsGoHomeSoonAfterTheirNodeStopsLosingPackets"), []Edit{
+			{"protocol/health/loss.go", " && (l.losingFor > 0 || l.losingBack)", ""},
+		}},
 	{"busy-repair", "repair takes the CPU that appends need",
 		story("TestRepairLeavesABusyClusterItsCPU"), []Edit{
 			{"protocol/history/repair.go", "busySlowdown = 8", "busySlowdown = 1"},

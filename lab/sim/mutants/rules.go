@@ -276,6 +276,9 @@ var All = append([]Mutant{
 	{"14c", "timers that are lost are not sent again", []Edit{
 		{"protocol/node/leases.go", "s.sendTimers(now)", ""},
 	}},
+	{"14d", "timers that were long on their way pass for new", []Edit{
+		{"protocol/node/doubt.go", "w.at - w.late + ", "w.at + "},
+	}},
 	{"15a", "leases run down in a minority of the nodes", []Edit{
 		{"protocol/node/doubt.go", "case count.InMinority:", "case count.InMinority && false:"},
 	}},

@@ -102,6 +102,7 @@ var Stories = map[string]Test{
 	"13c": story("TestARenewalIsNotAcknowledgedUntilItsRevivalIsCommitted"),
 	"13f": story("TestAnUpdateIsNoRenewal"),
 	"14c": story("TestADeadLeaseGoesOnTimeThoughAStoppingWritersTimersAreLost"),
+	"14d": story("TestTimersThatWereLongOnTheirWayHideNoDeadLease"),
 	"15a": story("TestEvenALeaseThatIsNearlyOutSurvivesADoubt"),
 	"15b": story("TestEvenALeaseThatIsNearlyOutSurvivesADoubt"),
 	"15c": story("TestAWriterThatIsBehindOnItsClientsEvictsNobody"),

@@ -1,0 +1,72 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/lab/sim"
+	"github.com/harborline/tideline/lab/sim/memdisk"
+)
+
+func TestShardsGoHomeSoonAfterTheirNodeStopsLosingPackets(t *testing.T) {
+	s := begin(t, five)
+	s.trickle()
+	lossy := s.Nodes[0]
+	written := len(s.writtenBy(lossy))
+	for range 50 {
+		stalled := s.Hold(all(from(lossy), on(peer.Replication)))
+		s.After(150*time.Millisecond, stalled.Release)
+		s.Run(200 * time.Millisecond)
+	}
+	s.expect(written > 0 && len(s.writtenBy(lossy)) == 0, "the lossy node was not relieved")
+	s.Run(timing.PacketLossMemory + timing.Probation + 4*time.Second)
+	s.expect(len(s.writtenBy(lossy)) == written, "it writes %d of its %d shards", len(s.writtenBy(lossy)), written)
+}
+
+// A disk has all its records back a moment before its node notes that. Until then, it is still a bad disk.
+func TestADiskMayBeLostTheMomentThatADamagedOneCountsAsRepaired(t *testing.T) {
+	s := begin(t, sim.Config{})
+	events := s.saveMany(5)
+	_, damaged, lost := s.cast()
+	damaged.Crash()
+	damaged.Disk.DamageRuns(s.Rand, 1)
+	damaged.Disk.Scrub()
+	damaged.Start()
+	s.until(func() bool { return s.Exposed() == nil })
+	for _, n := range s.Nodes {
+		n.Crash()
+	}
+	lost.Disk = new(memdisk.Image)
+	s.end(events...)
+}
+
+// The old writer's last confirmation lies just before its timers, so both seem new when they are read at last.
+func TestTimersThatWereLongOnTheirWayHideNoDeadLease(t *testing.T) {
+	for name, delay := range map[string]func(*story, *sim.Node) (end func()){
+		"a pause":        func(_ *story, n *sim.Node) func() { n.Pause(); return n.Resume },
+		"a stalled link": func(s *story, n *sim.Node) func() { return s.Hold(to(n)).Release },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := beginApart(t, sim.Config{})
+			s.client.Register(billing, "dead", ttl).Must()
+			old, heir, third := s.cast()
+			epoch := s.Epoch(0)
+			end := delay(s, heir)
+			s.Run(time.Millisecond)
+			s.Dial(old).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
+			old.Terminate()
+			s.untilClosed(epoch)
+			s.expect(s.Writer(0) == heir, "another node took over")
+			third.Pause()
+			s.Run(2*ttl + timing.GoneAfter)
+			end()
+			third.Resume()
+			s.until(func() bool { return s.Reached[string(coverage.TimersAdopted)] > 0 })
+			s.untilGone(billing) // The checker wants a warning in each answer that lists it.
+		})
+	}
+}
