@@ -46,7 +46,9 @@ func (h *History) forgetLosses() {
 	h.losses = slices.DeleteFunc(h.losses, func(s seenLoss) bool {
 		// The disk may have read the records after all, or repair may have brought them from one that has.
 		found := s.in != 0 && h.Disk.Held(s.Shard, s.in).Overlaps(s.Range)
-		return found || h.Now()-s.at > timing.LossMemory || h.Map.Accepted(s.Loss) || !slices.Equal(s.boots, h.boots())
+		// A state may have been replayed from the archive.
+		passed := s.in == 0 && h.shards[s.Shard].replica.Progress().Applied > s.Range.From
+		return found || passed || h.Now()-s.at > timing.LossMemory || h.Map.Accepted(s.Loss) || !slices.Equal(s.boots, h.boots())
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // catchUp takes the next step in bringing a replica's state up to its window:
@@ -150,12 +151,15 @@ func (s *Shard) replay() {
 			// A loss is skipped only just after every member has said that it has no state beyond it.
 			s.state.askedPeers, s.state.stalled = s.state.askedPeers && err == nil && !s.givenUp(page.Next), err
 			for _, e := range page.Entries {
-				// The archive can give records whose epochs the map has forgotten.
-				if segment, _, known := info.Segment(e.Epoch); known && e.Offset == s.state.applied && !history.IsRemoved(e) {
+				if e.Offset == s.state.applied && !history.IsRemoved(e) {
+					segment, _, known := info.Segment(e.Epoch)
+					if !known { // The map had forgotten it, and the record is from the archive.
+						segment = shardmap.Segment{Epoch: e.Epoch}
+					}
 					s.apply(e, segment)
 				}
 			}
-			if err == nil && s.state.applied == from && !s.givenUp(from) { // The next record or its epoch is gone, so only a checkpoint will do.
+			if err == nil && s.state.applied == from && !s.givenUp(from) { // The next record has been removed, so only a checkpoint will do.
 				s.state.askedPeers, s.state.stalled = false, history.ErrTrimmed
 			}
 		})

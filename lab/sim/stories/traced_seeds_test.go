@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -69,4 +70,33 @@ func TestTimersThatWereLongOnTheirWayHideNoDeadLease(t *testing.T) {
 			s.untilGone(billing) // The checker wants a warning in each answer that lists it.
 		})
 	}
+}
+
+// The archive answers a read without being told the epoch, so it gives records whose epochs the map has forgotten.
+func TestAStateIsReplayedFromTheArchiveThroughForgottenEpochs(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	s.client.Register(billing, "old", time.Hour).Must()
+	events := append(s.closeEpochs(8), s.archiveMany(3)...)
+	s.untilEvicted()
+	s.Bucket.Delay = 50 * time.Millisecond // So the nodes first find that no disk has them.
+	s.loseEveryCheckpointOfOldEpochs()
+	s.Settle()
+	s.expect(len(s.Losses()) == 0, "the nodes report the losses %v", s.Losses())
+	s.expectList(s.client.Read(orders), events...)
+	s.expectList(s.client.Discover(billing), "old")
+	s.AwaitCleanStatus()
+}
+
+func TestHoldersThatAreAllCutOffKeepTheirLeasesForTheHoldAndTheGrace(t *testing.T) {
+	const awayAfter = time.Second
+	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
+	machines := s.fleet(12)
+	for _, machine := range machines {
+		machine.Cut(s.Nodes...)
+	}
+	// A hold begins at half of the TTL, and the last renewal may have been a third of it ago.
+	s.Run(ttl/2 - ttl/3 + awayAfter + timing.Grace - timing.Sweep)
+	s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
+	s.Run(ttl/3 + time.Second)
+	s.expect(s.countExpiries() == len(machines), "only %d leases expired", s.countExpiries())
 }
