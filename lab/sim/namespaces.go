@@ -44,3 +44,9 @@ func (c *Cluster) SetNamespace(r *api.SetNamespaceRequest) {
 		return !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Running() && n.Map().TableRevision < answer.Revision })
 	})
 }
+
+// AwaitQuotas waits until no namespace that trims is over its quota.
+func (c *Cluster) AwaitQuotas() {
+	c.t.Helper()
+	c.Await("quotas to trim", func() error { return c.checker.OverQuota(c.newest) })
+}

@@ -117,7 +117,7 @@ func (c *history) trimmed(shard record.ShardID, horizon record.Offset) {
 	var youngest *entry // Of those that are within the retention.
 	for _, e := range c.between(shard, s.horizon, horizon) {
 		e.trimmed = c.Now()
-		if c.Now()-e.safe < c.retentionOf(e) {
+		if retention, hasQuota := c.retentionOf(e); !hasQuota && c.Now()-e.safe < retention {
 			youngest = e
 		}
 	}

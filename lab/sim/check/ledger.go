@@ -68,6 +68,9 @@ type entry struct {
 	safe     time.Duration // When the second machine synced it.
 	known    time.Duration // When a node first treated it as committed.
 	trimmed  time.Duration // When a map's horizon first passed it.
+	floored  time.Duration // When its namespace's floor first did.
+	// trimmedFor is the quota that accounts for that, if it came before the retention.
+	trimmedFor quota
 	// table is the revision of the newest table of namespaces when it was proposed.
 	table uint64
 	// repeated is when a repeat of this registration last reached a node before it was committed.

@@ -20,7 +20,10 @@ type removals struct {
 	trims             map[string][]trim
 }
 
-type trim struct{ at, before record.Offset }
+type trim struct {
+	at, before record.Offset
+	known      time.Duration
+}
 
 // trimmedBy returns where a stream begins by the trims below an offset.
 func (r *removals) trimmedBy(stream string, below record.Offset) (start record.Offset) {
@@ -59,7 +62,7 @@ func (r *removals) start(f *api.Filter) uint64 {
 
 // noteTrim takes the write that made a committed record, if that is a trim or a deletion.
 func (l *ledger) noteTrim(e *entry, w *api.Write) {
-	t := trim{at: e.Offset, before: e.Offset + 1}
+	t := trim{at: e.Offset, before: e.Offset + 1, known: e.known}
 	if kind := e.Record.Kind(); kind == record.Command && w.GetCommand().GetOperation() == api.OpTrimStream {
 		before, _ := binary.Uvarint(w.Command.Args)
 		t.before = record.Offset(before)
@@ -89,40 +92,48 @@ func (c *Checker) Removed(shard record.ShardID, m *shardmap.Map) {
 	h.trimmed(shard, info.Horizon)
 }
 
-// retentionOf returns the shortest retention that a record has ever had, which is 0 if a quota may trim it.
-func (c *history) retentionOf(e *entry) time.Duration {
+// retentionOf returns the shortest retention that a record has ever had, and whether it has had a quota that trims.
+func (c *history) retentionOf(e *entry) (shortest time.Duration, hasQuota bool) {
 	name := ""
 	if e.Record.IsOfStream() {
 		name = string(e.Record.Name())
 	}
-	shortest := time.Duration(1<<63 - 1)
+	shortest = time.Duration(1<<63 - 1)
 	if e.table == 0 {
 		shortest = c.Retention
 	}
 	for revision, table := range c.tables {
-		if n := table[table.Of(name)]; revision >= e.table && n.Trims() {
-			return 0
-		} else if revision >= e.table {
-			shortest = min(shortest, n.Retention)
+		if n := table[table.Of(name)]; revision >= e.table {
+			shortest, hasQuota = min(shortest, n.Retention), hasQuota || n.Trims()
 		}
 	}
-	return shortest
+	return shortest, hasQuota
 }
 
 // raised checks that no namespace's floor passes a record before its retention has. Without namespaces, trimmed does.
 func (c *history) raised(shard record.ShardID, old, floors record.Floors) {
 	from, _ := old.Under("")
 	_, to := floors.Under("")
-	if len(floors) == 1 || slices.Equal(old, floors) || c.MaxBytes > 0 {
+	if len(c.tables) == 0 || slices.Equal(old, floors) || c.MaxBytes > 0 {
 		return
 	}
 	c.commit(shard, to)
 	was, is := removals{floors: old}, removals{floors: floors}
+	var early []*entry
 	for _, e := range c.between(shard, from, to) {
-		if age := c.Now() - e.safe; is.isPurgeable(e) && !was.isPurgeable(e) && age < c.retentionOf(e) {
-			c.failf("L3", "%v was removed at the age of %v, and its namespace's retention is %v", e, age, c.retentionOf(e))
+		if was.isPurgeable(e) || !is.isPurgeable(e) {
+			continue
+		}
+		e.floored = c.Now()
+		switch retention, hasQuota := c.retentionOf(e); {
+		case c.Now()-e.safe >= retention:
+		case !hasQuota:
+			c.failf("L3", "%v was removed at the age of %v, and its namespace's retention is %v", e, c.Now()-e.safe, retention)
+		case e.Record.Kind() == record.Event && e.Offset >= c.shards[shard].trimmedBy(string(e.Record.Name()), shardmap.NoEnd):
+			early = append(early, e)
 		}
 	}
+	c.trimmedEarly(early)
 }
 
 // forgot checks that heads are remembered for long enough after their events have gone.

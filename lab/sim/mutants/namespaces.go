@@ -21,6 +21,12 @@ var ofNamespaces = []Mutant{
 	{"N1g", "a quota trims by the disk's estimate", []Edit{
 		{"protocol/history/recount.go", "exact := !t.estimated && ", "exact := "},
 	}},
+	{"N1h", "a quota's trim rounds towards dropping", []Edit{
+		{"protocol/quota/ladder.go", "return l.cuts[i].Bytes < least }) - 1", "return l.cuts[i].Bytes < least || i == len(l.cuts)-1 })"},
+	}},
+	{"N1i", "a quota trims only the first shard", []Edit{
+		{"protocol/quota/ladder.go", "if !shards[l.shard].Serving() {", "if !shards[l.shard].Serving() || l.shard > 0 {"},
+	}},
 	{"N1f", "nothing stands in for a forgotten trim", []Edit{
 		{"protocol/streams/streams.go", "floor > t.Before {", "false {"},
 	}},

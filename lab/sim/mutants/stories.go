@@ -86,6 +86,7 @@ var Stories = map[string]Test{
 	"N1e": story("TestAQuotaTrimsNothingForBytesThatHaveLeftItsNamespace"),
 	"N1f": story("TestAFollowerWithAnOldMapDoesNotShowADeletedStreamAgain"),
 	"N1g": story("TestAQuotaTrimsNothingForEventsThatWereNeverCommitted"),
+	"N1h": story("TestAQuotaTrimsNothingThatFitsAndOtherwiseAboutASixteenth"),
 	"N2a": story("TestAQuotaHoldsThroughFailoversAndRestartsAndHarmsNobodyElse"),
 	"N2b": story("TestARateIsSharedByTheWritersThatWantIt"),
 	"11g": story("TestOneTenantsFloodDoesNotEraseAnothersHistory"),

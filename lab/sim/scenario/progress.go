@@ -83,6 +83,9 @@ func (s *story) requireProgress() {
 		return nil
 	})
 	s.AwaitRepair()
+	if s.config.MaxBytes == 0 {
+		s.AwaitQuotas()
+	}
 	if s.Bucket != nil {
 		s.requireArchiving()
 	}
