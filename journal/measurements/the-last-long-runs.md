@@ -45,7 +45,7 @@ On this busy machine one process with 16 workers got 3 to 4 cores, and 16 proces
 
 Seed 303156705 called over gRPC. It cut no rack, so its nodes had `--away-after=1s`. A shard was down for 5 s, and got a new writer just as all clients were cut off from all nodes for 4.6 s. That writer held the leases for a mass silence. The five losses that the report lists had a TTL of 4 s, and came 6.2 to 6.3 s after the takeover. That fits half a TTL, the hold's limit of 1 s, and a grace of 3 s.
 
-The guarantees let holders lose their leases if they are cut off for longer than `--away-after`, and its default is five minutes. So this schedule asks for more than is promised. But the callers had had their network back for 1.6 s, in which a node was also stopped, and we did not trace why they had not renewed by then. The seed was not run again, and the test is unchanged.
+The guarantees let holders lose their leases if they are cut off for longer than `--away-after`, and its default is five minutes. So this schedule asks for more than is promised. But the callers had had their network back for 1.6 s, in which a node was also stopped, and we did not trace why they had not renewed by then. It was [traced later](../bugs/chaos-outlasts-the-hold-on-leases.md).
 
 ## Heuristics
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/bench/workload"
 )
 
@@ -87,9 +88,10 @@ func nodeFlags(w *workload.Workload) []string {
 	random := rand.New(rand.NewPCG(*w.Seed, 1))
 	random.IntN(2) // This draw once chose --away-after. It stays so that each seed keeps its --suspicion.
 	// A rack that is cut off for longer than --away-after may lose leases, so a schedule with
-	// a rack cut gets the default. Most have one, so all the others get the short time.
+	// a rack cut gets the default. Most have one, so the others get the short time,
+	// unless they cut off every client for longer than a lease's grace.
 	awayAfter := "1s"
-	if cutsRack(w.Events) {
+	if cutsRack(w.Events) || slices.ContainsFunc(w.Events, strandsClients) {
 		awayAfter = "5m"
 	}
 	// Records are packed within seconds, so that faults meet packs and the packer.
@@ -97,6 +99,10 @@ func nodeFlags(w *workload.Workload) []string {
 		"--away-after=" + awayAfter,
 		"--suspicion=" + pick(random, "60ms", "60ms", "30ms"),
 	}
+}
+
+func strandsClients(e workload.Event) bool {
+	return e.Do == workload.Isolate && e.Node == workload.All && e.From == workload.FromClients && time.Duration(e.For) > timing.Grace
 }
 
 // cutsRack reports whether several links are cut at the same moment, as in cutRack.
