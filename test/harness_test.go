@@ -83,6 +83,7 @@ type line struct {
 	Unread                                                    uint64 `json:"unread_records"`
 	Members                                                   []string
 	Problems                                                  []string
+	Findings                                                  []struct{ Kind, Text string }
 	Nodes                                                     []struct{ Address, State string }
 }
 
@@ -225,6 +226,11 @@ func (s shell) readShrinking(stream string) []line {
 		var shard, next uint64
 		if p.wait() == 1 {
 			_, _ = fmt.Sscanf(p.stderr.String(), "tideline: retention has removed these records; shard %d goes on at offset %d", &shard, &next)
+		}
+		for _, l := range lines {
+			if l.Type == "event" && (l.Offset < start || next > start && l.Offset+1 >= next) {
+				s.t.Fatalf("a read gave %+v, though the last was told to go on at %d, and this one at %d", l, start, next)
+			}
 		}
 		if next <= start {
 			p.finish(0)

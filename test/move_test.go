@@ -1,11 +1,8 @@
 package test
 
 import (
-	"bytes"
-	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/harborline/tideline/internal/localcluster"
@@ -16,32 +13,6 @@ func moveDisk(t *testing.T, from, to *localcluster.Node) {
 	check(t, os.RemoveAll(to.Dir))
 	check(t, os.Rename(from.Dir, to.Dir))
 	check(t, to.Start())
-}
-
-// expectCheckToPass wants `status --check` to pass at once, unless a busy machine has stalled a node. Status rightly reports that.
-func (c cluster) expectCheckToPass() {
-	c.t.Helper()
-	first := c.start("status", "--check")
-	if first.wait() == 0 {
-		return
-	}
-	problems := first.finish(1)[0].Problems
-	if strings.Contains(fmt.Sprint(problems), "accept-loss") {
-		c.t.Fatalf("status reports a loss, which no stall explains: %v", problems)
-	}
-	eventually(c.t, fmt.Sprint("status passes, after ", problems), func() bool { return c.start("status", "--check").wait() == 0 })
-	c.expectStall(problems)
-}
-
-// expectStall fails unless a node has logged a stall, which alone can excuse the symptom.
-func (c cluster) expectStall(symptom any) {
-	c.t.Helper()
-	eventually(c.t, fmt.Sprint("a stall explains ", symptom), func() bool {
-		return slices.ContainsFunc(c.Nodes(), func(n *localcluster.Node) bool {
-			log, err := os.ReadFile(n.Log)
-			return err == nil && bytes.Contains(log, []byte("msg=stalled"))
-		})
-	})
 }
 
 func TestAStoppedClusterMovesToNewAddresses(t *testing.T) {

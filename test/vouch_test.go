@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
-	"github.com/harborline/tideline/internal/overview"
 )
 
 // appendToEveryShard appends an event to a stream in each shard, and returns those streams.
@@ -43,17 +43,14 @@ func (c cluster) busyMember(voter bool) *localcluster.Node {
 	return nil
 }
 
-// vouch runs that command at a moment when the running nodes hear each other. While one is stalled, it must refuse.
+// vouch runs that command. It may refuse only while a node is stalled, and is then run again.
 func (c cluster) vouch(flags ...string) (p *process) {
-	operator := c.ownClient()
 	eventually(c.t, "the running nodes hear each other", func() bool {
-		if status, err := operator.Status(deadline(c.t)); err != nil || len(overview.CutOff(status)) > 0 {
-			return false
-		}
+		asked := time.Now()
 		p = c.start(append([]string{"vouch"}, flags...)...)
 		refused := p.wait() == 1 && strings.Contains(p.stderr.String(), "nothing was changed: some running nodes can't reach each other")
 		if refused {
-			c.expectStall(&p.stderr)
+			c.expectStall(asked, &p.stderr)
 		}
 		return !refused
 	})

@@ -95,6 +95,7 @@ func TestADeadHoldersLockPassesOnThoughStrangersKeepHandshakesWaiting(t *testing
 
 	// The mark may come later after a pause, a slow commit or a change of writer. Appends show each of those.
 	due, began := lock.TTL+2*time.Second, time.Now()
+	var calm time.Duration // Under this writer. However many pauses there are, they earn one grace together.
 	for calmSince, last, epoch := began, began, registered.Epoch; ; time.Sleep(20 * time.Millisecond) {
 		asked := time.Now()
 		list, err := c.Discover(t.Context(), "s", client.DiscoverOptions{IncludeUnheard: true})
@@ -107,8 +108,13 @@ func TestADeadHoldersLockPassesOnThoughStrangersKeepHandshakesWaiting(t *testing
 		ack, err := c.Append(t.Context(), "probe", nil)
 		if check(t, err); ack.Epoch != epoch || time.Since(last) > timing.LongestGap/2 {
 			calmSince = time.Now()
+		} else {
+			calm += time.Since(last)
 		}
-		if last, epoch = time.Now(), ack.Epoch; asked.Sub(calmSince) >= due || asked.Sub(began) > time.Minute {
+		if ack.Epoch != epoch {
+			calm = 0
+		}
+		if last, epoch = time.Now(), ack.Epoch; asked.Sub(calmSince) >= due || calm >= due+timing.Grace || asked.Sub(began) > time.Minute {
 			t.Fatalf("after %v, of which the last %v were calm, the lease is not marked: %+v", asked.Sub(began), asked.Sub(calmSince), list)
 		}
 	}

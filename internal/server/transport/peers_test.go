@@ -146,8 +146,8 @@ func (e *endpoint) reach(t *testing.T, to *endpoint, n uint64) {
 }
 
 // openLane sends envelope 1 until the lane's link is up, since a slow dial drops what was queued.
-// It then takes all that has arrived.
-func (e *endpoint) openLane(t *testing.T, to *endpoint, lane peer.Lane) {
+// It then takes all that has arrived, and returns the number of the first.
+func (e *endpoint) openLane(t *testing.T, to *endpoint, lane peer.Lane) (first uint64) {
 	t.Helper()
 	received := to.received
 	if lane == peer.Bulk {
@@ -156,8 +156,8 @@ func (e *endpoint) openLane(t *testing.T, to *endpoint, lane peer.Lane) {
 	for deadline, up := time.After(patience), false; !up; {
 		e.Send(to.addr, lane, numbered(1))
 		select {
-		case <-received:
-			up = true
+		case got := <-received:
+			first, up = got.Heartbeat.Sequence, true
 		case <-time.After(5 * time.Millisecond):
 		case <-deadline:
 			t.Fatal("the link never came up")
@@ -168,6 +168,25 @@ func (e *endpoint) openLane(t *testing.T, to *endpoint, lane peer.Lane) {
 	}
 	for len(to.bulkArrived) > 0 {
 		<-to.bulkArrived
+	}
+	return first
+}
+
+// Only a slow dial drops what waits for it, and a machine is not slow for most of many dials.
+func TestTheFirstEnvelopeOfALaneWaitsForItsDial(t *testing.T) {
+	const dials = 9
+	for _, lane := range []peer.Lane{peer.Control, peer.Bulk} {
+		arrived := 0
+		for range dials {
+			a, b := startEndpoint(t, "127.0.0.1:0"), startEndpoint(t, "127.0.0.1:0")
+			a.Send(b.addr, lane, numbered(7))
+			if a.openLane(t, b, lane) == 7 {
+				arrived++
+			}
+		}
+		if arrived <= dials/2 {
+			t.Errorf("on lane %v, the first envelope arrived %d times of %d", lane, arrived, dials)
+		}
 	}
 }
 

@@ -31,10 +31,15 @@ type Outcome struct {
 }
 
 // Run plays a seed. trace may be nil, and changes nothing.
-func Run(seed uint64, trace io.Writer) Outcome { return play(seed, trace, false) }
+func Run(seed uint64, trace io.Writer) Outcome { return play(seed, trace, variant{}) }
 
-// play is Run, where with noProofs every crash leads to the restart check.
-func play(seed uint64, trace io.Writer, noProofs bool) (outcome Outcome) {
+// A variant takes away a choice that makes a scenario easier.
+type variant struct {
+	// With noProofs every crash leads to the restart check, and with noLingers L2 covers every lease in every fault.
+	noProofs, noLingers bool
+}
+
+func play(seed uint64, trace io.Writer, v variant) (outcome Outcome) {
 	outcome.Seed = seed
 	defer func() {
 		switch cause := recover().(type) {
@@ -46,9 +51,9 @@ func play(seed uint64, trace io.Writer, noProofs bool) (outcome Outcome) {
 		}
 	}()
 	config := chooseConfig(rand.New(rand.NewPCG(seed, 1)))
-	config.Seed, config.Trace, config.NoProofs = seed, trace, noProofs
+	config.Seed, config.Trace, config.NoProofs = seed, trace, v.noProofs
 	config.Parallel = seed%2 == 1
-	s := &story{Cluster: sim.New(panicker{}, config), config: config}
+	s := &story{Cluster: sim.New(panicker{}, config), config: config, variant: v}
 	outcome.Reached = s.Reached
 	s.tell()
 	outcome.Digest = s.Digest()
@@ -106,6 +111,7 @@ func chooseConfig(random *rand.Rand) sim.Config {
 }
 
 type story struct {
+	variant
 	*sim.Cluster
 	config sim.Config
 	users  []*user

@@ -22,7 +22,12 @@ func TestFixedSeeds(t *testing.T) {
 }
 
 // A killed node mostly proves its disk, which would leave the restart check half as much tried.
-func TestFixedSeedsWithoutProofs(t *testing.T) {
+func TestFixedSeedsWithoutProofs(t *testing.T) { playFixedSeeds(t, variant{noProofs: true}) }
+
+// Half of the leases state a linger, and a fault may end those.
+func TestFixedSeedsWithoutLingers(t *testing.T) { playFixedSeeds(t, variant{noLingers: true}) }
+
+func playFixedSeeds(t *testing.T, v variant) {
 	count := uint64(300)
 	if testing.Short() {
 		count = 30
@@ -30,7 +35,7 @@ func TestFixedSeedsWithoutProofs(t *testing.T) {
 	for seed := uint64(1); seed <= count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if err := play(seed, nil, true).Err; err != nil {
+			if err := play(seed, nil, v).Err; err != nil {
 				t.Error(err)
 			}
 		})

@@ -292,6 +292,9 @@ func (u *user) register() {
 		Instance: fmt.Sprint(pick(s.Rand, "shared", u.String()), "-", s.Rand.IntN(3)),
 		LingerMs: pick(s.Rand, nil, nil, nil, new(uint32(0)), new(uint32(500)), new(uint32(4000))),
 	}
+	if s.noLingers {
+		in.LingerMs = nil
+	}
 	w, name := &api.Write{Name: in.Service, Register: in, IfAbsent: s.Chance(0.5)}, in.Service+" "+in.Instance
 	if !w.IfAbsent && s.Chance(0.3) {
 		w.Replaces = new(u.incarnations[name])

@@ -385,6 +385,25 @@ func TestTheFilesOfFormat1StayReadable(t *testing.T) {
 			t.Errorf("the table has %q in %v, not %v", name, got, want)
 		}
 	}
+	want, got := map[string]Extent{}, map[string]Extent{}
+	for _, e := range entries {
+		if name := string(e.Record.Name()); e.Record.Kind() == record.Event {
+			x, seen := want[name]
+			if !seen {
+				x.From = e.Offset
+			}
+			x.To, x.Records, x.Bytes = e.Offset+1, x.Records+1, x.Bytes+uint64(len(e.Record))
+			want[name] = x
+		}
+	}
+	for r, err := range table.rows(wholeFile(wholeReadBytes)) {
+		if must(r, err).name[0] == classEvents {
+			got[string(r.name[1:])] = r.Extent
+		}
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("the table counts %v, not %v", got, want)
+	}
 }
 
 func TestVerifyFindsAnyDifferenceFromTheCut(t *testing.T) {
