@@ -89,6 +89,13 @@ var Stories = map[string]Test{
 	"N1h": story("TestAQuotaTrimsNothingThatFitsAndOtherwiseAboutASixteenth"),
 	"N2a": story("TestAQuotaHoldsThroughFailoversAndRestartsAndHarmsNobodyElse"),
 	"N2b": story("TestARateIsSharedByTheWritersThatWantIt"),
+
+	"R1":  story("TestANewWatchIsNotGivenRemovedEventsFromASharedPage"),
+	"R2":  story("TestAWatchGetsNoEventThatItsResyncHasCovered"),
+	"R3":  story("TestASlowReadOfAQuietStreamIsNotToldThatEventsAreGone"),
+	"R4":  story("TestAGroupIsToldOfAGapThatLiesBeforeAnEarlierOne"),
+	"R5":  story("TestHeadsOutlastThreeFullDisks"),
+	"R6":  story("TestStaleSettingsDropNoEventUntilTheRecoveryIsConfirmed"),
 	"11g": story("TestOneTenantsFloodDoesNotEraseAnothersHistory"),
 	"11h": story("TestTheLimitIsARingOnlyOnRequestAndWithOneNamespace"),
 	"11i": story("TestReplacingEveryDiskByTheProbeLosesNothing"),

@@ -1,0 +1,23 @@
+package mutants
+
+// ofRemovals breaks the rules for what readers are told of removed events, and for what may be removed.
+var ofRemovals = []Mutant{
+	{"R1", "a shared page outlives a removal", []Edit{
+		{"protocol/watch/pages.go", " && p.isCurrent()", ""},
+	}},
+	{"R2", "a watcher gets events that its resync has covered", []Edit{
+		{"protocol/watch/removed.go", "s.excused != nil && slices.ContainsFunc(part.entries, s.isExcused)", "false"},
+	}},
+	{"R3", "a slow read is told that its events are gone", []Edit{
+		{"protocol/history/read.go", "fail(ErrUnfinished)", "done(page, nil)"},
+	}},
+	{"R4", "a group is not told of a gap that lies before an earlier one", []Edit{
+		{"protocol/dispatch/save.go", "noteGap(next record.Offset) {", "noteGap(next record.Offset) {\nif next <= d.lastGap {\nreturn\n}"},
+	}},
+	{"R5", "a full disk drops its stubs without the other homes' leave", []Edit{
+		{"protocol/history/stubs.go", "|| slices.ContainsFunc(homes, silent)", "&& slices.ContainsFunc(homes, silent)"},
+	}},
+	{"R6", "events age by settings that a recovery may have brought back", []Edit{
+		{"protocol/epochstore/lead.go", " && m.UnconfirmedRecovery() == 0", ""},
+	}},
+}
