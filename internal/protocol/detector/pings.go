@@ -53,8 +53,12 @@ func (w *work) forgetPings(now time.Duration) {
 // Backlog returns about how long what now comes from a partner may have been on its way, or have lain
 // unread. Only this node's own stamps can show that, so it is how overdue the answer to a ping is.
 func (d *Detector) Backlog(partner shardmap.NodeID) time.Duration {
-	return max(d.host.Now()-d.state(partner).work.echoed-d.period(), 0)
+	w, now := &d.state(partner).work, d.host.Now()
+	return max(now-cmp.Or(w.echoed, now)-d.period(), now-cmp.Or(w.awaited, now))
 }
+
+// PingSoon keeps a long Suspicion from hiding a Backlog.
+func (d *Detector) PingSoon() { d.news = d.news || d.clock-d.lastBeat >= timing.Sweep }
 
 func (d *Detector) onPong(s *state, pong peer.Ping) {
 	if pong.Boot == d.host.From.Boot {

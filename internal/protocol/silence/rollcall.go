@@ -173,6 +173,7 @@ func (r *Roll) reportLost(now time.Duration) {
 
 // Call asks the members that have not just been heard to answer.
 func (r *Roll) Call(now time.Duration) {
+	r.detector.PingSoon()
 	for _, m := range r.host.Map.Members {
 		a := r.attendanceOf(m.ID)
 		if m.ID == r.host.ID() || now-a.heardAt < timing.Sweep/2 {
@@ -237,6 +238,10 @@ func (r *Roll) absences(inMinority bool, now time.Duration) (absences []Absence)
 		}
 		if a.isStuck(now) {
 			absences = append(absences, a.stuck)
+		}
+		// What a member sent before a cut may go on arriving long after it, so that it still seems to be in reach.
+		if late := r.detector.Backlog(m.ID); m.Partner && a.state == present && late > timing.ChannelSilence {
+			absences = append(absences, Absence{From: now - late, By: now})
 		}
 	}
 	return absences

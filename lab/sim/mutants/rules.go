@@ -279,6 +279,9 @@ var All = append([]Mutant{
 	{"14d", "timers that were long on their way pass for new", []Edit{
 		{"protocol/node/doubt.go", "w.at - w.late + ", "w.at + "},
 	}},
+	{"14e", "late messages from nodes that are cut off show them to be in reach", []Edit{
+		{"protocol/silence/rollcall.go", "late > timing.ChannelSilence", "false"},
+	}},
 	{"15a", "leases run down in a minority of the nodes", []Edit{
 		{"protocol/node/doubt.go", "case count.InMinority:", "case count.InMinority && false:"},
 	}},

@@ -111,6 +111,7 @@ var Stories = map[string]Test{
 	"13f": story("TestAnUpdateIsNoRenewal"),
 	"14c": story("TestADeadLeaseGoesOnTimeThoughAStoppingWritersTimersAreLost"),
 	"14d": story("TestTimersThatWereLongOnTheirWayHideNoDeadLease"),
+	"14e": story("TestLateMessagesFromNodesThatAreCutOffCostNoLease"),
 	"15a": story("TestEvenALeaseThatIsNearlyOutSurvivesADoubt"),
 	"15b": story("TestEvenALeaseThatIsNearlyOutSurvivesADoubt"),
 	"15c": story("TestAWriterThatIsBehindOnItsClientsEvictsNobody"),

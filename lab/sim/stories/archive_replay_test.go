@@ -9,8 +9,8 @@ import (
 	"github.com/harborline/tideline/lab/sim"
 )
 
-// The archive gives records whose epochs the map has forgotten, and so no state can be made of them.
-func TestAReplicaThatGetsNoCheckpointReplaysNoForgottenEpochFromTheArchive(t *testing.T) {
+// The archive gives records whose epochs the map has forgotten.
+func TestAReplicaThatGetsNoCheckpointOutlivesForgottenEpochsFromTheArchive(t *testing.T) {
 	withheld := false
 	s := begin(t, sim.Config{PackRecords: 2, ArchiveAfter: time.Second, Local: time.Second, Tamper: func(e *peer.Envelope) *peer.Envelope {
 		if !withheld {

@@ -100,3 +100,29 @@ func TestHoldersThatAreAllCutOffKeepTheirLeasesForTheHoldAndTheGrace(t *testing.
 	s.Run(ttl/3 + time.Second)
 	s.expect(s.countExpiries() == len(machines), "only %d leases expired", s.countExpiries())
 }
+
+// Old heartbeats go on arriving after the cut, so the others still seem to be in reach when the lease is over.
+func TestLateMessagesFromNodesThatAreCutOffCostNoLease(t *testing.T) {
+	for _, suspicion := range []time.Duration{600 * time.Millisecond, 3 * time.Second} {
+		t.Run(suspicion.String(), func(t *testing.T) { unplugAmidLateMessages(t, suspicion) })
+	}
+}
+
+func unplugAmidLateMessages(t *testing.T, suspicion time.Duration) {
+	const ttl = time.Second
+	s := begin(t, sim.Config{Nodes: 5, Tuning: node.Tuning{Suspicion: suspicion}})
+	s.client.Keep(s.client.Register(billing, "live", ttl).Must())
+	writer, follower, _ := s.cast()
+	sent := s.overhear(all(from(s.Others(writer, follower)...), to(writer, follower), heartbeats))
+	s.Run(3 * ttl)
+	s.Unplug(writer, follower)
+	late := *sent
+	for range 25 {
+		s.deliver(late, anything)
+		s.Run(100 * time.Millisecond)
+	}
+	s.Run(5 * ttl)
+	s.Heal()
+	s.Run(ttl)
+	s.expect(s.countExpiries() == 0, "the lease expired")
+}
