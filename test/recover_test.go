@@ -107,6 +107,10 @@ func TestACursorFromASiblingHistoryGetsOneResync(t *testing.T) {
 		}
 	}
 	check(t, errOf(c.ownClient().SaveCursor(deadline(t), "reader", client.Cursor(cursors[0]))))
+	eventually(t, "every shard's state is confirmed", func() bool {
+		c.run("confirm-recovery", "--yes")
+		return errOf(c.ownClient().Values(deadline(t), "")) == nil
+	})
 	restored := startCluster(t, localcluster.Config{})
 	restored.run("restore", c.backUp(), "--unsure=keep")
 	moved, err := restored.ownClient().LoadCursor(deadline(t), "reader")
