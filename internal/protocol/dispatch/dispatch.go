@@ -66,6 +66,9 @@ type Groups struct {
 	begun []*group
 	fed   []*dispatcher
 	ready []*stream
+	// loaded counts the saved backlogs that this turn has taken up, and unloaded has the groups that wait for the next.
+	loaded   int
+	unloaded []*group
 	// unread has the streams that wait their turn for a read, of which reads are under way.
 	unread []*stream
 	reads  int
@@ -136,6 +139,12 @@ func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
 	for gs.begun = slices.Compact(gs.begun); len(gs.begun) > 0; {
 		shift(&gs.begun).startDispatchers()
 	}
+	for len(gs.unloaded) > 0 && gs.loaded < streamsPerTurn {
+		if g := shift(&gs.unloaded); gs.byName[g.name] == g {
+			g.startDispatchers()
+		}
+	}
+	gs.loaded = 0
 	for len(gs.fed) > 0 {
 		shift(&gs.fed).digest()
 	}
@@ -151,7 +160,7 @@ func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
 			break
 		}
 	}
-	if len(gs.news)+len(gs.fed)+len(gs.ready) > 0 || gs.mayRead() {
+	if len(gs.news)+len(gs.fed)+len(gs.ready)+len(gs.unloaded) > 0 || gs.mayRead() {
 		return now + timing.CatchUpStep
 	}
 	if len(gs.blocked) > 0 {

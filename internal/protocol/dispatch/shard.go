@@ -119,7 +119,13 @@ func (s *Shard) reconcile(g *group) (code api.Code) {
 		_, code = s.ledger.Append(g.name, &groups.Change{Drop: true})
 	case p == nil || p.Generation != generation:
 		_, code = s.ledger.Append(g.name, s.beginning(g.definition))
-	case s.ledger.AllCommitted(g.name) && g.registry.reaches(p.Roster):
+	case !s.ledger.AllCommitted(g.name) || !g.registry.reaches(p.Roster):
+	case len(p.Backlogs) > 0 && s.groups.loaded >= streamsPerTurn:
+		if !slices.Contains(s.groups.unloaded, g) {
+			s.groups.unloaded = append(s.groups.unloaded, g)
+		}
+	default:
+		s.groups.loaded += len(p.Backlogs)
 		s.startDispatcher(g, p)
 	}
 	return code

@@ -1,0 +1,69 @@
+package stories
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// A turn that loaded them all would look like the node's silence.
+func TestANewWriterLoadsItsGroupsBacklogsOverSeveralTurns(t *testing.T) {
+	const groups, streams = 24, 500
+	s := beginGroup(t, sim.Config{}, 0, 0)
+	s.fallBehind(groups, streams)
+	old := s.Writer(0)
+	old.Crash()
+	var loaded uint64
+	s.expect(s.Try(10*time.Second, func() bool {
+		before := loaded
+		loaded = streamsInMemory(s.Others(old)...)
+		s.expect(loaded-before <= 5000, "one turn loaded %d streams", loaded-before)
+		return loaded >= groups*streams
+	}), "only %d streams were loaded", loaded)
+}
+
+func TestAWriterThatTakesOverKeepsItsGroupsWithinTheirBound(t *testing.T) {
+	if knownbug.Expect(t, "new-writer-exceeds-the-groups-bound", `streams in memory`) {
+		return
+	}
+	const window, bound = 16, 384 * 16
+	s := beginGroup(t, sim.Config{Shards: 3, Tuning: node.Tuning{GroupWindow: window}}, 0, 0)
+	s.fallBehind(400, 100)
+	old := s.Writer(0)
+	old.Crash()
+	s.Run(5 * time.Second)
+	kept := streamsInMemory(s.Writer(0))
+	s.expect(kept <= bound, "the new writer keeps %d streams in memory", kept)
+}
+
+func streamsInMemory(nodes ...*sim.Node) (streams uint64) {
+	for _, n := range nodes {
+		for _, g := range n.Status().Groups {
+			streams += g.Lag.Streams
+		}
+	}
+	return streams
+}
+
+// fallBehind makes groups whose members handle nothing.
+func (s *groupStory) fallBehind(groups, streams int) {
+	var all []*api.GroupDefinition
+	for i := range groups {
+		g := s.producer.DefineGroup(api.OpCreateGroup, &api.GroupDefinition{Name: fmt.Sprint(i), Streams: s.group.Streams})
+		s.producer.Lag(g)
+		all = append(all, g)
+	}
+	for i := range streams {
+		s.producer.Append(job(i), "a").Must()
+	}
+	for _, g := range all { // A new member has the backlogs saved.
+		in := &api.Instance{Service: api.MembersOf(g.Name), Instance: "a", TtlMs: 600_000, Meta: map[string]string{api.GenerationKey: fmt.Sprint(g.Generation)}}
+		s.producer.Write(&api.Write{Name: in.Service, Register: in}).Must()
+	}
+	s.Run(3 * time.Second)
+}
