@@ -14,4 +14,4 @@ Writing epochs into the log would be exact, but would do nothing for stored data
 
 **Test.** `TestThreeLogsAreEnoughToReadForgottenEpochs` and `TestEpochsAreRecalledOnlyAsFarAsThreeDisksAgree`. Two stories that expected this loss now also lose every copy of one record, and expect what they did.
 
-**Cost.** None until the checkpoints are lost. It needs a finished upgrade. [Records from before a purge](lost-checkpoints-lose-records-before-a-purge.md) are still given up.
+**Cost.** None until the checkpoints are lost. It needs a finished upgrade. [Records from before a purge](lost-checkpoints-lose-records-before-a-purge.md) needed a further fix.

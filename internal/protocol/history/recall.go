@@ -12,12 +12,30 @@ import (
 
 // NoteLostCheckpoints is for a state that is too old to replay from, when no member has a newer one. If the disks
 // can tell the epochs that the map has forgotten, it gives the map those (shardmap/recall.go). Otherwise it notes the loss.
-func (s *Shard) NoteLostCheckpoints(applied record.Offset) {
-	lost := record.Range{From: applied, To: s.Info().ReplayFrom()}
-	if lost.To == s.Info().WholeFrom() || s.all.Map.ClusterVersion() < api.ClusterVersionCertain {
+// atPurged says that the next record has been removed. Until the state gets to such a one, the log may be enough.
+func (s *Shard) NoteLostCheckpoints(applied record.Offset, atPurged bool) {
+	info := s.Info()
+	lost, earliest := record.Range{From: applied, To: info.RemakeFrom()}, max(info.Horizon, info.TrimsFrom)
+	switch {
+	case s.all.Map.ClusterVersion() < api.ClusterVersionCertain:
+		s.all.NoteLoss(s.ID, 0, record.Range{From: applied, To: info.ReplayFrom()})
+	case info.Start() > max(applied, earliest):
+		s.recall(lost, earliest)
+	case applied < lost.To:
 		s.all.NoteLoss(s.ID, 0, lost)
-		return
+	case atPurged:
+		s.all.NoteLoss(s.ID, 0, record.Range{From: applied, To: applied + 1})
 	}
+}
+
+// TakesStateAlong reports whether a loss is of the checkpoints, and records beyond its range have been removed.
+func (h *History) TakesStateAlong(loss shardmap.Loss) bool {
+	in, seen := h.LostIn(loss)
+	return seen && in == 0 && loss.Range.To < h.Map.Shards[loss.Shard].WholeFrom() && h.Map.ClusterVersion() >= api.ClusterVersionCertain
+}
+
+// recall asks for the forgotten epochs back to an offset at most, and notes a loss if the disks can tell none.
+func (s *Shard) recall(lost record.Range, earliest record.Offset) {
 	if s.recalling {
 		return
 	}
@@ -25,10 +43,10 @@ func (s *Shard) NoteLostCheckpoints(applied record.Offset) {
 	c := &peerFetch{request: peer.Fetch{Stretches: true, Query: record.Query{Shard: s.ID}}, sources: s.sources(0, s.segment.Epoch)}
 	c.done = func(_ peer.Fetched, err error) {
 		s.recalling = false
-		if !errors.Is(err, ErrNowhere) || s.Info().ReplayFrom() != lost.To || s.replica.Progress().Applied != applied {
+		if !errors.Is(err, ErrNowhere) || s.Info().RemakeFrom() != lost.To || s.replica.Progress().Applied != lost.From {
 			return
 		}
-		if epochs := s.Info().Recallable(append(c.stretches, s.stretches()), s.Info().WholeFrom()); len(epochs) > 0 {
+		if epochs := s.Info().Recallable(append(c.stretches, s.stretches()), earliest); len(epochs) > 0 {
 			s.all.losses = slices.DeleteFunc(s.all.losses, func(seen seenLoss) bool { return seen.Shard == s.ID && seen.in == 0 })
 			s.all.Propose(shardmap.Command{Recall: &shardmap.Recall{Shard: s.ID, Epochs: epochs}})
 		} else {

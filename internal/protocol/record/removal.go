@@ -114,6 +114,9 @@ func (m *Removal) Removes(e Entry) bool {
 	case Deleted:
 		return e.Offset < m.Floors.Of(e.Record.Name())
 	}
+	if e.Record.RemovesEvents() && e.Offset >= m.Floors.Of(e.Record.Name()) {
+		return false // If every checkpoint is lost, only the record of a trim keeps its events from being shown again.
+	}
 	return e.Offset < m.Floors.Of(nil)
 }
 

@@ -112,6 +112,7 @@ func (s *Shard) fetchCheckpointFrom(least record.Offset, done func([]byte, error
 // takeFetched takes up a peer's checkpoint, if one could be fetched and decoded.
 func (s *Shard) takeFetched(c *decodedCheckpoint, unfetched, unusable error) {
 	from, replayFrom := s.state.applied, s.Info().ReplayFrom()
+	atPurged := errors.Is(s.state.stalled, history.ErrTrimmed)
 	s.state.stalled = unfetched
 	if unusable != nil {
 		s.state.unusableFetched = unusable
@@ -125,7 +126,7 @@ func (s *Shard) takeFetched(c *decodedCheckpoint, unfetched, unusable error) {
 	case errors.Is(unfetched, history.ErrNowhere):
 		s.state.askedPeers = true
 		if from < replayFrom && !s.givenUp(from) {
-			s.History.NoteLostCheckpoints(from)
+			s.History.NoteLostCheckpoints(from, atPurged)
 		}
 	default:
 		// The log will do instead, unless a silent peer may have what it lacks.
@@ -151,7 +152,10 @@ func (s *Shard) replay() {
 			// A loss is skipped only just after every member has said that it has no state beyond it.
 			s.state.askedPeers, s.state.stalled = s.state.askedPeers && err == nil && !s.givenUp(page.Next), err
 			for _, e := range page.Entries {
-				if e.Offset == s.state.applied && !history.IsRemoved(e) {
+				if history.IsRemoved(e) {
+					continue
+				}
+				if s.passPurged(e.Offset, info); e.Offset == s.state.applied {
 					segment, _, known := info.Segment(e.Epoch)
 					if !known { // The map had forgotten it, and the record is from the archive.
 						segment = shardmap.Segment{Epoch: e.Epoch}
@@ -159,6 +163,7 @@ func (s *Shard) replay() {
 					s.apply(e, segment)
 				}
 			}
+			s.passPurged(page.Next, info)
 			if err == nil && s.state.applied == from && !s.givenUp(from) { // The next record has been removed, so only a checkpoint will do.
 				s.state.askedPeers, s.state.stalled = false, history.ErrTrimmed
 			}

@@ -16,8 +16,10 @@ import (
 
 var errOverruled = errors.New("it is from before a loss was accepted")
 
-// givenUp reports whether an operator has accepted the loss of an offset.
-func (s *Shard) givenUp(offset record.Offset) bool { return s.Info().Lost.Has(offset) }
+// givenUp reports whether an operator has accepted the loss of an offset, or that of the state there, which this one has yet to fork from.
+func (s *Shard) givenUp(offset record.Offset) bool {
+	return s.Info().Lost.Has(offset) || s.state.skippedTo <= offset && offset < s.Info().StateLostTo
+}
 
 // skipLoss goes on past records that were given up. Followers take the writer's checkpoint instead.
 // Idempotency keys from before the loss stay true, so they are kept. Those of the lost
@@ -33,10 +35,30 @@ func (s *Shard) skipLoss() {
 		if s.Info().IsUnreached(s.state.forked) {
 			s.state.forked-- // Whoever has this cursor got it from the new state, and needs no second resync.
 		}
-		s.state.forkedIn, s.state.skippedTo = s.segment.Epoch, s.state.applied
+		s.state.forkedIn, s.state.skippedTo = s.segment.Epoch, max(s.state.applied, min(s.Info().StateLostTo, s.window.start))
 		s.app.Disown(s.Info().Unsure)
 		encode := s.app.Checkpoint()
 		s.restoreApp(encode())
+	}
+}
+
+// passPurged takes a state that is being remade (shardmap/remake.go) past removed records, up to an offset at most.
+func (s *Shard) passPurged(to record.Offset, info *shardmap.Shard) {
+	for st := &s.state; st.applied < min(to, st.skippedTo) && !info.Lost.Has(st.applied); {
+		epoch, span, known := info.Locate(st.applied)
+		if !known {
+			return
+		}
+		segment, _, _ := info.Segment(epoch)
+		gap := info.Lost.Gaps(record.Range{From: st.applied, To: min(to, st.skippedTo, span.To)})[0]
+		s.History.Applied(segment, gap.From)
+		s.History.Applied(segment, gap.To-1)
+		if gap.From < info.Floors().Of(nil) {
+			s.dedup.Reset() // The ticks are gone by which these keys have expired.
+		}
+		st.applied = gap.To
+		s.dedup.ForgetProducers(st.applied)
+		s.app.Abandon()
 	}
 }
 

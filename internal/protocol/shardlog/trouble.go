@@ -41,8 +41,9 @@ func (l *Log) ConfirmLosses(losses []shardmap.Loss, done func([]shardmap.Loss)) 
 	var confirmed []shardmap.Loss
 	l.unconfirmed = len(losses)
 	for _, loss := range losses {
+		withState := l.History.TakesStateAlong(loss)
 		l.confirmLoss(loss, func(gone bool) {
-			if gone {
+			if loss.WithState = withState; gone {
 				confirmed = append(confirmed, loss)
 			}
 			if l.unconfirmed--; l.unconfirmed == 0 && len(confirmed) > 0 {

@@ -92,6 +92,8 @@ type Loss struct {
 	Shard record.ShardID `cbor:"1,keyasint"`
 	Epoch record.Epoch   `cbor:"2,keyasint"`
 	Range record.Range   `cbor:"3,keyasint"`
+	// WithState also gives up the state that purged records beyond the range have made. It needs api.ClusterVersionCertain.
+	WithState bool `cbor:"114,keyasint,omitempty"`
 }
 
 // Apply returns the map after the Raft entry at index, which holds c. Each node replays its log
@@ -253,5 +255,8 @@ func (m *Map) accept(l Loss, unixSeconds int64) {
 		s.Abandoned, m.Floor = max(s.Abandoned, l.Epoch), max(m.Floor, floorAt(unixSeconds))
 	} else {
 		s.Lost = slices.Clone(s.Lost).Add(l.Range)
+		if l.WithState {
+			s.giveUpState()
+		}
 	}
 }

@@ -69,6 +69,10 @@ type Shard struct {
 	Remembered *Remembered `cbor:"40,keyasint,omitempty"`
 	// Purged is the offset below which the records of trims and deletions take effect on the disks. It is at most Saved.
 	Purged record.Offset `cbor:"41,keyasint,omitempty"`
+	// TrimsFrom is the offset from which a trim's record lasts as long as its events could. The state below StateLostTo
+	// has been given up, though its records have not. Both need api.ClusterVersionCertain. See remake.go.
+	TrimsFrom   record.Offset `cbor:"114,keyasint,omitempty"`
+	StateLostTo record.Offset `cbor:"115,keyasint,omitempty"`
 	// Saved is an offset that the checkpoints of two replicas have reached.
 	Saved record.Offset `cbor:"5,keyasint,omitempty"`
 	Marks []Mark        `cbor:"6,keyasint,omitempty"`

@@ -38,6 +38,9 @@ func (m *Map) upgrade(u Upgrade) {
 		// That version's rebuilds kept no count of the serials that they passed over.
 		m.SkippedTokens = max(m.SkippedTokens, m.Tokens.Issued-m.Tokens.Issued%forgottenTokens)
 	}
+	if m.ClusterVersion() < api.ClusterVersionCertain && u.To >= api.ClusterVersionCertain {
+		m.beginKeepingTrims()
+	}
 	step := m.AgeStep()
 	m.Settings.Version = u.To
 	m.shortenStep(step - m.AgeStep())

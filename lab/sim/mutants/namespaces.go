@@ -30,6 +30,9 @@ var ofNamespaces = []Mutant{
 	{"N1f", "nothing stands in for a forgotten trim", []Edit{
 		{"protocol/streams/streams.go", "floor > t.Before {", "false {"},
 	}},
+	{"N1t", "a trim's record ages out with the default namespace", []Edit{
+		{"protocol/record/removal.go", "if e.Record.RemovesEvents() && ", "if false && "},
+	}},
 	{"N2a", "the shards that a failover hides count as room", []Edit{
 		{"protocol/quota/report.go", "now-a.wholeAt >= timing.PartialUsePatience", "true"},
 	}},

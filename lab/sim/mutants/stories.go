@@ -13,6 +13,7 @@ import (
 var Stories = map[string]Test{
 	"18r": story("TestAnotherNamespacesRetentionCausesNoResyncUnlessItTookAnEvent"),
 	"11t": story("TestEachNamespaceIsKeptForItsOwnRetention"),
+	"N1t": story("TestATrimOutlastsEveryCheckpointAndTheDefaultRetention"),
 	"11u": story("TestAConditionalAppendIsExactAfterItsStreamHasAgedOut"),
 	"3m":  story("TestAKeyedAttemptThatIsHeldUpForLongerThanItsKeyIsNoSecondCopy"),
 	"3p":  story("TestAWriteThatOnlyItsHedgeCarriesIsNotCalledRefused"),

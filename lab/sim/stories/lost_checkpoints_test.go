@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -66,9 +65,6 @@ func TestThreeLogsAreEnoughToReadForgottenEpochs(t *testing.T) {
 }
 
 func TestEventsFromBeforeAPurgeOutlastEveryCheckpoint(t *testing.T) {
-	if knownbug.Expect(t, "lost-checkpoints-lose-records-before-a-purge", `the event that three logs have is gone`) {
-		return
-	}
 	s := begin(t, sim.Config{})
 	s.save("kept")
 	s.client.Append("other", "deleted").Must()
