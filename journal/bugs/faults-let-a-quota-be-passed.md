@@ -1,11 +1,13 @@
-# Without a quorum, a namespace passes its quota by more than the stated margin
+# Without a quorum, a namespace passed its quota by more than the stated margin
 
-**Open.** Rank 348: While the epoch store has no quorum, the shards that still work can take a namespace well past its quota. Leave room.
+**Found by** an independent check under faults.
 
-**How it shows.** An independent check under faults found it. Two of five nodes are down, both voters. A namespace with room for 200 events takes 306, at ten a second. One writer's crash, a trim or a restart with slow disks kept within two seconds' worth in the same story.
+**How it showed.** Two of five nodes were down, both voters. A namespace with room for 200 events took 306, at ten a second.
 
-**Cause.** Writers learn of each other's bytes through the epoch store's leader.
+**Cause.** Writers learn of each other's bytes through the epoch store's leader. Without one, each took all the room that was left. And a shard that a total had lacked for 10 s counted as empty.
 
-**What could be done.** Give each writer a share of the room that is left, and have it refuse beyond that while it hears no total.
+**Fix.** A writer that has heard no total for a second has only its shards' part of the room that was left. The others leave it that part, and count the shards that a total lacks for what they last held (`quota/room.go`). An append beyond that part which may still fit is put off for 10 s, which outlasts a failover, and then refused.
 
-**Test.** `TestAQuotaIsPassedByTwoSecondsWorthAtMostWithoutAQuorum` is expected to fail.
+**Cost.** Without a quorum, a namespace that writes to few shards is refused before it is full.
+
+**Tests.** `TestAQuotaIsPassedByTwoSecondsWorthAtMostWithoutAQuorum`. `TestAppendsWithinTheirLimitsOutlastAnyOneMachine` guards the other side.

@@ -1,6 +1,6 @@
 # Restarts and partitions let a namespace take more than its rate
 
-**Open.** Rank 352: A namespace can exceed its rate. Each restart of a node grants another second's worth, and a writer that can't reach the epoch store's leader keeps its share while the others get it too, which can double the rate. Nothing is lost. Don't rely on the rate as a hard limit during faults.
+**Found by** an independent check under faults.
 
 **How it showed.** In a storm of faults, five nodes took 155 appends in 10 s at a rate of 10, where promise 89 allows 150.
 
@@ -11,6 +11,10 @@
 | A process begins with a full bucket (`Account.set`). | 342 appends in 10.2 s, while five nodes restart five times | 152 |
 | The ledger forgets a silent writer, but the writer never forgets its share. | 1,158 in 60 s, from two meters | 630 |
 
-**What could be done.** Neither was tried. A process could begin with an empty bucket, but would then refuse appends that are within the rate after each restart. A share could lapse with its report, but a cluster without a leader would then refuse all of the namespace's appends. So part of each share would have to be fixed, and the rest leased.
+**Fix.** A process begins with an empty bucket, and puts appends off until it has earned its first token. A share lapses 2 s after the report that it answered, when the ledger forgets that. The writer then has its shards' part of the rate, and the ledger gives out only the part of the shards whose writers it hears. A share that lapsed to nothing would stop the namespace whenever there is no leader.
 
-**Tests.** `TestARestartGrantsNoMoreOfARate` and `TestAWriterThatCannotReachTheLeaderGivesUpItsShare` are expected to fail.
+A new leader doesn't know the old one's shares, so the two can overlap for those 2 s.
+
+**Cost.** Without a quorum, a namespace that writes to few shards gets only their writers' part of its rate. A node lets no burst through just after its start.
+
+**Tests.** `TestARestartGrantsNoMoreOfARate` and `TestAWriterThatCannotReachTheLeaderGivesUpItsShare`. `TestAppendsWithinTheirLimitsOutlastAnyOneMachine` guards the other side.

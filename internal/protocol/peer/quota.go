@@ -30,6 +30,10 @@ type Use struct {
 	// Round is the one that Newer is for, and Recounting says that more shards are about to be added to it.
 	Round      uint64 `cbor:"5,keyasint,omitempty"`
 	Recounting bool   `cbor:"6,keyasint,omitempty"`
+	// Uncounted is how many shards Counting is about. Cluster version 2's binaries don't say.
+	Uncounted int `cbor:"7,keyasint,omitempty"`
+	// Believed is one more than what the writer takes the namespace to hold in all, or 0 if it has yet to learn that.
+	Believed uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // UseTotals answers a UseReport.
@@ -53,4 +57,15 @@ type UseTotal struct {
 	// Round names the Survey. It began after the leader had heard the receiver's report whose At is Before.
 	Round  uint64        `cbor:"6,keyasint,omitempty"`
 	Before time.Duration `cbor:"7,keyasint,omitempty"`
+	// Lacking is for a Partial total of a namespace that refuses. Cluster version 2's binaries don't say.
+	Lacking Lacking `cbor:"8,keyasint,omitzero"`
+}
+
+// Lacking describes the shards that a total lacks.
+type Lacking struct {
+	// Which is the same in two totals that lack the same shards.
+	Which  uint64 `cbor:"1,keyasint"`
+	Shards int    `cbor:"2,keyasint"`
+	// Believed is the highest of the writers'.
+	Believed uint64 `cbor:"3,keyasint,omitempty"`
 }

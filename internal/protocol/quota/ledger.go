@@ -2,8 +2,11 @@ package quota
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -45,7 +48,7 @@ func (l *Ledger) Answer(now time.Duration, m *shardmap.Map, send func(shardmap.N
 	}
 	limited := slices.DeleteFunc(slices.Clone(m.Namespaces()), func(n shardmap.Namespace) bool { return !n.HasLimits() })
 	l.reports = slices.DeleteFunc(l.reports, func(r heardReport) bool {
-		return now-r.heardAt > 2*timing.UseReportTimeout || r.Revision != m.TableRevision || len(r.Uses) != len(limited)
+		return now-r.heardAt > timing.ShareLease || r.Revision != m.TableRevision || len(r.Uses) != len(limited)
 	})
 	var totals []peer.UseTotal
 	for i := range l.reports {
@@ -73,15 +76,19 @@ func (l *Ledger) add(now time.Duration, m *shardmap.Map, limited shardmap.Namesp
 	}
 	totals := make([]peer.UseTotal, len(limited))
 	var over []int
+	heard := l.partHeard(m)
 	for i, n := range limited {
 		total := &totals[i]
 		for _, r := range l.reports {
-			total.Wanted += r.Uses[i].Wanted
+			total.Wanted += r.Uses[i].Wanted / heard // The rest of the rate is for the writers that the leader doesn't hear.
 		}
 		total.Partial = shards < len(m.Shards)
 		for _, r := range current {
 			use := r.Uses[i]
 			total.Bytes, total.Partial = total.Bytes+use.Bytes, total.Partial || use.Counting
+		}
+		if total.Partial && n.Quota > 0 && !n.Trims() {
+			total.Lacking = lacking(m, current, i)
 		}
 		if n.Trims() && total.Bytes > n.Quota {
 			over = append(over, i)
@@ -97,6 +104,37 @@ func (l *Ledger) add(now time.Duration, m *shardmap.Map, limited shardmap.Namesp
 		l.surveys[i].advance(now, m, limited[i].Quota, current, i)
 	}
 	return totals
+}
+
+// partHeard returns the part of the shards whose writers report. It is never 0.
+func (l *Ledger) partHeard(m *shardmap.Map) float32 {
+	heard := 0
+	for _, s := range m.Shards {
+		if writer := s.Open().Writer().Node; slices.ContainsFunc(l.reports, func(r heardReport) bool { return r.from == writer }) {
+			heard++
+		}
+	}
+	return float32(max(heard, 1)) / float32(len(m.Shards))
+}
+
+// lacking describes the shards that some reports have not counted for the i-th namespace.
+func lacking(m *shardmap.Map, reports []heardReport, i int) peer.Lacking {
+	l := peer.Lacking{Which: 1, Shards: len(m.Shards)}
+	for _, r := range reports {
+		use := r.Uses[i]
+		counted, progress := len(r.Shards)-use.Uncounted, uint64(use.Uncounted)
+		if use.Counting && use.Uncounted == 0 {
+			counted, progress = 0, use.Bytes+1
+		}
+		l.Shards, l.Believed = l.Shards-counted, max(l.Believed, use.Believed)
+		for _, id := range r.Shards {
+			var both [16]byte
+			binary.LittleEndian.PutUint64(both[:], uint64(id))
+			binary.LittleEndian.PutUint64(both[8:], progress)
+			l.Which += xxhash.Sum64(both[:])
+		}
+	}
+	return l
 }
 
 // toSurvey has the namespaces that are over take turns. Some may stay over for good, since a trim divides no write.

@@ -15,6 +15,8 @@ const measuresPerTurn = 2048
 type measurement struct {
 	bytes, appended uint64
 	known           bool
+	// shards is how many have been counted.
+	shards int
 }
 
 func (m *Meter) measuresInTurns() bool { return len(m.followed)*len(m.written) > measuresPerTurn }
@@ -33,13 +35,17 @@ func (a *Account) measure(sm *shardmap.Map, shards []Shard) {
 		if !s.Serving() {
 			continue
 		}
+		counted := true
 		for _, entry := range a.entries {
 			var from record.Offset
 			if a.Trims() { // What has been given up only waits for a checkpoint.
 				from = sm.Shards[id].AgedIn(entry)
 			}
 			used, known := s.UsedFrom(table[entry].Prefix, from)
-			sum.bytes, sum.known = sum.bytes+used, sum.known && known
+			sum.bytes, counted = sum.bytes+used, counted && known
+		}
+		if sum.known = sum.known && counted; counted {
+			sum.shards++
 		}
 	}
 	a.measured = sum
@@ -61,6 +67,7 @@ func (m *Meter) measureSome(sm *shardmap.Map, shards []Shard) {
 			a.survey = survey{} // A shard that has moved would count twice.
 		}
 	}
+	m.hasServed = m.hasServed || len(written) > 0
 	if m.written = written; !m.measuresInTurns() {
 		return
 	}

@@ -9,7 +9,7 @@
 //   - for a namespace that trims, the age from which its events no longer fit (ladder.go).
 //
 // None of this is saved, and nothing is sent while no namespace has a limit. Without a
-// leader, each writer goes on from its last answer.
+// leader, each writer has its shards' part of the rate, and of the room that was left (room.go).
 package quota
 
 import (
@@ -41,12 +41,16 @@ type Meter struct {
 	// written has the shards that this node wrote at the last sweep, and turn is the account that was last measured.
 	written []record.ShardID
 	turn    int
+	// hasServed is set once it has written any. Until then, a limit that is new to it may be one that an earlier process has used up.
+	hasServed bool
 
 	timeline   timeline
 	refilledAt time.Duration
 	// reportedAt is the time of the last report, and answered says whether the leader has answered it.
 	reportedAt time.Duration
 	answered   bool
+	// answeredFor is the time of the last report that was answered.
+	answeredFor time.Duration
 	// reported has the last two reports, newest first.
 	reported [2]moment
 }
@@ -64,15 +68,14 @@ type Account struct {
 	tokens float64
 	// share is the part of the rate that refills this writer's tokens.
 	share float64
+	// earning is set while a bucket that began empty has yet to give its first token.
+	earning bool
 	// entries has the places, in the map's table, of the namespace and of the removed ones that it encloses.
 	entries []int
 
-	// total is the cluster's bytes as of the report for which Bytes was counted.
-	total, counted uint64
-	// wholeAt is when total last had every shard. Until the first such total, appends wait for up to waitUntil.
-	wholeAt, waitUntil time.Duration
-	measured           measurement
-	sent               sentUse
+	belief
+	measured measurement
+	sent     sentUse
 	// survey is asked for while the leader takes the namespace to be over its quota.
 	survey survey
 	// decided has the floors that this writer has chosen, until its map has them.
@@ -85,6 +88,9 @@ func (m *Meter) Follow(sm *shardmap.Map, now time.Duration) {
 	if m.table != nil && m.revision == sm.TableRevision && slices.Equal(m.followed, sm.Table) {
 		return
 	}
+	if m.table == nil {
+		m.refilledAt = now // The clock may have run since before the process.
+	}
 	all, old, oldAccounts := sm.Namespaces(), m.table, m.accounts
 	m.revision, m.table, m.accounts, m.limited, m.reportedAt = sm.TableRevision, nil, nil, nil, 0
 	m.followed = sm.Table
@@ -96,7 +102,7 @@ func (m *Meter) Follow(sm *shardmap.Map, now time.Duration) {
 		if i, known := old.Find(n.Prefix); known {
 			a = oldAccounts[i]
 		}
-		a.set(n, len(sm.Members), now)
+		a.set(n, len(sm.Members), m.hasServed, now)
 		if m.table, m.accounts = append(m.table, n), append(m.accounts, a); n.HasLimits() {
 			m.limited = append(m.limited, a)
 		}
@@ -107,33 +113,28 @@ func (m *Meter) Follow(sm *shardmap.Map, now time.Duration) {
 	}
 }
 
-func (a *Account) set(n shardmap.Namespace, writers int, now time.Duration) {
+func (a *Account) set(n shardmap.Namespace, writers int, isNew bool, now time.Duration) {
 	a.QuotaReason = fmt.Sprintf("namespace %q may hold %d bytes", n.Prefix, n.Quota)
 	a.RateReason = fmt.Sprintf("namespace %q may append %d events a second", n.Prefix, n.Rate)
 	if n.Rate == 0 {
 		a.tokens = math.Inf(1)
 	} else if n.Rate != a.Rate {
-		a.tokens, a.share = float64(n.Rate), 1/float64(writers)
+		if a.tokens, a.share, a.earning = 0, 1/float64(writers), !isNew; isNew {
+			a.tokens = float64(n.Rate)
+		}
 	}
 	if a.Quota == 0 {
-		a.total, a.counted, a.wholeAt, a.waitUntil = 0, a.Bytes, now, now+timing.QuotaWait
+		if a.belief = (belief{counted: a.Bytes, patient: true}); isNew {
+			a.assumeEmptyAt = now + timing.QuotaWait
+		}
 	}
 	a.Namespace, a.entries, a.survey = n, nil, survey{}
-	if !a.refuses() {
-		a.waitUntil = 0
-	}
 	a.decided = map[part]record.Offset{}
 	a.forgetMeasurement()
 	a.findRoom()
 }
 
 func (a *Account) refuses() bool { return a.Quota > 0 && !a.Trims() }
-
-func (a *Account) findRoom() {
-	if a.room = math.MaxInt64; a.refuses() {
-		a.room = int64(a.Quota) - int64(a.total+a.Bytes-a.counted)
-	}
-}
 
 // Accounts returns that of each namespace, in order of prefix.
 func (m *Meter) Accounts() []*Account { return m.accounts }
@@ -151,7 +152,7 @@ type Verdict uint8
 
 const (
 	Admitted Verdict = iota
-	// Counting says to try again, since the writer has yet to learn what the namespace holds.
+	// Counting says to try again, since the writer has yet to learn what the namespace holds, or has just started.
 	Counting
 	OverQuota
 	OverRate
@@ -164,7 +165,7 @@ func (m *Meter) Take(w *api.Write) Verdict {
 		bytes += len(event)
 	}
 	switch {
-	case a.waitUntil != 0:
+	case int64(bytes) > a.room && a.mayYetFit(bytes), a.tokens < 1 && a.earning:
 		return Counting
 	case int64(bytes) > a.room:
 		a.RefusedForQuota++
@@ -173,7 +174,7 @@ func (m *Meter) Take(w *api.Write) Verdict {
 		a.RefusedForRate++
 		return OverRate
 	}
-	a.room, a.tokens = a.room-int64(bytes), a.tokens-float64(len(w.Events))
+	a.room, a.tokens, a.earning = a.room-int64(bytes), a.tokens-float64(len(w.Events)), false
 	a.Events, a.Bytes = a.Events+uint64(len(w.Events)), a.Bytes+uint64(bytes)
 	m.Hot.note(w.Name, len(w.Events), bytes)
 	return Admitted

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -141,9 +140,6 @@ func BenchmarkTake(b *testing.B) {
 
 // Node 1 has the whole rate, and then no longer reaches the leader, while node 2 begins to take appends.
 func TestAWriterThatCannotReachTheLeaderGivesUpItsShare(t *testing.T) {
-	if knownbug.Expect(t, "faults-let-more-than-the-rate-through", `appends were taken`) {
-		return
-	}
 	const rate, seconds, cutAt = 10, 60, 5 * time.Second
 	m := mapWith(shardmap.Namespace{Retention: time.Hour, Rate: rate})
 	var l Ledger

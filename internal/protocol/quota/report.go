@@ -36,9 +36,7 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 	m.measureSome(sm, shards)
 	gap := timing.UseReportGap
 	for _, a := range m.limited {
-		if now >= a.waitUntil {
-			a.waitUntil = 0
-		} else {
+		if m.review(a, now, len(sm.Shards)); a.awaitsTotal() {
 			gap = 0
 		}
 	}
@@ -59,6 +57,10 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 		a.sent = sentUse{counted: a.Bytes, wanted: use.Wanted}
 		if a.Quota > 0 {
 			bytes, known := m.Used(a, sm, shards)
+			use.Uncounted = len(m.written) - a.measured.shards
+			if a.informed {
+				use.Believed = a.believed() + 1
+			}
 			if use.Bytes, use.Counting = bytes, !known; a.survey.asked {
 				m.countLadders(a, now, sm, shards)
 				use.Newer, use.Round, use.Recounting = a.survey.sum, a.survey.round, !a.survey.complete
@@ -73,20 +75,14 @@ func (m *Meter) Hear(now time.Duration, answer *peer.UseTotals, sm *shardmap.Map
 	if m.answered || answer.At != m.reportedAt || answer.Revision != m.revision || len(answer.Totals) != len(m.limited) {
 		return nil
 	}
-	m.answered = true
+	m.answered, m.answeredFor = true, answer.At
 	for i, a := range m.limited {
 		total := answer.Totals[i]
 		if total.Wanted > 0 { // While all buckets are full, the writer that was last busy is the best guess.
 			a.share = min(float64(a.sent.wanted/total.Wanted), 1)
 		}
-		if !total.Partial {
-			a.wholeAt, a.waitUntil = now, 0
-		}
-		// A failover hides some shards for a moment, which must not pass for room.
-		if !total.Partial || now-a.wholeAt >= timing.PartialUsePatience || total.Bytes > a.total+a.sent.counted-a.counted {
-			a.total, a.counted = total.Bytes, a.sent.counted
-			a.findRoom()
-		}
+		a.takeTotal(total)
+		m.review(a, now, len(sm.Shards))
 		if total.Keep > 0 {
 			a.decideTrims(total.Keep, shards)
 		}

@@ -7,9 +7,11 @@ const (
 	// A writer reports every UseReportGap, and gives up on an answer after UseReportTimeout.
 	UseReportGap     = 2 * Sweep
 	UseReportTimeout = time.Second
-	// QuotaWait is the longest that appends wait for a namespace's use, after it got a quota or their writer started.
+	// ShareLease is how long a writer keeps a share of a rate, from the report that it was given for.
+	ShareLease = 2 * UseReportTimeout
+	// QuotaWait is the longest that appends wait for a namespace's use, after it got a quota.
 	QuotaWait = time.Second
-	// PartialUsePatience is how long a total that lacks some shards can't lower a namespace's use.
+	// PartialUsePatience is how long appends that may fit a quota are put off, not refused, for want of a total with every shard.
 	PartialUsePatience = 10 * time.Second
 	// The busiest streams are those of the last one or two HotStreamsWindow.
 	HotStreamsWindow = 5 * time.Second

@@ -34,7 +34,10 @@ var ofNamespaces = []Mutant{
 		{"protocol/record/removal.go", "if e.Record.RemovesEvents() && ", "if false && "},
 	}},
 	{"N2a", "the shards that a failover hides count as room", []Edit{
-		{"protocol/quota/report.go", "now-a.wholeAt >= timing.PartialUsePatience", "true"},
+		{"protocol/quota/room.go", "a.hidden = before - min(before, t.Bytes)", "a.hidden = 0"},
+	}},
+	{"N2r", "a writer that has just started takes the shards that it has no count of for empty", []Edit{
+		{"protocol/quota/room.go", "case a.awaitsTotal():", "case false:"},
 	}},
 	{"N2c", "an append is charged to the namespace of its first letter", []Edit{
 		{"protocol/quota/meter.go", "m.Of(w.Name)", "m.Of(w.Name[:1])"},

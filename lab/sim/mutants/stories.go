@@ -14,6 +14,7 @@ var Stories = map[string]Test{
 	"18r": story("TestAnotherNamespacesRetentionCausesNoResyncUnlessItTookAnEvent"),
 	"11t": story("TestEachNamespaceIsKeptForItsOwnRetention"),
 	"N1t": story("TestATrimOutlastsEveryCheckpointAndTheDefaultRetention"),
+	"N2r": story("TestAFullNamespaceTakesNoMoreAtARestart"),
 	"11u": story("TestAConditionalAppendIsExactAfterItsStreamHasAgedOut"),
 	"3m":  story("TestAKeyedAttemptThatIsHeldUpForLongerThanItsKeyIsNoSecondCopy"),
 	"3p":  story("TestAWriteThatOnlyItsHedgeCarriesIsNotCalledRefused"),

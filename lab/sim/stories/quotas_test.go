@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -172,9 +171,6 @@ func TestShorteningARetentionChangesNothingUnlessItIsConfirmed(t *testing.T) {
 }
 
 func TestARestartGrantsNoMoreOfARate(t *testing.T) {
-	if knownbug.Expect(t, "faults-let-more-than-the-rate-through", `appends were taken`) {
-		return
-	}
 	const rate, restarts, nodes = 10, 5, 5
 	s := begin(t, sim.Config{Nodes: nodes, Shards: 8})
 	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", Rate: new(uint64(rate))})

@@ -1,0 +1,13 @@
+# A full namespace took more at every restart
+
+**Found by** an independent test of quotas. A namespace that refuses had 240% of its quota after nine restarts, clean ones too.
+
+**Cause.** A new process waited for a total for one second, counted from before its shards served. It then went by whatever total it had, in which the shards that were down or not yet counted passed for empty.
+
+**Fix.** It waits for a total with every shard, or for what another writer believes, which the leader now passes on (`quota/room.go`). So one node's restart waits for no count. Only a quota that is set while the node serves still stops waiting after a second.
+
+If every node has restarted and a shard stays down or uncounted for 10 s, nobody knows what that holds. It then counts for its even part of the quota. To refuse all would let one shard stop the namespace in every other. A namespace whose bytes are mostly in that shard can so reach almost twice its quota, but no more with further restarts.
+
+**Cost.** After a restart of all nodes, appends under a quota that refuses wait for the count, for up to 10 s.
+
+**Test.** `TestAFullNamespaceTakesNoMoreAtARestart` stored 779 more events in a full namespace of 200, and now stores none. The mutant is N2r.
