@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
-	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
@@ -63,8 +62,8 @@ type file struct {
 	// generation counts the times that the file's spans were found wrong.
 	generation int
 	deleted    bool
-	// ends has each shard's last epoch and end in the file, from before this boot found it damaged. It may be nil.
-	ends map[record.ShardID]disk.Floor
+	// ends has each shard's last epoch and end in the file, from before it was found damaged. It may be nil.
+	ends []logfile.End
 }
 
 func newFile(id fileID) *file {
@@ -201,6 +200,7 @@ func (l *recordLog) load(f *file) error {
 		if f.believed = l.hasStamp(f, l.stampFor(f)); !f.believed {
 			defer l.doubted.add(f)
 		}
+		f.ends = sum.Ends
 		l.catalog.replace(f, sum, size)
 		return nil
 	}
@@ -243,7 +243,7 @@ func (l *recordLog) scan(f *file) (*logfile.Index, int64, error) {
 // is no room for one, the index stays in memory until there is.
 func (l *recordLog) saveSidecar(f *file, index *logfile.Index, logBytes int64) error {
 	if !l.space.isFull() && !l.dir.isBroken(f.sidecarName) {
-		b, sum := index.Sidecar(f.salt)
+		b, sum := index.Sidecar(f.salt, f.ends...)
 		err := l.dir.replace(f.sidecarName, b)
 		if err == nil {
 			l.setStamp(f, l.stampFor(f))
@@ -313,7 +313,7 @@ func (l *recordLog) takeScan(f *file, index *logfile.Index, size int64, why erro
 	damaged := f.logName
 	l.catalog.inspect(f, func(c *contents) {
 		if c.Extent == index.Extent && index.Intact == index.End {
-			damaged = f.sidecarName // Or a read failed, but only once.
+			damaged, f.ends = f.sidecarName, nil // Or a read failed, but only once.
 		}
 	})
 	l.attempt(func() error {
@@ -327,16 +327,20 @@ func (l *recordLog) rememberEnds(f *file) {
 	if l.catalog.inspect(f, func(c *contents) { whole = c.spans > 0 && c.damaged == 0 }); !whole {
 		return
 	}
-	f.ends = make(map[record.ShardID]disk.Floor)
+	f.ends = nil
 	for shard, e := range l.catalog.spansOf(f) {
-		f.ends[shard] = disk.Floor{Epoch: max(f.ends[shard].Epoch, e.epoch), Offset: max(f.ends[shard].Offset, e.end())}
+		if len(f.ends) == 0 || f.ends[len(f.ends)-1].Shard != shard {
+			f.ends = append(f.ends, logfile.End{Segment: logfile.Segment{Shard: shard}})
+		}
+		end := &f.ends[len(f.ends)-1]
+		end.Epoch, end.Offset = max(end.Epoch, e.epoch), max(end.Offset, e.end())
 	}
 }
 
 // endsBelow reports whether all that a damaged file ever had is known to be below the floors. It needs f's work lock.
 func (f *file) endsBelow(floors []disk.Floor) bool {
-	for shard, end := range f.ends {
-		if !floorOf(floors, shard).Above(end.Epoch, end.Offset) {
+	for _, end := range f.ends {
+		if !floorOf(floors, end.Shard).Above(end.Epoch, end.Offset) {
 			return false
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -214,9 +213,6 @@ func TestUnreadableFilesLeaveRoomForTheirOwnRepair(t *testing.T) {
 }
 
 func TestUnreadableFilesLeaveRoomForTheirOwnRepairAfterARestart(t *testing.T) {
-	if knownbug.Expect(t, "unreadable-files-hold-the-room", "repair waits for the room") {
-		return
-	}
 	checkRoomForUnreadableFiles(t, (*machine).restart)
 }
 

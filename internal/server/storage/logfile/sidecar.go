@@ -15,6 +15,8 @@ import (
 //	locations  position (4) | size (4) | record checksum (4), in offset order
 //	names      key << 32 | the record's place in its span (8), sorted
 //
+// A span without records is one of a damaged file's Ends, and has no tables.
+//
 // Tables are cut into blocks of blockRows rows, each followed by a checksum, so
 // that a look-up reads and verifies about a kilobyte. A block's checksum is
 // seeded with the summary's: it passes only with the summary it was written for.
@@ -32,11 +34,18 @@ type Summary struct {
 	Spans []Span
 	// Size is the size of the sidecar.
 	Size int64
+	Ends []End
+}
+
+// An End is a shard's last epoch in a file and where its records there ended, before the file was damaged.
+type End struct {
+	Segment
+	Offset record.Offset
 }
 
 // summarize lays out a sidecar whose summary has the given checksum. It rewrites spans as saved ones.
-func summarize(extent Extent, spans []Span, seed uint32) Summary {
-	sum := Summary{extent, spans, summarySize(int64(len(spans)))}
+func summarize(extent Extent, spans []Span, ends []End, seed uint32) Summary {
+	sum := Summary{extent, spans, summarySize(int64(len(spans) + len(ends))), ends}
 	for i, s := range spans {
 		sum.Spans[i] = Span{Segment: s.Segment, Range: s.Range, Bytes: s.Bytes, Tables: uint32(sum.Size), Seed: seed}
 		sum.Size = sum.Spans[i].names(nil).end()
@@ -47,11 +56,15 @@ func summarize(extent Extent, spans []Span, seed uint32) Summary {
 func summarySize(spans int64) int64 { return summaryBytes + spans*spanBytes + sumBytes }
 
 // Sidecar encodes the index of the file with the given salt.
-func (x *Index) Sidecar(salt uint64) ([]byte, Summary) {
-	b := le.AppendUint32(nil, uint32(len(x.Spans)))
+func (x *Index) Sidecar(salt uint64, ends ...End) ([]byte, Summary) {
+	rows := slices.Clip(x.Spans)
+	for _, end := range ends {
+		rows = append(rows, Span{Segment: end.Segment, Range: record.Range{From: end.Offset, To: end.Offset}})
+	}
+	b := le.AppendUint32(nil, uint32(len(rows)))
 	b = le.AppendUint64(b, uint64(x.End))
 	b = le.AppendUint64(b, uint64(x.Intact))
-	for _, s := range x.Spans {
+	for _, s := range rows {
 		b = le.AppendUint32(b, uint32(s.Shard))
 		b = le.AppendUint64(b, uint64(s.Epoch))
 		b = le.AppendUint64(b, uint64(s.From))
@@ -60,7 +73,7 @@ func (x *Index) Sidecar(salt uint64) ([]byte, Summary) {
 	}
 	b = Seal(b, 0, seedAt(salt, 0))
 	seed := Sum(b)
-	sum := summarize(x.Extent, slices.Clone(x.Spans), seed)
+	sum := summarize(x.Extent, slices.Clone(x.Spans), ends, seed)
 	b = slices.Grow(b, int(sum.Size)-len(b))
 
 	var names []uint64
@@ -118,15 +131,20 @@ func (sr *SidecarReader) Summary(r io.ReaderAt, size int64, salt uint64) (Summar
 		return Summary{}, ErrDamaged
 	}
 	sr.spans = slices.Grow(sr.spans[:0], len(b)/spanBytes)
+	var ends []End
 	for row := range slices.Chunk(b[summaryBytes:], spanBytes) {
 		s := Span{Segment: Segment{record.ShardID(le.Uint32(row)), record.Epoch(le.Uint64(row[4:]))}}
 		s.From, s.Bytes = record.Offset(le.Uint64(row[12:])), le.Uint32(row[24:])
-		if s.To = s.From + record.Offset(le.Uint32(row[20:])); s.To <= s.From {
+		switch s.To = s.From + record.Offset(le.Uint32(row[20:])); {
+		case s.To < s.From:
 			return Summary{}, ErrDamaged
+		case s.To == s.From:
+			ends = append(ends, End{s.Segment, s.To})
+		default:
+			sr.spans = append(sr.spans, s)
 		}
-		sr.spans = append(sr.spans, s)
 	}
-	sum := summarize(Extent{int64(le.Uint64(b[4:])), int64(le.Uint64(b[12:]))}, sr.spans, Sum(sealed))
+	sum := summarize(Extent{int64(le.Uint64(b[4:])), int64(le.Uint64(b[12:]))}, sr.spans, ends, Sum(sealed))
 	if sum.Size != size {
 		return Summary{}, ErrDamaged
 	}
