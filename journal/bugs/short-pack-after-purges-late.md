@@ -1,11 +1,17 @@
-# With a short `--pack-after`, removed events leave the disks late
+# With a short `--pack-after`, removed events left the disks late
 
-**Open.** Rank 346: If `--pack-after` is only seconds, trimmed and deleted events can stay on the disks for about a minute beyond twelve times that. No reader sees them.
+**Found by** [an independent check](../measurements/slow-purge-under-load.md), after 44 s where 24 were promised. Its trims came just before faults of the disks.
 
-**How it shows.** [An independent check](../measurements/slow-purge-under-load.md) found them after 44 s, where 24 were promised. The simulator shows only a small overrun, which may have another cause: 4.9 s in place of 4.8 if the writer crashes just after the deletion. Stalled, slow and full disks made none there.
+**Causes.** Three waits didn't shrink with the flag.
 
-**Cause.** Not known for the long case. Some steps take a fixed time, which doesn't shrink with the flag: the writer's reports, and the purger's rests.
+| wait | fix |
+| --- | --- |
+| A home that is no replica has no state, so it purged no trim until its probation was over. That follows a stuck disk, and lasts from 4 s to 17 minutes. | It takes the trims from its copy of the checkpoint. |
+| A purge takes four of a node's reports, a second apart. | They are at most `--pack-after` apart. |
+| The packer and the purger rested for 5 s after a round that left work. | They rest for at most half of `--pack-after`. |
 
-**What could be done.** Time each step in a real run with faults of the disks. The simulator has no purger.
+Only the first can explain a minute. The check's runs can't be played again, so that it did is an inference. A real run of five nodes with pauses and no faults of the disks purged 2,786 deletions within 13 s even before the fix.
 
-**Test.** `TestADeletionLeavesTheRunningDisksInTimeThoughItsWriterCrashes` is expected to fail.
+**Cost.** Such a home decodes its checkpoint for each batch of trims, and keeps them in memory.
+
+**Tests.** `TestADeletionLeavesAHomeOnProbationInTime` and `TestADeletionLeavesTheRunningDisksInTimeThoughItsWriterCrashes`. The shorter rest has none.

@@ -6,7 +6,7 @@
 
 **Cause.** Its copy is the third, so it may not drop it. And [only a home's limit may trim a shard](every-byte-was-history.md).
 
-**What was tried.** To keep to its limit, a stand-in must trim for everyone, drop the third copy, or refuse the records. The first is what it used to do, and an absence then deleted history. The others leave two copies, and were not built. Saved data comes first.
+**What was tried.** To keep to its limit, a stand-in must trim for everyone, drop the third copy, or refuse the records. The first is what it used to do, and an absence then deleted history. The others leave two copies, and were not built. Saved data comes first. A fourth way is for the writer to refuse appends at the stand-in's limit, and the loss of one machine would then stop a ring. With no other node to take the copy, the history, three copies, the appends and the limit can't all be kept.
 [A home on probation](stand-in-beyond-its-limit.md) no longer makes it last.
 
 **Test.** `TestAStandInKeepsToItsLimitWhileAHomeIsDown`, a story, is expected to fail.

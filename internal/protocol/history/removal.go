@@ -22,6 +22,8 @@ type Trims interface {
 	End() record.Offset
 	All() map[string]record.Trim
 	Forgotten() record.Floors
+	// AllIn returns every trim in a checkpoint's section. It may be called outside a turn.
+	AllIn(section []byte) (map[string]record.Trim, error)
 }
 
 // purging is what a node knows of a shard's trims on their way off the disks.
@@ -32,6 +34,11 @@ type purging struct {
 	// forgotten is what the trims' Forgotten was at forgottenAt.
 	forgotten   record.Floors
 	forgottenAt time.Duration
+	// copied has a checkpoint's trims, for a home that is no replica. They count as far as their records are below copiedTo.
+	copied   map[string]record.Trim
+	copiedTo record.Offset
+	// copiedIn is the history in which they were taken. A recovery may make them void.
+	copiedIn uint64
 	// told is what the disk was last given.
 	told *record.Removal
 }
@@ -158,6 +165,8 @@ func (s *Shard) Removal() *record.Removal {
 		if progress.Ready {
 			removal.Purged = min(info.Purged, saved, progress.Applied)
 		}
+	} else if s.purging.copiedIn == s.all.Map.History() {
+		removal.Purged = s.purging.copiedTo
 	}
 	told := s.purging.told
 	if removal.Floors.Reach(s.purging.forgotten) {
@@ -168,12 +177,27 @@ func (s *Shard) Removal() *record.Removal {
 	if told != nil && told.Purged == removal.Purged && slices.Equal(told.Floors, removal.Floors) && slices.Equal(told.Forgotten, removal.Forgotten) {
 		return told
 	}
-	if removal.Purged > 0 {
+	if !progress.IsReplica {
+		removal.Trims = s.purging.copied
+	} else if removal.Purged > 0 {
 		removal.Trims = s.Trims.All()
 	}
 	index := s.index
 	removal.EndOf = func(epoch record.Epoch) (record.Offset, bool) { return startAfter(info, index, epoch) }
 	return removal
+}
+
+// LacksTrims reports whether a node that is no replica, and so has no state, should take the trims of its checkpoint.
+func (s *Shard) LacksTrims() bool {
+	purged := s.Info().Purged
+	return purged > 0 && s.IsHome() && s.purging.copiedTo != purged && s.all.Disk.Checkpointed(s.ID) >= purged
+}
+
+// OfferTrims takes those of a checkpoint at an offset, if it has all that are being purged.
+func (s *Shard) OfferTrims(next record.Offset, trims map[string]record.Trim) {
+	if purged := s.Info().Purged; next >= purged {
+		s.purging.copied, s.purging.copiedTo, s.purging.copiedIn = trims, purged, s.all.Map.History()
+	}
 }
 
 // followRemovals tells the disk what it may purge, and adds to a report what the map should let it.

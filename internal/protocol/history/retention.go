@@ -20,11 +20,14 @@ type excessLog struct {
 // MoveHorizons tells the map how far this node's shards have got, and lets the
 // disk drop what lies below their horizons. shardmap/retention.go has the rest.
 func (h *History) MoveHorizons(now time.Duration) {
-	if now-h.lastReport < min(h.Map.AgeStep(), timing.LongestMarkGap) {
+	usage, gap := h.Disk.Usage(), min(h.Map.AgeStep(), timing.LongestMarkGap)
+	if usage.PacksWithin > 0 {
+		gap = min(gap, usage.PacksWithin) // A purge takes four of these steps.
+	}
+	if now-h.lastReport < gap {
 		return
 	}
 	h.lastReport = now
-	usage := h.Disk.Usage()
 	current := h.measuredAsKept(usage)
 	floors := make([]disk.Floor, len(h.shards))
 	var reports []shardmap.Progress

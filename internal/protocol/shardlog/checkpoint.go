@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/dedup"
@@ -118,7 +119,7 @@ func (s *Shard) saved() record.Offset {
 
 // copyCheckpointIfDue gets a checkpoint for a node that is no replica, and so makes none
 // of its own. A home saves it, or it would not have a whole copy of the shard. And
-// to repair or trim old records, it needs the epoch index that is in it.
+// to repair or trim old records, it needs the epoch index that is in it. To purge, it needs the trims.
 func (s *Shard) copyCheckpointIfDue() {
 	if s.copyingCheckpoint || s.state.saving {
 		return
@@ -127,7 +128,7 @@ func (s *Shard) copyCheckpointIfDue() {
 	switch {
 	case s.History.LacksCheckpoint() && s.History.HasRoomToRepair(s.log.Disk.Usage()):
 		s.copyCheckpoint(s.saveCopy)
-	case needsIndex && s.log.Disk.Checkpointed(s.ID) >= s.Info().Start():
+	case needsIndex && s.log.Disk.Checkpointed(s.ID) >= s.Info().Start(), s.History.LacksTrims():
 		s.loadIndex()
 	case needsIndex:
 		s.copyCheckpoint(nil)
@@ -144,7 +145,7 @@ func (s *Shard) copyCheckpoint(save func(next record.Offset, data []byte)) {
 			if !s.canCopy(c) {
 				return
 			}
-			s.History.OfferIndex(c.Index)
+			s.takeCopy(c)
 			if save != nil {
 				save(c.Next, data)
 			}
@@ -155,6 +156,14 @@ func (s *Shard) copyCheckpoint(save func(next record.Offset, data []byte)) {
 // canCopy reports whether there is a checkpoint, and this node may still use it without taking up its state.
 func (s *Shard) canCopy(c *decodedCheckpoint) bool {
 	return c != nil && !s.isReplica && c.Epoch <= s.segment.Epoch && !s.overruled(c)
+}
+
+func (s *Shard) takeCopy(c *decodedCheckpoint) {
+	s.History.OfferIndex(c.Index)
+	if c.ForkedIn != s.Info().Fork.Epoch {
+		c.trims = nil // The shard may have gone on without some of them.
+	}
+	s.History.OfferTrims(c.Next, c.trims)
 }
 
 func (s *Shard) saveCopy(next record.Offset, data []byte) {
@@ -169,6 +178,8 @@ type decodedCheckpoint struct {
 	checkpoint
 	bytes                    int
 	restoreDedup, restoreApp func()
+	// trims are for a node that doesn't take up the state.
+	trims map[string]record.Trim
 }
 
 // decodeCheckpoint calls done with what data holds, or with why it can't be decoded.
@@ -180,8 +191,15 @@ func (s *Shard) decodeCheckpoint(data []byte, done func(*decodedCheckpoint, erro
 	}
 	var c *decodedCheckpoint
 	var err error
-	app, table := s.app, s.dedup
-	s.log.Background(func() { c, err = decodeCheckpoint(data, app, table) }, func() { done(c, err) })
+	app, table, trims := s.app, s.dedup, s.History.Trims
+	s.log.Background(func() {
+		if c, err = decodeCheckpoint(data, app, table); err != nil {
+			return
+		}
+		if i := slices.IndexFunc(c.Sections, func(s Section) bool { return s.Name == api.StreamsMachine }); i >= 0 {
+			c.trims, _ = trims.AllIn(c.Sections[i].Data) // The App has just decoded it.
+		}
+	}, func() { done(c, err) })
 }
 
 func decodeCheckpoint(data []byte, app App, table *dedup.Table) (c *decodedCheckpoint, err error) {
@@ -240,7 +258,7 @@ func (s *Shard) loadIndex() {
 		s.decodeCheckpoint(data, func(c *decodedCheckpoint, _ error) {
 			s.copyingCheckpoint = false
 			if s.canCopy(c) {
-				s.History.OfferIndex(c.Index)
+				s.takeCopy(c)
 			} else if !s.isReplica {
 				s.copyCheckpoint(nil)
 			}

@@ -276,16 +276,27 @@ func (m *Machine) Capture() (encode func() []byte) {
 	return func() []byte { return codec.Append(nil, saved{Trims: machine.EncodeMap(trims), Forgotten: forgotten}) }
 }
 
-// Decode implements machine.Machine.
-func (m *Machine) Decode(section []byte) (restore func(), err error) {
+func decodeSection(section []byte) (trims map[string]record.Trim, forgotten record.Floors, err error) {
 	var from saved
 	if section != nil {
 		if err := codec.Decode(section, &from); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	trims, err := machine.DecodeMap[string, record.Trim](from.Trims)
-	decoded := state{trims: make(map[string]record.Trim, len(trims)), forgotten: from.Forgotten}
+	trims, err = machine.DecodeMap[string, record.Trim](from.Trims)
+	return trims, from.Forgotten, err
+}
+
+// AllIn returns every trim in a checkpoint's section.
+func (*Machine) AllIn(section []byte) (map[string]record.Trim, error) {
+	trims, _, err := decodeSection(section)
+	return trims, err
+}
+
+// Decode implements machine.Machine.
+func (m *Machine) Decode(section []byte) (restore func(), err error) {
+	trims, forgotten, err := decodeSection(section)
+	decoded := state{trims: make(map[string]record.Trim, len(trims)), forgotten: forgotten}
 	for stream, t := range trims {
 		decoded.set(stream, t)
 	}

@@ -97,11 +97,14 @@ func (s *Store) runPacker() {
 		if floors := s.records.floors.Load(); floors != nil { // Until then, the janitor would delete no file.
 			p.closeOldFiles()
 			if files, frees := p.choose(*floors); len(files) > 0 && !p.pass(files, *floors, frees) {
-				rest *= retryTicks
+				rest = s.retryRest()
 			}
 		}
 	}
 }
+
+// retryRest follows a pass or a purge that has left work. Removed events must be gone within a multiple of packAfter.
+func (s *Store) retryRest() time.Duration { return max(min(retryTicks*s.tick, s.packAfter/2), s.tick) }
 
 // waited returns how long a file's first record has been on this disk.
 func (p *packer) waited(f *file) time.Duration {

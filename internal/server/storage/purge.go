@@ -77,7 +77,7 @@ func (s *Store) runPurger() {
 			s.records.packs.inspect(shard, func(s *shardPacks) { due, s.purgeDue = s.purgeDue, false })
 			if due && (floors == nil || !p.purgeShard(shard, floorOf(*floors, shard))) {
 				s.records.packs.inspect(shard, func(s *shardPacks) { s.purgeDue = true })
-				rest = retryTicks * s.tick
+				rest = s.retryRest()
 			}
 		}
 		if share = min(1.5*share, mostPackShare); p.pace.worked < s.tick {
