@@ -1,6 +1,6 @@
 # A purge that took longer than 12 times `--pack-after`
 
-With `--pack-after 2s`, an independent check found trimmed events in packs after 44 and 46 s, where 24 was documented. They were gone after 58 and 54 s. That was 20 of 4,196 removed events in one run, and 24 of 3,546 in another. We have not found the cause, and no deterministic test shows it.
+With `--pack-after 2s`, an independent check found trimmed events in packs after 44 and 46 s, where 24 was documented. They were gone after 58 and 54 s. That was 20 of 4,196 removed events in one run, and 24 of 3,546 in another. [The likely cause](../bugs/short-pack-after-purges-late.md) was found later, after these guesses.
 
 | guess | result |
 | --- | --- |

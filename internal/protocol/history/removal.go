@@ -189,8 +189,9 @@ func (s *Shard) Removal() *record.Removal {
 
 // LacksTrims reports whether a node that is no replica, and so has no state, should take the trims of its checkpoint.
 func (s *Shard) LacksTrims() bool {
-	purged := s.Info().Purged
-	return purged > 0 && s.IsHome() && s.purging.copiedTo != purged && s.all.Disk.Checkpointed(s.ID) >= purged
+	p, info := &s.purging, s.Info()
+	current := p.copiedTo == info.Purged && p.copiedIn == s.all.Map.History()
+	return info.Purged > 0 && !current && s.IsHome() && s.all.Disk.Checkpointed(s.ID) >= max(info.Purged, info.Fork.At)
 }
 
 // OfferTrims takes those of a checkpoint at an offset, if it has all that are being purged.

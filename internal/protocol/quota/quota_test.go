@@ -107,6 +107,7 @@ func meterWith(namespaces int) (*Meter, []*api.Write) {
 	}
 	m, writes := new(Meter), make([]*api.Write, 1024)
 	m.Follow(mapWith(table...), 1)
+	m.Refill(time.Second)
 	m.Hot.sweep(1)
 	for i := range writes {
 		writes[i] = &api.Write{Name: fmt.Sprintf("tenant-%d/orders/%d", rand.N(namespaces), i), Events: [][]byte{make([]byte, 300)}}

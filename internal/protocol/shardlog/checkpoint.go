@@ -160,10 +160,9 @@ func (s *Shard) canCopy(c *decodedCheckpoint) bool {
 
 func (s *Shard) takeCopy(c *decodedCheckpoint) {
 	s.History.OfferIndex(c.Index)
-	if c.ForkedIn != s.Info().Fork.Epoch {
-		c.trims = nil // The shard may have gone on without some of them.
+	if c.ForkedIn >= s.Info().Fork.Epoch { // Otherwise the shard may have gone on without some of them.
+		s.History.OfferTrims(c.Next, c.trims)
 	}
-	s.History.OfferTrims(c.Next, c.trims)
 }
 
 func (s *Shard) saveCopy(next record.Offset, data []byte) {
