@@ -6,7 +6,7 @@
 
 **Fix.** It waits for a total with every shard, or for what another writer believes, which the leader now passes on (`quota/room.go`). So one node's restart waits for no count. Only a quota that is set while the node serves still stops waiting after a second.
 
-If every node has restarted and a shard stays down or uncounted for 10 s, nobody knows what that holds. It then counts for its even part of the quota. To refuse all would let one shard stop the namespace in every other. A namespace whose bytes are mostly in that shard can so reach almost twice its quota, but no more with further restarts.
+[A shard that stays down](down-shard-hides-a-full-quota.md) is left.
 
 **Cost.** After a restart of all nodes, appends under a quota that refuses wait for the count, for up to 10 s.
 

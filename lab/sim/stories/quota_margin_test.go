@@ -2,11 +2,13 @@ package stories
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -65,4 +67,28 @@ func TestAppendsWithinTheirLimitsOutlastAnyOneMachine(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAFullNamespaceTakesNoMoreThoughItsShardStaysDownAfterARestart(t *testing.T) {
+	if knownbug.Expect(t, "down-shard-hides-a-full-quota", `\d+ more were stored`) {
+		return
+	}
+	s := begin(t, sim.Config{Nodes: 7, Shards: 16})
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: quotaBytes})
+	var stream string
+	var absent []*sim.Node
+	for i := 0; len(absent) < 2; i++ {
+		stream = fmt.Sprint("busy/", i)
+		absent = slices.DeleteFunc(s.Replicas(s.ShardOf(stream)), func(n *sim.Node) bool { return slices.Contains(s.Voters(), n) })
+	}
+	for range quotaEvents + 10 {
+		s.appendKilobyte(stream).Wait()
+	}
+	s.crashEveryNode()
+	for _, n := range s.Others(absent[:2]...) {
+		n.Start()
+	}
+	p := s.press(10, 32, clientcore.ErrOverQuota)
+	s.Run(30 * time.Second)
+	s.expect(p.stored == 0, "%d more were stored", p.stored)
 }

@@ -15,7 +15,7 @@ import (
 
 func (s *story) remakeState() {
 	s.t.Helper()
-	s.WaivePromises()
+	s.WaiveLost()
 	s.loseEveryCheckpointOfOldEpochs()
 	s.untilSaid("every copy", "accept-loss")
 	s.expectStopped()
