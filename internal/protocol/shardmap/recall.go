@@ -34,11 +34,21 @@ func (s *Shard) Recallable(held [][]record.Stretch, from record.Offset) (epochs 
 		copies[h.Epoch] = on
 	}
 	for _, lost := range s.Lost { // Disks may have another history's records there.
-		if lost.From < end {
+		if lost.From < end && s.Skipped.Reach(lost.From) < lost.To {
 			from = max(from, lost.To)
 		}
 	}
+	// Skipped offsets have an epoch of their own, which no disk tells. The one before next has no records there either.
+	passSkipped := func(next record.Epoch) {
+		if start := s.PastSkipped(end, record.Range{From: from}, true); start < end {
+			epochs, end = append(epochs, record.Stretch{Epoch: next - 1, Range: record.Range{From: start, To: end}}), start
+		}
+	}
+	passSkipped(first)
 	for _, f := range slices.Backward(chain(older, 0)) {
+		if f.Range.From >= end {
+			continue
+		}
 		whole := copies[f.Epoch][Copies-1]
 		i := slices.IndexFunc(whole, func(r record.Range) bool { return r.From < end && end <= r.To })
 		if end <= from || i < 0 {
@@ -49,6 +59,7 @@ func (s *Shard) Recallable(held [][]record.Stretch, from record.Offset) (epochs 
 		if start > f.Range.From {
 			break
 		}
+		passSkipped(f.Epoch)
 	}
 	slices.Reverse(epochs)
 	return epochs

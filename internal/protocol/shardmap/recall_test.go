@@ -34,3 +34,14 @@ func TestEpochsAreRecalledOnlyAsFarAsThreeDisksAgree(t *testing.T) {
 		}
 	}
 }
+
+func TestEpochsAreRecalledAcrossSkippedOffsets(t *testing.T) {
+	skipped := record.Ranges{{From: 4, To: 100}}
+	s := Shard{Epochs: Epochs{Segments: []Segment{{Epoch: 9, Start: 110}}}, Lost: skipped, Skipped: skipped}
+	first, last := record.Stretch{Epoch: 1, Range: record.Range{To: 4}}, record.Stretch{Epoch: 4, Range: record.Range{From: 100, To: 110}}
+	disk := []record.Stretch{first, {Epoch: 2, Range: record.Range{From: 4, To: 6}}, last}
+	want := []record.Stretch{first, {Epoch: 3, Range: skipped[0]}, last}
+	if got := s.Recallable([][]record.Stretch{disk, disk, disk}, 0); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
