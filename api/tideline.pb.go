@@ -4382,7 +4382,7 @@ type Group struct {
 	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	// An event that has failed so often is set aside, and its stream goes on. With 0 it is retried for ever.
 	ParkAfter uint32 `protobuf:"varint,4,opt,name=park_after,json=parkAfter,proto3" json:"park_after,omitempty"`
-	// For UpdateGroup, ResetGroup and DeleteGroup: see SEEN above.
+	// See SEEN above.
 	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5206,8 +5206,10 @@ type ParkedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	// Only those of this stream, and with offset only that one.
-	Stream        string  `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
-	Offset        *uint64 `protobuf:"varint,3,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
+	Stream string  `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	Offset *uint64 `protobuf:"varint,3,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
+	// For RetryParked and DiscardParked: see SEEN above. It needs stream, and is good only for that one.
+	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5259,6 +5261,13 @@ func (x *ParkedRequest) GetStream() string {
 func (x *ParkedRequest) GetOffset() uint64 {
 	if x != nil && x.Offset != nil {
 		return *x.Offset
+	}
+	return 0
+}
+
+func (x *ParkedRequest) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
 	}
 	return 0
 }
@@ -7729,12 +7738,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1a\n" +
-	"\bretrying\x18\x05 \x01(\bR\bretrying\"e\n" +
+	"\bretrying\x18\x05 \x01(\bR\bretrying\"\x87\x01\n" +
 	"\rParkedRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x1b\n" +
-	"\x06offset\x18\x03 \x01(\x04H\x00R\x06offset\x88\x01\x01B\t\n" +
-	"\a_offset\"B\n" +
+	"\x06offset\x18\x03 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x17\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\t\n" +
+	"\a_offsetB\a\n" +
+	"\x05_seen\"B\n" +
 	"\x0eParkedResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.tideline.v1.ParkedEventR\x06events\"|\n" +
 	"\vLockRequest\x12\x12\n" +

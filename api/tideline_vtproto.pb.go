@@ -5132,6 +5132,13 @@ func (m *ParkedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Seen != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Seen))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Offset != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Offset))
 		i--
@@ -8364,6 +8371,9 @@ func (m *ParkedRequest) SizeVT() (n int) {
 	}
 	if m.Offset != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Offset))
+	}
+	if m.Seen != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Seen))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21669,6 +21679,26 @@ func (m *ParkedRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Offset = &v
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seen", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Seen = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -37498,6 +37528,26 @@ func (m *ParkedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Offset = &v
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seen", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Seen = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

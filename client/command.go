@@ -80,11 +80,16 @@ func (c *Client) lookUpIn(ctx context.Context, shard uint32, operation, name str
 func (c *Client) commandShard(ctx context.Context, shard uint32, operation, name string, args []byte) error {
 	w := &api.Write{Name: name, Command: &api.Command{Operation: operation, Args: args}}
 	if operation == api.OpDiscardParked || operation == api.OpRetryParked {
-		clientcore.Replacing(w)
+		clientcore.Relay(ctx, clientcore.Replacing(w))
 	}
-	return c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
+	relayed := w.Relayed
+	r := c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
 		return c.session.WriteTo(shard, w, deadline, done)
-	}).Err
+	})
+	if relayed {
+		return withSeenAdvice(r)
+	}
+	return r.Err
 }
 
 func (c *Client) callShard(ctx context.Context, shard uint32, start func(time.Duration, func(clientcore.Result)) clientcore.Op) clientcore.Result {

@@ -63,12 +63,19 @@ func (c *Client) replace(ctx context.Context, w *api.Write, called, deadline tim
 	if contends && r.Response.GetCode() != api.Code_CONFLICT {
 		c.endContest(key)
 	}
-	if failure, ok := errors.AsType[*clientcore.Error](r.Err); ok && relayed && r.Response.GetCode() == api.Code_CONFLICT {
-		advice := fmt.Sprintf("the name may have been written since: if you still want this, give seen as %d", r.Response.Next)
-		failure.Detail = strings.TrimPrefix(failure.Detail+"; "+advice, "; ")
-		r.Err = withConflict(r, api.Code_CONFLICT)
+	if relayed {
+		r.Err = withSeenAdvice(r)
 	}
 	return r
+}
+
+// withSeenAdvice returns a relayed write's error, which for a conflict says how to try again.
+func withSeenAdvice(r clientcore.Result) error {
+	if failure, ok := errors.AsType[*clientcore.Error](r.Err); ok && r.Response.GetCode() == api.Code_CONFLICT {
+		advice := fmt.Sprintf("the name may have been written since: if you still want this, give seen as %d", r.Response.Next)
+		failure.Detail = strings.TrimPrefix(failure.Detail+"; "+advice, "; ")
+	}
+	return withConflict(r, api.Code_CONFLICT)
 }
 
 // replaceAck is ack for a write to an instance or a saved cursor. present says that it leaves one there.

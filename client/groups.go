@@ -83,7 +83,7 @@ func (c *Client) ensureGroup(ctx context.Context, want Group, start Start, confi
 		g = &api.GroupDefinition{Name: want.Name, Streams: want.Streams, ParkAfter: uint32(want.ParkAfter)}
 		err = c.createGroup(ctx, g, start)
 		if created = err == nil; errors.Is(err, ErrConflict) {
-			g, err = c.findGroup(ctx, want.Name) // It exists, or another member was first.
+			g, err = c.groupInTheWay(ctx, want.Name, err)
 		}
 	}
 	switch {
@@ -94,6 +94,15 @@ func (c *Client) ensureGroup(ctx context.Context, want Group, start Start, confi
 		err = fmt.Errorf("%w: the group %q exists, and doesn't park after %d failures: change that setting first", ErrConflict, g.Name, want.ParkAfter)
 	}
 	return g, created, err
+}
+
+// groupInTheWay returns the group that a creation has conflicted with. If there is none, a gateway's caller gets the conflict.
+func (c *Client) groupInTheWay(ctx context.Context, name string, conflict error) (*api.GroupDefinition, error) {
+	g, err := c.findGroup(ctx, name)
+	if _, relayed := errors.AsType[*ConflictError](conflict); relayed && errors.Is(err, ErrNoGroup) {
+		return nil, conflict
+	}
+	return g, err
 }
 
 func (c *Client) findGroup(ctx context.Context, name string) (*api.GroupDefinition, error) {
@@ -123,7 +132,7 @@ func (c *Client) createGroup(ctx context.Context, g *api.GroupDefinition, start 
 	if err != nil || lag.FullShards == 0 {
 		return err
 	}
-	_, err = c.Command(ctx, api.OpDeleteGroup, g.Name, marshal(g))
+	_, err = c.Command(clientcore.WithSeen(ctx, nil), api.OpDeleteGroup, g.Name, marshal(g))
 	return cmp.Or(err, fmt.Errorf("%w, or for another group: a cluster has %d at most, and a tenant no more than it leaves free", ErrStateFull, api.MaxGroups))
 }
 

@@ -60,7 +60,7 @@ func (g *Gateway) CreateGroup(ctx context.Context, r *api.Group) (*api.GroupChan
 		if r.Streams == nil {
 			return errNoStreams
 		}
-		return c.CreateGroup(ctx, client.Group{Name: r.Group, Streams: *r.Streams, ParkAfter: int(r.ParkAfter)}, start)
+		return c.CreateGroup(clientcore.WithSeen(ctx, r.Seen), client.Group{Name: r.Group, Streams: *r.Streams, ParkAfter: int(r.ParkAfter)}, start)
 	})
 }
 
@@ -108,7 +108,10 @@ func (g *Gateway) DiscardParked(ctx context.Context, r *api.ParkedRequest) (*api
 
 func (g *Gateway) parked(ctx context.Context, r *api.ParkedRequest, do func(*client.Client, context.Context, string, client.ParkedFilter) ([]*api.ParkedEvent, error)) (*api.ParkedResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ParkedResponse, error) {
-		events, err := do(c, ctx, r.Group, client.ParkedFilter{Stream: r.Stream, Offset: r.Offset})
+		if r.Seen != nil && r.Stream == "" {
+			return nil, badRequest("seen is a place in one stream's shard: give stream too")
+		}
+		events, err := do(c, clientcore.WithSeen(ctx, r.Seen), r.Group, client.ParkedFilter{Stream: r.Stream, Offset: r.Offset})
 		return &api.ParkedResponse{Events: events}, forbidden(err)
 	})
 }
