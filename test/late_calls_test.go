@@ -63,15 +63,15 @@ var lateCalls = map[string]lateCall{
 	"TrimStream":     {appendCall, `trim-stream "stream": NAME, "before": $cursor`, appendCall + `; trim-stream "stream": NAME, "before": $cursor; ` + appendCall, "", ""},
 	"RaiseFence":     {appendCall, "raise" + fenceCall, `raise-fence "stream": NAME` + laterFence, "", "FAILED_PRECONDITION"},
 	"Update":         {registerCall, updateCall, drainCall, "", "FAILED_PRECONDITION"},
-	"Renew":          {registerCall, "renew " + leaseFields, registerCall, "", "NOT_FOUND"},
-	"RenewMany":      {registerCall, `renew-many "leases": [{` + leaseFields + `}]`, registerCall, "", "NOT_FOUND"},
-	"Deregister":     {registerCall, "deregister " + leaseFields, registerCall, "", "NOT_FOUND"},
+	"Renew":          {registerCall, "renew " + leaseFields, registerCall, "", "ALREADY_EXISTS"},
+	"RenewMany":      {registerCall, `renew-many "leases": [{` + leaseFields + `}]`, registerCall, "", "ALREADY_EXISTS"},
+	"Deregister":     {registerCall, "deregister " + leaseFields, registerCall, "", "ALREADY_EXISTS"},
 	"Lock":           {lockCall, "lock " + placeFields, unlockCall, "", "NOT_FOUND"},
 	"Unlock":         {lockCall, unlockCall, unlockCall + "; " + lockCall, "", "NOT_FOUND"},
 	"Consume":        {parkCall, `consume "group": NAME, "streams": NAME, "generation": $generation`, `delete-group "group": NAME`, "", "FAILED_PRECONDITION"},
 	"Acknowledge":    {parkCall, `acknowledge "member": $member, "ids": [$id]`, retryCall, "", "NOT_FOUND"},
 	"AppendPipeline": {appendCall, `AppendPipeline "appends": [{"stream": NAME, "events": ["eA=="], "if_last": $cursor}]`, appendCall, "", "FAILED_PRECONDITION"},
-	"RenewPipeline":  {registerCall, `RenewPipeline "leases": [{` + leaseFields + `}]`, registerCall, "", "NOT_FOUND"},
+	"RenewPipeline":  {registerCall, `RenewPipeline "leases": [{` + leaseFields + `}]`, registerCall, "", "ALREADY_EXISTS"},
 }
 
 // All calls go to one node, whose client numbers the late one last.
