@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 func TestALockGoesToThoseWhoWaitInTheOrderOfTheirArrival(t *testing.T) {
@@ -66,5 +67,17 @@ func TestALockPassesOnFromAHolderThatDies(t *testing.T) {
 	must(c.Put(ctx, name, nil, client.PutOptions{Fence: l.Fence()}))
 	if _, err := c.Put(ctx, name, []byte("late"), client.PutOptions{Fence: old.Fence()}); !errors.Is(err, client.ErrFenced) {
 		t.Errorf("the former holder's write got %v", err)
+	}
+}
+
+func TestTheWriterRefusesARenewalThatStatesAnotherTTL(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	in := must(client.Contender(newName(), time.Hour, ""))
+	token := must(c.RegisterOnce(ctx, in, false)).Incarnation()
+	for ms, want := range map[uint32]error{0: nil, 3_600_000: nil, 5000: client.ErrConflict} {
+		if err := c.Renew(clientcore.WithTTL(ctx, ms), in.Service, in.Name, token); !errors.Is(err, want) {
+			t.Errorf("%d ms got %v, want %v", ms, err, want)
+		}
 	}
 }

@@ -236,6 +236,7 @@ func (c *Client) Renew(ctx context.Context, service, instance string, incarnatio
 	if err != nil {
 		return refused(err)
 	}
+	r.TtlMs = clientcore.StatedTTL(ctx)
 	return c.await(ctx, func(done func(clientcore.Result)) clientcore.Op { return c.session.Renew(r, deadline, done) }).Err
 }
 

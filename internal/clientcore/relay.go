@@ -25,3 +25,16 @@ func Relay(ctx context.Context, w *api.Write) *api.Write {
 	}
 	return w
 }
+
+type ttlKey struct{}
+
+// WithTTL is for a gateway whose caller counts on a TTL, unless that is 0. A renewal under the result fails with ErrConflict if its lease has another.
+func WithTTL(ctx context.Context, ms uint32) context.Context {
+	return context.WithValue(ctx, ttlKey{}, ms)
+}
+
+// StatedTTL returns that of WithTTL, or 0.
+func StatedTTL(ctx context.Context) (ms uint32) {
+	ms, _ = ctx.Value(ttlKey{}).(uint32)
+	return ms
+}

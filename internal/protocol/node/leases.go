@@ -49,7 +49,9 @@ func (s *shard) renewAndConfirm(session *Session, m *api.Renew, arrived time.Dur
 func (s *shard) tryRenewal(r renewal) {
 	m, done := r.request, r.done
 	code := api.Code_NO_LEASE
-	if !s.mayHaveLostItsTurn(r.key(), m.Incarnation) {
+	if s.registry.Leases.HasOtherTTL(r.key(), m) {
+		code = api.Code_CONFLICT
+	} else if !s.mayHaveLostItsTurn(r.key(), m.Incarnation) {
 		code = s.registry.Leases.Renew(r.key(), m.Incarnation, r.arrived, s.node.host.Now())
 	}
 	if code == api.Code_RETRY && s.registry.Leases.AwaitsRevival(r.key(), m.Incarnation) {

@@ -228,6 +228,15 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 	return api.Code_OK
 }
 
+// HasOtherTTL reports whether a renewal states a TTL that is not that of its live lease.
+func (l *Leases) HasOtherTTL(key Key, r *api.Renew) bool {
+	if r.TtlMs == 0 {
+		return false
+	}
+	live := l.committed(key, r.Incarnation)
+	return Check(live, r.Incarnation) == api.Code_OK && live.TTL.Milliseconds() != int64(r.TtlMs)
+}
+
 // committed is table.Get for a key that probably has this incarnation. The table's search would miss the cache a dozen times.
 func (l *Leases) committed(key Key, incarnation uint64) *Registration {
 	if i, ok := l.index[incarnation]; ok && l.leases[i].Key == key && !l.table.bypassed {

@@ -44,6 +44,8 @@ type fakeQueue struct {
 	copies, renewals atomic.Int64
 	// hangs leaves look-ups unanswered.
 	hangs bool
+	// ttlMs is the only TTL that a renewal may state, unless it is 0.
+	ttlMs uint32
 }
 
 type queueConn struct {
@@ -57,6 +59,8 @@ func (c queueConn) Send(r *api.Request) {
 	case r.Lookup != nil, r.Subscribe != nil:
 		c.queue.copies.Add(1)
 		c.answers <- &api.Response{Id: r.Id, Restart: api.Restart_RESTART_FIRST, Snapshot: c.queue.snapshot}
+	case c.queue.ttlMs != 0 && r.Renew.GetTtlMs() != 0 && r.Renew.TtlMs != c.queue.ttlMs:
+		c.answers <- &api.Response{Id: r.Id, Code: api.Code_CONFLICT}
 	default:
 		if r.Renew != nil {
 			c.queue.renewals.Add(1)
@@ -85,7 +89,7 @@ func repeatedLock(token uint64, ttlMs uint32) *api.LockRequest {
 
 func TestALockCallWithAnotherTTLIsRefusedAndRenewsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := &fakeQueue{snapshot: contenders(1, 3*time.Second)}
+		q := &fakeQueue{snapshot: contenders(1, 3*time.Second), ttlMs: 3000}
 		c := q.serve(t)
 		if got, err := c.Lock(t.Context(), repeatedLock(1, 60000)); status.Code(err) != codes.InvalidArgument || q.renewals.Load() != 0 {
 			t.Errorf("another TTL got %v and %v, with %d renewals", got, err, q.renewals.Load())
@@ -112,6 +116,46 @@ func TestASlowLookUpKeepsNoLockCallBeyondItsLease(t *testing.T) {
 		_, err := c.Lock(t.Context(), repeatedLock(1, 3000))
 		if status.Code(err) != codes.Unavailable || time.Since(began) > 2*time.Second || q.renewals.Load() == 0 {
 			t.Errorf("got %v after %v, with %d renewals", err, time.Since(began), q.renewals.Load())
+		}
+	})
+}
+
+func TestAnotherTTLIsRefusedWithoutALookUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &fakeQueue{hangs: true, ttlMs: 3000}
+		if _, err := q.serve(t).Lock(t.Context(), repeatedLock(1, 6000)); status.Code(err) != codes.InvalidArgument || q.renewals.Load() != 0 {
+			t.Errorf("got %v, with %d renewals", err, q.renewals.Load())
+		}
+	})
+}
+
+func TestAnotherTTLIsNotToldHeldThoughTheWriterIgnoresIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := (&fakeQueue{snapshot: contenders(1, 3*time.Second)}).serve(t)
+		if got, err := c.Lock(t.Context(), repeatedLock(1, 6000)); status.Code(err) != codes.InvalidArgument {
+			t.Errorf("got %v and %v", got, err)
+		}
+	})
+}
+
+func TestALockCallWithoutATTLKeepsTheShortestLeaseThroughASlowLookUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &fakeQueue{hangs: true}
+		c, ended := q.serve(t), make(chan error, 1)
+		go func() {
+			_, err := c.Lock(t.Context(), repeatedLock(1, 0))
+			ended <- err
+		}()
+		for before := int64(0); ; before = q.renewals.Load() {
+			if time.Sleep(api.MinTTL / 2); len(ended) > 0 {
+				break
+			}
+			if q.renewals.Load() == before {
+				t.Error("the call has gone half of the shortest TTL without a renewal")
+			}
+		}
+		if err := <-ended; status.Code(err) != codes.Unavailable {
+			t.Errorf("got %v", err)
 		}
 	})
 }

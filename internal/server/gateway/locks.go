@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/feed"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -20,6 +22,8 @@ const longestLockWait = 3 * time.Second
 
 // minTicketBytes turns away tickets that two callers might both choose. They would share one place.
 const minTicketBytes = 16
+
+var errOtherTTL = badRequest("this place began with another ttl_ms: give the same, or none")
 
 // Lock implements api.TidelineServer. The gateway keeps nothing between calls, so each may go to another node.
 func (g *Gateway) Lock(ctx context.Context, r *api.LockRequest) (*api.LockResponse, error) {
@@ -32,21 +36,17 @@ func (g *Gateway) Lock(ctx context.Context, r *api.LockRequest) (*api.LockRespon
 
 func lock(ctx context.Context, line *lockLine, r *api.LockRequest) (*api.LockResponse, error) {
 	called, ttl := time.Now(), cmp.Or(duration(r.TtlMs), client.DefaultTTL)
-	var place lockPlace
-	var unknown error
-	// A call that may be refused for its TTL looks first, since a refusal renews nothing.
-	looksFirst := r.Token != 0 && r.TtlMs != 0
-	if looksFirst {
-		if place, unknown = line.find(ctx, r.Token, ttl/3); place.token != 0 && place.ttl != ttl {
-			return nil, badRequest(fmt.Sprintf("this place began with a ttl_ms of %d: give the same, or none", place.ttl.Milliseconds()))
-		}
-	}
 	answer, err := queueOrRenew(ctx, line.client, r, ttl)
 	if err != nil {
 		return nil, err
 	}
-	if !looksFirst {
-		place, unknown = line.find(ctx, answer.Token, ttl/3)
+	looking, looked := context.WithCancel(ctx)
+	if r.Token != 0 && r.TtlMs == 0 {
+		go keepPlace(looking, line.client, r)
+	}
+	place, unknown := line.find(ctx, answer.Token, ttl/3)
+	if looked(); r.TtlMs != 0 && place.token != 0 && place.ttl != ttl {
+		return nil, errOtherTTL // The writer is of a release that doesn't check.
 	}
 	if unknown != nil && r.Token != 0 {
 		// Its caller may be the holder. The place is renewed, so this is no refusal either.
@@ -68,9 +68,29 @@ func lock(ctx context.Context, line *lockLine, r *api.LockRequest) (*api.LockRes
 	return answer, nil
 }
 
+// keepPlace renews a place whose TTL is not known yet as often as the shortest needs, until ctx ends.
+func keepPlace(ctx context.Context, c *client.Client, r *api.LockRequest) {
+	for due := time.Tick(api.MinTTL / 3); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-due:
+			_ = renewPlace(ctx, c, r) // The look-up says whether the place has ended.
+		}
+	}
+}
+
+func renewPlace(ctx context.Context, c *client.Client, r *api.LockRequest) error {
+	err := c.Renew(clientcore.WithTTL(ctx, r.TtlMs), api.QueueOf(r.Lock), r.Ticket, r.Token)
+	if errors.Is(err, client.ErrConflict) {
+		return errOtherTTL
+	}
+	return err
+}
+
 func queueOrRenew(ctx context.Context, c *client.Client, r *api.LockRequest, ttl time.Duration) (*api.LockResponse, error) {
 	if r.Token != 0 {
-		return &api.LockResponse{Ticket: r.Ticket, Token: r.Token}, c.Renew(ctx, api.QueueOf(r.Lock), r.Ticket, r.Token)
+		return &api.LockResponse{Ticket: r.Ticket, Token: r.Token}, renewPlace(ctx, c, r)
 	}
 	in, err := client.Contender(r.Lock, ttl, r.Value)
 	if err != nil {
