@@ -1,9 +1,19 @@
-# The clients' watches of a lock that yield a bare queue state no staleness
+# Go's `WatchLock` states no staleness
 
-**Open.** Rank 146: Go's `WatchLock`, and the packages' `watchLock` and `watch_lock`, are silent while the cluster can't be reached. Use `WatchLockState` in Go, or ask for the queue.
+**Open.** Rank 146: Go's `WatchLock` is silent while the cluster can't be reached. Use `WatchLockState`.
 
-**How it showed.** It is what is left of [the same bug over gRPC and HTTP](watch-lock-is-stale-in-silence.md).
+**How it showed.** It is what is left of the same bug [over gRPC and HTTP](watch-lock-is-stale-in-silence.md) and [in the packages](packages-watched-lists-state-no-staleness.md).
 
-**Cause.** They yield a list, which has no room for an age, and programs rely on their lasting through an outage. The packages have nothing like `WatchLockState` yet.
+**Cause.** It yields a `[]Holder` and an error, and the last release promised only changes, and silence in an outage.
 
-**Test.** `TestABareWatchOfALockIsNotStaleInSilence` is expected to fail. It shows Go's.
+**Why no fix keeps those programs working.** A sign could be in only three places.
+
+| where | what breaks |
+| --- | --- |
+| The error | Programs stop at the first, so they would no longer outlast an outage. |
+| The slice | An empty one has no room. A new field in `Holder` makes one holder unequal to itself, which is how programs notice a new leader. |
+| A repeat | It has no age, so it would pass a stale queue off as news. |
+
+Removing the method is the fix, in a release that may break programs.
+
+**Test.** `TestABareWatchOfALockIsNotStaleInSilence` is expected to fail.

@@ -9,7 +9,7 @@ import { type Lease, register, type RegisterOptions } from "./lease.js";
 import { acquire, type Lock, type LockOptions, watchLock } from "./lock.js";
 import { get, type PutOptions, store } from "./values.js";
 import { now, pause } from "./waiting.js";
-import { offered, watch, watchRegistrations } from "./watch.js";
+import { offered, watch, type WatchedList, watchRegistrations } from "./watch.js";
 
 /** A string is stored as UTF-8. */
 export type Payload = string | Uint8Array;
@@ -161,13 +161,11 @@ export class Tideline implements AsyncDisposable {
   }
 
   /** Yields the list that `discover` would return, now and after each change. */
-  async *watchInstances(
+  watchInstances(
     service: string,
     { subset, signal }: Pick<DiscoverOptions, "subset" | "signal"> = {},
-  ): AsyncGenerator<api.Registration[], void> {
-    for await (const all of watchRegistrations(this.#cluster, { service, subset }, signal)) {
-      yield subset ? all : offered(all);
-    }
+  ): AsyncGenerator<WatchedList<api.Registration>, void> {
+    return watchRegistrations(this.#cluster, { service, subset }, (all) => (subset ? all : offered(all)), signal);
   }
 
   /** Waits for its turn at a lock, through any outage. To elect a leader, have every candidate call it. */
@@ -180,8 +178,8 @@ export class Tideline implements AsyncDisposable {
     return (await this.#cluster.call("getLock", { lock: name }, options)).queue;
   }
 
-  /** Yields `lockQueue` now and after each change. While the cluster can't be reached, it is silent. */
-  watchLock(name: string, { signal }: CallOptions = {}): AsyncGenerator<api.LockQueue_Holder[], void> {
+  /** Yields `lockQueue` now and after each change. In an outage, the last list's `stalenessMs` grows. */
+  watchLock(name: string, { signal }: CallOptions = {}): AsyncGenerator<WatchedList<api.LockQueue_Holder>, void> {
     return watchLock(this.#cluster, name, signal);
   }
 

@@ -25,4 +25,4 @@ export type { ConsumeOptions, Delivery, Handler } from "./group.js";
 export type { Description, Lease, RegisterOptions } from "./lease.js";
 export type { Lock, LockOptions } from "./lock.js";
 export type { PutOptions } from "./values.js";
-export { offered } from "./watch.js";
+export { offered, type WatchedList } from "./watch.js";

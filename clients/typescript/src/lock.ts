@@ -2,10 +2,10 @@ import { setMaxListeners } from "node:events";
 
 import type { CallOptions, Cluster } from "./cluster.js";
 import { hasCode, LeaseLostError } from "./errors.js";
-import type { FencingToken, LockQueue_Holder as Holder } from "./generated/tideline.js";
+import type { FencingToken, LockQueue_Holder as Holder, Registration } from "./generated/tideline.js";
 import { type Lease, register } from "./lease.js";
 import { Condition, onAbort, pause, RETRY_PAUSE, unlessAborted } from "./waiting.js";
-import { watchRegistrations } from "./watch.js";
+import { type WatchedList, watchRegistrations } from "./watch.js";
 
 export interface LockOptions extends CallOptions {
   /** How long the lock waits for a holder that dies. The default is 10 s. */
@@ -63,11 +63,17 @@ async function awaitTurn(cluster: Cluster, name: string, lease: Lease, signal?: 
 }
 
 /** This uses Watch rather than WatchLock, which can't tell a quiet lock from a node that has lost the lock's shard. */
-export async function* watchLock(cluster: Cluster, name: string, signal?: AbortSignal): AsyncGenerator<Holder[], void> {
-  for await (const contenders of watchRegistrations(cluster, { service: `${name}#lock` }, signal)) {
-    const queue = contenders.map(({ incarnation, meta }) => ({ token: incarnation, value: meta.value || "" }));
-    yield queue.sort((a, b) => Number(a.token - b.token));
-  }
+export function watchLock(
+  cluster: Cluster,
+  name: string,
+  signal?: AbortSignal,
+): AsyncGenerator<WatchedList<Holder>, void> {
+  return watchRegistrations(cluster, { service: `${name}#lock` }, queueOf, signal);
+}
+
+function queueOf(contenders: Registration[]): Holder[] {
+  const queue = contenders.map(({ incarnation, meta }) => ({ token: incarnation, value: meta.value || "" }));
+  return queue.sort((a, b) => Number(a.token - b.token));
 }
 
 /** One turn at holding a name. */

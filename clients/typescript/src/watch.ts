@@ -2,11 +2,13 @@ import type { Cluster } from "./cluster.js";
 import { Connection, prepare, type Request } from "./connection.js";
 import { hasCode, isTransient, RefusedError, TidelineError } from "./errors.js";
 import type { Event, Registration } from "./generated/tideline.js";
-import { onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
+import { now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
 
 /** A watch hears something every 2 s. The limit doubles while no node does better, as behind a crowd of new watches. */
 const SHORTEST_SILENCE = 5000;
 const LONGEST_SILENCE = 40_000;
+/** The bound that `asOfMs` gives loosens by 0.6 s in this long, so a watch that uses it then calls again. */
+const LONGEST_DATED_CALL = 600_000;
 
 /** Whether a stream that has failed should be opened again. A full node may end one that has begun. */
 export function mayResume(error: unknown, begun: boolean): boolean {
@@ -31,11 +33,12 @@ export async function* watch(
   }
 }
 
-/** Yields each event once and in order, through any number of calls. */
+/** Yields each event once and in order, through any number of calls. `onCall` gets the time of each. */
 async function* follow(
   cluster: Cluster,
   request: Request<"watch">,
   signal?: AbortSignal,
+  onCall?: (at: number) => void,
 ): AsyncGenerator<Event, never> {
   let after: string | undefined = request.after;
   for (let begun = false, silences = 0; ; await pause(RETRY_PAUSE, signal, cluster.closed)) {
@@ -51,6 +54,8 @@ async function* follow(
     call.signal.addEventListener("abort", () => watchdog.stop()); // The caller may never ask for another event.
     try {
       const pages: Event[] = [];
+      const called = now();
+      onCall?.(called);
       for await (const event of connection.stream(
         prepare("watch", { ...request, after, pages: true }),
         Infinity,
@@ -69,6 +74,7 @@ async function* follow(
         [after, begun, silences] = [event.cursor || after, true, 0];
         watchdog.suspend();
         yield event;
+        if (onCall && event.type === "PROGRESS" && now() - called > LONGEST_DATED_CALL) break;
         watchdog.heard();
       }
     } catch (error) {
@@ -83,21 +89,40 @@ async function* follow(
   }
 }
 
-/** Yields all of a service's instances, the unheard included, now and after each change. */
-export async function* watchRegistrations(
+/** A list that a watch has yielded. */
+export type WatchedList<T> = T[] & {
+  /** How old it may be just now. It is kept low while you wait for the watch's next list. */
+  readonly stalenessMs: number;
+};
+
+/** The property is not enumerable, so the list still equals a plain one. */
+function watched<T>(list: T[], freshness: { asOf: number }): WatchedList<T> {
+  const get = () => Math.max(now() - freshness.asOf, 0);
+  return Object.defineProperty(list, "stalenessMs", { get }) as WatchedList<T>;
+}
+
+/** Yields a view of all of a service's instances, the unheard included, now and after each change. */
+export async function* watchRegistrations<T>(
   cluster: Cluster,
   request: Request<"watch">,
+  view: (all: Registration[]) => T[],
   signal?: AbortSignal,
-): AsyncGenerator<Registration[], void> {
+): AsyncGenerator<WatchedList<T>, void> {
   const instances = new Map<string, Registration>();
-  for await (const { type, registration, instances: listed } of watch(cluster, request, signal)) {
+  let [called, freshness] = [0, { asOf: -Infinity }];
+  const events = follow(cluster, request, signal, (at) => (called = at));
+  for await (const { type, registration, instances: listed, asOfMs } of events) {
+    let { asOf } = freshness;
+    if (type === "PROGRESS") freshness.asOf = Math.max(asOf, called + Number(asOfMs));
     if (type === "SNAPSHOT" || type === "RESYNC") {
+      asOf = called + Number(asOfMs);
       instances.clear();
       for (const one of listed) instances.set(one.instance, one);
     } else if (!registration) continue;
     else if (type === "REGISTERED" || type === "UPDATED") instances.set(registration.instance, registration);
     else instances.delete(registration.instance);
-    yield [...instances.values()];
+    freshness = { asOf }; // The last list only ages from now on.
+    yield watched(view([...instances.values()]), freshness);
   }
 }
 

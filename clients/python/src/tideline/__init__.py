@@ -8,6 +8,7 @@ from ._client import Tideline
 from ._errors import ConflictError, GapError, LeaseLostError, RefusedError, TidelineError, UnknownOutcomeError
 from ._lease import Lease
 from ._lock import Lock
+from ._staleness import WatchedList
 from ._watch import offered
 from .tideline_pb2 import Event
 
@@ -22,6 +23,7 @@ __all__ = [
     "Tideline",
     "TidelineError",
     "UnknownOutcomeError",
+    "WatchedList",
     "api",
     "offered",
 ]

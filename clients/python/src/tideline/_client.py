@@ -16,6 +16,7 @@ from ._config import configure
 from ._connection import SERVICE
 from ._errors import ConflictError, invalid
 from ._lease import Lease, register
+from ._staleness import WatchedList
 from ._waiting import pause
 
 Response = TypeVar("Response", bound=Message)
@@ -216,7 +217,7 @@ class Tideline:
 
     def watch_instances(
         self, service: str, *, subset: api.Subset | None = None
-    ) -> AsyncGenerator[list[api.Registration]]:
+    ) -> AsyncGenerator[WatchedList[api.Registration]]:
         """Yields the list that `discover` would return, now and after each change."""
         request = api.WatchRequest(service=service, subset=subset)
         return _watch.watch_registrations(self._cluster, request, list if subset else _watch.offered)
@@ -233,8 +234,8 @@ class Tideline:
         """Returns a lock's holder, and then those who wait. It is linearizable."""
         return list((await self._cluster.call("GetLock", api.GetLockRequest(lock=name), api.LockQueue)).queue)
 
-    def watch_lock(self, name: str) -> AsyncGenerator[list[api.LockQueue.Holder]]:
-        """Yields `lock_queue` now and after each change. While the cluster can't be reached, it is silent."""
+    def watch_lock(self, name: str) -> AsyncGenerator[WatchedList[api.LockQueue.Holder]]:
+        """Yields `lock_queue` now and after each change. In an outage, the last list's `staleness` grows."""
         return _lock.watch_lock(self._cluster, name)
 
     async def get(self, key: str) -> api.Value | None:

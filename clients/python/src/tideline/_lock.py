@@ -7,6 +7,7 @@ from . import tideline_pb2 as api
 from ._cluster import Cluster
 from ._errors import LeaseLostError, TidelineError
 from ._lease import Lease, register
+from ._staleness import WatchedList
 from ._waiting import pause
 from ._watch import watch_registrations
 
@@ -112,7 +113,7 @@ async def _await_turn(cluster: Cluster, name: str, lease: Lease) -> None:
             await pause()
 
 
-def watch_lock(cluster: Cluster, name: str) -> AsyncGenerator[list[api.LockQueue.Holder]]:
+def watch_lock(cluster: Cluster, name: str) -> AsyncGenerator[WatchedList[api.LockQueue.Holder]]:
     """Uses Watch rather than WatchLock, which can't tell a quiet lock from a node that has lost the lock's shard."""
     return watch_registrations(cluster, api.WatchRequest(service=f"{name}#lock"), _queue_of)
 

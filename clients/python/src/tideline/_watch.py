@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import math
+import time
 from collections.abc import AsyncGenerator, Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
@@ -8,11 +9,14 @@ from . import tideline_pb2 as api
 from ._cluster import Cluster
 from ._connection import Connection, SilenceError
 from ._errors import RefusedError, TidelineError, may_resume
+from ._staleness import Freshness, WatchedList
 from ._waiting import pause
 from .tideline_pb2 import Event
 
 # A watch hears something every 2 s. The limit doubles while no node does better, as behind a crowd of new watches.
 SHORTEST_SILENCE, LONGEST_SILENCE = 5, 40
+# The bound that as_of_ms gives loosens by 0.6 s in this long, so a watch that uses it then calls again.
+LONGEST_DATED_CALL = 600
 
 T = TypeVar("T")
 
@@ -66,8 +70,10 @@ async def _hold_until_first(events: AsyncGenerator[Event], hold: _Hold) -> Async
             yield event
 
 
-async def _follow(cluster: Cluster, request: api.WatchRequest) -> AsyncGenerator[Event]:
-    """Yields each event once and in order, through any number of calls."""
+async def _follow(
+    cluster: Cluster, request: api.WatchRequest, on_call: Callable[[float], None] | None = None
+) -> AsyncGenerator[Event]:
+    """Yields each event once and in order, through any number of calls. `on_call` gets the time of each."""
     request.pages, begun, silences = True, False, 0
     while True:
         async with contextlib.AsyncExitStack() as stack:
@@ -75,12 +81,17 @@ async def _follow(cluster: Cluster, request: api.WatchRequest) -> AsyncGenerator
                 node = stack.enter_context(contextlib.closing(cluster.dial(cluster.addr_after(silences))))
             else:
                 node = await cluster.current(math.inf if begun else cluster.deadline())
+            called = time.monotonic()
+            if on_call:
+                on_call(called)
             events = _whole_events(node, request, min(SHORTEST_SILENCE << silences, LONGEST_SILENCE))
             stack.push_async_callback(events.aclose)
             try:
                 async for event in events:
                     request.after, begun, silences = event.cursor or request.after, True, 0
                     yield event
+                    if on_call and event.type == Event.PROGRESS and time.monotonic() - called > LONGEST_DATED_CALL:
+                        break
             except TidelineError as error:
                 if error.code == "DATA_LOSS":
                     raise RefusedError(error.code, error.message) from None
@@ -104,14 +115,25 @@ async def _whole_events(node: Connection, request: api.WatchRequest, silence: fl
 
 
 async def watch_registrations(
-    cluster: Cluster, request: api.WatchRequest, view: Callable[[Sequence[api.Registration]], T]
-) -> AsyncGenerator[T]:
+    cluster: Cluster, request: api.WatchRequest, view: Callable[[Sequence[api.Registration]], list[T]]
+) -> AsyncGenerator[WatchedList[T]]:
     """Yields a view of all of a service's instances, the unheard included, now and after each change."""
     instances: dict[str, api.Registration] = {}
-    async with contextlib.aclosing(watch(cluster, request)) as events:
+    called, freshness = 0.0, Freshness()
+
+    def note_call(at: float) -> None:
+        nonlocal called
+        called = at
+
+    async with contextlib.aclosing(_follow(cluster, request, note_call)) as events:
         async for event in events:
+            as_of = freshness.as_of
             match event.type:
+                case Event.PROGRESS:
+                    freshness.as_of = max(as_of, called + event.as_of_ms / 1000)
+                    continue
                 case Event.SNAPSHOT | Event.RESYNC:
+                    as_of = called + event.as_of_ms / 1000
                     instances = {one.instance: one for one in event.instances}
                 case Event.REGISTERED | Event.UPDATED:
                     instances[event.registration.instance] = event.registration
@@ -119,7 +141,8 @@ async def watch_registrations(
                     instances.pop(event.registration.instance, None)
                 case _:
                     continue
-            yield view(list(instances.values()))
+            freshness = Freshness(as_of)  # The last list only ages from now on.
+            yield WatchedList(view(list(instances.values())), freshness)
 
 
 def offered(service: Sequence[api.Registration]) -> list[api.Registration]:
