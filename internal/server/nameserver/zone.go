@@ -83,9 +83,12 @@ func (z *zone) reply(ctx context.Context, query *dns.Msg, from asker) *dns.Msg {
 		reply.Rcode = dns.RcodeServerFailure
 		explain(reply, err, room)
 		return reply
+	case fit(reply, records, room):
+	case from.overUDP && !dropsTruncated(query):
+		reply.Truncated = true // That sends resolvers to TCP for the rest.
 	default:
-		// The flag sends resolvers to TCP for the rest. Without it they would take a part of the service for all of it.
-		reply.Truncated = !fit(reply, records, room) && from.overUDP && !dropsTruncated(query)
+		markPartial(reply)
+		fit(reply, records, room)
 	}
 	if reply.Authoritative = true; len(reply.Answer) == 0 && !reply.Truncated {
 		reply.Ns = []dns.RR{z.authority()}
@@ -94,10 +97,23 @@ func (z *zone) reply(ctx context.Context, query *dns.Msg, from asker) *dns.Msg {
 }
 
 // dropsTruncated reports whether a query looks like HAProxy's for addresses. That drops a truncated answer, and doesn't
-// try TCP. It offers 512 bytes with EDNS by default, and is usually set to 8,192. Resolvers offer neither.
+// try TCP. It offers 512 bytes with EDNS by default, and is usually set to 8,192. It asks for recursion, and nothing else.
 func dropsTruncated(query *dns.Msg) bool {
 	edns := query.IsEdns0()
-	return query.Question[0].Qtype != dns.TypeSRV && edns != nil && (edns.UDPSize() == dns.MinMsgSize || edns.UDPSize() == maxUDPBytes)
+	if edns == nil || edns.Do() || len(edns.Option) > 0 || !query.RecursionDesired || query.AuthenticatedData || query.CheckingDisabled {
+		return false
+	}
+	return query.Question[0].Qtype != dns.TypeSRV && (edns.UDPSize() == dns.MinMsgSize || edns.UDPSize() == maxUDPBytes)
+}
+
+// markPartial is for where the truncation flag would cost the whole answer: in HAProxy, and over TCP in nginx.
+func markPartial(reply *dns.Msg) {
+	const mark = "partial"
+	if edns := reply.IsEdns0(); edns != nil {
+		edns.Option = []dns.EDNS0{&dns.EDNS0_EDE{InfoCode: dns.ExtendedErrorCodeOther, ExtraText: mark}}
+	} else {
+		reply.Extra = []dns.RR{&dns.TXT{Hdr: header(reply.Question[0].Name, dns.TypeTXT), Txt: []string{mark}}}
+	}
 }
 
 func (z *zone) authority() dns.RR {

@@ -152,7 +152,7 @@ func TestALargeServiceFillsTheAnswer(t *testing.T) {
 		{"large", dns.TypeSRV, true, true, 11},
 		{"large", dns.TypeA, false, false, 100},
 		{"large", dns.TypeSRV, false, false, 100},
-		{"huge", dns.TypeA, false, false, 4093},
+		{"huge", dns.TypeA, false, false, 4092}, // The mark takes the room of one more.
 		{"huge", dns.TypeSRV, false, false, 1597},
 	} {
 		if reply := ask(c.name+".app.tideline.", c.kind, c.overUDP); reply.Truncated != c.truncated || len(reply.Answer) != c.records {
@@ -394,6 +394,41 @@ func TestOnlyHAProxyIsNotToldThatAddressesAreLeftOut(t *testing.T) {
 		}
 		if reply := testZone().reply(t.Context(), query, asker{overUDP: true}); reply.Truncated != c.truncated || len(reply.Answer) < 28 {
 			t.Errorf("%s: truncated is %v, with %d records", c.asker, reply.Truncated, len(reply.Answer))
+		}
+	}
+}
+
+func TestAResolverThatOffersWhatHAProxyDoesIsSentToTCP(t *testing.T) {
+	for asks, change := range map[string]func(*dns.Msg){
+		"for DNSSEC":        func(q *dns.Msg) { q.IsEdns0().SetDo() },
+		"with a cookie":     func(q *dns.Msg) { q.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_COOKIE{Cookie: "0123456789abcdef"}} },
+		"with AD":           func(q *dns.Msg) { q.AuthenticatedData = true },
+		"with CD":           func(q *dns.Msg) { q.CheckingDisabled = true },
+		"without recursion": func(q *dns.Msg) { q.RecursionDesired = false },
+	} {
+		query := new(dns.Msg).SetQuestion("large.app.tideline.", dns.TypeA).SetEdns0(512, false)
+		if change(query); !testZone().reply(t.Context(), query, asker{overUDP: true}).Truncated {
+			t.Errorf("one that asks %s is not told", asks)
+		}
+	}
+}
+
+func TestAnAnswerSaysWhetherItIsPartial(t *testing.T) {
+	for name, partial := range map[string]bool{"huge": true, "api": false} {
+		for _, kind := range []uint16{dns.TypeA, dns.TypeSRV} {
+			for _, offer := range []uint16{0, 512, 1232, 8192} {
+				for overUDP, room := range map[bool]uint16{true: max(offer, dns.MinMsgSize), false: dns.MaxMsgSize} {
+					query := new(dns.Msg).SetQuestion(name+".app.tideline.", kind)
+					if offer > 0 {
+						query.SetEdns0(offer, false)
+					}
+					reply := testZone().reply(t.Context(), query, asker{overUDP: overUDP})
+					says := reply.Truncated || strings.Contains(fmt.Sprint(reply.Extra), "partial")
+					if says != partial || reply.Truncated && !overUDP || reply.Len() > int(room) || len(reply.Answer) == 0 {
+						t.Errorf("%v, offering %d, with room for %d: %d bytes, %v %v", query.Question, offer, room, reply.Len(), &reply.MsgHdr, reply.Extra)
+					}
+				}
+			}
 		}
 	}
 }
