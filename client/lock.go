@@ -26,6 +26,8 @@ type LockOptions struct {
 	Value string
 	// OnRenew is as in LeaseOptions. It is also called during the wait.
 	OnRenew func(LeaseStatus)
+	// OnRetry is told why, each time that Lock tries again to join the queue. A wrong address looks like an outage.
+	OnRetry func(error)
 }
 
 // A Lock is one turn at holding a name. It is safe for concurrent use.
@@ -85,6 +87,9 @@ func (c *Client) contend(ctx context.Context, name string, o LockOptions) (*Lock
 		}
 		if !passing(err) {
 			return nil, err
+		}
+		if o.OnRetry != nil && ctx.Err() == nil {
+			o.OnRetry(err)
 		}
 	}
 	return nil, ctx.Err()

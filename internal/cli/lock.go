@@ -56,6 +56,7 @@ func runLocked(ctx context.Context, in invocation, o client.LockOptions) error {
 	defer in.out.detach()()
 	deadlines := supervisor.NewDeadlines()
 	o.OnRenew = func(status client.LeaseStatus) { stopBeforeExpiry(deadlines, status, o.TTL) }
+	o.OnRetry = func(err error) { in.out.note("not in the queue of the lock %s, and trying again: %v", in.args[0], err) }
 	waiting := time.AfterFunc(time.Second, func() { in.out.note("waiting for the lock %s", in.args[0]) })
 	lock, err := in.client.Lock(ctx, in.args[0], o)
 	if waiting.Stop(); err != nil {
