@@ -12,4 +12,6 @@ That tester also found that holders lose their leases if the partition begins wh
 
 Since a held lease is [marked unheard](../unheard-leases.md), holding for longer would no longer keep locks or traffic. It would still put off every `EXPIRED` by five minutes while a node is down, so the line stays.
 
+**Why no rule can do both.** Whatever the writer does in one of those two runs, it does in the other. So these leases can be kept only by keeping every dead one, for as long as any node is away or stopped. The node beyond the cut can't help: it has no way to tell the writer until the cut heals, and by then watchers have had `EXPIRED`, which is final. Only the holder can say that it prefers to be kept, and a linger says that.
+
 **Tests.** `TestAHolderThatFollowsANodeIntoAPartitionMuchLaterKeepsItsLease`, `TestAHolderWhoseNodeStartsInsideAPartitionKeepsItsLease` and `TestAHolderThatFollowsADrainedNodeAfterAllOthersRestartedKeepsItsLease`, which are expected to fail.

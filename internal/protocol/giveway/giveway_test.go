@@ -3,6 +3,8 @@ package giveway
 import (
 	"testing"
 	"time"
+
+	"github.com/harborline/tideline/internal/knownbug"
 )
 
 func TestAPauseCoversTheNextAttemptAndHalfOfTheTimeAtMost(t *testing.T) {
@@ -23,6 +25,18 @@ func TestAPauseCoversTheNextAttemptAndHalfOfTheTimeAtMost(t *testing.T) {
 		}
 		if paused > total/2+time.Second {
 			t.Errorf("attempts every %v paused it for %v of %v", roundTrip, paused, total)
+		}
+	}
+}
+
+func TestAVeryFarCallerIsGivenWay(t *testing.T) {
+	if knownbug.Expect(t, "very-far-client-cannot-delete-a-busy-stream", "no pause covered an attempt") {
+		return
+	}
+	var p Pause
+	for now := time.Duration(0); p.Left(now) <= 0; now += 2 * time.Second {
+		if p.Attempt(now); now > time.Minute {
+			t.Fatal("no pause covered an attempt")
 		}
 	}
 }
