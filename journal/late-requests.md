@@ -41,4 +41,4 @@ A producer's own writes don't overtake each other, since they are numbered in or
 
 - A gRPC or HTTP call that names nothing applies to what it finds, unless it would shorten a retention or free a lock.
 - A writer of the last release ignores the bound on a stream, a fence or a group.
-- Nothing waits for a caller whose round trip is over 1.6 s.
+- Nothing waits for [a caller whose round trip is over 1.6 s](bugs/very-far-client-cannot-delete-a-busy-stream.md).

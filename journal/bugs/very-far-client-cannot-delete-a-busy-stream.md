@@ -1,6 +1,6 @@
 # A caller whose round trip is over 1.6 s can't delete a busy stream
 
-**Open.** Rank 290: A caller whose round trip is over 1.6 s can't delete a stream that is appended to as often. The call times out. Delete from nearer, or stop the producers.
+**Open.** Rank 368: A caller whose round trip is over 1.6 s can't delete a stream that is appended to as often. The call times out. Delete from nearer, or stop the producers.
 
 **How it showed.** It is what is left of [the same bug at 0.4 s](far-client-cannot-delete-a-stream.md).
 
