@@ -35,6 +35,7 @@ var ofArchive = []Mutant{
 	}},
 	{"A3b", "a recovery deletes what the history that it gave up had archived", []Edit{
 		{"server/archive/collect.go", "held && mayBeShared(", "held && !isForeign(of, o) && mayBeShared("},
+		{"server/archive/collect.go", "return !spare,", "return !spare && !isForeign(c.of, old),"},
 	}},
 	{"A3c", "a pack is deleted though what replaced it is damaged", []Edit{
 		{"server/archive/collect.go", "k == packKind && !wanted", "false"},
