@@ -110,3 +110,14 @@ func TestACommandThatIsSignalledFirstDoesNotAcknowledge(t *testing.T) {
 		t.Error("the interrupted event was acknowledged")
 	}
 }
+
+// COMMAND seems to read nothing, since it opens its input anew.
+func TestAnEventWithoutAVerdictHoldsUpOnlyItsStream(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "s/a", "needs-a-tool")
+	_, said := c.startJob("consume", "g", "--streams", "s/", "--", "sh", "-c", `if grep -q needs /dev/stdin; then exit 127; fi; cat /dev/stdin >&2`)
+	said("exit status 127")
+	c.run("append", "s/b", "good event")
+	said("good event")
+}

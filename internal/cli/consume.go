@@ -135,7 +135,10 @@ func (c *consumeCommand) tryEach(ctx context.Context, b *client.Batch) {
 			c.setAside(ctx, b, i, err)
 			return
 		}
-		if err := c.try(ctx, b.Context(), b.Events[i:i+1]); err != nil {
+		if err := c.try(ctx, b.Context(), b.Events[i:i+1]); errors.Is(err, errUnread) {
+			c.setAside(ctx, b, i, fmt.Errorf("%w; trying again", err))
+			return
+		} else if err != nil {
 			c.fail(ctx, b, i, err)
 			return
 		}
@@ -173,7 +176,7 @@ func (c *consumeCommand) fail(ctx context.Context, b *client.Batch, handled int,
 	b.Fail(handled, why)
 }
 
-// try returns COMMAND's verdict on events. It returns another error only once ctx or held has ended, and that blames no event.
+// try returns COMMAND's verdict on events. errUnread blames no event, nor does any error once ctx or held has ended.
 // COMMAND is killed when held ends, since another member may then be given its events.
 func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) error {
 	if err := errors.Join(ctx.Err(), held.Err()); err != nil {
@@ -198,7 +201,7 @@ func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) e
 		switch {
 		case outcome == supervisor.NotRunnable:
 			return c.refuse(err)
-		case outcome != supervisor.NoVerdict || ctx.Err() != nil || held.Err() != nil:
+		case outcome != supervisor.NoVerdict || errors.Is(err, errUnread) || ctx.Err() != nil || held.Err() != nil:
 			return err
 		}
 		c.out.note("%v; trying again", err)

@@ -91,10 +91,12 @@ func (c batchCommand) supervise(ctx, allowed context.Context, batch []byte) (sup
 	case hasNoReader(c.stdout) || hasNoReader(c.stderr):
 		return supervisor.NotRunnable, fmt.Errorf("%w, and its output is closed", err)
 	case outcome == supervisor.LacksProgram && isUnread(input):
-		return supervisor.NoVerdict, fmt.Errorf("%w, before it had read any", err)
+		return supervisor.NoVerdict, fmt.Errorf("%w, %w", err, errUnread)
 	}
 	return outcome, err
 }
+
+var errUnread = errors.New("and seems to have read nothing")
 
 // isUnread relies on the program having shared the file's position.
 func isUnread(input *os.File) bool {

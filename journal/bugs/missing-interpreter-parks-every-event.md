@@ -6,6 +6,6 @@
 
 **Cause.** Every status of a process that had started counted against its event.
 
-**Cost.** A COMMAND that reads only by opening `/dev/stdin` seems to have read nothing. If it exits 126 or 127, its member waits.
+**Cost.** A COMMAND that reads only by opening `/dev/stdin` seems to have read nothing. If it exits 126 or 127, that event's stream waits.
 
 **Test.** `TestAMissingInterpreterBlamesNoEvent`, `TestAMemberWhoseOutputIsClosedBlamesNoEvent`.
