@@ -10,22 +10,26 @@ import (
 )
 
 // leapTo returns where the shard must go on because the replies rest on an operator's word or on copies, or 0. See shardmap/leaps.go.
-func (s *Shard) leapTo() (floor record.Offset) {
+func (s *Shard) leapTo() record.Offset {
 	if s.log.Map.ClusterVersion() < api.ClusterVersionCertain {
 		return 0
 	}
-	unvouched, vouched, copies := slices.Clone(s.recovery.answers), false, 0
+	return leapAfter(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has)
+}
+
+// leapAfter takes ChooseEnd's arguments. One doubted disk is enough, since the other with a record may be lost.
+func leapAfter(segment shardmap.Segment, committed record.Offset, replies []Reply, isMember func(shardmap.NodeID) bool) (floor record.Offset) {
+	unvouched := slices.Clone(replies)
 	for i, reply := range unvouched {
 		if reply.DoubtedAt != 0 {
 			floor, unvouched[i].Trusted = max(floor, shardmap.FloorAbove(reply.DoubtedAt, 0)), false
-			vouched, copies = vouched || reply.Trusted, copies+1
 		}
 	}
-	if !vouched && copies < 2 { // One old disk hides nothing.
+	if floor == 0 {
 		return 0
 	}
 	// Every disk is not enough, since the map too may be only as good as that word.
-	if _, evidence := ChooseEnd(s.segment, s.Info().Committed(), unvouched, s.log.Map.Has); evidence == AllButOne || evidence == TheWriter {
+	if _, evidence := ChooseEnd(segment, committed, unvouched, isMember); evidence == AllButOne || evidence == TheWriter {
 		return 0
 	}
 	return floor
