@@ -3,14 +3,20 @@ package server
 import (
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
+
+	"github.com/harborline/tideline/internal/server/storage"
 )
 
-// Each start leaves an empty file in the data directory, named for its own inode and time of birth. A copy of that
-// file has others, which shows that the directory was copied file by file. A snapshot of the whole disk doesn't show.
+// Each start leaves two empty files in the data directory: a mark, and a note that is named for the mark's inode and
+// times. A copy of the mark has others, even if it is written over the original. That shows that the directory was
+// copied file by file. A snapshot of the whole disk doesn't show.
 
 const originPrefix = "origin-"
 
@@ -33,14 +39,34 @@ func (o origin) files() (paths []string) {
 // isCopy reports whether the directory was copied after the last call of renew.
 func (o origin) isCopy() bool {
 	for _, path := range o.files() {
-		if stamp, err := birthStamp(path); err == nil && !strings.HasSuffix(path, "-"+stamp) {
+		name, noted, isNote := strings.Cut(filepath.Base(path), "_")
+		if !isNote {
+			continue
+		}
+		mark := filepath.Join(o.dir, name)
+		if stamp, err := birthStamp(mark); err == nil && (stamp != noted || o.hasLogCopiedSince(birthTime(mark))) {
 			return true
 		}
 	}
 	return false
 }
 
-// renew makes the directory an original. The name is new each time, so that no copy is written over the file in place.
+// hasLogCopiedSince finds the work of a tool that replaces only the files that differ, and so leaves
+// the mark alone. It keeps their times, and no original was last written before it was born.
+func (o origin) hasLogCopiedSince(marked time.Time) bool {
+	logs, _ := fs.Glob(os.DirFS(o.dir), storage.LogFiles) // The pattern is well formed.
+	return slices.ContainsFunc(logs, func(name string) bool {
+		path := filepath.Join(o.dir, name)
+		born := birthTime(path)
+		if !born.After(marked) {
+			return false
+		}
+		info, err := os.Stat(path)
+		return err == nil && info.ModTime().Before(born)
+	})
+}
+
+// renew makes the directory an original.
 func (o origin) renew() {
 	if err := o.replaceFiles(); err != nil {
 		o.log.Warn("the data directory could not be marked, so a copy of it may pass for the original", "error", err)
@@ -48,20 +74,19 @@ func (o origin) renew() {
 }
 
 func (o origin) replaceFiles() error {
-	earlier, fresh := o.files(), filepath.Join(o.dir, "origin.new")
-	if err := os.WriteFile(fresh, nil, 0o600); err != nil {
+	earlier, mark := o.files(), filepath.Join(o.dir, originPrefix+rand.Text()[:8])
+	if err := os.WriteFile(mark, nil, 0o600); err != nil {
 		return err
 	}
-	stamp, err := birthStamp(fresh)
+	stamp, err := birthStamp(mark)
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(o.dir, originPrefix+rand.Text()[:8]+"-"+stamp)
-	if err := os.Rename(fresh, path); err != nil {
+	if err := os.WriteFile(mark+"_"+stamp, nil, 0o600); err != nil {
 		return err
 	}
 	for _, old := range earlier {
 		err = errors.Join(err, os.Remove(old))
 	}
-	return err // No sync is needed: a power cut leaves the earlier file, which says as much.
+	return err // No sync is needed: a power cut leaves the earlier files, which say as much.
 }

@@ -1,6 +1,6 @@
 # If all disks are put back from snapshots, positions and fencing tokens are given again, and cursors skip events
 
-**Open.** Rank 104: If all disks are put back from snapshots, positions and fencing tokens are given again, and cursors skip events. Restore from a backup instead.
+**Open.** Rank 104: If all disks are put back from snapshots, or by rewriting only their changed files in place, positions and fencing tokens are given again, and cursors skip events. Restore from a backup instead.
 
 **How it showed.** It is what is left of [the same bug with copied files](copied-directories-reuse-positions.md).
 
