@@ -12,4 +12,4 @@
 
 **Cost.** Offsets, epochs and fencing tokens jump after a `vouch`. It takes cluster version 3.
 
-**What remains.** Records beyond the end are advice, and no problem. No disk notes which records were acknowledged, so all three are just as they would be if the writer had died before it sent them and the word was true.
+**What remains.** Records beyond the end are [advice, and no problem](status-clean-after-a-mistaken-vouch.md). No disk notes which records were acknowledged, so all three are just as they would be if the writer had died before it sent them and the word was true.

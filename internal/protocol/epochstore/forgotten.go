@@ -1,8 +1,14 @@
 package epochstore
 
 import (
+	"cmp"
 	"fmt"
 
+	"go.etcd.io/raft/v3"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -21,4 +27,30 @@ func (s *Store) hasPartedFrom(m *shardmap.Map) bool {
 		return true
 	}
 	return own.HasLeaptOver(m)
+}
+
+// noteWord remembers if a voter's restart check is passing only because its disk is vouched for.
+func (s *Store) noteWord() {
+	if self, _ := s.host.Map.Member(s.host.ID()); self.Voter && len(s.awaited()) > 0 && s.farewell == nil {
+		s.word = &peer.Word{Term: cmp.Or(s.fence, s.highestTerm()) + 1, UnixSeconds: s.host.VouchedAt}
+	}
+}
+
+func (s *Store) awaitsLeap(w *peer.Word) bool {
+	return w != nil && s.host.Map.LeaptIn < w.Term && s.host.Map.ClusterVersion() >= api.ClusterVersionCertain
+}
+
+// leapFor has a leader make every shard leap. Replicas can prove where an epoch ended, but not that the store has
+// forgotten no later one. The word comes with the vote, so the leap is ahead of any close that this leader takes.
+func (s *Store) leapFor(w *peer.Word) {
+	if !s.awaitsLeap(w) || s.raft == nil || s.awaitsPromotion() {
+		return
+	}
+	status := s.raft.BasicStatus()
+	if term := status.GetTerm(); status.RaftState == raft.StateLeader && term >= w.Term && term > s.leaptIn {
+		leap := s.withHandovers(shardmap.Command{LeapTo: shardmap.FloorAbove(w.UnixSeconds, 0), LeapSince: w.Term})
+		if s.raft.Propose(codec.Append(nil, leap)) == nil {
+			s.leaptIn = term
+		}
+	}
 }

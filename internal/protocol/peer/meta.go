@@ -24,6 +24,15 @@ type MetaMessages struct {
 	// A TokenQuestion is answered at once, with Tokens if the asker lacks a revocation. See node/authority.go.
 	TokenQuestion *TokenQuestion `cbor:"12,keyasint,omitempty"`
 	TokenAnswer   *TokenAnswer   `cbor:"13,keyasint,omitempty"`
+	// Word comes with the Raft messages of a node that takes part only by it. It needs api.ClusterVersionCertain.
+	Word *Word `cbor:"211,keyasint,omitempty"`
+}
+
+// A Word is an operator's for a disk, which stood in for absent voters in a restart check. See epochstore/forgotten.go.
+type Word struct {
+	// Term is the one that the node then started in.
+	Term        uint64 `cbor:"1,keyasint"`
+	UnixSeconds int64  `cbor:"2,keyasint"`
 }
 
 // A StatusRequest wants a node's RaftStatus. It is sent to found or join a cluster, after

@@ -26,6 +26,10 @@ type Command struct {
 	Announce []NodeID `cbor:"181,keyasint,omitempty"`
 	// Floor, if set, is an offset that every shard must go on above.
 	Floor record.Offset `cbor:"200,keyasint,omitempty"`
+	// LeapTo is the clock's floor, if the map may lack later epochs. It needs api.ClusterVersionCertain: see leaps.go.
+	LeapTo record.Offset `cbor:"219,keyasint,omitempty"`
+	// LeapSince is the first term in which such a leap makes this one needless.
+	LeapSince uint64 `cbor:"218,keyasint,omitempty"`
 	// Restore and Inherit need api.ClusterVersionCertain.
 	Inherit *Loss    `cbor:"158,keyasint,omitempty"`
 	Restore *Restore `cbor:"157,keyasint,omitempty"`
@@ -150,6 +154,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	if c.Floor != 0 {
 		next.raiseFloor(c.Floor)
+	}
+	if c.LeapSince > m.LeaptIn {
+		next.leapAll(c.LeapTo)
 	}
 	if c.Recall != nil {
 		next.recall(*c.Recall)

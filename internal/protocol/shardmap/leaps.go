@@ -26,13 +26,25 @@ type Leap struct {
 	TermBegan uint64 `cbor:"6,keyasint"`
 }
 
+// leapCycle is three days of the clock's floor. That much of a clock which is behind the offsets goes into a leap, so
+// that two leaps from one end land apart. The whole of it would soon use up the numbers that are exact in JSON.
+const leapCycle = 1 << 40
+
 // awaitLeap has the next close that may skip anything go beyond the floor that c names.
 func (s *Shard) awaitLeap(c Close) {
 	s.SkipTo, s.WillLeap = max(s.SkipTo, c.LeapTo), true
 	if c.LeapTo <= c.End { // The clock is behind.
-		s.SkipTo = max(s.SkipTo, c.End+guessedOffsets)
+		s.SkipTo = max(s.SkipTo, c.End+guessedOffsets+c.LeapTo%leapCycle)
 	}
 	s.SkipToEpoch = max(s.SkipToEpoch, c.Epoch+guessedEpochs, record.Epoch(c.LeapTo))
+}
+
+// leapAll has every shard end its open epoch, and leap.
+func (m *Map) leapAll(floor record.Offset) {
+	m.LeaptIn = m.Term
+	for id, s := range m.Shards {
+		m.edit(record.ShardID(id)).awaitLeap(Close{Epoch: s.Open().Epoch, End: max(s.Open().Start, s.Committed()), LeapTo: floor})
+	}
 }
 
 // skipAll is skip, with any epochs that are to be skipped as well.

@@ -101,6 +101,8 @@ type Map struct {
 	Shards   []*Shard    `cbor:"7,keyasint"`
 	// TermBegan is the version of the first entry of Term, or 0. It needs api.ClusterVersionCertain: see leaps.go.
 	TermBegan uint64 `cbor:"211,keyasint,omitempty"`
+	// LeaptIn is the last term in which every shard was told to leap, or 0.
+	LeaptIn uint64 `cbor:"219,keyasint,omitempty"`
 	// Age is the clock that retention runs on. See retention.go.
 	Age time.Duration `cbor:"8,keyasint,omitempty"`
 	// Tokens are here so that every node can check one by itself.

@@ -521,6 +521,9 @@ var All = append([]Mutant{
 	{"23v", "a shard goes on at the next offset after a vouch", []Edit{
 		{"protocol/shardlog/close.go", " LeapTo: s.leapTo(),", ""},
 	}},
+	{"23vs", "a store that goes on by an operator's word makes no leap", []Edit{
+		{"protocol/epochstore/check.go", "s.noteWord()", ""},
+	}},
 	{"23w", "a disk of the parent brings its checkpoints to a moved cluster", []Edit{
 		{"protocol/shardlog/reclaim.go", "!indexed || !known", "true || !indexed || !known"},
 	}},

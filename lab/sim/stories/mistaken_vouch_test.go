@@ -2,6 +2,7 @@ package stories
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,6 +78,64 @@ func TestANodeWithASettingThatAMistakenVouchForgotStops(t *testing.T) {
 	writer.Start()
 	s.expectSuperseded(writer)
 	s.save("later")
+}
+
+// forgetATakeover loses the epoch that followed a cut-off writer's, which runs on.
+func (s *story) forgetATakeover() (deposed, restored, absent *sim.Node, lost *api.Response) {
+	deposed, restored, absent = s.cast()
+	s.save("before")
+	s.Run(2 * time.Second)
+	s.WaivePromises()
+	old := restored.Disk.Clone()
+	s.Isolate(deposed)
+	s.Run(8 * time.Second)
+	lost = s.NewClientOf(absent).Append(orders, "lost").Must().Response
+	absent.Crash()
+	restored.Crash()
+	restored.Disk = old
+	restored.Start()
+	s.Heal()
+	s.Run(4 * time.Second)
+	s.client = s.NewClient()
+	return deposed, restored, absent, lost
+}
+
+// The writer's own answer proves where its epoch ended, but not that no other has followed.
+func TestAMistakenVouchBesideADeposedWriterLeaps(t *testing.T) {
+	for _, vouched := range []int{1, 2} {
+		t.Run(fmt.Sprint(vouched, " vouched for"), func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			deposed, restored, absent, lost := s.forgetATakeover()
+			s.vouch([]*sim.Node{restored, deposed}[:vouched]...)
+			s.Run(3 * time.Second)
+			next := s.client.Append(orders, "after").Must().Response
+			s.expect(next.Offset > lost.Offset, "offset %d was given twice", next.Offset)
+			absent.Start()
+			s.expectSuperseded(absent)
+			s.expectList(s.client.Read(orders), "before", "after")
+		})
+	}
+}
+
+func TestAWriteThatWaitsAtADeposedWriterDuringAMistakenVouchGetsANewOffset(t *testing.T) {
+	if knownbug.Expect(t, "mistaken-vouch-commits-a-deposed-writers-tail", `offset \d+ was given twice`) {
+		return
+	}
+	s := begin(t, sim.Config{})
+	deposed, restored, _, lost := s.forgetATakeover()
+	s.vouch(restored, deposed)
+	next := s.client.Append(orders, "after").Must().Response
+	s.expect(next.Offset > lost.Offset, "offset %d was given twice", next.Offset)
+}
+
+func TestWritesThatAMistakenVouchLostAreAProblemInStatus(t *testing.T) {
+	if knownbug.Expect(t, "status-clean-after-a-mistaken-vouch", `no node has a problem`) {
+		return
+	}
+	s := begin(t, sim.Config{})
+	s.vouchForAnOldDisk(func(*sim.Node) {}).Start()
+	s.Run(30 * time.Second)
+	s.expect(slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return len(n.Status().Problems) > 0 }), "no node has a problem")
 }
 
 func TestSnapshotsOfAllDisksGiveNoPositionTwice(t *testing.T) {
