@@ -64,8 +64,9 @@ type UseTotal struct {
 // Lacking describes the shards that a total lacks.
 type Lacking struct {
 	// Which is the same in two totals that lack the same shards.
-	Which  uint64 `cbor:"1,keyasint"`
-	Shards int    `cbor:"2,keyasint"`
+	Which uint64 `cbor:"1,keyasint"`
+	// Shards counts those whose writers don't report. The others' new appends are in the total.
+	Shards int `cbor:"2,keyasint"`
 	// Believed is the highest of the writers'.
 	Believed uint64 `cbor:"3,keyasint,omitempty"`
 }

@@ -122,11 +122,11 @@ func lacking(m *shardmap.Map, reports []heardReport, i int) peer.Lacking {
 	l := peer.Lacking{Which: 1, Shards: len(m.Shards)}
 	for _, r := range reports {
 		use := r.Uses[i]
-		counted, progress := len(r.Shards)-use.Uncounted, uint64(use.Uncounted)
+		progress := uint64(use.Uncounted)
 		if use.Counting && use.Uncounted == 0 {
-			counted, progress = 0, use.Bytes+1
+			progress = use.Bytes + 1
 		}
-		l.Shards, l.Believed = l.Shards-counted, max(l.Believed, use.Believed)
+		l.Shards, l.Believed = l.Shards-len(r.Shards), max(l.Believed, use.Believed)
 		for _, id := range r.Shards {
 			var both [16]byte
 			binary.LittleEndian.PutUint64(both[:], uint64(id))

@@ -68,8 +68,8 @@ type Account struct {
 	tokens float64
 	// share is the part of the rate that refills this writer's tokens.
 	share float64
-	// earning is set while a bucket that began empty has yet to give its first token.
-	earning bool
+	// earning is set while a bucket that began empty has yet to give a second's worth, and asked once an append has come.
+	earning, asked bool
 	// entries has the places, in the map's table, of the namespace and of the removed ones that it encloses.
 	entries []int
 
@@ -102,7 +102,8 @@ func (m *Meter) Follow(sm *shardmap.Map, now time.Duration) {
 		if i, known := old.Find(n.Prefix); known {
 			a = oldAccounts[i]
 		}
-		a.set(n, len(sm.Members), m.hasServed, now)
+		// Older writers don't say what they take a namespace to hold, so there is nothing to wait for.
+		a.set(n, len(sm.Members), m.hasServed || sm.ClusterVersion() == api.ClusterVersionHeaders, now)
 		if m.table, m.accounts = append(m.table, n), append(m.accounts, a); n.HasLimits() {
 			m.limited = append(m.limited, a)
 		}
@@ -164,6 +165,7 @@ func (m *Meter) Take(w *api.Write) Verdict {
 	for _, event := range w.Events {
 		bytes += len(event)
 	}
+	a.asked = true
 	switch {
 	case int64(bytes) > a.room && a.mayYetFit(bytes), a.tokens < 1 && a.earning:
 		return Counting
@@ -174,7 +176,7 @@ func (m *Meter) Take(w *api.Write) Verdict {
 		a.RefusedForRate++
 		return OverRate
 	}
-	a.room, a.tokens, a.earning = a.room-int64(bytes), a.tokens-float64(len(w.Events)), false
+	a.room, a.tokens, a.earning = a.room-int64(bytes), a.tokens-float64(len(w.Events)), a.earning && a.Events < a.Rate
 	a.Events, a.Bytes = a.Events+uint64(len(w.Events)), a.Bytes+uint64(bytes)
 	m.Hot.note(w.Name, len(w.Events), bytes)
 	return Admitted

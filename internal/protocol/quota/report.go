@@ -22,6 +22,9 @@ type Shard interface {
 	CountExactly(entry string, r record.Range) history.Count
 }
 
+// idleWant keeps buckets that are empty only since their start from taking the rate of those that are in use.
+const idleWant = 1.0 / 32
+
 // sentUse is what a writer remembers of its last report, to make sense of the answer.
 type sentUse struct {
 	// counted is Account.Bytes at the time.
@@ -53,6 +56,9 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 		use := &report.Uses[i]
 		if a.Rate > 0 {
 			use.Wanted = float32(min(1-a.tokens/float64(a.Rate), 1))
+			if !a.asked {
+				use.Wanted *= idleWant
+			}
 		}
 		a.sent = sentUse{counted: a.Bytes, wanted: use.Wanted}
 		if a.Quota > 0 {
