@@ -39,7 +39,6 @@ type run struct {
 	// next is what to acknowledge, and unreported is set while it is in seat.unreported.
 	next                        uint64
 	unreported, recalled, ended bool
-	lent                        int
 }
 
 // A Batch is consecutive events of one stream, which the driver must pass to Done.
@@ -167,7 +166,6 @@ func (st *memberStream) acknowledge(n int) {
 // endRun drops the stream's run, without a word.
 func (st *memberStream) endRun() {
 	if r, dropped := st.run, st.queue; r != nil {
-		r.repay()
 		if r.ended, st.run, st.queue = true, nil, nil; len(dropped) > 0 {
 			r.seat.free(dropped)
 		}
@@ -194,7 +192,6 @@ func (m *Member) Take(most int) *Batch {
 			b.Failures = first.Failures
 		}
 		m.inHand.add(b)
-		st.run.lend(b.Entries)
 		return b
 	}
 	return nil
@@ -215,7 +212,6 @@ func (m *Member) Done(b *Batch, n int, failure error) {
 		st.replayed = append(st.replayed, b.Entries[0].Offset)
 	}
 	if st.run == r {
-		r.repay()
 		st.acknowledge(n)
 		r.recalled = r.recalled || n == 0
 		if failure != nil && n < len(b.Entries) {

@@ -17,8 +17,6 @@ type seat struct {
 	// unreported has the runs with handled events that the node has not been told of, and freed is the credit to give back.
 	unreported []*run
 	freed      int
-	// loan is to be added to that: the credit of large events that have been taken, less that of those which are no longer in hand.
-	loan int
 	// held is the Cost of the events that it has been sent, and has yet to free.
 	held int
 	// saving is set while a member that leaves waits for this node.
@@ -97,21 +95,6 @@ func (t *seat) free(entries []*api.Entry) {
 	}
 }
 
-// lend gives back at once the credit of events in hand that exceed a stream's share of the window, or they would hold up the other streams.
-func (r *run) lend(taken []*api.Entry) {
-	for _, e := range taken {
-		if e.Cost() > r.seat.m.config.Window/4 {
-			r.lent += e.Cost()
-		}
-	}
-	if r.seat.loan += r.lent; r.lent > 0 {
-		r.seat.flush()
-	}
-}
-
-// repay undoes that, before the events are freed or wait again.
-func (r *run) repay() { r.seat.loan, r.lent = r.seat.loan-r.lent, 0 }
-
 // say sends something that the node is waiting for, after what it has yet to be told.
 func (t *seat) say(acks ...*api.RunAck) {
 	all := make([]*api.RunAck, 0, len(t.unreported)+len(acks))
@@ -120,12 +103,11 @@ func (t *seat) say(acks ...*api.RunAck) {
 			all = append(all, &api.RunAck{Run: r.id, Next: r.next})
 		}
 	}
-	credit := max(t.freed+t.loan, 0)
-	if all = append(all, acks...); len(all) > 0 || credit > 0 {
-		t.m.s.steer(&t.attempt, &api.Request{Acks: all, Credit: uint32(credit)})
+	if all = append(all, acks...); len(all) > 0 || t.freed > 0 {
+		t.m.s.steer(&t.attempt, &api.Request{Acks: all, Credit: uint32(t.freed)})
 	}
 	clear(t.unreported)
-	t.unreported, t.freed, t.loan = t.unreported[:0], 0, t.freed+t.loan-credit
+	t.unreported, t.freed = t.unreported[:0], 0
 }
 
 func (t *seat) flush() { t.say() }
@@ -149,7 +131,7 @@ func (t *seat) detach() {
 	t.m.s.release(&t.attempt)
 	t.m.forgetSeat(t)
 	t.hold(-t.held)
-	t.unreported, t.freed, t.loan, t.saving, t.answered = nil, 0, 0, false, false
+	t.unreported, t.freed, t.saving, t.answered = nil, 0, false, false
 }
 
 func (t *seat) sweep() {

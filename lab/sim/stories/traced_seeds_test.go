@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -52,24 +53,36 @@ func TestTimersThatWereLongOnTheirWayHideNoDeadLease(t *testing.T) {
 		"a stalled link": func(s *story, n *sim.Node) func() { return s.Hold(to(n)).Release },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := beginApart(t, sim.Config{})
-			s.client.Register(billing, "dead", ttl).Must()
-			old, heir, third := s.cast()
-			epoch := s.Epoch(0)
-			end := delay(s, heir)
-			s.Run(time.Millisecond)
-			s.Dial(old).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
-			old.Terminate()
-			s.untilClosed(epoch)
-			s.expect(s.Writer(0) == heir, "another node took over")
-			third.Pause()
-			s.Run(2*ttl + timing.GoneAfter)
-			end()
-			third.Resume()
-			s.until(func() bool { return s.Reached[string(coverage.TimersAdopted)] > 0 })
-			s.untilGone(billing) // The checker wants a warning in each answer that lists it.
+			expectLateTimersToHideNothing(t, sim.Config{}, delay)
 		})
 	}
+}
+
+func TestLateTimersHideNoDeadLeaseUnderALongSuspicion(t *testing.T) {
+	if knownbug.Expect(t, "late-timers-pass-with-a-long-suspicion", `is listed without a warning`) {
+		return
+	}
+	config := sim.Config{Tuning: node.Tuning{Suspicion: 2 * time.Minute}}
+	expectLateTimersToHideNothing(t, config, func(_ *story, n *sim.Node) func() { n.Pause(); return n.Resume })
+}
+
+func expectLateTimersToHideNothing(t *testing.T, config sim.Config, delay func(*story, *sim.Node) (end func())) {
+	s := beginApart(t, config)
+	s.client.Register(billing, "dead", ttl).Must()
+	old, heir, third := s.cast()
+	epoch := s.Epoch(0)
+	end := delay(s, heir)
+	s.Run(time.Millisecond)
+	s.Dial(old).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
+	old.Terminate()
+	s.untilClosed(epoch)
+	s.expect(s.Writer(0) == heir, "another node took over")
+	third.Pause()
+	s.Run(2*ttl + timing.GoneAfter)
+	end()
+	third.Resume()
+	s.until(func() bool { return s.Reached[string(coverage.TimersAdopted)] > 0 })
+	s.untilGone(billing) // The checker wants a warning in each answer that lists it.
 }
 
 // The archive answers a read without being told the epoch, so it gives records whose epochs the map has forgotten.
