@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -64,18 +65,29 @@ func TestThreeLogsAreEnoughToReadForgottenEpochs(t *testing.T) {
 	}
 }
 
-func TestEventsFromBeforeAPurgeOutlastEveryCheckpoint(t *testing.T) {
+func TestEventsFromBeforeAPurgeOutlastEveryCheckpoint(t *testing.T) { loseCheckpointsAfterAPurge(t, 1) }
+
+func TestEventsFromBeforeAPurgeOutlastEveryCheckpointTwice(t *testing.T) {
+	if knownbug.Expect(t, "second-remake-gives-up-earlier-events", `the event that three logs have is gone`) {
+		return
+	}
+	loseCheckpointsAfterAPurge(t, 2)
+}
+
+func loseCheckpointsAfterAPurge(t *testing.T, times int) {
 	s := begin(t, sim.Config{})
 	s.save("kept")
 	s.client.Append("other", "deleted").Must()
 	s.client.Delete("other", nil).Must()
 	s.untilPurged("other", 2)
-	s.closeEpochs(8)
-	s.WaiveLost()
-	s.loseEveryCheckpointOfOldEpochs()
-	s.untilSaid("every copy", "accept-loss")
-	s.acceptLoss()
-	s.Settle()
+	for range times {
+		s.closeEpochs(8)
+		s.WaiveLost()
+		s.loseEveryCheckpointOfOldEpochs()
+		s.untilSaid("every copy", "accept-loss")
+		s.acceptLoss()
+		s.Settle()
+	}
 	entries, _ := s.readPastLosses(orders, true)
 	s.expect(slices.Contains(payloads(entries), "kept"), "the event that three logs have is gone")
 }
