@@ -57,7 +57,8 @@ func (b *Bucket) Harm(random *rand.Rand) string {
 }
 
 // GuardArchive is called before the promises are waived. What it returns checks, whatever has been recovered, accepted
-// and claimed since, that some history's salvage has each event that is archived now, unless it has expired.
+// and claimed since, that some history's salvage has each event that is archived now, unless it has expired,
+// or a client's trim or deletion of it has surely been committed.
 func (c *Cluster) GuardArchive() (check func()) {
 	archived := make([]map[record.Offset]record.Entry, len(c.newest.Shards))
 	for id, s := range c.newest.Shards {
@@ -88,7 +89,8 @@ func (c *Cluster) GuardArchive() (check func()) {
 		}
 		for id, s := range c.newest.Shards {
 			for _, offset := range slices.Sorted(maps.Keys(archived[id])) {
-				if !c.ArchiveHarmed && offset >= s.Floors().Of(archived[id][offset].Record.Name()) && !found[id].Has(offset) {
+				e := archived[id][offset]
+				if !c.ArchiveHarmed && offset >= s.Floors().Of(e.Record.Name()) && !found[id].Has(offset) && !c.checker.IsSurelyRemoved(record.ShardID(id), e) {
 					c.Failf("A5: no history's restore has offset %d of shard %d", offset, id)
 				}
 			}

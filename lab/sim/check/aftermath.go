@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/streams"
 )
 
 // aftermath checks D1 to D4, which hold even after more disks are lost than the cluster can bear. There is no one
@@ -24,6 +25,8 @@ type aftermath struct {
 	told [][]*entry
 	// removals has the trims and deletions that any writer has numbered, by stream.
 	removals map[string][]record.Entry
+	// epochs has where each of a shard's epochs starts, since the map forgets them.
+	epochs []map[record.Epoch]record.Offset
 	// revisions has each value's acknowledged writes.
 	revisions map[string][]acknowledged
 	// confirmed is set once an operator has asked to confirm the state.
@@ -58,6 +61,10 @@ func (c *Checker) WaiveLost() {
 	}
 	for id, s := range c.ledger.shards {
 		a.told[id] = slices.Clone(s.log)
+		a.epochs = append(a.epochs, map[record.Epoch]record.Offset{})
+		for _, e := range s.epochs {
+			a.epochs[id][e.epoch] = e.start
+		}
 		for _, e := range s.keyed {
 			if name := string(e.Record.Name()); e.Record.Kind() == record.CursorSaved {
 				a.revisions[name] = append(a.revisions[name], acknowledged{uint64(e.Offset) + 1, e.known})
@@ -79,10 +86,16 @@ func (a *aftermath) numberedOne(e record.Entry) {
 // Mapped notes the newest map that any node has.
 func (c *Checker) Mapped(newest *shardmap.Map) {
 	a, recovery := c.ledger.aftermath, newest.UnconfirmedRecovery()
-	if c.ledger.newest = newest; a == nil || recovery == 0 {
+	if c.ledger.newest = newest; a == nil {
 		return
 	}
 	for id, s := range newest.Shards {
+		for _, segment := range s.Segments {
+			a.epochs[id][segment.Epoch] = segment.Start
+		}
+		if recovery == 0 {
+			continue
+		}
 		if len(a.agedAt[recovery]) == id {
 			a.agedAt[recovery] = append(a.agedAt[recovery], s.Aged)
 		}
@@ -171,5 +184,20 @@ func (a *aftermath) shown(shard record.ShardID, s *shardmap.Shard, f *api.Filter
 func (a *aftermath) mayBeRemoved(e *entry, s *shardmap.Shard) bool {
 	return e.Offset < s.Floors().Of(e.Record.Name()) || slices.ContainsFunc(a.removals[string(e.Record.Name())], func(removal record.Entry) bool {
 		return removal.Offset > e.Offset && !s.Unsure.Has(removal.Offset)
+	})
+}
+
+// IsSurelyRemoved is IsRemoved for after WaiveLost. It counts only a trim or a deletion that asked
+// for this event, that its epoch has kept, and that the map knows to be committed, and neither lost nor unsure.
+func (c *Checker) IsSurelyRemoved(shard record.ShardID, event record.Entry) bool {
+	a := c.ledger.aftermath
+	s := a.newest.Shards[shard]
+	return slices.ContainsFunc(a.removals[string(event.Record.Name())], func(removal record.Entry) bool {
+		for epoch, start := range a.epochs[shard] {
+			if epoch > removal.Epoch && start <= removal.Offset {
+				return false
+			}
+		}
+		return event.Offset < streams.Asked(removal) && removal.Offset < s.Committed() && !s.LostOrUnsure().Has(removal.Offset)
 	})
 }
