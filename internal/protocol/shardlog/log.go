@@ -183,6 +183,7 @@ func (l *Log) MapChanged() {
 		} else if changed {
 			s.catchUp()
 		}
+		s.followRebuild()
 		s.followPlan()
 	}
 	l.logEnded()

@@ -19,7 +19,9 @@ type recovery struct {
 	writer shardmap.NodeID
 	// confirmed means that the epoch was known to be open just before the
 	// recovery began, which rules out a close that a rebuilt map lacks.
-	confirmed      bool
+	confirmed bool
+	// rebuiltIn is the map's as of the answers.
+	rebuiltIn      record.Epoch
 	answers        []Reply
 	began, pressed time.Duration
 
@@ -39,11 +41,24 @@ func (s *Shard) WillEndOnAGuess() bool {
 
 func (s *Shard) startRecovery(reason shardmap.Reason, writer shardmap.NodeID) {
 	confirmed := s.Info().IsAbandoned() && !s.WillEndOnAGuess()
-	s.recovery = &recovery{reason: reason, writer: writer, confirmed: confirmed, began: s.log.Now()}
+	s.recovery = &recovery{reason: reason, writer: writer, confirmed: confirmed, rebuiltIn: s.Info().RebuiltIn, began: s.log.Now()}
 	if !slices.Contains(s.log.recovering, s) {
 		s.log.recovering = append(s.log.recovering, s)
 	}
 	s.press(s.log.Now())
+}
+
+// followRebuild has a recovery from before a rebuild ask the restarted replicas again. Only now do they
+// say whether their checkpoints are sure (seal.go), and the state will go on from those.
+func (s *Shard) followRebuild() {
+	r := s.recovery
+	if r == nil || r.rebuiltIn == s.Info().RebuiltIn {
+		return
+	}
+	r.rebuiltIn = s.Info().RebuiltIn
+	if sure := slices.DeleteFunc(r.answers, func(reply Reply) bool { return !reply.Sure }); len(sure) < len(r.answers) {
+		r.answers, r.decidedAt, r.holders = sure, 0, nil
+	}
 }
 
 // endChange ends the recovery or the handover of the epoch that next follows.
@@ -106,7 +121,7 @@ func (s *Shard) press(now time.Duration) {
 	r := s.recovery
 	if r.decidedAt != 0 && !r.safe() && now-r.decidedAt > timing.CopyTimeout {
 		s.log.Count(coverage.RecoveryRepeated)
-		*r = recovery{reason: r.reason, writer: r.writer, confirmed: r.confirmed, began: r.began}
+		*r = recovery{reason: r.reason, writer: r.writer, confirmed: r.confirmed, rebuiltIn: r.rebuiltIn, began: r.began}
 	}
 	if r.decidedAt != 0 && !r.safe() {
 		if tail, enough := s.endWithoutWriter(); enough && tail.To < r.tail.To {

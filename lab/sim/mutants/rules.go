@@ -497,6 +497,9 @@ var All = append([]Mutant{
 	{"25d", "a place in a queue is renewed though a lost record may have ended it", []Edit{
 		{"protocol/node/unsure.go", "api.IsQueue(key.Service) || ", ""},
 	}},
+	{"25e", "a rebuild goes by answers to a seal from before it", []Edit{
+		{"protocol/shardlog/log.go", "s.followRebuild()", ""},
+	}},
 	{"23a", "a lone survivor runs an epoch store", []Edit{
 		{"protocol/epochstore/check.go", " || s.host.Map.IsLone()", ""},
 	}},

@@ -28,6 +28,7 @@ var Stories = map[string]Test{
 	"25b": story("TestStateFromBeforeALossIsRefusedUntilItIsConfirmed"),
 	"25c": story("TestNoLockIsGrantedAfterALossUntilItsTTLIsStated"),
 	"25d": story("TestNoPlaceInAQueueIsRenewedAfterALoss"),
+	"25e": story("TestATrimThatTheSurvivorsCheckpointHasObeyedIsNotCalledUnsure"),
 	"G2b": story("TestAStreamWaitsUntilItsEventsParkingIsCommitted"),
 	"G3b": story("TestANewcomerWaitsForWhatAnEarlierWriterGaveOut"),
 	"G3d": story("TestAMemberThatWakesAfterItsLeaseBeginsNoMoreEvents"),

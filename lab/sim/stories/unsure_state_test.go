@@ -7,6 +7,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -49,6 +51,71 @@ func TestAnUnsureTrimOrDeletionRemovesNothing(t *testing.T) {
 			s.expectList(s.client.Streams(0, ""), orders)
 		})
 	}
+}
+
+// The survivor has answered its own seal before the rebuild, when it had no cause to read its checkpoint's epoch.
+func TestATrimThatTheSurvivorsCheckpointHasObeyedIsNotCalledUnsure(t *testing.T) {
+	config := sim.Config{Nodes: 4}
+	config.Tuning.CheckpointBytes = 1
+	s := begin(t, config)
+	s.save("first", "second")
+	s.Run(time.Second)
+	survivor, second, third := s.cast()
+	votes := func(n *sim.Node) bool {
+		member, _ := s.Map().MemberAt(n.Addr)
+		return member.Voter
+	}
+	for !votes(second) || !votes(third) {
+		survivor, second, third = second, third, survivor
+	}
+	s.Drop(func(m sim.Message) bool { // The map learns of no more commits.
+		m.Raft = nil
+		return false
+	})
+	s.save("summary")
+	trim := record.Offset(s.client.Trim(orders, 2).Must().Response.Offset)
+	for range 20 {
+		s.appendKilobyte("filler").Must()
+	}
+	s.Run(time.Second)
+	s.expect(s.Map().Shards[0].Committed() <= trim, "the map knows that the trim is committed")
+	survivor.Crash()
+	s.WaiveLost()
+	replaceDisks(second, third)
+	survivor.Start()
+	s.Heal()
+	s.untilSaid(noQuorum)
+	s.recover()
+	s.Settle()
+
+	unsure := s.Map().Shards[0].Unsure
+	s.expect(!unsure.Has(trim), "the trim at %d is among the unsure records %v", trim, unsure)
+	s.expectList(payloads(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders)}).Must().Response.Entries), "summary")
+}
+
+func TestATrimInACheckpointOfAForgottenEpochIsEitherSureOrVoid(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("first", "second")
+	survivor, _ := s.deposeWith()
+	s.Heal()
+	s.Drop(all(to(survivor), func(m sim.Message) bool {
+		m.Raft = nil
+		return false
+	}))
+	trim := record.Offset(s.NewGatewayOf(s.Writer(0)).Trim(orders, 1).Must().Response.Offset)
+	s.Run(timing.CheckpointAfter + 5*time.Second)
+	survivor.Crash()
+	s.WaiveLost()
+	replaceDisks(s.Others(survivor)...)
+	survivor.Start()
+	s.Heal()
+	s.untilSaid(noQuorum)
+	s.recover()
+	s.Settle()
+
+	page := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders)}).Must().Response
+	kept := payloads(page.Entries)
+	s.expect(len(kept) == 2 || !s.Map().Shards[0].Unsure.Has(trim), "an unsure trim has left only %q", kept)
 }
 
 func TestARevisionTakesNoUnsureValueForTheOneThatItNames(t *testing.T) {
