@@ -117,6 +117,8 @@ func (h *History) fetchPiece(c *packCopy) {
 			case err != nil || !c.shard.HasRoomToRepair(h.Disk.Usage()):
 				h.finishPack(c, false)
 			case c.got < c.offer.Size:
+				// A peer may give less than was asked and paid for.
+				h.repair.readyAt -= time.Duration(piece.Size-len(answer.Piece)) * time.Second / time.Duration(rate)
 				c.busy = false
 				h.ContinueRepair(h.Now())
 			default:
