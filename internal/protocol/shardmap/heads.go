@@ -14,7 +14,7 @@ type Remembered struct {
 	From record.Offset `cbor:"1,keyasint,omitempty"`
 	// Next is where the horizon was at some age. From moves there once the time to remember has passed.
 	Next Mark `cbor:"2,keyasint"`
-	// AcrossSkips says that skipped offsets, which never had records, don't count as a loss. It needs api.ClusterVersionCertain.
+	// AcrossSkips says that skipped and inherited offsets, which never had records, don't count as a loss. It needs api.ClusterVersionCertain.
 	AcrossSkips bool `cbor:"200,keyasint,omitempty"`
 }
 
@@ -25,7 +25,7 @@ func (s *Shard) Base() record.Offset {
 	}
 	base := s.Remembered.From
 	for _, lost := range s.Lost {
-		if s.Remembered.AcrossSkips && s.Skipped.Reach(lost.From) >= lost.To {
+		if s.Remembered.AcrossSkips && s.PastUnused(lost.From) >= lost.To {
 			continue
 		}
 		if lost.From <= s.Horizon { // Any stream's last event may have been among them.
