@@ -20,8 +20,10 @@ const (
 	// OpRemoved is a look-up of what is left of removed events and of deletions, for a backup. It takes the offsets to
 	// begin and end at, as uvarints, and gives floors. The answer's revision is where the next page begins.
 	OpRemoved = "streams.removed"
-	// OpInheritTrim gives a stream a head and a trim, as if all its events had been trimmed. With any argument it gives no head. Only a restore sends it.
+	// OpInheritTrim gives a stream a head and a trim, as if all its events had been trimmed. Only a restore sends it.
 	OpInheritTrim = "streams.inherit"
+	// InheritNoHead and InheritNoTrim are arguments by which it gives only one of the two.
+	InheritNoHead, InheritNoTrim = "\x01", "\x02"
 )
 
 const (

@@ -66,10 +66,19 @@ func (c *Client) ListRemoved(ctx context.Context, shard uint32, from, to uint64)
 
 // RestoreTrim leaves a stream as if it had had events, and all had been trimmed or deleted. It is refused unless a restore is under way.
 func (c *Client) RestoreTrim(ctx context.Context, stream string, deleted bool) (Ack, error) {
-	command := &api.Command{Operation: api.OpInheritTrim}
 	if deleted {
-		command.Args = []byte{1}
+		return c.inherit(ctx, stream, api.InheritNoHead)
 	}
+	return c.inherit(ctx, stream, "")
+}
+
+// RestoreHead gives a stream a head that is no event, for RestoreFloors to pass. It takes no room for a trim.
+func (c *Client) RestoreHead(ctx context.Context, stream string) (Ack, error) {
+	return c.inherit(ctx, stream, api.InheritNoTrim)
+}
+
+func (c *Client) inherit(ctx context.Context, stream, args string) (Ack, error) {
+	command := &api.Command{Operation: api.OpInheritTrim, Args: []byte(args)}
 	return c.changeStream(ctx, stream, "", func(uint64) *api.Write { return &api.Write{Command: command} })
 }
 

@@ -14,6 +14,6 @@ Only the last was built.
 | An empty event for each, and every floor raised past them. | One trim would have every stream of its shard say that its start may be trimmed, even with a retention of for ever. |
 | **Remove each in the way that the old cluster did.** | Chosen. |
 
-Where a namespace's floor had risen, its streams get an empty event, and the restore raises the floor past those. They take no quota and no room for trims. Elsewhere a stream gets one record that is both its head and its trim: a deletion with `TagInherited`, which storage treats like any other and no reader gets. If fewer shards have no room for all the trims, the restore raises that floor too.
+Where a namespace's floor had risen, its streams get a head without a trim, and the restore raises the floor past those. At first each was an empty event, which [showed with an older map](bugs/restored-heads-show-as-empty-events.md). They take no quota and no room for trims. Elsewhere a stream gets one record that is both its head and its trim: a deletion with `TagInherited`, which storage treats like any other and no reader gets. If fewer shards have no room for all the trims, the restore raises that floor too.
 
 The floor is raised by the quotas' own command, which the map takes for any namespace while a restore is under way.

@@ -157,7 +157,9 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 		c.Losses, shard.losses = c.Losses+1, append(shard.losses, page.LostUntil)
 	}
 	if page.LossUnaccepted && !page.Overtaken {
-		c.Unaccepted++
+		if c.Unaccepted++; page.LostUntil == 0 { // It lacks only heads.
+			c.Losses++
+		}
 	}
 	for _, e := range page.Events {
 		c.Events++

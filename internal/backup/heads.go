@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,7 +16,7 @@ import (
 
 // A stream whose first events are gone keeps its head, and a read says that its start may be trimmed. So a backup
 // names those streams, and the namespaces whose floors have risen. Before any event, a restore removes something of each in the
-// same way: in such a namespace an empty event, by raising the floor past it, and elsewhere by a trim that is itself the head.
+// same way: in such a namespace by raising the floor past a head that no reader gets, and elsewhere by a trim that is itself the head.
 // A deleted stream gets no head.
 
 // Removed has, for each stream, the last record that is known to be gone or to be its deletion.
@@ -26,7 +25,7 @@ type Removed map[string]*api.BackupPart_Floor
 // Add takes some, in any order.
 func (r Removed) Add(floors ...*api.BackupPart_Floor) {
 	for _, f := range floors {
-		if f.Offset > r[f.Name].GetOffset() {
+		if old := r[f.Name]; old == nil || f.Offset > old.Offset {
 			r[f.Name] = f
 		}
 	}
@@ -50,6 +49,20 @@ func Risen(floors record.Floors) (risen []*api.BackupPart_Floor) {
 	return risen
 }
 
+// TrimPages names the streams that have trims, since a trim may have no removed record to show for it, as a restored
+// deletion has none. Each counts as deleted at offset 0, so it has no head unless such a record gives it one.
+func TrimPages(trims map[string]record.Trim) (pages []*api.BackupPart_Page) {
+	const streamsPerPage = 2048
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(trims)), streamsPerPage) {
+		page := new(api.BackupPart_Page)
+		for _, stream := range some {
+			page.Removed = append(page.Removed, &api.BackupPart_Floor{Name: stream, Deleted: true})
+		}
+		pages = append(pages, page)
+	}
+	return pages
+}
+
 // copyHeads sends what the pages of events have not: all from below the horizon, and what has been removed since it was copied.
 func (t *taking) copyHeads(ctx context.Context, s *takingShard) error {
 	for from, to := uint64(0), min(max(s.horizon, s.voidBelow), s.moment.end); from < to; {
@@ -67,6 +80,11 @@ func (t *taking) copyHeads(ctx context.Context, s *takingShard) error {
 			return err
 		}
 		from = next
+	}
+	for _, page := range TrimPages(s.moment.trims) {
+		if err := t.sendPage(s, page); err != nil {
+			return err
+		}
 	}
 	return t.sendPage(s, &api.BackupPart_Page{Removed: Risen(s.moment.floors)})
 }
@@ -121,7 +139,7 @@ func (r *restoring) restoreHeads(ctx context.Context) (starts []uint64, err erro
 			switch deleted := r.contents.removed[stream].Deleted; {
 			case deleted && raised[home]:
 			case raised[home]:
-				ack, err = r.client.AppendWith(writes, stream, client.AppendOptions{Time: new(time.UnixMilli(0))}, nil)
+				ack, err = r.client.RestoreHead(writes, stream)
 			default:
 				ack, err = r.client.RestoreTrim(writes, stream, deleted)
 			}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -134,5 +135,86 @@ func TestARestoreKeepsAStartThatIsStillAhead(t *testing.T) {
 		if status, err := c.GroupStatus(ctx, "workers"); err != nil || status.Lag.Events > 0 {
 			t.Errorf("in %d shards, the group has %+v, and %v", shards, status, err)
 		}
+	}
+}
+
+func TestRestoredHeadsOutlastARestoredLoss(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	c, _ := start(t, 1)
+	_, err := restoreInto(t, c, fileOf(t, []*api.BackupPart{
+		{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}},
+		{Part: &api.BackupPart_Page_{Page: &api.BackupPart_Page{
+			Removed: []*api.BackupPart_Floor{{IsPrefix: true, Offset: 1}, {Name: "order", Offset: 1}},
+			LeftOut: []*api.BackupPart_Floor{{Name: "other", Offset: 3}},
+		}}},
+		{Part: &api.BackupPart_End_{End: new(api.BackupPart_End)}},
+	}), quiet)
+	check(t, err)
+	next, _ := start(t, 1)
+	_, err = restoreInto(t, next, take(t, c, quiet), quiet)
+	check(t, err)
+	for i, c := range []*client.Client{c, next} {
+		if _, err := c.AppendIf(ctx, "order", "", nil); !errors.Is(err, client.ErrConflict) {
+			t.Errorf("after %d restores, beginning the stream again gave %v", i+1, err)
+		}
+		page, err := c.ReadLast(ctx, "order", 1, 0)
+		check(t, err)
+		_, err = c.AppendIf(ctx, "order", page.Last, nil)
+		check(t, err)
+	}
+}
+
+func TestADeletedStartOutlastsASecondRestore(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	c, cluster := start(t, 1)
+	_, err := restoreInto(t, c, fileOf(t, []*api.BackupPart{
+		{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}},
+		{Part: &api.BackupPart_Page_{Page: &api.BackupPart_Page{
+			Events:  []*api.Event{{Stream: "again", Offset: 5}},
+			Removed: []*api.BackupPart_Floor{{Name: "trimmed", Offset: 1}, {Name: "again", Offset: 3, Deleted: true}, {Name: "deleted", Offset: 5, Deleted: true}},
+		}}},
+		{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: 1}}},
+	}), quiet)
+	check(t, err)
+	for from, file := range map[string][]byte{"cluster": take(t, c, quiet), "disks": salvage(t, cluster, "")} {
+		c, _ := start(t, 1)
+		_, err := restoreInto(t, c, file, quiet)
+		check(t, err)
+		for stream, hasHead := range map[string]bool{"trimmed": true, "again": true, "deleted": false} {
+			got, err := c.ReadLast(ctx, stream, 5, 0)
+			if check(t, err); !got.StartMayBeTrimmed || (got.Last != "") != hasHead {
+				t.Errorf("from the %s, %q ends with %+v", from, stream, got)
+			}
+		}
+	}
+}
+
+func TestARestoredHeadIsNoEventBeforeItsFloorRises(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	c, nodes := start(t, 1)
+	cluster, err := c.Cluster(ctx)
+	check(t, err)
+	floor, err := c.BeginRestore(ctx, 1, 0, false)
+	check(t, err)
+	// Without the claim it can't raise the floor, which leaves every node with a map from before that.
+	r := &restoring{client: c, cluster: cluster, id: 2, result: Restored{Floor: floor}, contents: &Contents{
+		Shards: 1, removed: Removed{"order": {Name: "order", Offset: 1}}, risen: map[prefixInShard]bool{{}: true},
+	}}
+	if _, err := r.restoreHeads(ctx); !errors.Is(err, client.ErrConflict) {
+		t.Fatalf("raising the floor gave %v", err)
+	}
+	if _, err := c.AppendIf(ctx, "order", "", nil); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("beginning the stream again gave %v", err)
+	}
+	page, err := c.Read(ctx, "order", client.ReadOptions{})
+	check(t, err)
+	listed, err := c.ListStreams(ctx, "", "", 0)
+	check(t, err)
+	contents, err := Verify(bytes.NewReader(salvage(t, nodes, "")), quiet)
+	if check(t, err); len(page.Events) > 0 || len(listed.Streams) > 0 || contents.Events > 0 || contents.removed["order"] == nil {
+		t.Errorf("a read has %d events, the list %d streams, and the disks %d events and the heads %v", len(page.Events), len(listed.Streams), contents.Events, contents.removed)
 	}
 }

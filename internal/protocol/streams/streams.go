@@ -136,8 +136,11 @@ func (m *Machine) Propose(w machine.Write) machine.Proposal {
 	if w.Command.Operation == api.OpInheritTrim && !m.IsBeingRestored() {
 		return machine.Refuse(api.Code_CONFLICT) // It would remove what has been appended since.
 	}
-	if w.Command.Operation == api.OpInheritTrim && len(w.Command.Args) > 0 {
+	if w.Command.Operation == api.OpInheritTrim && string(w.Command.Args) == api.InheritNoHead {
 		return m.trim(w, record.Command, w.Offset)
+	}
+	if w.Command.Operation == api.OpInheritTrim && string(w.Command.Args) == api.InheritNoTrim {
+		return m.trim(w, record.Deleted, 0)
 	}
 	if w.Command.Operation != api.OpTrimStream {
 		return m.trim(w, record.Deleted, w.Offset+1)
