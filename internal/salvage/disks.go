@@ -134,15 +134,25 @@ func (d *Disks) heldByTwo(id record.ShardID) record.Offset {
 	return ends[len(ends)-2]
 }
 
-// heedCommitNotes takes for sure what the unsure records themselves say was committed.
+// heedCommitNotes takes for sure what the unsure records themselves say was committed. A note speaks only for its own
+// epoch: the map may not say where an earlier one ended, and a disk may have records of that from beyond its end.
 func (s *shardRemains) heedCommitNotes() {
+	var epoch record.Epoch
+	var end, earlierEnd record.Offset // Of the records other than notes: all so far, and the earlier epochs'.
 	for _, p := range s.pieces {
 		if p.To <= s.unsureFrom {
 			continue
 		}
 		_ = p.read(func(entries []record.Entry) error { // The copy reports what can't be read.
 			for _, e := range entries {
-				s.unsureFrom = max(s.unsureFrom, streams.CommittedBelow(e))
+				if e.Epoch != epoch {
+					epoch, earlierEnd = e.Epoch, end
+				}
+				if below := streams.CommittedBelow(e); below == 0 {
+					end = e.Offset + 1
+				} else if earlierEnd <= s.unsureFrom {
+					s.unsureFrom = max(s.unsureFrom, below)
+				}
 			}
 			return nil
 		})

@@ -49,6 +49,8 @@ type shardRemains struct {
 	unreached record.Range
 	// evicted has the offsets that come from an archive, if the rest come from disks.
 	evicted record.Ranges
+	// mayHaveForgotten says that the base may have risen since, unrecorded, and taken the first pieces with it.
+	mayHaveForgotten bool
 }
 
 // A piece is some consecutive records. read gives them a page at a time, perhaps with others, and fails with errGone if it never can.
@@ -146,10 +148,15 @@ func (c *copying) begin(id record.ShardID) error {
 	for _, gap := range accounted.Gaps(record.Range{From: min(s.saved.Next, info.Horizon), To: max(s.end, info.Horizon)}) {
 		pages = append(pages, c.lack(id, gap, "are missing"))
 	}
+	for _, gap := range accounted.Gaps(c.onlyHeads(id)) {
+		if gap.From > info.Base() || !s.mayHaveForgotten {
+			pages = append(pages, c.lackHeads(id, gap, "are missing"))
+		}
+	}
 	if st.thinned.To > 0 {
 		pages = append(pages, c.lack(id, st.thinned, "were thinned out after the last saved state, so values, fences, groups and trims may lack changes"))
 	}
-	for _, page := range pages {
+	for _, page := range append(pages, backup.TrimPages(st.machines.Trims().All())...) {
 		if err := c.sendPage(id, page); err != nil {
 			return err
 		}
@@ -163,13 +170,27 @@ func (c *copying) lack(id record.ShardID, span record.Range, why string) *api.Ba
 	return &api.BackupPart_Page{LostUntil: uint64(span.To), LossUnaccepted: true}
 }
 
+// onlyHeads returns the offsets of which a backup needs nothing but the stubs.
+func (c *copying) onlyHeads(id record.ShardID) record.Range {
+	info := c.known.Shards[id]
+	end := min(info.Horizon, c.shards[id].saved.Next)
+	return record.Range{From: min(info.Base(), end), To: end}
+}
+
+// lackHeads is lack for some of those. No reader misses an event, so the restored shard gets no loss.
+func (c *copying) lackHeads(id record.ShardID, span record.Range, why string) *api.BackupPart_Page {
+	page := c.lack(id, span, why+", so streams whose events have all expired may lack their heads")
+	page.LostUntil = 0
+	return page
+}
+
 // turn sends a shard's share of one round.
 func (c *copying) turn(id record.ShardID, round int) error {
 	pieces := c.shards[id].pieces
 	for _, p := range pieces[len(pieces)*round/backup.Rounds : len(pieces)*(round+1)/backup.Rounds] {
 		err := p.read(func(entries []record.Entry) error { return c.sendEvents(id, p.Range, entries) })
-		if errors.Is(err, errGone) && p.To <= min(c.known.Shards[id].Horizon, c.shards[id].saved.Next) {
-			err = nil // It had only heads, which a running cluster forgets too when they are lost.
+		if errors.Is(err, errGone) && p.To <= c.onlyHeads(id).To {
+			err = c.sendPage(id, c.lackHeads(id, p.Range, "can't all be read"))
 		} else if errors.Is(err, errGone) {
 			err = c.sendPage(id, c.lack(id, p.Range, "can't all be read"))
 		}

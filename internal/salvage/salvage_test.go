@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/streams"
 )
 
 // eventThen returns the remains of a shard with an event, and a record that removes it.
@@ -89,6 +90,49 @@ func TestWhatAnArchiveHasRemovedSinceADiskStoppedIsLacking(t *testing.T) {
 		r.shards[0].saved.Next = 1
 		if contents, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {}); err != nil || (contents.Unaccepted > 0) != lacks {
 			t.Errorf("with the floor %d, the backup lacks %v, and gives %v", floor, r.Lacks, err)
+		}
+	}
+}
+
+func TestABackupThatLacksHeadsIsIncomplete(t *testing.T) {
+	for name, c := range map[string]struct {
+		pieces []piece
+		lacks  int
+	}{
+		"whole":   {[]piece{{record.Range{From: 1, To: 4}, func(func([]record.Entry) error) error { return nil }}}, 0},
+		"damaged": {[]piece{{record.Range{From: 1, To: 4}, func(func([]record.Entry) error) error { return errGone }}}, 1},
+		"missing": {nil, 1},
+	} {
+		r := eventThen(record.Event, nil, 4)
+		r.known.Shards[0].Horizon, r.known.Shards[0].Remembered = 4, &shardmap.Remembered{From: 1}
+		r.shards[0].pieces, r.shards[0].saved.Next, r.shards[0].end = c.pieces, 4, 4
+		contents, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {})
+		if err != nil || contents.Unaccepted != c.lacks || contents.Losses != c.lacks || len(r.Lacks) != c.lacks {
+			t.Errorf("%s: the backup lacks %v, and gives %v", name, r.Lacks, err)
+		}
+	}
+}
+
+func TestACommitNoteVouchesOnlyForItsOwnEpoch(t *testing.T) {
+	event := record.Parts{Kind: record.Event, Name: "orders"}.Encode()
+	note := func(below byte) record.Record {
+		return record.Parts{Kind: record.Command, Fields: record.Fields{}.With(record.TagMachine, []byte(streams.CommitNotes.Name)), Data: []byte{below}}.Encode()
+	}
+	for name, c := range map[string]struct {
+		entries []record.Entry
+		want    record.Offset
+	}{
+		"one epoch":               {[]record.Entry{{Epoch: 1, Record: event}, {Epoch: 1, Record: event}, {Epoch: 1, Record: note(2)}}, 2},
+		"a tail that may be void": {[]record.Entry{{Epoch: 1, Record: event}, {Epoch: 3, Record: event}, {Epoch: 3, Record: note(2)}}, 0},
+		"a note in each":          {[]record.Entry{{Epoch: 1, Record: event}, {Epoch: 1, Record: note(1)}, {Epoch: 3, Record: event}, {Epoch: 3, Record: note(3)}}, 3},
+	} {
+		var s shardRemains
+		for i, e := range c.entries {
+			e.Offset = record.Offset(i)
+			s.pieces = append(s.pieces, piece{record.Range{From: e.Offset, To: e.Offset + 1}, func(take func([]record.Entry) error) error { return take([]record.Entry{e}) }})
+		}
+		if s.heedCommitNotes(); s.unsureFrom != c.want {
+			t.Errorf("%s: the records are unsure from %d, want %d", name, s.unsureFrom, c.want)
 		}
 	}
 }
