@@ -6,6 +6,6 @@
 
 **Cause.** The resync excused every trim that had been applied, though a watch of a prefix gets a trim's events until the purge.
 
-**Cost.** A watch that stays behind gets a resync for each batch of trims that overtakes it. If a peer has purged by a newer map than the node has, it gets two in one place, and the second covers every trim as before.
+**Cost.** A watch that stays behind gets a resync for each batch of trims that overtakes it. If a peer has purged by a newer map than the node has, it gets two in one place, and the second covers every trim until the next event.
 
 **Tests.** `TestAResyncDoesNotCoverATrimThatIsPurgedLater`.

@@ -4,6 +4,6 @@
 
 **Cause.** [A resync covers the trims that the map lets the disks purge](resync-covers-a-later-purge.md). A disk gives their events until it really has.
 
-**Fix.** A subscription leaves out the events that its last resync has covered.
+**Fix.** A subscription leaves out the events that its last resync has covered. At first that included trims which were not yet due, after two resyncs in one place. The simulator, seed 2496, caught that. Such a second resync now excuses them only until the next event.
 
 **Test.** `TestAWatchGetsNoEventThatItsResyncHasCovered`.

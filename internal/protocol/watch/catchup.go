@@ -132,6 +132,9 @@ func (s *Subscription) deliver(p *page) {
 	s.next, s.credit.left, s.lastPage = next, s.credit.left-cost, cost
 	if len(entries) > 0 {
 		s.conn.Send(&api.Response{Id: s.id, Entries: entries, Next: uint64(s.next)})
+		if s.excused != nil {
+			s.excused.Purged = s.purgedAtResync
+		}
 	}
 	if atDeletion {
 		s.resync(s.next + 1)

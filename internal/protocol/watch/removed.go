@@ -116,7 +116,9 @@ func (s *Subscription) certainPart(p *page) (part *page, missed bool) {
 // isExcused reports whether a resync has covered an event that a disk has yet to purge. The
 // subscriber must not get it, since it would hear nothing if it then missed the stream's next.
 func (s *Subscription) isExcused(e *api.Entry) bool {
-	return e.Kind == api.Entry_EVENT && record.Offset(e.Offset) < s.excused.StartOf([]byte(e.Name))
+	due := *s.excused
+	due.Purged = s.purgedAtResync
+	return e.Kind == api.Entry_EVENT && record.Offset(e.Offset) < due.StartOf([]byte(e.Name))
 }
 
 func stubsIn(got record.Page) (stubs []record.Entry) {
@@ -137,7 +139,7 @@ func (s *Subscription) resyncPast(missed record.Offset) {
 
 // excuseRemoved notes what a resync that goes on at next covers. That is no trim which has yet to be purged, since
 // the subscriber may get some of its events and then miss the rest. But a peer may purge by a newer map than
-// this node has. So a second resync in one place covers every trim, or there would be no end of them.
+// this node has. So a second resync in one place covers every trim until the next event, or there would be no end of them.
 func (s *Subscription) excuseRemoved(next record.Offset) {
 	if !s.spansStreams() {
 		return
@@ -146,7 +148,7 @@ func (s *Subscription) excuseRemoved(next record.Offset) {
 	if last := s.excused; last == nil || s.resyncedAt != next || last.Purged < purged || !slices.Equal(last.Floors, excused.Floors) {
 		excused.Purged = purged
 	}
-	s.excused, s.resyncedAt = &excused, next
+	s.excused, s.resyncedAt, s.purgedAtResync = &excused, next, purged
 }
 
 // ThinnedBelow returns an offset above a record whose lack the last resync told of, if the watch went on before it. Otherwise it may be 0.

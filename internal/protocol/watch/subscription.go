@@ -52,9 +52,11 @@ type Subscription struct {
 	audience *audience
 	next     record.Offset
 	// excused is what had been removed at its last resync, or nil.
-	excused      *record.Removal
-	resyncedAt   record.Offset
-	thinnedBelow record.Offset
+	excused    *record.Removal
+	resyncedAt record.Offset
+	// purgedAtResync is how far the map then let trims be purged.
+	purgedAtResync record.Offset
+	thinnedBelow   record.Offset
 	// lookouts is by namespace. See removed.go.
 	lookouts map[string]lookout
 	// generation is its hub's when it began.
