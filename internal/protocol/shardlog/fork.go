@@ -3,6 +3,7 @@ package shardlog
 import (
 	"errors"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -28,6 +29,9 @@ func (s *Shard) skipLoss() {
 	s.state.askedPeers = false
 	if s.writer != nil {
 		s.app.Abandon()
+		if !s.tentative() {
+			s.state.skippedFrom = s.state.applied
+		}
 		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
 		s.dedup.ForgetProducers(s.state.applied)
 		s.History.Reindex(s.state.applied)
@@ -67,7 +71,11 @@ func (s *Shard) tentative() bool { return s.state.skippedTo != 0 }
 
 // proposeFork queues the state's fork for the next flush. Each sweep repeats it until the map has it.
 func (s *Shard) proposeFork() {
-	s.log.forks = append(s.log.forks, shardmap.Fork{Shard: s.ID, Epoch: s.state.forkedIn, At: s.state.skippedTo})
+	f := shardmap.Fork{Shard: s.ID, Epoch: s.state.forkedIn, At: s.state.skippedTo}
+	if s.log.Map.ClusterVersion() >= api.ClusterVersionCertain {
+		f.Span = f.At - s.state.skippedFrom
+	}
+	s.log.forks = append(s.log.forks, f)
 }
 
 func (l *Log) proposeForks() {

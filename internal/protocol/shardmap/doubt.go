@@ -72,15 +72,24 @@ func (m *Map) noteGivenUp(s *Shard, locksOutwaited bool) {
 	}
 }
 
-// beginDoubts follows a fork. One that a new writer only repeats begins none.
-func (m *Map) beginDoubts(s *Shard) {
-	if s.GivenUp == nil {
+// beginDoubts is for a shard's next fork. One that a new writer only repeats begins none.
+func (m *Map) beginDoubts(s *Shard, f Fork) {
+	if s.GivenUp == nil && !s.losesMore(f) {
 		return
 	}
-	if s.Fork.Epoch > s.GivenUp.OutwaitedThrough {
+	if s.GivenUp == nil || f.Epoch > s.GivenUp.OutwaitedThrough {
 		s.Doubts.Locks = m.Version
 	}
 	s.Doubts.State, s.GivenUp = m.Version, nil
+}
+
+// losesMore reports whether f skips records that the last fork didn't. Those were in checkpoints that have since gone.
+func (s *Shard) losesMore(f Fork) bool {
+	var harmless record.Ranges
+	for _, r := range slices.Concat(s.Skipped, s.Inherited, record.Ranges{s.Fork.passed()}) {
+		harmless = harmless.Add(r)
+	}
+	return f.Epoch != s.Fork.Epoch && slices.ContainsFunc(harmless.Gaps(f.passed()), s.Lost.Overlaps)
 }
 
 func (m *Map) endDoubts(ended Doubts) {

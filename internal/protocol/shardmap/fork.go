@@ -14,7 +14,11 @@ type Fork struct {
 	Shard record.ShardID `cbor:"1,keyasint"`
 	Epoch record.Epoch   `cbor:"2,keyasint"`
 	At    record.Offset  `cbor:"3,keyasint"`
+	// Span is how far before At the first record is that it skipped, or 0 before api.ClusterVersionCertain.
+	Span record.Offset `cbor:"4,keyasint,omitempty"`
 }
+
+func (f Fork) passed() record.Range { return record.Range{From: f.At - f.Span, To: f.At} }
 
 // Overrules reports whether a state at next, whose own latest fork was in the given epoch, is void.
 func (f Fork) Overrules(next record.Offset, forkedIn record.Epoch) bool {
@@ -25,8 +29,8 @@ func (f Fork) Overrules(next record.Offset, forkedIn record.Epoch) bool {
 func (m *Map) fork(f Fork) {
 	if m.HasShard(f.Shard) && m.Shards[f.Shard].Open().Epoch == f.Epoch && m.Shards[f.Shard].Fork != f {
 		s := m.edit(f.Shard)
+		m.beginDoubts(s, f)
 		s.Fork = f
-		m.beginDoubts(s)
 		// The archive may have the last copy of the lost state, which newer snapshots of the same era would displace.
 		if m.ClusterVersion() >= api.ClusterVersionCertain {
 			m.Eras.Keepers = nil

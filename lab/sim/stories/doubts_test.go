@@ -216,3 +216,23 @@ func TestARecoveryThatIsToKeepTheTokensIsRefused(t *testing.T) {
 	answer := s.repeat(to, order)
 	s.expect(answer.Code == api.Code_INVALID && to.Map().History() == 0, "the order gave %v", answer)
 }
+
+func TestAStateThatLaterSkipsAConfirmedLossIsInDoubtAgain(t *testing.T) {
+	eachLoss(t, sim.Config{}, func(s *story, lose func(func())) {
+		s.loseOffset(s.client.Write(putValue("first", "saved")).Must().Response.Offset)
+		s.client.Append(orders, "kept").Must()
+		s.Run(time.Second)
+		lose(func() { s.client.Append(orders, "lost").Must() })
+		s.confirmRecovery()
+		s.confirmLocks()
+		s.expect(string(s.getValue("first").Must().Response.Cursor) == "saved", "the state lacks the value already")
+		for _, n := range s.Nodes {
+			n.Crash()
+			n.Disk.DamageCheckpoint(0)
+			n.Start()
+		}
+		s.Run(30 * time.Second)
+		s.expectError(s.getValue("first"), clientcore.ErrLost)
+		s.expectError(s.client.Write(contend("next")), clientcore.ErrLost)
+	})
+}
