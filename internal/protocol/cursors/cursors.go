@@ -140,6 +140,12 @@ func (m *Machine) Propose(w machine.Write) machine.Proposal {
 	return machine.Proposal{Kind: record.CursorSaved, Data: w.Cursor}
 }
 
+// IsConditional reports whether a write depends on what it replaces: it names a revision, or only moves forwards.
+func IsConditional(w machine.Write) bool {
+	_, bounded := w.Bound()
+	return w.Revision != nil || !bounded
+}
+
 // mayReplace applies the rule that the write has chosen.
 func mayReplace(w machine.Write, old cursor) api.Code {
 	switch bound, bounded := w.Bound(); {
@@ -180,7 +186,7 @@ func (m *Machine) Explain(w *api.Write) machine.Explanation {
 			return
 		}
 		c := m.saved[name]
-		if refusal.Revision = c.revision; mayRead {
+		if refusal.Revision = c.revision; mayRead && !m.IsUnsure(c.revision) { // A conflict has no place for the mark.
 			refusal.Cursor = c.data
 		}
 		if named {

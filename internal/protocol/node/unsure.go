@@ -78,7 +78,7 @@ func (s *shard) checkDoubts(w *write) verdict {
 	case w.Register != nil && s.doubtsLocks() && (w.IfAbsent || api.TakesTurns(w.Name)):
 		return turnAway(api.Code_LOST, locksInDoubt)
 	case w.Fence != nil && w.FenceChange == nil && s.doubtsState(),
-		w.Cursor != nil && w.Revision != nil && s.doubtsState() && s.mayHaveGoneBack(s.values.ChangedAt(w.Name)):
+		w.Cursor != nil && s.doubtsState() && cursors.IsConditional(w.Write) && s.mayHaveGoneBack(s.values.ChangedAt(w.Name)):
 		return turnAway(api.Code_LOST, stateInDoubt)
 	}
 	return admitted

@@ -236,3 +236,13 @@ func TestAStateThatLaterSkipsAConfirmedLossIsInDoubtAgain(t *testing.T) {
 		s.expectError(s.client.Write(contend("next")), clientcore.ErrLost)
 	})
 }
+
+func TestASaveThatOnlyMovesForwardsIsNotJudgedByStateInDoubt(t *testing.T) {
+	eachLoss(t, sim.Config{}, func(s *story, lose func(func())) {
+		s.client.Write(putValue("reader", "old")).Must()
+		s.Run(time.Second)
+		lose(func() { s.client.Write(putValue("reader", "new")).Must() })
+		s.expectError(s.client.Write(&api.Write{Name: "reader", Cursor: []byte("old")}), clientcore.ErrRefused, clientcore.ErrLost)
+		s.expectError(s.getValue("reader"), clientcore.ErrLost)
+	})
+}
