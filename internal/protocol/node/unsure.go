@@ -32,11 +32,12 @@ func (s *shard) mayHaveGoneBack(revision uint64) bool {
 	return (fork.Epoch == 0 || record.Offset(revision) <= fork.At) && s.doubtsState()
 }
 
-// isUnsureValue is also true, for good, of a value that an unsure record wrote. Its revision is the end of that loss.
+// isUnsureValue is also true, for good, of a value that an unsure record wrote.
+// Its revision is where that loss ended, before any later one adjoined it.
 func (s *shard) isUnsureValue(revision uint64) bool {
 	info := s.Info()
 	return s.mayHaveGoneBack(revision) || info.Lost.Has(record.Offset(revision-1)) && slices.ContainsFunc(info.Unsure, func(r record.Range) bool {
-		return info.LostOrUnsure().Reach(r.From) == record.Offset(revision)
+		return r.To < record.Offset(revision) && record.Offset(revision) <= info.LostOrUnsure().Reach(r.From)
 	})
 }
 

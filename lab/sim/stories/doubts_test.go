@@ -246,3 +246,15 @@ func TestASaveThatOnlyMovesForwardsIsNotJudgedByStateInDoubt(t *testing.T) {
 		s.expectError(s.getValue("reader"), clientcore.ErrLost)
 	})
 }
+
+func TestARefusedValueKeepsItsMarkThroughASecondRecovery(t *testing.T) {
+	s := begin(t, sim.Config{})
+	survivor, _ := s.deposeWith(putValue("owner", "stranded"))
+	s.rebuildFrom(survivor)
+	s.confirmRecovery()
+	s.Run(2 * time.Second)
+	s.rebuildFrom(survivor)
+	s.confirmRecovery()
+	s.client = s.NewClient()
+	s.expect(s.getValue("owner").Must().Response.Unsure, "the value is not marked")
+}
