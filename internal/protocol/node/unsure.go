@@ -26,6 +26,11 @@ func (s *shard) doubtsState() bool { return s.node.host.Map.DoubtsState(s.Info()
 
 func (s *shard) doubtsLocks() bool { return s.Info().Doubts.Locks != 0 }
 
+// doubtsGroup reports whether a service has the members of a group that lost records may have reset or deleted.
+func (s *shard) doubtsGroup(service string) bool {
+	return api.TakesTurns(service) && !api.IsQueue(service) && s.doubtsState()
+}
+
 // mayHaveGoneBack reports whether lost records may have changed a value that has this revision.
 func (s *shard) mayHaveGoneBack(revision uint64) bool {
 	fork := s.Info().Fork // Without one, the doubt has come with a restore.
@@ -79,6 +84,7 @@ func (s *shard) checkDoubts(w *write) verdict {
 	case w.Register != nil && s.doubtsLocks() && (w.IfAbsent || api.TakesTurns(w.Name)):
 		return turnAway(api.Code_LOST, locksInDoubt)
 	case w.Fence != nil && w.FenceChange == nil && s.doubtsState(),
+		w.Register != nil && s.doubtsGroup(w.Name),
 		w.Cursor != nil && s.doubtsState() && cursors.IsConditional(w.Write) && s.mayHaveGoneBack(s.values.ChangedAt(w.Name)):
 		return turnAway(api.Code_LOST, stateInDoubt)
 	}
@@ -92,7 +98,7 @@ func (s *shard) mayHaveLostItsTurn(key registry.Key, incarnation uint64) bool {
 		return false
 	}
 	reg := s.registry.Table.Get(key)
-	return reg != nil && (api.IsQueue(key.Service) || s.doubtsLocks() && (reg.Lock || api.TakesTurns(key.Service)))
+	return reg != nil && (api.IsQueue(key.Service) || s.doubtsGroup(key.Service) || s.doubtsLocks() && (reg.Lock || api.TakesTurns(key.Service)))
 }
 
 // leaveFork appends a record that does nothing, if the log ends where the state forked. A watcher that has seen

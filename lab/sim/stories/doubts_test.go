@@ -258,3 +258,20 @@ func TestARefusedValueKeepsItsMarkThroughASecondRecovery(t *testing.T) {
 	s.client = s.NewClient()
 	s.expect(s.getValue("owner").Must().Response.Unsure, "the value is not marked")
 }
+
+func TestAGroupInDoubtHasNoMembers(t *testing.T) {
+	join := func(name string) *api.Write {
+		members := api.MembersOf("mailers")
+		return &api.Write{Name: members, Register: &api.Instance{Service: members, Instance: name, TtlMs: 3_600_000, LingerMs: new(uint32)}}
+	}
+	eachLoss(t, sim.Config{}, func(s *story, lose func(func())) {
+		early := s.client.Write(join("early")).Must()
+		s.Run(time.Second)
+		lose(func() { s.client.Append(orders, "lost").Must() })
+		s.confirmLocks()
+		s.expectError(s.client.Write(join("late")), clientcore.ErrRefused, clientcore.ErrLost)
+		s.expectError(s.client.Renew(early), clientcore.ErrNoLease)
+		s.confirmRecovery()
+		s.client.Write(join("late")).Must()
+	})
+}
