@@ -45,7 +45,8 @@ func (m *Map) DoubtsState(s *Shard) bool {
 		return true
 	}
 	// A recovery in an earlier cluster version leaves only its pin.
-	return s.Fork.Epoch > s.RebuiltIn && m.UnconfirmedRecovery() != 0
+	pin := m.UnconfirmedRecovery()
+	return pin != 0 && (s.Fork.Epoch > s.RebuiltIn || s.DoubtedUnder == pin)
 }
 
 // HasEnded reports whether to end some doubts would change nothing.

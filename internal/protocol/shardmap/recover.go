@@ -64,6 +64,9 @@ func (m *Map) Recover(r Recovery) *Map {
 		shard := next.edit(record.ShardID(id))
 		shard.Abandoned, shard.RebuiltIn = s.Open().Epoch, s.Open().Epoch
 		shard.MovesSincePlan = 0
+		if s.Doubts.State == 0 && m.DoubtsState(s) {
+			shard.DoubtedUnder = r.History
+		}
 		next.noteGivenUp(shard, r.LocksOutwaited)
 		shard.Archive = s.Archive.forked(next.Floor, r.History)
 	}
