@@ -39,6 +39,7 @@ type Lock struct {
 
 // Lock waits for its turn at a lock, through any outage, until ctx ends. Turns go in the order of arrival. To elect
 // a leader, have every candidate call it. It needs the rights to read and write the name.
+// While a loss has left locks in doubt, a new call fails with ErrLost, and one that was waiting goes on.
 //
 // A holder can be paused just after checking that it is one. So give Fence to whatever the lock protects.
 func (c *Client) Lock(ctx context.Context, name string, o LockOptions) (*Lock, error) {
@@ -75,17 +76,20 @@ const leavingPatience = 500 * time.Millisecond
 
 // contend is Lock, but doesn't fail until it has left the queue.
 func (c *Client) contend(ctx context.Context, name string, o LockOptions) (*Lock, error) {
-	for ctx.Err() == nil {
+	for waiting := false; ctx.Err() == nil; waiting = true {
 		// A registration that is given up halfway would hold up the queue for a TTL.
 		lease, err := c.queue(context.WithoutCancel(ctx), name, o)
 		if err == nil {
+			waiting = true
 			var l *Lock
 			if l, err = c.hold(ctx, name, lease); err == nil {
 				return l, nil
 			}
 			_, _ = lease.Deregister(context.WithoutCancel(ctx)) // If that fails, the lease expires.
 		}
-		if !passing(err) {
+		if waiting && errors.Is(err, ErrLost) {
+			pause(ctx)
+		} else if !passing(err) {
 			return nil, err
 		}
 		if o.OnRetry != nil && ctx.Err() == nil {

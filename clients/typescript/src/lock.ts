@@ -20,11 +20,12 @@ export async function acquire(
   name: string,
   { ttlMs, value = "", signal }: LockOptions,
 ): Promise<Lock> {
-  for (;;) {
+  for (let waiting = false; ; waiting = true) {
     let registering: Promise<Lease> | undefined;
     try {
       // A bad name or a missing right must not join the queue.
       await cluster.call("getLock", { lock: name }, { signal });
+      waiting = true;
       // This takes no signal: a registration that is given up halfway would hold up the queue for a TTL.
       registering = register(cluster, `${name}#lock`, crypto.randomUUID(), { ttlMs, lingerMs: 0, meta: { value } });
       const lease = await unlessAborted(registering, signal);
@@ -33,13 +34,16 @@ export async function acquire(
     } catch (error) {
       if (registering) await leaveQueue(cluster, registering);
       signal?.throwIfAborted();
-      if (!hasCode(error, "NOT_FOUND", "DEADLINE_EXCEEDED", "UNKNOWN")) throw error;
+      if (waiting && hasCode(error, "DATA_LOSS", "ABORTED")) await pause(DOUBT_PAUSE, signal, cluster.closed);
+      else if (!hasCode(error, "NOT_FOUND", "DEADLINE_EXCEEDED", "UNKNOWN")) throw error;
     }
   }
 }
 
 /** How long a contender that gives up waits to be out of the queue, since its program may be about to exit. */
 const LEAVING_WAIT = 500;
+/** How often a contender asks whether locks are still in doubt after a loss. */
+const DOUBT_PAUSE = 500;
 
 async function leaveQueue(cluster: Cluster, registering: Promise<Lease>): Promise<void> {
   const left = new Condition();

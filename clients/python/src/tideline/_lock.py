@@ -13,6 +13,8 @@ from ._watch import watch_registrations
 
 # How long a contender that gives up waits to be out of the queue, since its program may be about to exit.
 LEAVING_WAIT = 0.5
+# How often a contender asks whether locks are still in doubt after a loss.
+DOUBT_PAUSE = 0.5
 
 
 class Lock:
@@ -74,6 +76,8 @@ async def hold(cluster: Cluster, name: str, ttl_ms: int, value: str) -> AsyncIte
 
 async def _acquire(cluster: Cluster, name: str, ttl_ms: int, value: str) -> Lease:
     """Each contender is an instance of the service NAME#lock, and the lowest incarnation holds the lock."""
+    passing = {"NOT_FOUND", "DEADLINE_EXCEEDED", "UNKNOWN"}
+    waiting = False
     while True:
         place = api.Registration(
             service=f"{name}#lock", instance=str(uuid.uuid4()), ttl_ms=ttl_ms, linger_ms=0, meta={"value": value}
@@ -81,6 +85,7 @@ async def _acquire(cluster: Cluster, name: str, ttl_ms: int, value: str) -> Leas
         try:
             # A bad name or a missing right must not join the queue.
             await cluster.call("GetLock", api.GetLockRequest(lock=name), api.LockQueue)
+            waiting = True
             async with contextlib.AsyncExitStack() as on_failure:
                 registering = asyncio.create_task(register(cluster, place))
                 on_failure.push_async_callback(_give_up, cluster, registering)
@@ -89,8 +94,11 @@ async def _acquire(cluster: Cluster, name: str, ttl_ms: int, value: str) -> Leas
                 on_failure.pop_all()
                 return lease
         except TidelineError as error:
-            if error.code not in ("NOT_FOUND", "DEADLINE_EXCEEDED", "UNKNOWN"):
+            if waiting and error.code in ("DATA_LOSS", "ABORTED"):
+                await pause(DOUBT_PAUSE)
+            elif error.code not in passing:
                 raise
+            waiting = True
 
 
 async def _give_up(cluster: Cluster, registering: Awaitable[Lease]) -> None:
