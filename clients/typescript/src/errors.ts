@@ -66,6 +66,7 @@ const refusals: ReadonlySet<Code> = new Set([
   "PERMISSION_DENIED",
   "ABORTED",
   "UNIMPLEMENTED",
+  "DATA_LOSS",
 ]);
 
 export function fromCode(number: number, message: string): TidelineError {

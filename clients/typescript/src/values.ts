@@ -39,7 +39,8 @@ export async function store(
   const fence = options.fence && { lock: options.fence.lock, token: options.fence.token };
   const policy = { signal, deadline: cluster.deadline() };
   // A token that may not read learns the revision from a conflict.
-  let revision = ifRevision ?? (await get(cluster, key, policy).catch(unlessForbidden))?.revision ?? 0n;
+  let revision: bigint | undefined =
+    ifRevision ?? (await get(cluster, key, policy).catch(unlessWithheld))?.revision ?? 0n;
   for (let latest = 0n; ;) {
     const request = { key, revision, fence, seen: revision ? undefined : latest };
     try {
@@ -48,6 +49,10 @@ export async function store(
         : cluster.call("delete", request, { ...policy, inDoubt: "repeat" });
       return (await write).revision;
     } catch (error) {
+      if (hasCode(error, "DATA_LOSS") && ifRevision === undefined && revision !== undefined) {
+        revision = undefined; // A loss has left it in doubt, so what the try has seen must do.
+        continue;
+      }
       const found = error instanceof ConflictError ? error.found : undefined;
       if (!found || found.fencingToken) throw error;
       if (ifRevision !== undefined && (ifRevision || found.revision)) throw error;
@@ -57,6 +62,6 @@ export async function store(
   }
 }
 
-function unlessForbidden(error: unknown): undefined {
-  if (!hasCode(error, "PERMISSION_DENIED")) throw error;
+function unlessWithheld(error: unknown): undefined {
+  if (!hasCode(error, "PERMISSION_DENIED", "DATA_LOSS")) throw error;
 }

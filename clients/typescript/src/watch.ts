@@ -12,7 +12,7 @@ const LONGEST_DATED_CALL = 600_000;
 
 /** Whether a stream that has failed should be opened again. A full node may end one that has begun. */
 export function mayResume(error: unknown, begun: boolean): boolean {
-  return isTransient(error) || (begun && hasCode(error, "RESOURCE_EXHAUSTED"));
+  return isTransient(error) || hasCode(error, "DATA_LOSS") || (begun && hasCode(error, "RESOURCE_EXHAUSTED"));
 }
 
 /** A node fixes where a watch without a cursor starts. No append that the client makes meanwhile may overtake that. */

@@ -2,6 +2,10 @@ package gateway
 
 import (
 	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -17,7 +21,7 @@ func (g *Gateway) Put(ctx context.Context, r *api.PutRequest) (*api.WriteRespons
 		} else if r.Data == nil {
 			return client.Ack{}, badRequest("give a value or a text, which may be empty")
 		}
-		return c.Put(clientcore.WithSeen(ctx, r.Seen), r.Key, append(r.GetValue(), r.GetText()...), client.PutOptions{IfRevision: r.Revision, Fence: fence})
+		return namingALoss(c.Put(clientcore.WithSeen(ctx, r.Seen), r.Key, append(r.GetValue(), r.GetText()...), client.PutOptions{IfRevision: r.Revision, Fence: fence}))
 	})
 }
 
@@ -28,8 +32,16 @@ func (g *Gateway) Delete(ctx context.Context, r *api.DeleteRequest) (*api.WriteR
 		if err != nil {
 			return client.Ack{}, err
 		}
-		return c.Delete(clientcore.WithSeen(ctx, r.Seen), r.Key, client.PutOptions{IfRevision: r.Revision, Fence: fence})
+		return namingALoss(c.Delete(clientcore.WithSeen(ctx, r.Seen), r.Key, client.PutOptions{IfRevision: r.Revision, Fence: fence}))
 	})
+}
+
+// namingALoss tells a refusal that only an operator can end from one that is worth repeating.
+func namingALoss(ack client.Ack, err error) (client.Ack, error) {
+	if errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrLost) {
+		err = status.Error(codes.DataLoss, err.Error())
+	}
+	return ack, err
 }
 
 // Get implements api.TidelineServer.

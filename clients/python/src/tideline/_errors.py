@@ -51,6 +51,7 @@ _REFUSALS = {
     "PERMISSION_DENIED",
     "ABORTED",
     "UNIMPLEMENTED",
+    "DATA_LOSS",
 }
 
 
@@ -91,7 +92,7 @@ def is_transient(error: TidelineError) -> bool:
 
 def may_resume(error: TidelineError, begun: bool) -> bool:
     """Whether a stream that has failed should be opened again. A full node may end one that has begun."""
-    return is_transient(error) or (begun and error.code == "RESOURCE_EXHAUSTED")
+    return is_transient(error) or error.code == "DATA_LOSS" or (begun and error.code == "RESOURCE_EXHAUSTED")
 
 
 def last_answer(error: TidelineError) -> TidelineError:

@@ -24,7 +24,7 @@ async def store(
     A conflict after a try whose answer was lost leaves the outcome unknown: an equal value may be another's.
     """
     deadline, fence = cluster.deadline(), deepcopy(fence)
-    revision = await _guess_revision(cluster, key, deadline) if if_revision is None else if_revision
+    revision: int | None = await _guess_revision(cluster, key, deadline) if if_revision is None else if_revision
     latest = 0
     while True:
         seen = None if revision else latest
@@ -42,13 +42,17 @@ async def store(
             if if_revision is not None and (if_revision or found.revision):
                 raise
             revision, latest = found.revision, found.seen
+        except RefusedError as error:
+            if error.code != "DATA_LOSS" or if_revision is not None or revision is None:
+                raise
+            revision = None  # A loss has left it in doubt, so what the try has seen must do.
 
 
 async def _guess_revision(cluster: Cluster, key: str, deadline: float) -> int:
     try:
         present = await get(cluster, key, deadline)
     except RefusedError as error:
-        if error.code != "PERMISSION_DENIED":
+        if error.code not in ("PERMISSION_DENIED", "DATA_LOSS"):
             raise
         return 0  # A token that may not read learns the revision from a conflict.
     return present.revision if present else 0
