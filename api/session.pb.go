@@ -1694,7 +1694,7 @@ type Lookup struct {
 	// By SERVICE: the next and history of an earlier answer. This one may then have only_changes.
 	Since        *uint64 `protobuf:"varint,142,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	SinceHistory uint64  `protobuf:"fixed64,143,opt,name=since_history,json=sinceHistory,proto3" json:"since_history,omitempty"`
-	// For values: answer with those that a loss has put in doubt too, and not with LOST.
+	// Answer from state that a loss has put in doubt too, and not with LOST.
 	IncludeUnsure bool `protobuf:"varint,210,opt,name=include_unsure,json=includeUnsure,proto3" json:"include_unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

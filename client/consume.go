@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 )
@@ -25,9 +26,18 @@ func (c *Client) Consume(ctx context.Context, group, streams string, o ConsumeOp
 // ConsumeBatches is Consume for a caller that takes batches from the Member itself. serve is called each time that
 // it has joined. It must finish its batches, and return the error of Next.
 func (c *Client) ConsumeBatches(ctx context.Context, group, streams string, o ConsumeOptions, serve func(context.Context, *Member) error) error {
-	for ctx.Err() == nil {
+	for warned := false; ctx.Err() == nil; {
 		m, err := c.Join(ctx, group, streams, o)
+		if errors.Is(err, ErrLost) {
+			if !warned {
+				slog.Warn("tideline: a member waits for an operator before it joins its group", "group", group, "error", err)
+			}
+			warned = true
+			pause(ctx)
+			continue
+		}
 		if err == nil {
+			warned = false
 			o.Generation, err = m.generation, cmp.Or(serve(ctx, m), ErrClosed)
 			_ = m.Leave(context.WithoutCancel(ctx)) // If that fails, the lease expires.
 		}

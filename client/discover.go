@@ -157,6 +157,9 @@ func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOp
 }
 
 func (c *Client) lookUp(ctx context.Context, deadline time.Duration, l *api.Lookup) clientcore.Result {
+	if isMending(ctx) {
+		l.IncludeUnsure = true
+	}
 	return c.await(ctx, func(done func(clientcore.Result)) clientcore.Op {
 		return c.session.Lookup(c.cluster.ShardOf(l.Filter.Name), l, deadline, done)
 	})

@@ -27,20 +27,11 @@ func (c *Client) seeGeneration(ctx context.Context, g *api.GroupDefinition) (see
 	return seen, err
 }
 
-// checkGeneration is seeGeneration for a member. After a loss, look-ups wait for an operator.
-// The member goes on meanwhile, since its seats check the generation too.
-func (c *Client) checkGeneration(ctx context.Context, g *api.GroupDefinition) error {
-	if _, err := c.seeGeneration(ctx, g); !errors.Is(err, ErrLost) {
-		return err
-	}
-	return nil
-}
-
 // holdGeneration is for a member that has just registered.
 func (c *Client) holdGeneration(ctx context.Context, g *api.GroupDefinition) error {
 	_, err := c.Command(ctx, api.OpUpdateGroup, g.Name, marshal(&api.GroupDefinition{Streams: g.Streams, Generation: api.JoinedGeneration}))
 	if errors.Is(err, ErrConflict) {
-		return c.checkGeneration(ctx, g)
+		_, err = c.seeGeneration(ctx, g)
 	}
 	return err
 }

@@ -153,7 +153,7 @@ func (c *Client) startGroup(ctx context.Context, g *api.GroupDefinition, start S
 
 // ResetGroup has a group start again, and discards its parked events. It fails with ErrConflict while the group has members.
 func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error {
-	ctx, cancel := c.bound(ctx)
+	ctx, cancel := c.bound(mending(ctx))
 	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err == nil {
@@ -167,7 +167,7 @@ func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error
 
 // DeleteGroup removes a group and its progress. It fails with ErrConflict while the group has members.
 func (c *Client) DeleteGroup(ctx context.Context, name string) error {
-	ctx, cancel := c.bound(ctx)
+	ctx, cancel := c.bound(mending(ctx))
 	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err == nil {
@@ -178,7 +178,7 @@ func (c *Client) DeleteGroup(ctx context.Context, name string) error {
 
 // SetParkAfter changes a group's ParkAfter, and nothing else. Its members go on.
 func (c *Client) SetParkAfter(ctx context.Context, name string, failures int) error {
-	ctx, cancel := c.bound(ctx)
+	ctx, cancel := c.bound(mending(ctx))
 	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err = cmp.Or(checkParkAfter(failures), err); err == nil {

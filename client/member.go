@@ -85,7 +85,8 @@ func (c *Client) groupToJoin(ctx context.Context, group, streams string, o Consu
 		return g, err
 	}
 	g := &api.GroupDefinition{Name: group, Streams: streams, Generation: o.Generation}
-	return g, c.checkGeneration(ctx, g)
+	_, err = c.seeGeneration(ctx, g)
+	return g, err
 }
 
 func (c *Client) join(ctx context.Context, g *api.GroupDefinition, o ConsumeOptions) (*Member, error) {

@@ -65,6 +65,7 @@ func TestLosingEveryCopyIsReportedUntilAccepted(t *testing.T) {
 		return strings.Contains(problems, "every copy of offsets 0 to 0 is gone") && reported()
 	})
 	c.start("accept-loss").fails("--yes")
+	c.start("confirm-recovery", "--yes").fails("once every shard serves")
 	c.run("accept-loss", "--yes")
 	eventually(t, "the loss is accepted", func() bool { return !reported() })
 

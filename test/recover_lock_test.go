@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -33,8 +34,11 @@ func TestARecoveryGivesNoLockAwayWhileItsLostHolderMayRun(t *testing.T) {
 }
 
 // recoverWithoutAValueAndALock returns a cluster that has lost the value "limit", and the holder of the lock "leader".
-func recoverWithoutAValueAndALock(t *testing.T) cluster {
+func recoverWithoutAValueAndALock(t *testing.T, first ...func(cluster)) cluster {
 	c := startCluster(t, localcluster.Config{})
+	for _, prepare := range first {
+		prepare(c)
+	}
 	survivor, lost := c.Node(0), c.Nodes()[1:]
 	check(t, c.WaitRepaired(deadline(t)))
 	check(t, survivor.Stop(deadline(t)))
@@ -96,4 +100,41 @@ func TestARestoreDoesNotPassStateInDoubtForSure(t *testing.T) {
 	eventually(t, "the value is in doubt", gives(client.ErrLost))
 	fresh.run("confirm-recovery", "--yes")
 	eventually(t, "the value is absent", gives(client.ErrNoValue))
+}
+
+func TestAWaiterAndAConsumerOutlastARecoveryAndGroupsCanBeMended(t *testing.T) {
+	t.Parallel()
+	locked, consumed := make(chan error, 1), make(chan error, 1)
+	c := recoverWithoutAValueAndALock(t, func(c cluster) {
+		own := c.ownClient()
+		for _, name := range []string{"reset", "deleted"} {
+			check(t, own.CreateGroup(deadline(t), client.Group{Name: name, Streams: "e/"}, client.Start{}))
+		}
+		_, err := own.Lock(deadline(t), "job", client.LockOptions{})
+		check(t, err)
+		go func() { locked <- errOf(own.Lock(t.Context(), "job", client.LockOptions{})) }()
+		eventually(t, "the waiter has queued", func() bool {
+			queue, _ := own.Discover(deadline(t), "job#lock", client.DiscoverOptions{})
+			return len(queue.Instances) == 2
+		})
+	})
+	own := c.ownClient()
+	consuming, stop := context.WithCancel(t.Context())
+	defer stop()
+	go func() {
+		consumed <- own.Consume(consuming, "reset", "e/", client.ConsumeOptions{}, func(context.Context, client.Event) error {
+			stop()
+			return nil
+		})
+	}()
+	check(t, own.ResetGroup(deadline(t), "reset", client.Start{}))
+	check(t, own.SetParkAfter(deadline(t), "reset", 3))
+	check(t, own.DeleteGroup(deadline(t), "deleted"))
+	c.run("append", "e/1", "next")
+	if len(consumed) > 0 {
+		t.Fatalf("the consumer ended before the confirmation, with %v", <-consumed)
+	}
+	c.run("confirm-recovery", "--yes", "--lock-ttl", "1s")
+	eventually(t, "both have had their turn", func() bool { return len(locked)+len(consumed) == 2 })
+	check(t, errors.Join(<-locked, <-consumed))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -93,6 +94,8 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, lockTTL time.Durat
 	case len(listed) == 0:
 		in.out.note("No node reports a loss, so there is nothing to accept.")
 		return nil
+	case awaitsFinish(status):
+		return errors.New("nothing was changed: run `tideline upgrade finish` first, or state that has gone back would be served as sure")
 	case !yes:
 		return errors.New("nothing was changed: add --yes to give these records up for good")
 	}
@@ -103,8 +106,22 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, lockTTL time.Durat
 		return err
 	}
 	in.out.note("The cluster has given these up. Look at `tideline status` again, since one loss can hide another.")
-	noteDoubts(in, lockTTL)
+	if keepsDoubts(status) {
+		noteDoubts(in, lockTTL)
+	} else {
+		in.out.note("Values, fences and groups may have gone back. Before cluster version %d they are served all the same, so check them now.", api.ClusterVersionCertain)
+	}
 	return nil
+}
+
+func keepsDoubts(s client.Status) bool {
+	return overview.Newest(s).ClusterVersion >= uint32(api.ClusterVersionCertain)
+}
+
+// awaitsFinish reports whether the cluster would keep doubts after `upgrade finish`, which nothing prevents.
+func awaitsFinish(s client.Status) bool {
+	isOlder := func(n *api.NodeStatus) bool { return n.NewestClusterVersion < uint32(api.ClusterVersionCertain) }
+	return !keepsDoubts(s) && len(overview.Absent(s)) == 0 && !slices.ContainsFunc(s.Nodes, isOlder)
 }
 
 func describeLoss(l *api.Loss) string {

@@ -48,6 +48,13 @@ sooner, add --lock-ttl here.`,
 }
 
 func confirmRecovery(ctx context.Context, in invocation, yes bool, lockTTL time.Duration) error {
+	// A shard's doubts begin just before it serves again. One that stays down must not hold up the others.
+	patience, cancel := context.WithTimeout(ctx, servingPatience)
+	defer cancel()
+	down := awaitServing(patience, in)
+	if down != nil {
+		down = fmt.Errorf("repeat this once every shard serves, since it doesn't cover the others: %w", down)
+	}
 	status, err := in.client.Status(ctx)
 	if err != nil {
 		return err
@@ -61,8 +68,10 @@ func confirmRecovery(ctx context.Context, in invocation, yes bool, lockTTL time.
 		}
 	}
 	node := overview.Newest(status)
-	switch {
-	case node.UnconfirmedRecovery == 0 && !node.StateInDoubt && !node.LocksInDoubt:
+	switch settled := node.UnconfirmedRecovery == 0 && !node.StateInDoubt && !node.LocksInDoubt; {
+	case settled && down != nil:
+		return down
+	case settled:
 		return in.out.result(map[string]any{"confirmed": false}, "No recovery is waiting to be confirmed.")
 	case !yes:
 		return errors.New("nothing was changed: if these namespaces and values are right, and none is missing, add --yes")
@@ -78,6 +87,9 @@ func confirmRecovery(ctx context.Context, in invocation, yes bool, lockTTL time.
 	}
 	if lockTTL == 0 && node.LocksInDoubt {
 		in.out.note("Some shards still grant no lock or place in a group. To end that, repeat this with the longest TTL in use as --lock-ttl.")
+	}
+	if down != nil {
+		return fmt.Errorf("the recovery is confirmed so far, but %w", down)
 	}
 	return in.out.result(map[string]any{"confirmed": true}, "The recovery is confirmed. The state is served, and retention and limits drop events again.")
 }

@@ -11,6 +11,7 @@ from unittest import mock
 
 from tideline import ConflictError, Event, LeaseLostError, RefusedError, Tideline, UnknownOutcomeError, api, offered
 from tideline._connection import Connection
+from tideline._errors import from_code
 
 
 async def until(iterator, wanted):
@@ -151,6 +152,26 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             await update(lease, meta={"b": "y"})
             stored = await self.stored()
             self.assertEqual((stored.endpoint, stored.draining, stored.meta), ("new:1", True, {"b": "y"}))
+
+    async def test_a_put_and_a_waiter_get_past_a_loss_that_a_get_reports(self):
+        unary, refusals = Connection.unary, [from_code(15, "in doubt"), from_code(5, "no lease")]
+
+        async def in_doubt(node, method, request, *rest):
+            if method == "Get" or (method == "Put" and request.HasField("revision")):
+                raise from_code(15, "in doubt")
+            if method == "Put":
+                self.assertTrue(request.HasField("seen"))
+                return api.WriteResponse(revision=7)
+            if method == "GetLock" and refusals:
+                raise refusals.pop()
+            return await unary(node, method, request, *rest)
+
+        with mock.patch.object(Connection, "unary", in_doubt):
+            await self.assert_refused("DATA_LOSS", self.client.get(self.name))
+            await self.assert_refused("DATA_LOSS", self.client.put(self.name, "x", if_revision=1))
+            self.assertEqual(await self.client.put(self.name, "x"), 7)
+            async with self.client.lock(self.name):
+                self.assertFalse(refusals)
 
     async def test_a_process_that_was_forked_beside_a_client_is_refused_one(self):
         with mock.patch("os.getpid", return_value=os.getpid() + 1):

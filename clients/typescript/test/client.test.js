@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { createServer } from "node:net";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { URL } from "node:url";
 
 import { ConflictError, offered, Tideline } from "@harborline/tideline";
 
@@ -45,6 +46,23 @@ test("an append keeps its bytes, headers and condition", async () => {
   const page = await client.readLast(stream, 5);
   assert.deepEqual(texts(page), ["one", "två", "three"]);
   assert.deepEqual(page.events[1].headers, { type: "a" });
+});
+
+test("a put and a waiter get past a loss that a get reports", async (t) => {
+  const inner = (name) => import(new URL(name, import.meta.resolve("@harborline/tideline")));
+  const [{ Connection }, { fromCode }] = await Promise.all([inner("connection.js"), inner("errors.js")]);
+  const { unary } = Connection.prototype;
+  const refusals = { Get: [15, 15], Put: [15, 15], GetLock: [15, 5] };
+  t.mock.method(Connection.prototype, "unary", function (call, ...rest) {
+    const method = call.path.split("/").at(-1);
+    if (refusals[method]?.length) return Promise.reject(fromCode(refusals[method].pop(), "refused"));
+    return method === "Put" ? Promise.resolve({ revision: 7n }) : unary.call(this, call, ...rest);
+  });
+  await assert.rejects(client.get(unique()), refused("DATA_LOSS"));
+  await assert.rejects(client.put(unique(), "x", { ifRevision: 1n }), refused("DATA_LOSS"));
+  assert.equal(await client.put(unique(), "x"), 7n);
+  await (await client.lock(unique())).unlock();
+  assert.deepEqual(Object.values(refusals).flat(), []);
 });
 
 test("a header may have any name", async () => {

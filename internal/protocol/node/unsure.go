@@ -49,11 +49,11 @@ func (s *shard) isUnsureValue(revision uint64) bool {
 // doubtAboutLookup says why a look-up can't be answered, or returns "".
 func (s *shard) doubtAboutLookup(op *operation.Operation, l *api.Lookup) string {
 	switch {
+	case l.IncludeUnsure:
+		return ""
 	case op.Machine == registry.Definition:
 		return s.doubtAboutService(l.Filter) // Any other instance is put right by its lease.
 	case !s.doubtsState(), op.Machine == nil && l.Command.GetOperation() != api.OpListStreams:
-		return ""
-	case op.Machine == cursors.Definition && l.IncludeUnsure:
 		return ""
 	case l.Filter.GetKind() == api.Filter_CURSOR && op.Machine == cursors.Definition && !s.mayHaveGoneBack(s.values.ChangedAt(l.Filter.Name)):
 		return ""

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -273,5 +274,32 @@ func TestAGroupInDoubtHasNoMembers(t *testing.T) {
 		s.expectError(s.client.Renew(early), clientcore.ErrNoLease)
 		s.confirmRecovery()
 		s.client.Write(join("late")).Must()
+	})
+}
+
+func TestARefusedDeletionNeverPassesForASureOne(t *testing.T) {
+	if knownbug.Expect(t, "unsure-deletion-of-a-value-has-no-mark", `the absence is not marked`) {
+		return
+	}
+	t.Run("recover", func(t *testing.T) {
+		s := begin(t, sim.Config{})
+		s.client.Write(putValue("owner", "acknowledged")).Must()
+		survivor, _ := s.deposeWith(putValue("owner", ""))
+		s.rebuildFrom(survivor)
+		s.confirmRecovery()
+		got := s.getValue("owner").Must().Response
+		s.expect(got.Revision != 0 || got.Unsure, "the absence is not marked")
+	})
+}
+
+func TestALossThatIsAcceptedBesideOlderNodesPutsStateInDoubt(t *testing.T) {
+	if knownbug.Expect(t, "accept-loss-in-mid-upgrade-serves-old-state", `the old value is served as sure`) {
+		return
+	}
+	eachLoss(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}}, func(s *story, lose func(func())) {
+		s.client.Write(putValue("changed", "old")).Must()
+		s.Run(time.Second)
+		lose(func() { s.client.Write(putValue("changed", "new")).Must() })
+		s.expect(s.getValue("changed").Wait().Err != nil, "the old value is served as sure")
 	})
 }
