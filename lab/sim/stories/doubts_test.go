@@ -243,7 +243,7 @@ func TestASaveThatOnlyMovesForwardsIsNotJudgedByStateInDoubt(t *testing.T) {
 		s.client.Write(putValue("reader", "old")).Must()
 		s.Run(time.Second)
 		lose(func() { s.client.Write(putValue("reader", "new")).Must() })
-		s.expectError(s.client.Write(&api.Write{Name: "reader", Cursor: []byte("old")}), clientcore.ErrRefused, clientcore.ErrLost)
+		s.expectError(s.client.WriteAsIs(&api.Write{Name: "reader", Cursor: []byte("old")}), clientcore.ErrRefused, clientcore.ErrLost)
 		s.expectError(s.getValue("reader"), clientcore.ErrLost)
 	})
 }
@@ -283,8 +283,8 @@ func TestARefusedDeletionNeverPassesForASureOne(t *testing.T) {
 	}
 	t.Run("recover", func(t *testing.T) {
 		s := begin(t, sim.Config{})
-		s.client.Write(putValue("owner", "acknowledged")).Must()
-		survivor, _ := s.deposeWith(putValue("owner", ""))
+		put := s.client.Write(putValue("owner", "acknowledged")).Must().Response
+		survivor, _ := s.deposeWith(&api.Write{Name: "owner", Cursor: []byte{}, Revision: new(put.Offset + 1)})
 		s.rebuildFrom(survivor)
 		s.confirmRecovery()
 		got := s.getValue("owner").Must().Response
@@ -293,7 +293,7 @@ func TestARefusedDeletionNeverPassesForASureOne(t *testing.T) {
 }
 
 func TestALossThatIsAcceptedBesideOlderNodesPutsStateInDoubt(t *testing.T) {
-	if knownbug.Expect(t, "accept-loss-in-mid-upgrade-serves-old-state", `the old value is served as sure`) {
+	if knownbug.Expect(t, "accept-loss-in-mid-upgrade-serves-old-state", `the old value is served as sure|D3: the value "changed" has gone back`) {
 		return
 	}
 	eachLoss(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}}, func(s *story, lose func(func())) {

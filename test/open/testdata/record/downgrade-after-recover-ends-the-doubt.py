@@ -3,11 +3,11 @@ CONTROL=1: they restart with this release."""
 
 import os
 
-from reclib import BIN, CONTROL, Cluster, main, old_binary, sleep, until
+from reclib import BIN, CONTROL, Cluster, main, sleep, until
 
 
 def run() -> bool:
-    c = Cluster(binary=os.environ["OLD"], init=False)
+    c = Cluster(binary=os.environ["RELEASED"])
     c.bin = BIN
     for i in range(3):
         c.stop(i)
@@ -23,7 +23,7 @@ def run() -> bool:
     c.recover(0, "--lock-ttl", "1s")
     assert c.http("load-cursor?name=reader")["code"] == "DATA_LOSS"
     c.stop()
-    c.bin = BIN if CONTROL else os.environ["OLD"]
+    c.bin = BIN if CONTROL else os.environ["RELEASED"]
     c.start()
     until(c.clean, 20, None)
     loaded = c.http("load-cursor?name=reader", node=0)
@@ -31,4 +31,4 @@ def run() -> bool:
     return loaded.get("cursor") == first
 
 
-main(run, old_binary)
+main(run)
