@@ -8,4 +8,4 @@
 
 **Cost.** One more command, which ends the way back to the older release.
 
-**Test.** `TestALossWaitsForAnUpgradeThatCanBeFinished`.
+**Test.** `TestALossWaitsForAnUpgradeThatCanBeFinished`. The original script stops at the refusal, so its rerun follows that advice first.

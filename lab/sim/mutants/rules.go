@@ -497,8 +497,14 @@ var All = append([]Mutant{
 	{"25d", "a place in a queue is renewed though a lost record may have ended it", []Edit{
 		{"protocol/node/unsure.go", "api.IsQueue(key.Service) || ", ""},
 	}},
-	{"25e", "a rebuild goes by answers to a seal from before it", []Edit{
+	{"25g", "a rebuild goes by answers to a seal from before it", []Edit{
 		{"protocol/shardlog/log.go", "s.followRebuild()", ""},
+	}},
+	{"25e", "a fork that skips more than the last is taken for a repeat", []Edit{
+		{"protocol/shardmap/doubt.go", " && !s.losesMore(f)", ""},
+	}},
+	{"25f", "a group in doubt has members", []Edit{
+		{"protocol/node/unsure.go", "!api.IsQueue(service) && s.doubtsState()", "false"},
 	}},
 	{"23a", "a lone survivor runs an epoch store", []Edit{
 		{"protocol/epochstore/check.go", " || s.host.Map.IsLone()", ""},
