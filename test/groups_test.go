@@ -83,6 +83,7 @@ func TestAGroupGoesOnAfterARecoveryAndIsToldOfIt(t *testing.T) {
 	}
 	check(t, c.WaitRepaired(deadline(t)))
 	appendToEachShard(t, c.ownClient(), "after")
+	c.run("confirm-recovery", "--yes")
 	for told, handled := map[uint32]bool{}, map[uint32]bool{}; len(told) < shards || len(handled) < shards; {
 		switch l := member.parse(<-member.lines); {
 		case l.Type == "resync":

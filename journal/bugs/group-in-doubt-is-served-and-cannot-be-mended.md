@@ -10,4 +10,4 @@
 
 **Cost.** Consumers stand still until the confirmation, also after `--lock-ttl`. `group create` and `delete --prefix` stay refused, since their answers would rest on that state.
 
-**Tests.** `TestAGroupInDoubtHasNoMembers` and `TestAWaiterAndAConsumerOutlastARecoveryAndGroupsCanBeMended`.
+**Tests.** `TestAGroupInDoubtHasNoMembers` and `TestAWaiterAndAConsumerOutlastARecoveryAndGroupsCanBeMended`. `TestAGroupGoesOnAfterARecoveryAndIsToldOfIt` wanted a group served in doubt. It now confirms, and wants the same of the same member.
