@@ -9,3 +9,5 @@
 **Cost.** A round trip and a read for each `Release(0)`, and up to 100 ms before that stream's second event.
 
 **Test.** `TestAStreamThatIsGivenBackUntouchedFillsNoBuffer`.
+
+**Found by** an independent test of the fixes to groups.

@@ -17,3 +17,5 @@
 Removing the method is the fix, in a release that may break programs.
 
 **Test.** `TestABareWatchOfALockIsNotStaleInSilence` is expected to fail.
+
+**Found by** an independent check of every promise.

@@ -9,3 +9,5 @@
 **Cost.** Such a watch calls again from its cursor every ten minutes, since `as_of_ms` loosens with the age of the call. No test runs for that long.
 
 **Test.** `TestPackages`, "staleness".
+
+**Found by** the author of the fix to `WatchLock`.

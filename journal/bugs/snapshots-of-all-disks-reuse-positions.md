@@ -9,3 +9,5 @@
 **Tried.** The only fix is to [leap after every restart of a whole shard](../leaping-after-a-doubtful-end.md), which made ordinary faults worse.
 
 **Test.** `TestSnapshotsOfAllDisksGiveNoPositionTwice` is expected to fail.
+
+**Found by** the author of the fix for copied directories.

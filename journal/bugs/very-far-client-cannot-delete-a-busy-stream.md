@@ -9,3 +9,5 @@
 **What was weighed.** Attempts that overlap are each as old. A longer pause only moves the line, and lets one slow caller stop a stream's producers for as long. Trusting the attempt [erased acknowledged events](late-delete-erases-later-events.md).
 
 **Test.** `TestAVeryFarCallerIsGivenWay` is expected to fail.
+
+**Found by** a review of the fix for far clients.
