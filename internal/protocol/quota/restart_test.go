@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -40,5 +41,18 @@ func TestShardsThatAreBeingCountedHaveNoRoomSetAside(t *testing.T) {
 	}
 	if l := lacking(m, []heardReport{{UseReport: report}}, 0); l.Shards != 0 {
 		t.Errorf("room is set aside for %d shards whose writer reports", l.Shards)
+	}
+}
+
+func TestANewProcessRefusesWhatFollowsABatchFarOverTheRate(t *testing.T) {
+	if knownbug.Expect(t, "first-batch-after-a-restart-stalls-other-namespaces", `the next append is not refused`) {
+		return
+	}
+	var m Meter
+	m.Follow(mapWith(shardmap.Namespace{Retention: time.Hour, Rate: 10}), 1)
+	m.Refill(time.Minute)
+	m.Take(&api.Write{Name: "a", Events: make([][]byte, 300)})
+	if m.Take(&api.Write{Name: "a", Events: make([][]byte, 1)}) != OverRate {
+		t.Error("the next append is not refused")
 	}
 }
