@@ -158,3 +158,24 @@ func TestSnapshotsOfAllDisksGiveNoPositionTwice(t *testing.T) {
 	next := s.NewClient().Append(orders, "next").Must().Response
 	s.expect(next.Offset > lost.Offset, "offset %d was given twice", next.Offset)
 }
+
+// No voter is vouched for, so only the shard's own close can leap.
+func TestAMistakenVouchForReplicasAloneGivesNoOffsetTwice(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, restored, behind := s.cast()
+	s.save("before")
+	s.Run(2 * time.Second)
+	s.WaivePromises()
+	old := restored.Disk.Clone()
+	behind.Crash()
+	lost := s.client.Append(orders, "lost").Must().Response
+	writer.Crash()
+	restored.Crash()
+	restored.Disk = old
+	restored.Start()
+	behind.Start()
+	s.Run(5 * time.Second)
+	s.vouch(restored, behind)
+	after := s.NewClient().Append(orders, "after").Must().Response
+	s.expect(after.Offset > lost.Offset, "offset %d follows %d", after.Offset, lost.Offset)
+}
