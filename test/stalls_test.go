@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -20,7 +21,7 @@ var ofStalls = []api.ProblemKind{
 	api.ProblemNoQuorum, api.ProblemShardsDown, api.ProblemShortOfReplicas, api.ProblemRepairing, api.ProblemMapBehind,
 }
 
-// expectCheckToPass wants `status --check` to pass at once, unless a stall explains all that it lists.
+// expectCheckToPass wants `status --check` to pass at once, unless a stall or a shard's move home explains all that it lists.
 func (c cluster) expectCheckToPass() {
 	c.t.Helper()
 	asked, first := time.Now(), c.start("status", "--check")
@@ -33,8 +34,24 @@ func (c cluster) expectCheckToPass() {
 			c.t.Fatalf("no stall explains %+v", found)
 		}
 	}
-	c.expectStall(asked, status.Problems)
+	if len(status.Findings) != 1 || status.Findings[0].Kind != api.ProblemShortOfReplicas.Name || !c.movedHomeAround(asked) {
+		c.expectStall(asked, status.Problems)
+	}
 	eventually(c.t, fmt.Sprint("status passes, after ", status.Problems), func() bool { return c.start("status", "--check").wait() == 0 })
+}
+
+var loggedMoveHome = regexp.MustCompile(`time=(\S+) .*reason="\w+ moving home"`)
+
+// movedHomeAround reports whether a shard got new replicas between a time and now, give or take a second. Until they take records, it is truly short.
+func (c cluster) movedHomeAround(asked time.Time) bool {
+	time.Sleep(time.Second)
+	return slices.ContainsFunc(c.Nodes(), func(n *localcluster.Node) bool {
+		log, _ := os.ReadFile(n.Log) // One that never started has none.
+		return slices.ContainsFunc(loggedMoveHome.FindAllStringSubmatch(string(log), -1), func(move []string) bool {
+			at, _ := time.Parse(time.RFC3339, move[1])
+			return asked.Sub(at) < time.Second
+		})
+	})
 }
 
 var loggedStall = regexp.MustCompile(`time=(\S+) .*msg=stalled .*\bfor=(\S+)`)
