@@ -16,3 +16,20 @@ Each run acknowledged all of its 21 million appends, with no violation and no li
 | server cores | 10.2, 11.1, 11.3 | 10.5, 11.3, 11.4 |
 
 In the two sound pairs the fixes cost about 1% of CPU and 4% at the median. SIGKILL was worse in both, and one run had a wait of 999 ms between faults. Neither was traced, and two pairs can't tell them from noise: an earlier [run of nearly the same code as a2e46cfa](the-last-failovers.md) gave 101 to 226 ms for SIGKILL.
+
+## d12b1ac1
+
+The same method, with the fixes to leaps, doubts, budgets and pings. Every run acknowledged all appends, with no violation and no live lease lost. The host was noisy in five of six runs, so no pair is sound.
+
+| | a2e46cfa | d12b1ac1 |
+| --- | --- | --- |
+| CPU that the host withheld, in s | 1,012, 4, 69 | 141, 142, 44 |
+| longest append wait: the busiest node silent | 545, 97, 104 | 6,830, 125, 176 |
+| the leader frozen | 1,580, 219, 2,930 | 4,030, 196, 195 |
+| SIGKILL | 431, 247, 142 | 182, 303, 145 |
+| SIGTERM | 173, 94, 85 | 399, 225, 138 |
+| append p50 between faults | 52.1, 13.3, 15.3 | 33.0, 18.3, 16.2 |
+| append p99 between faults | 350, 103, 1,610 | 4,940, 72, 67 |
+| server cores | 10.1, 11.2, 10.8 | 11.3, 11.1, 11.5 |
+
+The silent node and SIGTERM were worse in all three pairs. d12b1ac1's first run had a wait of 7.3 s, and a2e46cfa's third one of 4.7 s. None of that was traced.
