@@ -176,8 +176,9 @@ func (m *Meter) Take(w *api.Write) Verdict {
 		a.RefusedForRate++
 		return OverRate
 	}
-	a.room, a.tokens, a.earning = a.room-int64(bytes), a.tokens-float64(len(w.Events)), a.earning && a.Events < a.Rate
+	a.room, a.tokens = a.room-int64(bytes), a.tokens-float64(len(w.Events))
 	a.Events, a.Bytes = a.Events+uint64(len(w.Events)), a.Bytes+uint64(bytes)
+	a.earning = a.earning && a.Events <= a.Rate
 	m.Hot.note(w.Name, len(w.Events), bytes)
 	return Admitted
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -45,9 +44,6 @@ func TestShardsThatAreBeingCountedHaveNoRoomSetAside(t *testing.T) {
 }
 
 func TestANewProcessRefusesWhatFollowsABatchFarOverTheRate(t *testing.T) {
-	if knownbug.Expect(t, "first-batch-after-a-restart-stalls-other-namespaces", `the next append is not refused`) {
-		return
-	}
 	var m Meter
 	m.Follow(mapWith(shardmap.Namespace{Retention: time.Hour, Rate: 10}), 1)
 	m.Refill(time.Minute)
