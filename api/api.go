@@ -181,6 +181,12 @@ const (
 	MaxResponseBytes = 1 << 30
 )
 
+// ClusterHeader is the gRPC metadata with the ClusterName of the only cluster that may serve a call.
+const ClusterHeader = "tideline-cluster"
+
+// ClusterName returns a cluster's id as gRPC callers have it.
+func ClusterName(id uint64) string { return fmt.Sprintf("%016x", id) }
+
 // ResumeTrailer is the gRPC trailer with the cursor from which to go on after a gap.
 const ResumeTrailer = "tideline-resume"
 

@@ -113,6 +113,10 @@
 // To move sooner, open a pipeline to the next node after 100 ms of silence, and go there
 // if its pulse comes first. Do that only at a node that has kept you for 10 s.
 //
+// ONE CLUSTER. A new cluster may come to have the old one's addresses, and must stay empty until
+// its restore. So keep the first cluster that a pipeline names, and send it with every call, as the
+// metadata "tideline-cluster". A node that is not in that cluster then answers UNAVAILABLE.
+//
 // DEADLINES. A call without one is given 30 seconds, unless it is a stream. That is
 // too long for a renewal: give it about a sixth of the TTL, then try another node.
 // A call to a shard that has been silent for half a second may fail early, with
@@ -1026,7 +1030,9 @@ type Outcomes struct {
 	CutOff bool `protobuf:"varint,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Set soon after an AppendPipeline begins, and then every 5 s. It is opaque, has a few
 	// bytes for each shard, and works on every node. See PRODUCERS above.
-	Mark          []byte `protobuf:"bytes,80,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark []byte `protobuf:"bytes,80,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Set with each mark. See ONE CLUSTER above.
+	Cluster       string `protobuf:"bytes,81,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1080,6 +1086,13 @@ func (x *Outcomes) GetMark() []byte {
 		return x.Mark
 	}
 	return nil
+}
+
+func (x *Outcomes) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 // An Outcome is how one append or renewal ended.
@@ -7298,11 +7311,12 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05floor\x18R \x01(\x04R\x05floor\x12\x16\n" +
 	"\x06resent\x18S \x01(\bR\x06resentB\n" +
 	"\n" +
-	"\b_sent_ms\"i\n" +
+	"\b_sent_ms\"\x83\x01\n" +
 	"\bOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.tideline.v1.OutcomeR\boutcomes\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\bR\x06cutOff\x12\x12\n" +
-	"\x04mark\x18P \x01(\fR\x04mark\"\x7f\n" +
+	"\x04mark\x18P \x01(\fR\x04mark\x12\x18\n" +
+	"\acluster\x18Q \x01(\tR\acluster\"\x7f\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +

@@ -113,6 +113,10 @@
 // To move sooner, open a pipeline to the next node after 100 ms of silence, and go there
 // if its pulse comes first. Do that only at a node that has kept you for 10 s.
 //
+// ONE CLUSTER. A new cluster may come to have the old one's addresses, and must stay empty until
+// its restore. So keep the first cluster that a pipeline names, and send it with every call, as the
+// metadata "tideline-cluster". A node that is not in that cluster then answers UNAVAILABLE.
+//
 // DEADLINES. A call without one is given 30 seconds, unless it is a stream. That is
 // too long for a renewal: give it about a sixth of the TTL, then try another node.
 // A call to a shard that has been silent for half a second may fail early, with

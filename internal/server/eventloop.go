@@ -55,6 +55,8 @@ type eventLoop struct {
 	ending atomic.Bool
 	// stopped is closed when run returns.
 	stopped chan struct{}
+	// cluster is the id of the node's cluster as of its last turn.
+	cluster atomic.Uint64
 	// lastReach is what a turn last found of the node's reach.
 	lastReach atomic.Pointer[timedReach]
 	// tokensGoodUntil is the node's TokensGoodUntil, as of the last turn.
@@ -119,6 +121,9 @@ func (l *eventLoop) step() (next time.Duration) {
 	l.inputs.flushing = at - handled
 	l.inTurns += at - began
 	l.noteReach(at)
+	if m := l.node.Map(); m != nil && m.Cluster != l.cluster.Load() {
+		l.cluster.Store(m.Cluster)
+	}
 	l.tokensGoodUntil.Store(int64(l.node.TokensGoodUntil()))
 
 	switch {

@@ -150,7 +150,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	}
 	defer l.poller.Close(flushLimit)
 	l.guard = guard.New(c.Certs == "", c.Limits)
-	l.guard.InDoubt = l.tokensInDoubt
+	l.guard.InDoubt, l.guard.Cluster = l.tokensInDoubt, l.cluster.Load
 	store, err := storage.Open(storage.Options{
 		Dir: c.Dir, NoteDir: storage.DefaultNoteDir(), FS: c.FS, MaxBytes: c.MaxBytes, PackAfter: c.PackAfter, Log: c.Log, Stalls: l.stalls,
 		Post: l.inbox.post,

@@ -20,6 +20,8 @@ const STRANDED_AFTER = 1000;
 export const SPARE_LIFE = 5000;
 /** How long closing waits for what is being deregistered in the background. The rest expires. */
 const LONGEST_FAREWELL = 2000;
+/** A lock or a member waits through any outage, even at a wrong address. So the client warns of one that lasts so long. */
+const WARN_AFTER = 5000;
 
 export interface CallOptions {
   /** Gives up the call, which then throws the signal's reason. A write may still take effect. */
@@ -45,6 +47,7 @@ export class Cluster {
   #visits = 0;
   /** Why the last node was left, while there is no current one. */
   #trouble?: TidelineError;
+  #warnAt = now() + WARN_AFTER;
 
   constructor(readonly config: Config) {
     setMaxListeners(0, this.closed);
@@ -115,6 +118,7 @@ export class Cluster {
     const connection = new Connection(addr, this.config);
     const receive = (message: Outcomes) => {
       watchdog.heard();
+      if (message.cluster) this.config.metadata.set("tideline-cluster", message.cluster); // No other will serve it now.
       this.producer.receive(message);
       if (message.cutOff) leave("is cut off from the cluster, or from a shard");
       else if (!this.#current) this.#move(connection, undefined);
@@ -134,6 +138,13 @@ export class Cluster {
   }
 
   #move(to: Connection | undefined, trouble: TidelineError | undefined): void {
+    if (this.#current) {
+      this.#warnAt = now() + WARN_AFTER;
+    } else if (trouble && now() >= this.#warnAt && !this.closed.aborted) {
+      this.#warnAt = Infinity;
+      const warning = `no node has served this client for ${WARN_AFTER / 1000} s, and it goes on trying`;
+      process.emitWarning(`${warning} ${this.config.addrs.join(",")}: ${trouble.message}`, "TidelineWarning");
+    }
     this.#current = to;
     this.#trouble = trouble;
     this.#changed.notify();

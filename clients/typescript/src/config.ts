@@ -1,6 +1,8 @@
 import { readFileSync } from "node:fs";
 import { createSecureContext, type SecureContext } from "node:tls";
 
+import { Metadata } from "@grpc/grpc-js";
+
 import { RefusedError } from "./errors.js";
 
 export interface ClientOptions {
@@ -23,7 +25,8 @@ export interface Config {
   addrs: string[];
   /** Called for each new connection. */
   tls?: () => SecureContext;
-  token: string;
+  /** Sent with every call. It gains the cluster's name once that is known. */
+  metadata: Metadata;
   timeoutMs: number;
   maxPendingBytes: number;
 }
@@ -80,10 +83,12 @@ export function configure(options: ClientOptions): Config {
   const { timeoutMs = 30_000, maxPendingBytes = 64 << 20 } = options;
   // A call that was repeated for much longer could outlast its idempotency key, and take effect twice.
   if (!(timeoutMs > 0 && timeoutMs <= 60_000)) throw invalid("timeoutMs must be above 0, and at most 60000");
+  const metadata = new Metadata();
+  if (token) metadata.set("authorization", `Bearer ${token}`);
   return {
     addrs: [...new Set(given.map(parseAddr))],
     tls: caFile ? trustFile(caFile) : secure ? trustOnly(ca) : undefined,
-    token,
+    metadata,
     timeoutMs,
     maxPendingBytes,
   };

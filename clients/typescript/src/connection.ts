@@ -1,4 +1,4 @@
-import { Client, type ClientDuplexStream, Metadata, type ServiceError } from "@grpc/grpc-js";
+import { Client, type ClientDuplexStream, type ServiceError } from "@grpc/grpc-js";
 
 import type { Config } from "./config.js";
 import { fromStatus, TidelineError } from "./errors.js";
@@ -64,7 +64,6 @@ function afterReading(cancel: () => void): void {
 export class Connection {
   readonly #sockets: Sockets;
   readonly #client: Client;
-  readonly #metadata = new Metadata();
   readonly #calls = new Set<{ cancel(): void }>();
   #closed?: TidelineError;
   /** Another connection to the node, for the streams that would crowd this one. */
@@ -76,7 +75,6 @@ export class Connection {
   ) {
     this.#sockets = new Sockets(addr.replace(/^\[|\]?:\d+$/g, ""), config.tls?.());
     this.#client = new Client(`dns:${addr}`, this.#sockets, channelOptions);
-    if (config.token) this.#metadata.set("authorization", `Bearer ${config.token}`);
   }
 
   unary<Answer>({ path, body, decode }: Call<Answer>, timeoutMs: number, signal?: AbortSignal): Promise<Answer> {
@@ -88,7 +86,7 @@ export class Connection {
         asItIs,
         decode,
         body,
-        this.#metadata,
+        this.config.metadata,
         options,
         (error, answer) => {
           unhook();
@@ -111,7 +109,7 @@ export class Connection {
       return;
     }
     const { path, body, decode } = request;
-    const call = this.#client.makeServerStreamRequest(path, asItIs, decode, body, this.#metadata, {
+    const call = this.#client.makeServerStreamRequest(path, asItIs, decode, body, this.config.metadata, {
       deadline: Date.now() + Math.ceil(timeoutMs),
     });
     call.on("error", () => undefined); // Cancelling emits one when nobody is reading any more.
@@ -135,7 +133,7 @@ export class Connection {
   /** Opens an AppendPipeline, which takes encoded messages. */
   pipeline(): ClientDuplexStream<Buffer, Outcomes> {
     const decode = (bytes: Buffer) => Outcomes.decode(bytes);
-    const call = this.#client.makeBidiStreamRequest(pathOf("appendPipeline"), asItIs, decode, this.#metadata);
+    const call = this.#client.makeBidiStreamRequest(pathOf("appendPipeline"), asItIs, decode, this.config.metadata);
     this.#calls.add(call);
     return call;
   }

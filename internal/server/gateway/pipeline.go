@@ -452,6 +452,9 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	}
 
 	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: cutOff, Mark: mark}
+	if mark != nil { // Marks begin after connect.
+		message.Cluster = api.ClusterName(p.cluster.ID)
+	}
 	bytes := 0
 	for i, r := range results {
 		message.Outcomes[i] = r.outcome()

@@ -24,7 +24,10 @@ import (
 	"github.com/harborline/tideline/internal/server/calls"
 )
 
-var errRevoked = status.Error(codes.Unauthenticated, access.ErrWrong.Error())
+var (
+	errRevoked      = status.Error(codes.Unauthenticated, access.ErrWrong.Error())
+	errOtherCluster = status.Error(codes.Unavailable, "the node is not in the cluster that this client began with: check the addresses, or restart the client once a restore has ended")
+)
 
 // ServerOptions make a gRPC server check the "authorization" metadata of every
 // call but the health check, and charge each call to its caller. A method that
@@ -102,6 +105,10 @@ func (w *wire) arrived() {
 // admitCall runs on a call's headers, so a call is counted before any of its request is
 // read, and a stranger's is never read at all, unless it is a health check.
 func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
+	// This comes first, since a node knows nothing of another cluster's tokens.
+	if wanted := info.Header.Get(api.ClusterHeader); len(wanted) > 0 && wanted[0] != api.ClusterName(g.Cluster()) {
+		return ctx, errOtherCluster
+	}
 	remote, _ := peer.FromContext(ctx)
 	on := remote.AuthInfo.(connInfo)
 	c := &call{kind: calls.Of(info.FullMethodName)}

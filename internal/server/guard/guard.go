@@ -39,6 +39,8 @@ type Guard struct {
 	// InDoubt reports whether the tokens may be out of date, because the node has been paused
 	// or cut off. It is asked for each caller. It must not be replaced once the guard is in use.
 	InDoubt func() bool
+	// Cluster returns the id of the node's cluster, or 0. The node knows that before it is sure of the tokens.
+	Cluster func() uint64
 
 	limits Limits
 	// connections and bytes are what all tokens share.
@@ -58,7 +60,7 @@ type Guard struct {
 
 // New returns a guard. An open one gives every right to anyone.
 func New(open bool, l Limits) *Guard {
-	g := &Guard{limits: l.withDefaults(), own: map[string]*Pass{}, InDoubt: func() bool { return false }}
+	g := &Guard{limits: l.withDefaults(), own: map[string]*Pass{}, InDoubt: func() bool { return false }, Cluster: func() uint64 { return 0 }}
 	g.connections, g.bytes = newPool(g.limits.ofNode().Connections), newPool(g.limits.ofNode().Bytes)
 	g.strangers = g.strangerAccount()
 	if open {
@@ -115,13 +117,6 @@ func (g *Guard) Tokens() (access.Tokens, error) {
 		return access.Tokens{}, ErrBehind
 	}
 	return g.tokens, nil
-}
-
-// Cluster returns the id that Update was last given, or 0.
-func (g *Guard) Cluster() uint64 {
-	g.mu.RLock()
-	defer g.mu.RUnlock()
-	return g.cluster
 }
 
 // Admit returns the pass that all holders of a token share.

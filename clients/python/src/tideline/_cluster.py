@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import logging
 import math
 import os
 import random
@@ -27,6 +28,10 @@ STRANDED_AFTER = 1
 SPARE_LIFE = 5
 # How long closing waits for what is being deregistered in the background. The rest expires.
 LONGEST_FAREWELL = 2
+# A lock or a member waits through any outage, even at a wrong address. So the client warns of one that lasts so long.
+WARN_AFTER = 5
+
+log = logging.getLogger("tideline")
 
 T = TypeVar("T")
 # What a write does after a try whose outcome is unknown. A read has None.
@@ -60,6 +65,7 @@ class Cluster:
         self._current: Connection | None = None
         # Why the last node was left, while there is no current one.
         self._trouble: TidelineError | None = None
+        self._warn_at = monotonic() + WARN_AFTER
         self._changed = asyncio.Event()
         self._spares: dict[str, Connection] = {}
         self._connections: set[Connection] = set()
@@ -168,6 +174,8 @@ class Cluster:
             watchdog.heard()
             if monotonic() > settled:
                 watchdog.limit = SHORTEST_SILENCE
+            if message.cluster:
+                self.config.metadata["tideline-cluster"] = message.cluster  # No other will serve it now.
             self.producer.receive(message)
             if message.cut_off:
                 raise TidelineError("UNAVAILABLE", f"{node.addr} is cut off from the cluster, or from a shard")
@@ -175,6 +183,12 @@ class Cluster:
                 self._move(node, None)
 
     def _move(self, to: Connection | None, trouble: TidelineError | None) -> None:
+        if self._current:
+            self._warn_at = monotonic() + WARN_AFTER
+        elif trouble and monotonic() >= self._warn_at:
+            self._warn_at = math.inf
+            warning = "no node has served this client for %d s, and it goes on trying %s: %s"
+            log.warning(warning, WARN_AFTER, ",".join(self.config.addrs), trouble.message)
         self._current, self._trouble = to, trouble
         self._changed.set()
 

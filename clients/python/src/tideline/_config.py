@@ -35,7 +35,8 @@ class Trust:
 class Config:
     addrs: list[str]
     tls: Trust | None
-    token: str = field(repr=False)
+    # Sent with every call. It gains the cluster's name once that is known.
+    metadata: dict[str, str] = field(repr=False)
     timeout: float
     max_pending_bytes: int
 
@@ -71,4 +72,5 @@ def configure(
     if not 0 < timeout <= 60:
         raise invalid("the timeout must be above 0, and at most 60 seconds")
     tls = Trust(ca) if secure else None
-    return Config(list({_parse_addr(addr) for addr in given}), tls, token, timeout, max_pending_bytes)
+    metadata = {"authorization": f"Bearer {token}"} if token else {}
+    return Config(list({_parse_addr(addr) for addr in given}), tls, metadata, timeout, max_pending_bytes)

@@ -54,7 +54,7 @@ class Connection:
         self.channel = self._dial()
         # Each channel, with the number of its calls that have no end. More are dialled only for those.
         self.channels = {self.channel: 0}
-        self._metadata = [("authorization", f"Bearer {config.token}")] if config.token else []
+        self._metadata = config.metadata
         self._on_close = on_close
         self._calls: set[grpc.aio.Call] = set()
         self._closed = ""
@@ -82,7 +82,7 @@ class Connection:
     @contextlib.contextmanager
     def _call(self, kind: Any, method: str, *request: Message, seconds: float | None = None) -> Iterator[Any]:
         self._check_open()
-        call = kind(*_describe(method))(*request, metadata=self._metadata, timeout=seconds)
+        call = kind(*_describe(method))(*request, metadata=tuple(self._metadata.items()), timeout=seconds)
         self._calls.add(call)
         try:
             yield call

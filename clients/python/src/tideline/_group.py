@@ -1,12 +1,11 @@
 import asyncio
 import contextlib
-import logging
 import math
 from collections.abc import Awaitable, Callable
 from time import monotonic
 
 from . import tideline_pb2 as api
-from ._cluster import Cluster
+from ._cluster import Cluster, log
 from ._connection import Connection
 from ._errors import LeaseLostError, TidelineError, may_resume
 from ._waiting import pause, wait
@@ -17,7 +16,6 @@ JOIN_TIMEOUT, LEAVE_TIMEOUT = 10, 2
 FIRST_BACKOFF, LONGEST_BACKOFF, STEADY = 0.1, 10, 10
 
 Handler = Callable[[api.Event], Awaitable[object]]
-log = logging.getLogger("tideline")
 
 
 async def warn(event: api.Event) -> None:
