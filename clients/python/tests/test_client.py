@@ -2,11 +2,15 @@
 
 import asyncio
 import contextlib
+import itertools
+import math
 import os
 import socket
 import time
 import unittest
 import uuid
+from datetime import timedelta
+from functools import partial
 from unittest import mock
 
 from tideline import ConflictError, Event, LeaseLostError, RefusedError, Tideline, UnknownOutcomeError, api, offered
@@ -56,6 +60,23 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await self.client.append(self.name, "three", if_last=write.cursor)
         self.assertEqual(await self.texts(), ["one", "två", "three"])
         self.assertEqual((await self.client.read_last(self.name, 2)).events[0].headers, {"type": "a"})
+
+    async def test_a_number_of_the_wrong_type_is_refused_by_name(self):
+        client, name = self.client, self.name
+        for call, options in [
+            (lambda **option: client.lock(name, **option).__aenter__(), ["ttl"]),
+            (partial(client.register, name, "a"), ["ttl", "linger"]),
+            (partial(client.read, name), ["limit", "max_staleness"]),
+            (partial(client.read_last, name), ["count", "max_staleness"]),
+            (partial(client.discover, name), ["max_staleness"]),
+            (partial(client.put, name, "x"), ["if_revision"]),
+            (partial(client.delete, name), ["if_revision"]),
+            (partial(client.consume, name, name, print), ["ttl", "park_after", "concurrency"]),
+            (Tideline, ["timeout", "max_pending_bytes"]),
+        ]:
+            for option, value in itertools.product(options, ["5", timedelta(seconds=5), math.nan, -1]):
+                with self.assertRaisesRegex(RefusedError, f"^INVALID_ARGUMENT: {option} must be"):
+                    await call(**{option: value})
 
     async def test_a_watch_that_is_asked_for_in_a_new_task_misses_no_append(self):
         for i in range(100):

@@ -4,6 +4,7 @@ import { createSecureContext, type SecureContext } from "node:tls";
 import { Metadata } from "@grpc/grpc-js";
 
 import { RefusedError } from "./errors.js";
+import { wrongOption } from "./numbers.js";
 
 export interface ClientOptions {
   /**
@@ -82,7 +83,12 @@ export function configure(options: ClientOptions): Config {
 
   const { timeoutMs = 30_000, maxPendingBytes = 64 << 20 } = options;
   // A call that was repeated for much longer could outlast its idempotency key, and take effect twice.
-  if (!(timeoutMs > 0 && timeoutMs <= 60_000)) throw invalid("timeoutMs must be above 0, and at most 60000");
+  if (!(typeof timeoutMs === "number" && timeoutMs > 0 && timeoutMs <= 60_000)) {
+    throw wrongOption("timeoutMs", "a number above 0, and at most 60000", timeoutMs);
+  }
+  if (!(typeof maxPendingBytes === "number" && maxPendingBytes >= 0)) {
+    throw wrongOption("maxPendingBytes", "a number, and not negative", maxPendingBytes);
+  }
   const metadata = new Metadata();
   if (token) metadata.set("authorization", `Bearer ${token}`);
   return {

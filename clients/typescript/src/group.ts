@@ -7,6 +7,7 @@ import { type Call, Connection, prepare } from "./connection.js";
 import { hasCode, LeaseLostError, TidelineError } from "./errors.js";
 import type { AcknowledgeRequest_Failure as Failure, Batch, Event } from "./generated/tideline.js";
 import { DEFAULT_TTL } from "./lease.js";
+import { uint32 } from "./numbers.js";
 import { Condition, now, onAbort, pause, RETRY_PAUSE } from "./waiting.js";
 import { mayResume } from "./watch.js";
 
@@ -52,7 +53,7 @@ export async function consume(
   options: ConsumeOptions,
 ): Promise<void> {
   const { from, parkAfter, ttlMs, concurrency, signal } = options;
-  const request = { group, streams, from, parkAfter, ttlMs, maxBatches: concurrency };
+  const request = { group, streams, from, parkAfter, ttlMs, maxBatches: uint32("concurrency", concurrency ?? 0) };
   let call = prepare("consume", request);
   try {
     for (let joined = false, backoff = FIRST_BACKOFF; ;) {

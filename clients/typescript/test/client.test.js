@@ -48,6 +48,36 @@ test("an append keeps its bytes, headers and condition", async () => {
   assert.deepEqual(page.events[1].headers, { type: "a" });
 });
 
+test("a number of the wrong type is refused by name, and has no effect", async () => {
+  const [name, signal] = [unique(), AbortSignal.timeout(60_000)];
+  const calls = [
+    ["ttlMs", (ttlMs) => client.lock(name, { ttlMs, signal })],
+    ["ttlMs", (ttlMs) => client.register(name, "a", { ttlMs })],
+    ["lingerMs", (lingerMs) => client.register(name, "a", { lingerMs })],
+    ["limit", (limit) => client.read(name, { limit })],
+    ["count", (count) => client.readLast(name, count)],
+    ["maxStalenessMs", (maxStalenessMs) => client.discover(name, { maxStalenessMs })],
+    ["size", (size) => client.watchInstances(name, { subset: { key: "k", size } }).next()],
+    ["revision", (ifRevision) => client.put(name, "x", { ifRevision })],
+    ["token", (token) => client.append(name, "x", { fence: { lock: "l", token } })],
+    ...["ttlMs", "parkAfter", "concurrency"].map((option) => [
+      option,
+      (value) => client.consume(name, name, () => {}, { [option]: value, signal }),
+    ]),
+    ...["timeoutMs", "maxPendingBytes"].map((option) => [
+      option,
+      async (value) => new Tideline({ [option]: value }).close(),
+    ]),
+  ];
+  for (const [option, call] of calls) {
+    for (const value of ["1000", [1000], true, -1]) {
+      await assert.rejects(call(value), { ...refused("INVALID_ARGUMENT"), message: new RegExp(`^${option} must be`) });
+    }
+  }
+  assert.deepEqual(await client.lockQueue(name), []);
+  assert.equal(await stored(name), undefined);
+});
+
 test("a put and a waiter get past a loss that a get reports", async (t) => {
   const inner = (name) => import(new URL(name, import.meta.resolve("@harborline/tideline")));
   const [{ Connection }, { fromCode }] = await Promise.all([inner("connection.js"), inner("errors.js")]);

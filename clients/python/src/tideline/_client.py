@@ -1,5 +1,4 @@
 import asyncio
-import math
 import os
 import re
 from collections.abc import AsyncGenerator, Iterable, Mapping
@@ -14,8 +13,9 @@ from . import tideline_pb2 as api
 from ._cluster import Cluster, InDoubt, closed_error
 from ._config import configure
 from ._connection import SERVICE
-from ._errors import ConflictError, invalid
+from ._errors import ConflictError
 from ._lease import Lease, register
+from ._numbers import ms, ttl_ms, whole
 from ._staleness import WatchedList
 from ._waiting import pause
 
@@ -25,16 +25,6 @@ _READS = re.compile("Read|Get|List|Load|Discover|Groups$|Parked$|Namespaces$|Sta
 
 def _bytes(payload: str | bytes) -> bytes:
     return payload.encode() if isinstance(payload, str) else bytes(memoryview(payload))
-
-
-def _ms(seconds: float) -> int:
-    return math.ceil(seconds * 1000)
-
-
-def _ttl_ms(ttl: float) -> int:
-    if not 1 <= ttl <= 24 * 3600:
-        raise invalid(f"a TTL of {ttl} seconds: use 1 second to 24 hours")
-    return _ms(ttl)
 
 
 class Tideline:
@@ -101,13 +91,20 @@ class Tideline:
         With `max_staleness`, any replica may answer that is at most so stale. The default is linearizable.
         """
         request = api.ReadRequest(
-            stream=stream, after=after, limit=limit, since=since, until=until, max_staleness_ms=_ms(max_staleness)
+            stream=stream,
+            after=after,
+            limit=whole("limit", limit),
+            since=since,
+            until=until,
+            max_staleness_ms=ms("max_staleness", max_staleness),
         )
         return await self._cluster.call("Read", request, api.ReadResponse)
 
     async def read_last(self, stream: str, count: int = 1, *, max_staleness: float = 0) -> api.ReadResponse:
         """Returns a stream's newest events, oldest first."""
-        request = api.ReadLastRequest(stream=stream, count=count, max_staleness_ms=_ms(max_staleness))
+        request = api.ReadLastRequest(
+            stream=stream, count=whole("count", count), max_staleness_ms=ms("max_staleness", max_staleness)
+        )
         return await self._cluster.call("ReadLast", request, api.ReadResponse)
 
     async def streams(self, prefix: str) -> AsyncGenerator[api.StreamInfo]:
@@ -186,10 +183,10 @@ class Tideline:
         With `if_absent`, it is a ConflictError if the instance is live.
         """
         registration = api.Registration(
-            service=service, instance=instance, endpoint=endpoint, meta=meta, draining=draining, ttl_ms=_ttl_ms(ttl)
+            service=service, instance=instance, endpoint=endpoint, meta=meta, draining=draining, ttl_ms=ttl_ms(ttl)
         )
         if linger is not None:
-            registration.linger_ms = _ms(linger)
+            registration.linger_ms = ms("linger", linger)
         return await register(self._cluster, registration, if_absent)
 
     async def discover(
@@ -209,7 +206,7 @@ class Tideline:
         if (service is None) == (prefix is None):
             raise TypeError("give either service or prefix")
         request = api.DiscoverRequest(service=service, prefix=prefix, meta=meta, subset=subset)
-        request.include_unheard, request.max_staleness_ms = include_unheard, _ms(max_staleness)
+        request.include_unheard, request.max_staleness_ms = include_unheard, ms("max_staleness", max_staleness)
         listing = api.DiscoverResponse()
         for page in await self._cluster.repeat(lambda node, seconds: node.pages("DiscoverPages", request, seconds)):
             listing.MergeFrom(page)
@@ -228,7 +225,7 @@ class Tideline:
         If its lease is at risk, the body is cancelled before any other can hold the lock, and LeaseLostError is raised.
         A holder that dies keeps it for `ttl`. To elect a leader, have every candidate give its address as `value`.
         """
-        return _lock.hold(self._cluster, name, _ttl_ms(ttl), value)
+        return _lock.hold(self._cluster, name, ttl_ms(ttl), value)
 
     async def lock_queue(self, name: str) -> list[api.LockQueue.Holder]:
         """Returns a lock's holder, and then those who wait. It is linearizable."""
@@ -250,11 +247,11 @@ class Tideline:
         It is a ConflictError if a later holder of `fence`'s lock has written the key,
         or if `if_revision` is given and is not the key's. That of an absent key is 0.
         """
-        return await _values.store(self._cluster, key, _bytes(value), if_revision, fence)
+        return await _values.store(self._cluster, key, _bytes(value), whole("if_revision", if_revision, 64), fence)
 
     async def delete(self, key: str, *, if_revision: int | None = None, fence: api.FencingToken | None = None) -> None:
         """Removes a key's value, if it has one."""
-        await _values.store(self._cluster, key, None, if_revision, fence)
+        await _values.store(self._cluster, key, None, whole("if_revision", if_revision, 64), fence)
 
     async def values(self, prefix: str, *, include_unsure: bool = False) -> list[api.Value]:
         """Returns the values whose keys start with a prefix, in order of key.
@@ -292,7 +289,11 @@ class Tideline:
             on_resync: Hears that retention may have removed events before the group got to them.
         """
         request = api.ConsumeRequest(
-            group=group, streams=streams, park_after=park_after, ttl_ms=_ttl_ms(ttl), max_batches=concurrency
+            group=group,
+            streams=streams,
+            park_after=whole("park_after", park_after),
+            ttl_ms=ttl_ms(ttl),
+            max_batches=whole("concurrency", concurrency),
         )
         setattr(request, "from", start)
         await _group.consume(self._cluster, request, handler, on_resync)

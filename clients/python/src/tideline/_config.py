@@ -1,4 +1,5 @@
 import contextlib
+import math
 import os
 import re
 from collections.abc import Iterable
@@ -8,6 +9,7 @@ from pathlib import Path
 import grpc
 
 from ._errors import RefusedError, invalid
+from ._numbers import number
 
 _ADDR = re.compile(r"(?:(?:https?|grpc|tcp|tideline)://)?((?:[\w.-]+|\[[\w:.%]+\]):(\d+))/?", re.IGNORECASE | re.ASCII)
 
@@ -69,8 +71,8 @@ def configure(
     secure = ca is not None or token or any(addr.lower().startswith("https:") for addr in given)
 
     # A call that was repeated for much longer could outlast its idempotency key, and take effect twice.
-    if not 0 < timeout <= 60:
-        raise invalid("the timeout must be above 0, and at most 60 seconds")
+    number("timeout", timeout, 0.001, 60)
+    number("max_pending_bytes", max_pending_bytes, 0, math.inf, "bytes")
     tls = Trust(ca) if secure else None
     metadata = {"authorization": f"Bearer {token}"} if token else {}
     return Config(list({_parse_addr(addr) for addr in given}), tls, metadata, timeout, max_pending_bytes)
