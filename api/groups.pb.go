@@ -179,7 +179,7 @@ type GroupDefinition struct {
 	Overtaken []uint32 `protobuf:"varint,6,rep,packed,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// Set by the node: whom the group's state is charged to.
 	Tenant uint64 `protobuf:"varint,7,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// The Unix time at which it starts, if that was then still ahead. It gets no earlier event.
+	// The Unix time at which it starts. It gets no earlier event.
 	NotBeforeMs int64 `protobuf:"varint,61,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
 	// The same in a command. It is never stored, since earlier releases' resets send back what they have read.
 	NewNotBeforeMs int64 `protobuf:"varint,62,opt,name=new_not_before_ms,json=newNotBeforeMs,proto3" json:"new_not_before_ms,omitempty"`

@@ -6602,7 +6602,7 @@ type BackupPart_SavedCursor struct {
 	Nexts []uint64 `protobuf:"varint,5,rep,packed,name=nexts,proto3" json:"nexts,omitempty"`
 	// Set alone with name, for a value that is no cursor of this cluster.
 	Value []byte `protobuf:"bytes,6,opt,name=value,proto3,oneof" json:"value,omitempty"`
-	// Its reader began at this time, which was then still ahead, and gets no earlier event.
+	// Its reader began at this time, and gets no earlier event.
 	NotBeforeMs   int64 `protobuf:"varint,7,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"not_before_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -138,10 +138,10 @@ func (c *Client) createGroup(ctx context.Context, g *api.GroupDefinition, start 
 
 // startGroup begins a generation of g by a command that send makes, and sets its number.
 func (c *Client) startGroup(ctx context.Context, g *api.GroupDefinition, start Start, send func() (Ack, error)) (_ *api.GroupLag, err error) {
-	g.NewNotBeforeMs = stillAhead(start.time)
 	if g.Start, err = c.offsetsOf(ctx, g.Streams, start); err != nil {
 		return nil, err
 	}
+	g.NewNotBeforeMs = c.notBefore(start.time)
 	ack, err := send()
 	if err != nil {
 		return nil, err

@@ -15,6 +15,9 @@ import (
 // Oldest is a time before every event. A watch since then begins with the oldest that is retained.
 var Oldest = time.UnixMilli(0)
 
+// present marks the time "now". A reader that starts then wants all that is appended later, whatever the clocks say.
+var present = time.FixedZone("now", 0)
+
 // ParseTime reads "oldest", "now", a time in RFC 3339, or a duration ago. Empty text gives the zero time.
 func ParseTime(text string) (time.Time, error) {
 	switch strings.ToLower(strings.TrimSpace(text)) {
@@ -23,7 +26,7 @@ func ParseTime(text string) (time.Time, error) {
 	case "oldest":
 		return Oldest, nil
 	case "now":
-		return time.Now(), nil
+		return time.Now().In(present), nil
 	}
 	at, err := input.Moment(text, time.Now())
 	if err != nil {
@@ -40,7 +43,7 @@ func (c *Client) seek(ctx context.Context, filter *api.Filter, first uint32, cou
 	if filter.Kind == api.Filter_SHARD {
 		filter = &api.Filter{Kind: api.Filter_STREAMS}
 	}
-	notBefore := stillAhead(at)
+	notBefore := c.notBefore(at)
 	type found struct{ history, next uint64 }
 	inShards, err := eachShard(ctx, c, func(ctx context.Context, shard uint32) (found, error) {
 		if shard < first || shard >= first+uint32(count) {
@@ -73,12 +76,17 @@ func (c *Client) seek(ctx context.Context, filter *api.Filter, first uint32, cou
 	return Cursor(p.String()), nil
 }
 
-// stillAhead returns a time as Unix milliseconds if it is yet to come, and otherwise 0. No offset can stand for such a time.
-func stillAhead(at time.Time) int64 {
-	if at.After(time.Now()) {
-		return at.UnixMilli()
+// notBefore returns the time, as Unix milliseconds, that a reader which starts at it must keep, or 0. No offset
+// can stand for a time: even one that has passed here may be yet to come by a writer's clock.
+func (c *Client) notBefore(at time.Time) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// An older node refuses a cursor with a time, which would end a watch that moves to it.
+	mayMeetOlder := c.session.ClusterVersion() < api.ClusterVersionCertain
+	if !at.After(Oldest) || at.Location() == present || mayMeetOlder && !at.After(time.Now()) {
+		return 0
 	}
-	return 0
+	return at.UnixMilli()
 }
 
 func (c *Client) searchFor(ctx context.Context, shard uint32, filter *api.Filter, at time.Time) timeSearch {

@@ -38,6 +38,37 @@ func TestAStartThatIsStillAheadGivesNoEarlierEvent(t *testing.T) {
 	}
 }
 
+// A given time stands for the clock of a writer that is an hour behind.
+func TestAStartInThePastGivesNoEarlierEventOfASlowWriter(t *testing.T) {
+	ctx, c := connect(t, client.Config{Addrs: ownCluster(t, time.Hour).addrs})
+	name, at := newName(), time.Now().Add(-time.Minute)
+	watcher := must(c.WatchStreams(ctx, name, client.WatchOptions{Since: at}))
+	defer watcher.Close()
+	resumed := must(c.WatchStreams(ctx, name, client.WatchOptions{After: watcher.Cursor()}))
+	defer resumed.Close()
+	fromNow := must(c.WatchStreams(ctx, name, client.WatchOptions{Since: must(client.ParseTime("now"))}))
+	defer fromNow.Close()
+	page := must(c.Read(ctx, name, client.ReadOptions{Since: at}))
+	must(0, c.CreateGroup(ctx, client.Group{Name: name, Streams: name}, client.StartAt(at)))
+
+	must(c.AppendWith(ctx, name, client.AppendOptions{Time: new(at.Add(-time.Hour))}, []byte("early")))
+	must(c.Append(ctx, name, []byte("late")))
+	for reader, got := range map[string]client.Event{
+		"the watch": next(ctx, watcher), "a watch from its cursor": next(ctx, resumed),
+		"the read's next page": must(c.Read(ctx, name, client.ReadOptions{After: page.Cursor()})).Events[0],
+	} {
+		if string(got.Data) != "late" {
+			t.Errorf("%s began with an event %v before its start", reader, at.Sub(got.Time))
+		}
+	}
+	if got := drain(ctx, c, name); got != "late end" {
+		t.Errorf("the group got %q", got)
+	}
+	if got := next(ctx, fromNow); string(got.Data) != "early" {
+		t.Errorf(`a watch since "now" missed an event that was appended after it began`)
+	}
+}
+
 func TestAnEventWithoutATimeHidesNoEarlierOneFromSince(t *testing.T) {
 	t.Parallel()
 	ctx, c := connect(t, client.Config{})

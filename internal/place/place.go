@@ -36,7 +36,7 @@ type Place struct {
 	// Histories has the history that each of Next is an offset of, or is nil if all are of
 	// the cluster's first. They differ while a watch of many shards is crossing a recovery.
 	Histories []uint64
-	// NotBefore is the Unix time, in milliseconds, at which the reader began, if that was then still ahead. It gets no earlier event.
+	// NotBefore is the Unix time, in milliseconds, at which the reader began. It gets no earlier event.
 	NotBefore int64
 }
 

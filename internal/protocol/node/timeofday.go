@@ -23,11 +23,15 @@ type timeOfDay struct {
 	read func() time.Time
 	// own is this machine's clock as of the last tick, and bounded is what events get.
 	own, bounded int64
-	others       map[shardmap.NodeID]int64
+	// fraction is what own has been rounded down by. Without it an event could seem older than its append.
+	fraction time.Duration
+	others   map[shardmap.NodeID]int64
 }
 
 func (c *timeOfDay) tick(now time.Duration, members []shardmap.Member) {
-	c.own = c.read().UnixMilli() - now.Milliseconds()
+	origin := c.read().Add(-now)
+	c.own = origin.UnixMilli()
+	c.fraction = origin.Sub(time.UnixMilli(c.own))
 	c.bounded = c.own
 	heard, latest := false, int64(0)
 	for _, m := range members {
@@ -62,7 +66,7 @@ func (s *shard) eventFields(fields record.Fields, w *write) record.Fields {
 	if s.node.host.Map.ClusterVersion() < api.ClusterVersionHeaders {
 		return fields
 	}
-	unixMs := s.node.timeOfDay.bounded + w.Arrived.Milliseconds()
+	unixMs := s.node.timeOfDay.bounded + (s.node.timeOfDay.fraction + w.Arrived).Milliseconds()
 	if w.TimeMs != nil {
 		unixMs = min(unixMs, *w.TimeMs)
 	}
