@@ -49,7 +49,7 @@ func (z *zone) checkLookalike(ctx context.Context, name, service string) error {
 			}
 			return nil
 		}
-		if _, err := shared(ctx, &z.listing, "", z.listLookalikes); err != nil {
+		if _, err := z.listing.share(ctx, "", z.listLookalikes); err != nil {
 			return errNoAnswer
 		}
 	}

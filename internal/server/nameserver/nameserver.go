@@ -72,6 +72,11 @@ func Start(c Config, registry Registry, limit func(net.Listener) net.Listener) (
 				_ = w.Close() // Over TCP, half an answer may have left. The resolver asks again.
 			}
 		})
+		if server.PacketConn != nil {
+			limitPackets(server)
+		} else {
+			server.DecorateReader = func(r dns.Reader) dns.Reader { return shortQueries{r} }
+		}
 		// Shutdown works only on a server that has started.
 		started := make(chan struct{})
 		server.NotifyStartedFunc = sync.OnceFunc(func() { close(started) })

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/harborline/tideline/api"
 )
 
@@ -44,7 +42,7 @@ type view struct {
 }
 
 type views struct {
-	updates singleflight.Group
+	updates flights[roster]
 
 	mu        sync.Mutex
 	byService map[string]*view
@@ -83,22 +81,7 @@ func (z *zone) rosterOf(ctx context.Context, service string, allowed time.Durati
 	if v, r := z.views.find(service); v != nil && time.Since(r.asOf) <= viewFreshFor {
 		return r, nil
 	}
-	return shared(ctx, &z.views.updates, service, func(ctx context.Context) (roster, error) { return z.update(ctx, service, allowed) })
-}
-
-// shared runs work once for all the queries that want it at the same time, and doesn't end it with the first.
-func shared[T any](ctx context.Context, flights *singleflight.Group, key string, work func(context.Context) (T, error)) (none T, _ error) {
-	done := flights.DoChan(key, func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookupTimeout)
-		defer cancel()
-		return work(ctx)
-	})
-	select {
-	case result := <-done:
-		return result.Val.(T), result.Err
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
+	return z.views.updates.share(ctx, service, func(ctx context.Context) (roster, error) { return z.update(ctx, service, allowed) })
 }
 
 func (z *zone) update(ctx context.Context, service string, allowed time.Duration) (roster, error) {

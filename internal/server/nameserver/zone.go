@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/harborline/tideline/api"
 )
@@ -38,9 +37,10 @@ type zone struct {
 	prefixes []string
 	registry Registry
 
+	waiting    waitingRoom
 	views      views
 	lookalikes atomic.Pointer[lookalikes]
-	listing    singleflight.Group
+	listing    flights[*lookalikes]
 }
 
 // An asker is where a query came from.
@@ -71,8 +71,9 @@ func (z *zone) reply(ctx context.Context, query *dns.Msg, from asker) *dns.Msg {
 		room = dns.MaxMsgSize
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
+	strip(query)
+	ctx, leave := z.waiting.enter(ctx)
+	defer leave()
 	switch records, err := z.records(ctx, query.Question[0], from); {
 	case errors.Is(err, errOtherZone):
 		reply.Rcode = dns.RcodeRefused
