@@ -61,6 +61,8 @@ type eventLoop struct {
 	lastReach atomic.Pointer[timedReach]
 	// tokensGoodUntil is the node's TokensGoodUntil, as of the last turn.
 	tokensGoodUntil atomic.Int64
+	// clockBase is the same for its ClockBase.
+	clockBase atomic.Int64
 	// arrivals has, for each of the poller's sets, the requests that its thread has read and not yet offered to the inbox.
 	arrivals [poller.MaxSets]arrivals
 
@@ -124,6 +126,7 @@ func (l *eventLoop) step() (next time.Duration) {
 	if m := l.node.Map(); m != nil && m.Cluster != l.cluster.Load() {
 		l.cluster.Store(m.Cluster)
 	}
+	l.clockBase.Store(l.node.ClockBase())
 	l.tokensGoodUntil.Store(int64(l.node.TokensGoodUntil()))
 
 	switch {
@@ -176,6 +179,14 @@ func (last *timedReach) asOf(at time.Duration) node.Reach {
 		return last.Reach
 	}
 	return node.Reach{Unfit: true} // Its turns have stopped.
+}
+
+// timeOfDay is guard.Guard.TimeOfDay. Any goroutine may call it.
+func (l *eventLoop) timeOfDay() time.Time {
+	if base := l.clockBase.Load(); base != 0 {
+		return time.UnixMilli(base).Add(now())
+	}
+	return time.Now()
 }
 
 // tokensInDoubt is guard.Guard.InDoubt. Any goroutine may call it.

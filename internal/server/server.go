@@ -88,6 +88,9 @@ type Config struct {
 	// LocalAddr is the source address for dials.
 	LocalAddr net.Addr
 
+	// timeOfDay replaces the machine's clock.
+	timeOfDay func() time.Time
+
 	// serverTLS and clientTLS come from Certs, and are nil without.
 	serverTLS, clientTLS func() *tls.Config
 	// certProblems is for node.World.Problems.
@@ -101,6 +104,9 @@ type Config struct {
 func Run(ctx context.Context, c Config) error {
 	if c.Log == nil {
 		c.Log = slog.Default()
+	}
+	if c.timeOfDay == nil {
+		c.timeOfDay = time.Now
 	}
 	var err error
 	if c.Node.Addr, err = advertised(c); err != nil {
@@ -150,7 +156,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	}
 	defer l.poller.Close(flushLimit)
 	l.guard = guard.New(c.Certs == "", c.Limits)
-	l.guard.InDoubt, l.guard.Cluster = l.tokensInDoubt, l.cluster.Load
+	l.guard.InDoubt, l.guard.Cluster, l.guard.TimeOfDay = l.tokensInDoubt, l.cluster.Load, l.timeOfDay
 	store, err := storage.Open(storage.Options{
 		Dir: c.Dir, NoteDir: storage.DefaultNoteDir(), FS: c.FS, MaxBytes: c.MaxBytes, PackAfter: c.PackAfter, Log: c.Log, Stalls: l.stalls,
 		Post: l.inbox.post,
@@ -233,7 +239,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 
 		ClientLag: l.clientLag, WriteLag: l.writeLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
 		Problems:  c.problems(ctx),
-		TimeOfDay: time.Now,
+		TimeOfDay: c.timeOfDay,
 		Archive:   archive,
 
 		SettleCopy: settleCopy,

@@ -12,7 +12,7 @@ import (
 )
 
 // A token expires by the time of day, as a certificate does. The map's age stands still while the
-// cluster is down, and would let it live on. Each node's guard stops taking it by that node's own
+// cluster is down, and would let it live on. Each node's guard stops taking it by that node's bounded
 // clock, which needs no quorum. The leader then revokes it, so that a clock which is set back can't revive it.
 
 // longestLifetimeMs keeps a token's expiry from overflowing.

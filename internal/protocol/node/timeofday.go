@@ -44,6 +44,9 @@ func (c *timeOfDay) tick(now time.Duration, members []shardmap.Member) {
 	}
 }
 
+// ClockBase returns the bounded clock, or 0 before the first tick.
+func (n *Node) ClockBase() int64 { return n.timeOfDay.bounded }
+
 // latest returns the clock that is furthest ahead, of those that the node has heard.
 func (c *timeOfDay) latest() int64 {
 	return slices.Max(slices.AppendSeq([]int64{c.own}, maps.Values(c.others)))

@@ -41,6 +41,8 @@ type Guard struct {
 	InDoubt func() bool
 	// Cluster returns the id of the node's cluster, or 0. The node knows that before it is sure of the tokens.
 	Cluster func() uint64
+	// TimeOfDay is the clock by which tokens expire. Like InDoubt, it must not be replaced later.
+	TimeOfDay func() time.Time
 
 	limits Limits
 	// connections and bytes are what all tokens share.
@@ -60,7 +62,8 @@ type Guard struct {
 
 // New returns a guard. An open one gives every right to anyone.
 func New(open bool, l Limits) *Guard {
-	g := &Guard{limits: l.withDefaults(), own: map[string]*Pass{}, InDoubt: func() bool { return false }, Cluster: func() uint64 { return 0 }}
+	g := &Guard{limits: l.withDefaults(), own: map[string]*Pass{}}
+	g.InDoubt, g.Cluster, g.TimeOfDay = func() bool { return false }, func() uint64 { return 0 }, time.Now
 	g.connections, g.bytes = newPool(g.limits.ofNode().Connections), newPool(g.limits.ofNode().Bytes)
 	g.strangers = g.strangerAccount()
 	if open {
@@ -82,10 +85,8 @@ func (g *Guard) Update(cluster uint64, tokens access.Tokens) {
 		}
 		pass := g.passes[token.Serial]
 		if pass == nil {
-			pass = newPass(token.Rights, account)
-			pass.Serial, pass.Tenant = token.Serial, tenant
+			pass = g.passFor(&token, account)
 			account.madeToken(time.Now())
-			pass.endAt(token.ExpiresMs)
 		}
 		passes[token.Serial], accounts[tenant] = pass, account
 	}
@@ -95,6 +96,13 @@ func (g *Guard) Update(cluster uint64, tokens access.Tokens) {
 		}
 	}
 	g.cluster, g.tokens, g.passes, g.accounts = cluster, tokens, passes, accounts
+}
+
+func (g *Guard) passFor(token *access.Token, account *Account) *Pass {
+	pass := newPass(token.Rights, account)
+	pass.Serial, pass.Tenant = token.Serial, token.Tenant()
+	pass.endAt(token.ExpiresMs, g.TimeOfDay)
+	return pass
 }
 
 // MayMakeToken reports whether the tenant of a pass has kept to its pace. Without one, a
@@ -124,12 +132,37 @@ func (g *Guard) Admit(text string) (*Pass, error) {
 	if g.anyone != nil {
 		return g.anyone, nil
 	}
+	pass, err := g.lookUp(text)
+	if err == nil && pass.Revoked() {
+		return g.readmit(pass.Serial)
+	}
+	return pass, err
+}
+
+// readmit replaces a pass that was ended by a clock which has since come back.
+func (g *Guard) readmit(serial access.TokenID) (*Pass, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	token := g.tokens.Find(serial)
+	switch {
+	case token == nil || token.HasExpired(g.TimeOfDay().Add(clockJitter).UnixMilli()):
+		return nil, access.ErrWrong
+	case g.InDoubt():
+		return nil, ErrBehind
+	case g.passes[serial].Revoked():
+		g.passes[serial] = g.passFor(token, g.passes[serial].Account)
+	}
+	return g.passes[serial], nil
+}
+
+// clockJitter keeps TimeOfDay's small steps back from reviving a token that has just expired.
+const clockJitter = time.Second
+
+func (g *Guard) lookUp(text string) (*Pass, error) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	token, err := g.tokens.Verify(g.cluster, text)
-	if err == nil && g.passes[token.Serial].Revoked() {
-		return nil, access.ErrWrong // It has expired.
-	} else if err == nil && g.InDoubt() {
+	if err == nil && g.InDoubt() {
 		return nil, ErrBehind
 	} else if err == nil {
 		return g.passes[token.Serial], nil
@@ -204,12 +237,12 @@ func newPass(rights access.Rights, account *Account) *Pass {
 
 // endAt ends the pass at a time of day in Unix milliseconds, unless that is 0. It looks at
 // the clock again each second, since a timer doesn't follow a clock that is set or a machine that sleeps.
-func (p *Pass) endAt(unixMs int64) {
+func (p *Pass) endAt(unixMs int64, timeOfDay func() time.Time) {
 	if unixMs == 0 || p.Revoked() {
 		return
 	}
-	if left := time.Until(time.UnixMilli(unixMs)); left > 0 {
-		time.AfterFunc(min(left, time.Second), func() { p.endAt(unixMs) })
+	if left := time.UnixMilli(unixMs).Sub(timeOfDay()); left > 0 {
+		time.AfterFunc(min(left, time.Second), func() { p.endAt(unixMs, timeOfDay) })
 	} else {
 		p.revoke()
 	}

@@ -1,7 +1,10 @@
 package guard
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
@@ -42,4 +45,29 @@ func TestATenantCannotMakeTokensFasterThanTheyCanBeRevoked(t *testing.T) {
 	if pass.Serial < tokensAtOnce {
 		t.Errorf("it was stopped after %d", pass.Serial)
 	}
+}
+
+func TestATokenIsTakenAgainOnceAClockThatJumpedHasComeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ahead atomic.Int64
+		g, text := New(false, Limits{}), access.Text(1, 1, "secret")
+		g.TimeOfDay = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+		g.Update(1, access.Tokens{Issued: 1, Live: []access.Token{{Serial: 1, Hash: access.Hash(text), ExpiresMs: time.Now().Add(time.Minute).UnixMilli()}}})
+
+		ahead.Store(int64(time.Hour))
+		time.Sleep(10 * time.Second)
+		if _, err := g.Admit(text); err != access.ErrWrong {
+			t.Errorf("past its time, the token got %v", err)
+		}
+		ahead.Store(0)
+		pass, err := g.Admit(text)
+		if again, _ := g.Admit(text); err != nil || pass.Revoked() || again != pass {
+			t.Fatalf("with the clock right again, the token got %v", err)
+		}
+		time.Sleep(50 * time.Second)
+		synctest.Wait()
+		if _, err := g.Admit(text); err != access.ErrWrong || !pass.Revoked() {
+			t.Errorf("at its true end, the token got %v, and its pass has ended: %v", err, pass.Revoked())
+		}
+	})
 }
