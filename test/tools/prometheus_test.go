@@ -57,14 +57,9 @@ scrape_configs:
 // The service that Prometheus finds and scrapes is one of the nodes themselves.
 func TestPrometheusScrapesARegisteredService(t *testing.T) {
 	t.Parallel()
-	c, dir, listen := startCluster(t), t.TempDir(), net.JoinHostPort(ownHost(), "19090")
+	c := startCluster(t)
 	c.register(client.Instance{Service: "infra/log", Name: "0", Endpoint: c.addr, Meta: map[string]string{"rack": "r7"}})
-	config := filepath.Join(dir, "prometheus.yaml")
-	check(t, os.WriteFile(config, fmt.Appendf(nil, prometheusConfig, c.addr), 0o600))
-	start(t, "prometheus", "--config.file", config, "--storage.tsdb.path", filepath.Join(dir, "data"), "--web.listen-address", listen)
-	get := func(path string) func() string {
-		return func() string { return attempt(t, "curl", "-sS", listen+path) }
-	}
+	get := startPrometheus(t, fmt.Sprintf(prometheusConfig, c.addr))
 	await(t, get("/api/v1/query?query=tideline_shards"), `"rack":"r7"`, `,"4"]`)
 
 	// Without a quorum, discovery fails, and Prometheus keeps the target that it has.
@@ -72,4 +67,35 @@ func TestPrometheusScrapesARegisteredService(t *testing.T) {
 	await(t, func() string { return attempt(t, "curl", "-sSi", c.addr+"/v1/prometheus?prefix=infra/") }, "HTTP/1.1 50")
 	await(t, get("/api/v1/query?query=tideline_members_unreachable"), `,"2"]`)
 	expect(t, get("/api/v1/targets")(), `"rack":"r7"`)
+}
+
+// startPrometheus returns a way to ask its API.
+func startPrometheus(t *testing.T, config string) (get func(path string) func() string) {
+	dir, listen := t.TempDir(), net.JoinHostPort(ownHost(), "19090")
+	file := filepath.Join(dir, "prometheus.yaml")
+	check(t, os.WriteFile(file, []byte(config), 0o600))
+	start(t, "prometheus", "--config.file", file, "--storage.tsdb.path", filepath.Join(dir, "data"), "--web.listen-address", listen)
+	return func(path string) func() string {
+		return func() string { return attempt(t, "curl", "-sS", listen+path) }
+	}
+}
+
+func TestTheManualsRecipeForPrometheusWithTokens(t *testing.T) {
+	t.Parallel()
+	c, _, _ := startSecure(t)
+	dir, target := t.TempDir(), ownHost()+":8001"
+	c.register(client.Instance{Service: "payments/api", Name: "a", Endpoint: target})
+	for name, rights := range map[string]client.Rights{"monitor.token": {Monitor: true}, "reader.token": {Read: []string{"payments/"}}} {
+		token, err := c.client.CreateToken(t.Context(), name, rights)
+		check(t, err)
+		check(t, os.WriteFile(filepath.Join(dir, name), []byte(token+"\n"), 0o600))
+	}
+	manual, err := os.ReadFile(filepath.Join(root, "docs/security.md"))
+	check(t, err)
+	recipe := regexp.MustCompile("scrape_configs:[^`]*").FindString(string(manual))
+	recipe = strings.NewReplacer("node1.example:7400", c.addr, "/etc/tideline/ca.crt", c.CA(), "/etc/tideline", dir).Replace(recipe)
+
+	get := startPrometheus(t, "global: {scrape_interval: 1s}\n"+recipe)
+	await(t, get("/api/v1/query?query=tideline_shards"), `,"4"]`)
+	await(t, get("/api/v1/targets"), target)
 }
