@@ -4707,7 +4707,7 @@ func (x *Batch) GetGeneration() uint64 {
 
 type AcknowledgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// NOT_FOUND says that it has ended, or is at another node.
+	// NOT_FOUND says that it has ended or, over HTTP, is at another node.
 	Member string `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// The batches that have been handled. Naming one twice does no harm.
 	Ids      []uint64                      `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`

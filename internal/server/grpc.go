@@ -1,6 +1,9 @@
 package server
 
 import (
+	"context"
+	"crypto/tls"
+	"net"
 	"time"
 
 	"google.golang.org/grpc"
@@ -23,4 +26,15 @@ func newGRPCServer(g *guard.Guard) *grpc.Server {
 		// Fixed windows spare each connection the pings that would size them. The guard sets a stream's.
 		grpc.StaticConnWindowSize(4<<20),
 	)...)
+}
+
+// dialGRPC is gateway.Gateway.DialNode.
+func (c Config) dialGRPC(ctx context.Context, addr string) (net.Conn, error) {
+	dialer := c.dialer()
+	if c.clientTLS == nil {
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	config := c.clientTLS().Clone()
+	config.NextProtos, config.Certificates = []string{"h2"}, nil // The caller's token is its only credential.
+	return (&tls.Dialer{NetDialer: &dialer, Config: config}).DialContext(ctx, "tcp", addr)
 }

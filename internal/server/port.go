@@ -37,6 +37,7 @@ func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Pe
 	status := &statusCache{build: l.status}
 	l.recentStatus = status
 	service := gateway.New(c.Node.Addr, l.dialLocal, l.reach)
+	service.DialNode = c.dialGRPC
 	others, err := newTranslators(c, l.guard, service, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits, Stalls: l.stalls, SocketThreads: l.poller.SocketThreads, CertificateEnds: c.certEnds})
 	if err != nil {
 		listener.Close()

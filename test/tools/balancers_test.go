@@ -39,9 +39,16 @@ func (c cluster) shippedConfig(name string, replacements ...string) string {
 
 func TestCallersBehindHAProxyOutlastARollingRestart(t *testing.T) {
 	t.Parallel()
-	c, addr := startCluster(t), ownHost()+":7400"
-	start(t, "haproxy", "-db", "-f", c.shippedConfig("haproxy.cfg", "bind :7400", "bind "+addr, "maxconn 8000", "maxconn 100"))
+	c := startCluster(t)
+	addr := c.startHAProxy()
 	c.restartUnderCallers(addr, addr)
+}
+
+// startHAProxy returns its address.
+func (c cluster) startHAProxy() string {
+	addr := ownHost() + ":7400"
+	start(c.t, "haproxy", "-db", "-f", c.shippedConfig("haproxy.cfg", "bind :7400", "bind "+addr, "maxconn 8000", "maxconn 100"))
+	return addr
 }
 
 // startNginx returns its addresses.
@@ -104,6 +111,30 @@ func TestAMemberBehindNginxAcknowledgesAtItsOwnNode(t *testing.T) {
 	for range 10 {
 		if answer := run(t, "curl", "-s", "http://"+httpAddr+"/v1/acknowledge", "-d", "{"+member+"}"); !strings.Contains(answer, "valid_ms") {
 			t.Fatalf("the answer to {%s} was %s", member, answer)
+		}
+	}
+}
+
+func TestAMemberBehindNginxOutlastsTheReturnOfAnotherNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	grpcAddr, httpAddr := c.startNginx()
+	await(t, func() string { return attempt(t, "curl", "-s", "http://"+httpAddr+"/servingz") }, "serving")
+	check(t, c.Node(0).Stop(t.Context()))
+	members := map[string]api.TidelineClient{}
+	for range 30 { // nginx would have sent about a third of them to the stopped node.
+		service := dialGRPC(t, grpcAddr)
+		batches, err := service.Consume(t.Context(), &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 120_000})
+		check(t, err)
+		pulse, err := batches.Recv()
+		check(t, err)
+		members[pulse.Member] = service
+	}
+	check(t, c.Node(0).Start())
+	check(t, c.WaitRepaired(t.Context()))
+	for member, service := range members {
+		if answer, err := service.Acknowledge(t.Context(), &api.AcknowledgeRequest{Member: member}); answer.GetValidMs() == 0 {
+			t.Errorf("%s got %v, %v", member, answer, err)
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (g *Gateway) Consume(r *api.ConsumeRequest, stream api.Tideline_ConsumeServ
 		t.members.Store(name, m)
 		defer t.members.Delete(name)
 		err = m.relay(ctx, int(cmp.Or(r.MaxEvents, defaultBatchEvents)), func(b *api.Batch) error {
-			b.Member, b.Node, b.Generation = name, g.addr, m.Generation()
+			b.Member, b.Node, b.Generation = memberAt(name, g.addr), g.addr, m.Generation()
 			return stream.Send(b)
 		})
 		return m.finish(cmp.Or(context.Cause(ctx), forbidden(err)))
@@ -179,6 +179,10 @@ func (m *member) finish(why error) error {
 // Acknowledge implements api.TidelineServer.
 func (g *Gateway) Acknowledge(ctx context.Context, r *api.AcknowledgeRequest) (*api.AcknowledgeResponse, error) {
 	return callAs(ctx, g, func(ctx context.Context, t *tenant) (*api.AcknowledgeResponse, error) {
+		var addr string
+		if r.Member, addr = splitMember(r.Member); addr != "" && addr != g.addr {
+			return g.passOn(ctx, t, addr, r)
+		}
 		found, _ := t.members.Load(r.Member)
 		m, _ := found.(*member)
 		if m == nil || !m.acknowledge(r) {

@@ -9,6 +9,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"time"
 
@@ -29,6 +30,9 @@ var errStopping = errors.New("the node is stopping: call another")
 // A Gateway implements api.TidelineServer.
 type Gateway struct {
 	api.UnimplementedTidelineServer
+	// DialNode connects to another member's port, for gRPC. It must be set before the first call.
+	DialNode func(ctx context.Context, addr string) (net.Conn, error)
+
 	addr string
 	dial func(*guard.Pass) clientcore.LocalConn
 	// reach says what the node can do for its callers now.

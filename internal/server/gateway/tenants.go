@@ -28,8 +28,9 @@ type tenant struct {
 	// surveys counts its calls of Status.
 	surveys atomic.Int64
 	// members has a *member for each of its calls of Consume, by name.
-	members sync.Map
-	locks   lockLines
+	members  sync.Map
+	locks    lockLines
+	gateways otherGateways
 
 	// The gateway's lock guards the rest.
 	calls int
@@ -75,6 +76,7 @@ func (g *Gateway) keep(pass *guard.Pass, t *tenant) {
 	life, release := pass.Begin(g.stopping)
 	defer release()
 	defer t.client.Close()
+	defer t.gateways.close()
 	look := time.NewTicker(idleAfter)
 	defer look.Stop()
 	for {

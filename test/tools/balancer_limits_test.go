@@ -1,0 +1,60 @@
+//go:build tools
+
+package tools
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// dialGRPC returns a stock client with a connection of its own.
+func dialGRPC(t *testing.T, addr string) api.TidelineClient {
+	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	check(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return api.NewTidelineClient(conn)
+}
+
+func TestTheBalancersCarryAsMuchAsANodeDoes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.register(client.Instance{Service: "web", Name: "a", Meta: map[string]string{"k": strings.Repeat("v", 3900)}})
+	haproxy := c.startHAProxy()
+	nginxGRPC, nginxHTTP := c.startNginx()
+	for name, addrs := range map[string][2]string{"HAProxy": {haproxy, haproxy}, "nginx": {nginxGRPC, nginxHTTP}} {
+		service, probe := dialGRPC(t, addrs[0]), "http://"+addrs[1]+"/healthz"
+		await(t, func() string { return attempt(t, "curl", "-si", probe) }, "200 OK")
+
+		t.Run(name+"/a conflict that quotes a large registration", func(t *testing.T) {
+			_, err := service.Register(t.Context(), &api.RegisterRequest{Registration: &api.Registration{Service: "web", Instance: "a", TtlMs: 60_000}, IfAbsent: true})
+			if s := status.Convert(err); s.Code() != codes.FailedPrecondition || len(s.Details()) != 1 || s.Details()[0].(*api.Conflict).Registration == nil {
+				t.Errorf("got %v", err)
+			}
+		})
+		t.Run(name+"/a header as long as a cursor of many shards", func(t *testing.T) {
+			expect(t, attempt(t, "curl", "-si", "-H", "Last-Event-ID: "+strings.Repeat("c", 60_000), probe), "200 OK")
+		})
+		t.Run(name+"/hundreds of watches on one connection", func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), patience/2)
+			defer cancel()
+			for i := range 200 {
+				watch, err := service.Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "orders"}})
+				if err == nil {
+					_, err = watch.Recv()
+				}
+				if err != nil {
+					t.Fatalf("after %d: %v", i, err)
+				}
+			}
+		})
+	}
+}
