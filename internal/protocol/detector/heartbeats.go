@@ -19,6 +19,9 @@ const (
 
 func (d *Detector) period() time.Duration { return d.Suspicion / beatsPerSuspicion }
 
+// beatGap is the time between this node's heartbeats. Their pings show a Backlog, which a long Suspicion must not hide.
+func (d *Detector) beatGap() time.Duration { return min(d.period(), timing.Sweep) }
+
 // Beat sends heartbeats if they are due, or if there is news.
 func (d *Detector) Beat(said peer.Health) {
 	said.Busy, said.Overloaded, said.Congested = d.load.Busy(), d.load.Overloaded(), d.load.Congested()
@@ -26,7 +29,7 @@ func (d *Detector) Beat(said peer.Health) {
 		d.news = true
 		d.noteChange()
 	}
-	period := d.period()
+	period := d.beatGap()
 	if said.Rationing || d.queuedAtBeat || d.queueing.Longest >= timing.BackgroundDelay/2 {
 		period = min(period, timing.QueueSample) // A long Suspicion must not slow flow control down.
 	}

@@ -54,11 +54,8 @@ func (w *work) forgetPings(now time.Duration) {
 // unread. Only this node's own stamps can show that, so it is how overdue the answer to a ping is.
 func (d *Detector) Backlog(partner shardmap.NodeID) time.Duration {
 	w, now := &d.state(partner).work, d.host.Now()
-	return max(now-cmp.Or(w.echoed, now)-d.period(), now-cmp.Or(w.awaited, now))
+	return max(now-cmp.Or(w.echoed, now)-d.beatGap(), now-cmp.Or(w.awaited, now))
 }
-
-// PingSoon keeps a long Suspicion from hiding a Backlog.
-func (d *Detector) PingSoon() { d.news = d.news || d.clock-d.lastBeat >= timing.Sweep }
 
 func (d *Detector) onPong(s *state, pong peer.Ping) {
 	if pong.Boot == d.host.From.Boot {

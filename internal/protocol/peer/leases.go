@@ -14,6 +14,9 @@ type LeaseMessages struct {
 	// A RollCall is answered at once by Present. See silence/rollcall.go.
 	RollCall bool `cbor:"2,keyasint,omitempty"`
 	Present  bool `cbor:"3,keyasint,omitempty"`
+	// Called dates a RollCall, and comes back as Answering. It goes only to binaries that know cluster version 3.
+	Called    *Ping `cbor:"12,keyasint,omitempty"`
+	Answering *Ping `cbor:"13,keyasint,omitempty"`
 	// Hears names members that the sender has just heard, and whose link with the receiver has failed.
 	Hears []shardmap.NodeID `cbor:"4,keyasint,omitempty"`
 	// Lost tells a node that has just started how long members have been out of reach.

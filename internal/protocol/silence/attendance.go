@@ -49,6 +49,10 @@ type attendance struct {
 	state presence
 	// heardAt is when anything last came from it, and askedAt when it was first asked since, or 0.
 	heardAt, askedAt time.Duration
+	// answeredTo is when the latest call that it has answered was made, or when the present run of calls
+	// began. owesAnswer is set if the last sweep made one.
+	answeredTo time.Duration
+	owesAnswer bool
 	// thawedAt is the earliest that it may go from returning to present.
 	thawedAt time.Duration
 	// steadySince is when it was last out of reach, or was first heard in this boot.
@@ -100,6 +104,10 @@ func (h *hearsay) noteLost(by time.Duration) {
 
 // update moves the member to its next state. hasDetour is asked only if it is out of reach.
 func (a *attendance) update(m *health.Member, now time.Duration, hasDetour func() bool) {
+	if !a.owesAnswer {
+		a.answeredTo = now
+	}
+	a.owesAnswer = false
 	inReach := m.Punctual() && (a.askedAt == 0 || now-a.askedAt <= timing.RollCallWait)
 	if !inReach || m.Boot != a.boot {
 		a.steadySince, a.boot = now, m.Boot
@@ -120,6 +128,11 @@ func (a *attendance) update(m *health.Member, now time.Duration, hasDetour func(
 		// The others took a while to miss the member too.
 		a.stranded = Absence{From: max(a.absence.From, now-timing.RollCallWait), By: now}
 	}
+}
+
+// provenAt returns when the member was last heard, leaving out what came while its answers were overdue.
+func (a *attendance) provenAt() time.Duration {
+	return min(a.heardAt, a.answeredTo+timing.RollCallWait)
 }
 
 // becomePresent takes a member that is heard only for moments, between long absences, to be stuck.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/host"
@@ -14,7 +15,8 @@ import (
 
 // Before a lease runs out, its writer must know which members it can reach. Heartbeats can't
 // tell it in time: those of far members are seconds apart, and all slow down with --suspicion.
-// So while some lease has missed a renewal, the writer asks the members that it hasn't just heard.
+// So while some lease has missed a renewal, the writer asks them. What a member sent before a cut may
+// go on arriving long after it, so each answer is dated by the writer's own stamp.
 
 // A Roll is what a node knows of each member's presence.
 type Roll struct {
@@ -76,7 +78,11 @@ func (r *Roll) Receive(e *peer.Envelope) {
 		}
 	}
 	if e.RollCall {
-		r.host.To(e.From.Addr, peer.Control).Present = true
+		answer := r.host.To(e.From.Addr, peer.Control)
+		answer.Present, answer.Answering = true, e.Called
+	}
+	if e.Answering != nil && e.Answering.Boot == r.host.From.Boot {
+		a.answeredTo = max(a.answeredTo, e.Answering.Stamp)
 	}
 }
 
@@ -171,18 +177,22 @@ func (r *Roll) reportLost(now time.Duration) {
 	}
 }
 
-// Call asks the members that have not just been heard to answer.
+// Call asks the other members to answer.
 func (r *Roll) Call(now time.Duration) {
-	r.detector.PingSoon()
-	for _, m := range r.host.Map.Members {
-		a := r.attendanceOf(m.ID)
-		if m.ID == r.host.ID() || now-a.heardAt < timing.Sweep/2 {
+	stamp, view := &peer.Ping{Boot: r.host.From.Boot, Stamp: now}, r.detector.View()
+	for i := range view.Members {
+		m := &view.Members[i]
+		if m.ID == r.host.ID() {
 			continue
 		}
-		if a.askedAt == 0 {
+		a, e := r.attendanceOf(m.ID), r.host.To(m.Addr, peer.Control)
+		if a.askedAt == 0 && now-a.heardAt >= timing.Sweep/2 {
 			a.askedAt = now
 		}
-		r.host.To(m.Addr, peer.Control).RollCall = true
+		e.RollCall = true
+		if m.Said.NewestVersion >= api.ClusterVersionCertain {
+			e.Called, a.owesAnswer = stamp, true
+		}
 	}
 }
 
@@ -205,7 +215,7 @@ func (r *Roll) Take(now time.Duration) Count {
 		m := &view.Members[i]
 		a := r.attendanceOf(m.ID)
 		a.update(m, now, func() bool { return r.hasDetour(view, m.ID, now) })
-		members = append(members, member{InReach: a.state.inReach(), Near: m.Near, Drained: drained(r.host.Map, m.Member), HeardAt: a.heardAt})
+		members = append(members, member{InReach: a.state.inReach(), Near: m.Near, Drained: drained(r.host.Map, m.Member), HeardAt: a.provenAt()})
 	}
 	inMinority := r.minority.inMinority(members, now)
 	return Count{InMinority: inMinority, MostHeardSince: mostHeardSince(members, now), Absences: r.absences(inMinority, now)}
@@ -239,9 +249,8 @@ func (r *Roll) absences(inMinority bool, now time.Duration) (absences []Absence)
 		if a.isStuck(now) {
 			absences = append(absences, a.stuck)
 		}
-		// What a member sent before a cut may go on arriving long after it, so that it still seems to be in reach.
-		if late := r.detector.Backlog(m.ID); m.Partner && a.state == present && late > timing.ChannelSilence {
-			absences = append(absences, Absence{From: now - late, By: now})
+		if a.state == present && unplanned && now-a.answeredTo > timing.RollCallWait { // It only seems to be in reach.
+			absences = append(absences, Absence{From: a.answeredTo, By: now})
 		}
 	}
 	return absences

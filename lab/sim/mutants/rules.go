@@ -280,7 +280,10 @@ var All = append([]Mutant{
 		{"protocol/node/doubt.go", "w.at - w.late + ", "w.at + "},
 	}},
 	{"14e", "late messages from nodes that are cut off show them to be in reach", []Edit{
-		{"protocol/silence/rollcall.go", "late > timing.ChannelSilence", "false"},
+		{"protocol/silence/rollcall.go", "now-a.answeredTo > timing.RollCallWait", "false"},
+	}},
+	{"14f", "late messages prove that a writer has heard most nodes", []Edit{
+		{"protocol/silence/rollcall.go", "HeardAt: a.provenAt()", "HeardAt: a.heardAt"},
 	}},
 	{"15a", "leases run down in a minority of the nodes", []Edit{
 		{"protocol/node/doubt.go", "case count.InMinority:", "case count.InMinority && false:"},

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -59,9 +58,6 @@ func TestTimersThatWereLongOnTheirWayHideNoDeadLease(t *testing.T) {
 }
 
 func TestLateTimersHideNoDeadLeaseUnderALongSuspicion(t *testing.T) {
-	if knownbug.Expect(t, "late-timers-pass-with-a-long-suspicion", `is listed without a warning`) {
-		return
-	}
 	config := sim.Config{Tuning: node.Tuning{Suspicion: 2 * time.Minute}}
 	expectLateTimersToHideNothing(t, config, func(_ *story, n *sim.Node) func() { n.Pause(); return n.Resume })
 }
