@@ -1,11 +1,13 @@
-# A clean restart just after the founding holds expiry
+# A clean restart just after the founding held expiry
 
-**Open.** Rank 372: If a node is stopped cleanly within a second of `init`, and returns over a second later, dead leases can expire about a second late.
+**Fixed.** A return from a clean stop never counts as flapping.
 
-**How it showed.** Seed 7049624 failed L1 in [the last long runs](../measurements/the-last-long-runs.md#seeds).
+**How it showed.** The simulator, seed 7049624, failed L1 in [the last long runs](../measurements/the-last-long-runs.md#seeds). A node was stopped cleanly within a second of `init`, and dead leases expired about a second late.
 
-**Cause.** The time before the founding counts as an absence. So the writer has heard that node for under a second between two absences, and holds expiry for 1.3 s, as it would for a node that flaps.
+**Cause.** The time before the founding counts as an absence. So the writer had heard that node for under a second between two absences, and held expiry for 1.3 s, as it would for a node that flaps.
 
-**Options.** None was built. Neither the time before the founding nor a clean stop should count there. Earlier changes to such holds have lost live leases, so this one needs the long runs again.
+**Fix.** A clean stop holds no lease, so its end now begins no hold. The time before a node is first heard still counts: a writer that has just started may be seeing a node that flaps.
 
-**Test.** `TestACleanRestartJustAfterTheFoundingHoldsNoExpiry` is expected to fail.
+**Cost.** None.
+
+**Test.** `TestACleanRestartJustAfterTheFoundingHoldsNoExpiry`.

@@ -1,11 +1,15 @@
-# If a cluster is split in halves, and the cut then moves as a node restarts, the holders left with one node lose their leases
+# If a cluster was split in halves, and the cut then moved as a node restarted, the holders left with one node lost their leases
 
-**Open.** Rank 207: If a cluster is split in halves, and the cut then moves as a node restarts, the holders left with one node lose their leases.
+**Fixed.** An absence that began in a split covers the leases that fell silent up to 20 s after the split ended.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/half-of-the-nodes-misdate-an-absence.py).
+**How it showed.** An independent check of every promise showed it on four real nodes. Its three holders lost their leases before the fix, and kept them in two runs after it.
 
-**Cause.** A node left with exactly half trusts its own date for another's absence (`silence/rollcall.go`).
+**Cause.** A node left with exactly half trusted its own date for another's absence (`silence/rollcall.go`). So holders that fell silent over 20 s after the split began were not taken to be with that node.
 
-**What was tried.** Counting exactly half as outnumbered keeps those leases, in the story and on real nodes. It was not kept, since dead instances then stay listed after half of the nodes have died and one is back or removed: `TestHalfOfTheNodesDelayExpiryUntilOneIsRemoved` and `TestHalfOfTheNodesWithTheVotersDelayExpiryUntilOneIsBack` fail. In the second, as here, the writer loses two nodes, and one returns from a restart with no word of the other.
+**What was tried.** Counting exactly half as outnumbered keeps those leases, but also counts `--away-after` afresh from the end of the split. Dead instances then stay listed after half of the nodes have long been dead and one is back or removed: `TestHalfOfTheNodesDelayExpiryUntilOneIsRemoved` and `TestHalfOfTheNodesWithTheVotersDelayExpiryUntilOneIsBack` fail.
 
-**Tests.** `TestAHolderKeepsItsLeaseWhenASplitInHalvesMovesToItsNodeAsTheOtherRestarts` is expected to fail. `make test-open BUGS=half-of-the-nodes-misdate-an-absence` expects the script to fail.
+**Fix.** The date decided two things. Which leases the absence covers now goes by the end of the split. How long it counts still goes by when the node was lost, so as with any absence, holders are kept only until that node has been gone for `--away-after`.
+
+**Cost.** If half of the nodes die and one returns, holders that die until 20 s after that are marked on time, but expire only once the rest are back, removed or away.
+
+**Test.** `TestAHolderKeepsItsLeaseWhenASplitInHalvesMovesToItsNodeAsTheOtherRestarts`.

@@ -64,6 +64,11 @@ type attendance struct {
 	absence, stranded Absence
 	dating            dating
 	unsureUntil       time.Duration
+	// splitUntil is when the minority ended in which this node lost the member, if it did so in one. With
+	// exactly half of the nodes it keeps its own date, but the other half may have had holders until then.
+	splitUntil time.Duration
+	// planned is set if the absence began with a clean stop.
+	planned bool
 
 	hearsay hearsay
 	// stuck spans its latest reports that it can't forward renewals. Its clients are as good as cut off then.
@@ -120,6 +125,7 @@ func (a *attendance) update(m *health.Member, now time.Duration, hasDetour func(
 		a.state = returning
 	default:
 		a.becomeAbsent(now)
+		a.planned = m.Stopped
 		if hasDetour() {
 			a.state, a.stranded = relayed, Absence{}
 		}
@@ -139,12 +145,12 @@ func (a *attendance) provenAt() time.Duration {
 // It has no time to forward renewals, and each of those moments would use up some of a lease.
 func (a *attendance) becomePresent(now time.Duration) {
 	if a.absence.By != 0 && now-a.absence.From > timing.ChannelSilence {
-		if a.backAt != 0 && a.absence.From-a.backAt < timing.ChannelSilence {
+		if !a.planned && a.backAt != 0 && a.absence.From-a.backAt < timing.ChannelSilence {
 			a.stuck = Absence{From: a.absence.From, By: now}
 		}
 		a.backAt = now
 	}
-	a.state, a.absence, a.stranded = present, Absence{}, Absence{}
+	a.state, a.absence, a.stranded, a.splitUntil = present, Absence{}, Absence{}, 0
 }
 
 func (a *attendance) becomeAbsent(now time.Duration) {
@@ -175,6 +181,13 @@ func (a *attendance) updateDating(isOutnumbered, isDrained bool, now time.Durati
 		if a.dating, a.unsureUntil = undated, now; isOutnumbered {
 			a.dating = outnumbered
 		}
+	}
+}
+
+// noteSplit takes a sweep in which this node is in a minority.
+func (a *attendance) noteSplit(isDrained bool, now time.Duration) {
+	if a.absence.By != 0 && now-max(a.known(isDrained).By, a.stranded.By, a.splitUntil) < timing.PartitionSpread {
+		a.splitUntil = now
 	}
 }
 

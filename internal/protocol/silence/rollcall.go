@@ -229,6 +229,9 @@ func (r *Roll) absences(inMinority bool, now time.Duration) (absences []Absence)
 		m := &view.Members[i]
 		a, isDrained := r.attendanceOf(m.ID), drained(r.host.Map, m.Member)
 		a.updateDating(isOutnumbered, isDrained, now)
+		if inMinority && !isOutnumbered {
+			a.noteSplit(isDrained, now)
+		}
 		// A node that was stopped has gone by plan, and has taken no holder with it. A drained one still has clients.
 		// But if the others have lost it since, it started again while this node was cut off.
 		// So it has if they have heard it since.
@@ -243,6 +246,7 @@ func (r *Roll) absences(inMinority bool, now time.Duration) (absences []Absence)
 		}
 		for _, absence := range []Absence{a.latest(isDrained), a.stranded} {
 			if absence.By != 0 && unplanned && !a.wentLongAgo(m) && now-absence.By < limit {
+				absence.By = max(absence.By, a.splitUntil) // That covers more leases, but for no longer.
 				absences = append(absences, absence)
 			}
 		}

@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
 func TestACleanRestartJustAfterTheFoundingHoldsNoExpiry(t *testing.T) {
-	if knownbug.Expect(t, "clean-stop-after-founding-holds-expiry", "of silence in a calm cluster") {
-		return
-	}
 	s := &story{Cluster: sim.New(t, sim.Config{Seed: *seed}), t: t}
 	s.Run(200 * time.Millisecond)
 	stopped := s.Others(s.Writer(0))[0]

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -293,9 +292,6 @@ func TestANodeThatHasForgottenAStopDatesNoAbsenceByIt(t *testing.T) {
 
 // The only node that knows when the holder's node really went restarts before it can say so.
 func TestAHolderKeepsItsLeaseWhenASplitInHalvesMovesToItsNodeAsTheOtherRestarts(t *testing.T) {
-	if knownbug.Expect(t, "half-of-the-nodes-misdate-an-absence", `live leases expired`) {
-		return
-	}
 	s := begin(t, sim.Config{Nodes: 4})
 	writer, with := s.Writer(0), s.Others(s.Replicas(0)...)[0]
 	followers := s.Others(writer, with)
