@@ -20,7 +20,7 @@ type Recall struct {
 // Recallable returns the forgotten epochs that the disks agree on, back to an offset at most. held has each member's records.
 func (s *Shard) Recallable(held [][]record.Stretch, from record.Offset) (epochs []record.Stretch) {
 	first, end := s.firstEpoch(), s.Start()
-	older := slices.DeleteFunc(slices.Concat(held...), func(h record.Stretch) bool { return h.Epoch >= first || h.Range.From >= end })
+	older := slices.DeleteFunc(slices.Concat(held...), func(h record.Stretch) bool { return h.Epoch > first || h.Range.From >= end })
 	// copies[e][n] has the offsets of epoch e that are on more than n disks.
 	copies := map[record.Epoch][Copies]record.Ranges{}
 	for _, h := range older {
@@ -33,11 +33,7 @@ func (s *Shard) Recallable(held [][]record.Stretch, from record.Offset) (epochs 
 		on[0] = on[0].Add(h.Range)
 		copies[h.Epoch] = on
 	}
-	for _, lost := range s.Lost { // Disks may have another history's records there.
-		if lost.From < end && s.Skipped.Reach(lost.From) < lost.To {
-			from = max(from, lost.To)
-		}
-	}
+	from = max(from, s.contestedTo(older))
 	// Skipped offsets have an epoch of their own, which no disk tells. The one before next has no records there either.
 	passSkipped := func(next record.Epoch) {
 		if start := s.PastSkipped(end, record.Range{From: from}, true); start < end {
@@ -46,15 +42,19 @@ func (s *Shard) Recallable(held [][]record.Stretch, from record.Offset) (epochs 
 	}
 	passSkipped(first)
 	for _, f := range slices.Backward(chain(older, 0)) {
-		if f.Range.From >= end {
+		if len(s.Lost.Gaps(record.Range{From: f.Range.From, To: end})) == 0 {
 			continue
 		}
+		// Nobody reads a lost offset, so any epoch may have it, and none needs a record there.
 		whole := copies[f.Epoch][Copies-1]
+		for _, lost := range s.Lost {
+			whole = whole.Add(lost)
+		}
 		i := slices.IndexFunc(whole, func(r record.Range) bool { return r.From < end && end <= r.To })
-		if end <= from || i < 0 {
+		if len(s.Lost.Gaps(record.Range{From: from, To: end})) == 0 || i < 0 || f.Epoch == first { // An earlier recall may have stopped inside that one.
 			break
 		}
-		start := max(whole[i].From, from)
+		start := max(whole[i].From, from, copies[f.Epoch][0][0].From)
 		epochs, end = append(epochs, record.Stretch{Epoch: f.Epoch, Range: record.Range{From: start, To: end}}), start
 		if start > f.Range.From {
 			break
@@ -63,6 +63,21 @@ func (s *Shard) Recallable(held [][]record.Stretch, from record.Offset) (epochs 
 	}
 	slices.Reverse(epochs)
 	return epochs
+}
+
+// contestedTo returns the end of the unsure offsets at which the disks have records of two epochs. The later may be another history's.
+func (s *Shard) contestedTo(held []record.Stretch) (to record.Offset) {
+	for _, unsure := range s.Unsure {
+		within := slices.DeleteFunc(slices.Clone(held), func(h record.Stretch) bool { return !(record.Ranges{unsure}).Overlaps(h.Range) })
+		for i, a := range within {
+			for _, b := range within[:i] {
+				if both := a.Range.Within(b.Range).Within(unsure); a.Epoch != b.Epoch && both.From < both.To {
+					to = max(to, both.To)
+				}
+			}
+		}
+	}
+	return to
 }
 
 func (e *Epochs) firstEpoch() record.Epoch {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -68,19 +67,17 @@ func TestThreeLogsAreEnoughToReadForgottenEpochs(t *testing.T) {
 func TestEventsFromBeforeAPurgeOutlastEveryCheckpoint(t *testing.T) { loseCheckpointsAfterAPurge(t, 1) }
 
 func TestEventsFromBeforeAPurgeOutlastEveryCheckpointTwice(t *testing.T) {
-	if knownbug.Expect(t, "second-remake-gives-up-earlier-events", `the event that three logs have is gone`) {
-		return
-	}
 	loseCheckpointsAfterAPurge(t, 2)
 }
 
 func loseCheckpointsAfterAPurge(t *testing.T, times int) {
 	s := begin(t, sim.Config{})
 	s.save("kept")
-	s.client.Append("other", "deleted").Must()
-	s.client.Delete("other", nil).Must()
-	s.untilPurged("other", 2)
-	for range times {
+	for i := range times {
+		other := fmt.Sprint("other/", i)
+		s.client.Append(other, "deleted").Must()
+		s.client.Delete(other, nil).Must()
+		s.untilPurged(other, s.Log(0)[len(s.Log(0))-1].Offset)
 		s.closeEpochs(8)
 		s.WaiveLost()
 		s.loseEveryCheckpointOfOldEpochs()
@@ -88,8 +85,15 @@ func loseCheckpointsAfterAPurge(t *testing.T, times int) {
 		s.acceptLoss()
 		s.Settle()
 	}
-	entries, _ := s.readPastLosses(orders, true)
-	s.expect(slices.Contains(payloads(entries), "kept"), "the event that three logs have is gone")
+	expectKept := func() {
+		entries, _ := s.readPastLosses(orders, true)
+		s.expect(slices.Contains(payloads(entries), "kept"), "the event that three logs have is gone")
+	}
+	expectKept()
+	s.closeEpochs(8)
+	s.loseEveryCheckpointOfOldEpochs() // Nothing more was purged, so nothing more has to be accepted.
+	s.Settle()
+	expectKept()
 }
 
 // They are members before the rebuilt epoch has ended, when the map has yet to say where the histories part.
