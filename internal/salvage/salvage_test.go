@@ -6,7 +6,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/backup"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/place"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -135,27 +134,5 @@ func TestACommitNoteVouchesOnlyForItsOwnEpoch(t *testing.T) {
 		if s.heedCommitNotes(); s.unsureFrom != c.want {
 			t.Errorf("%s: the records are unsure from %d, want %d", name, s.unsureFrom, c.want)
 		}
-	}
-}
-
-func TestAnArchiveWithoutItsFirstPackLacksHeads(t *testing.T) {
-	if knownbug.Expect(t, "archive-without-its-first-pack-forgets-heads", `the backup passes for complete`) {
-		return
-	}
-	snapshot := firstSnapshot()
-	snapshot.Shard.Horizon, snapshot.Shard.Remembered, snapshot.State.Next = 4, new(shardmap.Remembered), 4
-	r := &Remains{known: &shardmap.Map{Shards: []*shardmap.Shard{snapshot.Shard}}}
-	s := archivedShard{known: r.known}
-	s.Snapshot, s.Snapshots = snapshot, []shardmap.Object{{Range: record.Range{To: 4}}}
-	left, err := s.remains(4)
-	if err != nil {
-		t.Fatal(err)
-	}
-	r.shards = []shardRemains{left}
-	if _, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {}); err != nil {
-		t.Fatal(err)
-	}
-	if len(r.Lacks) == 0 {
-		t.Error("the backup passes for complete")
 	}
 }

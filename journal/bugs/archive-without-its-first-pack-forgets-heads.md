@@ -1,11 +1,13 @@
-# An archive that has lost its oldest packs is restored without their heads, in silence
-
-**Open.** Rank 161: If a shard's oldest packs are missing from the archive, and all their events have expired, `--from-archive` succeeds without those streams' heads. Let nothing but the cluster delete objects.
+# An archive that had lost its oldest packs was restored without their heads, in silence
 
 **Found by** reading, with [the same bug on disks](directory-backup-forgets-archived-heads.md).
 
-**Cause.** The cluster deletes those packs itself when the base rises, and saves no snapshot for that. So the archive looks the same either way.
+**How it showed.** A shard's oldest packs were missing, and all their events had expired. `--from-archive` succeeded without those streams' heads.
 
-**Tried.** Reasoned only. To refuse would refuse the sound archive of an idle shard. A fix has the collection wait for a snapshot with the new base, and marks such snapshots, since those of earlier releases promise nothing.
+**Cause.** The cluster deletes those packs itself when the base rises, and the newest snapshot could have an older base. So the archive looked the same either way.
 
-**Test.** `TestAnArchiveWithoutItsFirstPackLacksHeads` is expected to fail.
+**Fix.** A collection goes by the map of the snapshot that it follows, and an upload after a rise of the base follows a snapshot too. Such snapshots say so (`Snapshot.KeepsBase`), and a restore then reports any gap above their base. Those from before cluster version 3 promise nothing, and are read as before.
+
+**Cost.** Expired packs may wait for one more collection.
+
+**Tests.** `TestAnArchiveWithoutItsFirstPackLacksHeads`, now a story. `TestAnArchiveStaysCompleteWhileTheClusterForgetsHeads` fails with the mark alone.

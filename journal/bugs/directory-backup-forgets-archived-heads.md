@@ -6,7 +6,7 @@
 
 **Cause.** It looked for missing records only from the horizon, though heads lie from the base. It also passed over stubs that it could not read, from disks or an archive.
 
-**Fix.** Both make the backup incomplete, and the command names `--from-archive` if there was one. The restored shard gets no loss for them, since no event is missing. [One case is left](archive-without-its-first-pack-forgets-heads.md).
+**Fix.** Both make the backup incomplete, and the command names `--from-archive` if there was one. The restored shard gets no loss for them, since no event is missing. [One case](archive-without-its-first-pack-forgets-heads.md) needed a further fix.
 
 **Test.** `TestABackupThatLacksHeadsIsIncomplete`.
 

@@ -80,6 +80,8 @@ type shardArchiver struct {
 	// snapshotNext is how far that snapshot's checkpoint had come.
 	snapshotNext   record.Offset
 	snapshotFloors record.Floors
+	// snapshotOf is the shard as that snapshot's map had it.
+	snapshotOf ArchivedShard
 }
 
 // SweepArchive starts the jobs that are due, and tells the map of those that are done.

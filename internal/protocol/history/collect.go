@@ -35,12 +35,15 @@ func (h *History) collectionPeriod() time.Duration {
 }
 
 // collect doesn't count as a failing job, or keys that may not delete would slow the uploads.
+// It follows a snapshot, and goes by that one's map, so that a restore can tell a pack that has expired from one that is lost.
 func (s *Shard) collect() {
-	s.archiver.hasGarbage = false
+	if s.archiver.hasGarbage = s.archiver.basis != s.snapshotBasis(); s.archiver.hasGarbage {
+		return // A hold may have begun since.
+	}
 	a, suspects := &s.archiver, s.archiver.scrub.suspects
 	var result Collected
 	s.planScrub()
-	of, wait := s.archived(), s.all.timeToBeNoticed()
+	of, wait := a.snapshotOf, s.all.timeToBeNoticed()
 	if of.Unnoticed = wait > 0; of.Unnoticed {
 		s.collectWithin(wait)
 	}

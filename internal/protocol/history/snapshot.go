@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -25,6 +26,8 @@ type Snapshot struct {
 	Eras shardmap.Eras   `cbor:"7,keyasint"`
 	// Unconfirmed says that an operator had yet to confirm the namespaces.
 	Unconfirmed bool `cbor:"8,keyasint,omitempty"`
+	// KeepsBase says that no pack above Shard's base is deleted before a newer snapshot is saved. It needs api.ClusterVersionCertain.
+	KeepsBase bool `cbor:"9,keyasint,omitempty"`
 }
 
 // ErrNoState refuses a snapshot that would lack the effects of removed records, and displace one that has them.
@@ -47,10 +50,11 @@ func (s *Shard) snapshotIsStale(now time.Duration) bool {
 }
 
 // removalPassedSnapshot reports whether the next upload may lack records that the last snapshot doesn't cover,
-// or follows a rise of the floors, which no record tells of.
+// or follows a rise of the floors or the base, which no record tells of.
 func (s *Shard) removalPassedSnapshot() bool {
 	whole := s.Info().WholeFrom()
-	return whole > s.archiver.snapshotNext && whole >= s.Info().Archived().To || !slices.Equal(s.Info().Floors(), s.archiver.snapshotFloors)
+	return whole > s.archiver.snapshotNext && whole >= s.Info().Archived().To || !slices.Equal(s.Info().Floors(), s.archiver.snapshotFloors) ||
+		s.Info().ArchiveFloor() > s.archiver.snapshotOf.Floor
 }
 
 // snapshotIsAhead reports whether a restore can't use the last one yet, and so needs the packs as they were at an earlier one.
@@ -66,6 +70,7 @@ func (s *Shard) afterSnapshot(job func()) {
 		}
 		m, basis := s.all.Map, s.snapshotBasis()
 		snapshot := Snapshot{MapVersion: m.Version, Histories: m.Histories, Shard: s.Info(), Floors: s.Info().Floors(), Eras: m.Eras, Unconfirmed: m.UnconfirmedRecovery() != 0}
+		snapshot.KeepsBase = m.ClusterVersion() >= api.ClusterVersionCertain
 		if m.TableRevision > 0 {
 			snapshot.Namespaces = m.Namespaces()
 		}
@@ -87,7 +92,7 @@ func (s *Shard) afterSnapshot(job func()) {
 		}, func() {
 			if s.endArchiveJob(err); err == nil && s.all.keepsEra() {
 				s.archiver.snapshotAt, s.archiver.basis, s.archiver.snapshotEnd = s.all.Now(), basis, snapshot.Shard.Archived().To
-				s.archiver.snapshotNext, s.archiver.snapshotFloors = next, snapshot.Floors
+				s.archiver.snapshotNext, s.archiver.snapshotFloors, s.archiver.snapshotOf = next, snapshot.Floors, of
 				job()
 			}
 		})
