@@ -86,22 +86,27 @@ func (m *Map) needsMark(s *Shard, commit record.Offset) bool {
 func (m *Map) markGap() time.Duration {
 	shortest := m.ShortestRetention()
 	gap := max(shortest, m.heldFor(shortest)) / marksPerRetention
-	if m.Table == nil {
-		return gap // A Raft log from before namespaces must replay to the same marks.
+	if !m.marksEveryAge() {
+		return gap
 	}
 	return min(gap, timing.LongestUnmarked)
+}
+
+// marksEveryAge is false where an earlier release's Raft log must replay to the same marks.
+func (m *Map) marksEveryAge() bool {
+	return m.Table != nil || m.ClusterVersion() >= api.ClusterVersionCertain
 }
 
 // thinMarks drops each mark whose neighbours are close enough together for the next retention that
 // will reach it. So a shard has a few dozen marks for each length of retention, however long that is.
 // Some stay at every age, so that a retention which is shortened later takes effect at once.
 func (m *Map) thinMarks(marks []Mark) []Mark {
-	kept, step := append(make([]Mark, 0, len(marks)), marks[0]), m.AgeStep()
+	kept, step, table := append(make([]Mark, 0, len(marks)), marks[0]), m.AgeStep(), m.Namespaces()
 	for i := 1; i < len(marks); i++ {
 		age := m.Age - marks[i].Age
 		enough := age / 2
-		for j := range m.Table {
-			if n := &m.Table[j]; !n.Removed && !m.hasAgedOut(marks[i], n.Retention, step) {
+		for j := range table {
+			if n := &table[j]; !n.Removed && !m.hasAgedOut(marks[i], n.Retention, step) {
 				enough = min(enough, n.Retention/marksPerRetention)
 			}
 		}
@@ -118,7 +123,7 @@ func (m *Map) progress(p Progress) {
 	}
 	s := m.edit(p.Shard)
 	if m.needsMark(s, p.Commit) {
-		if s.Marks = append(slices.Clip(s.Marks), Mark{m.Age, p.Commit}); m.Table != nil {
+		if s.Marks = append(slices.Clip(s.Marks), Mark{m.Age, p.Commit}); m.marksEveryAge() {
 			s.Marks = m.thinMarks(s.Marks)
 		}
 	}
@@ -146,21 +151,26 @@ func (m *Map) advance(a Advance) {
 }
 
 // shortenStep makes the marks and pins younger by as much as the step has shrunk. The step that
-// followed each of them doesn't count, and from now on only a shorter one is taken off.
+// followed each of them doesn't count, and from now on only a shorter one is taken off. If it has grown, they get that back.
 func (m *Map) shortenStep(by time.Duration) {
-	if by <= 0 {
+	if by == 0 || by < 0 && m.ClusterVersion() < api.ClusterVersionCertain {
 		return
+	}
+	redate := func(age *time.Duration) {
+		if *age < m.Age { // Otherwise no step has followed it yet.
+			*age = min(*age+by, m.Age)
+		}
 	}
 	for id := range m.Shards {
 		s := m.edit(record.ShardID(id))
 		s.Marks = slices.Clone(s.Marks)
 		for i := range s.Marks {
-			s.Marks[i].Age = min(s.Marks[i].Age+by, m.Age)
+			redate(&s.Marks[i].Age)
 		}
 	}
 	m.Pins = slices.Clone(m.Pins)
 	for i := range m.Pins {
-		m.Pins[i].Renewed = min(m.Pins[i].Renewed+by, m.Age)
+		redate(&m.Pins[i].Renewed)
 	}
 }
 

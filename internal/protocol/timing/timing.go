@@ -367,7 +367,7 @@ const (
 	// The map's age grows in steps of a fraction of the retention, within these limits.
 	ShortestAgeStep = 250 * time.Millisecond
 	LongestAgeStep  = 30 * time.Second
-	// LongestUnmarked is the longest that a shard's new records go without a mark, once there are namespaces.
+	// LongestUnmarked is the longest that a shard's new records go without a mark.
 	LongestUnmarked = time.Hour
 	// PinLifetime is how long a backup's hold on retention outlasts its last renewal.
 	PinLifetime = 30 * time.Second
