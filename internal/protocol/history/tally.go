@@ -24,6 +24,8 @@ type sample struct {
 	total  int64
 	// grain bounds the bytes since the sample before, less those of the last write. It is 0 if they can't be divided.
 	grain int64
+	// unixMs is no earlier than the time of any event before it, or 0 if that is unknown.
+	unixMs int64
 }
 
 func seriesFrom(offset record.Offset) series { return series{samples: []sample{{offset: offset}}} }
@@ -39,20 +41,21 @@ func (t *series) add(e record.Entry, floor record.Offset) {
 	last := t.samples[len(t.samples)-1]
 	step := (last.total - t.samples[0].total) / samplesPerTally
 	if t.total-t.began.total > step { // Such a write must not seem to lie among the offsets before it.
-		t.addSample(t.ended, floor)
-		t.addSample(t.began, floor)
+		t.addSample(t.ended, e, floor)
+		t.addSample(t.began, e, floor)
 		last = t.began
 	}
-	if t.ended = (sample{e.Offset + 1, t.total, t.began.total - last.total}); t.total-last.total > step {
-		t.addSample(t.ended, floor)
+	if t.ended = (sample{offset: e.Offset + 1, total: t.total, grain: t.began.total - last.total}); t.total-last.total > step {
+		t.addSample(t.ended, e, floor)
 	}
 }
 
 // addSample ignores one that is not beyond the last.
-func (t *series) addSample(at sample, floor record.Offset) {
+func (t *series) addSample(at sample, latest record.Entry, floor record.Offset) {
 	if at.offset <= t.samples[len(t.samples)-1].offset {
 		return
 	}
+	at.unixMs = latest.Record.Fields().Time()
 	t.samples = append(t.samples[max(t.after(floor)-1, 0):], at)
 	if len(t.samples) > 4*samplesPerTally {
 		least, kept := (t.total-t.samples[0].total)/samplesPerTally, t.samples[:1]
@@ -111,6 +114,8 @@ func (t *series) replaceBelow(end sample, samples []sample) {
 type Cut struct {
 	Offset record.Offset
 	Bytes  uint64
+	// UnixMs is no earlier than the time of any event before it, or 0 if that is unknown.
+	UnixMs int64
 }
 
 // cuts returns those in a range, for the events in it. Each has fewer bytes than the one before, and the last has none.
@@ -123,7 +128,7 @@ func (t *series) cuts(r record.Range) (cuts []Cut, fine bool) {
 			grain = max(grain, at.grain)
 		}
 		if i == 0 || at.total > within[i-1].total {
-			cuts = append(cuts, Cut{at.offset, uint64(within[len(within)-1].total - at.total)})
+			cuts = append(cuts, Cut{at.offset, uint64(within[len(within)-1].total - at.total), at.unixMs})
 		}
 	}
 	return cuts, len(cuts) == 0 || grain <= 2*(t.total-within[0].total)/samplesPerTally

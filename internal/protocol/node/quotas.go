@@ -29,6 +29,9 @@ func (s *shard) CountExactly(entry string, r record.Range) history.Count {
 	return s.History.CountExactly(entry, r)
 }
 
+// TimeOfDay implements quota.Shard.
+func (s *shard) TimeOfDay() time.Time { return s.node.timeOfDay.read() }
+
 func (n *Node) followNamespaces() {
 	for _, s := range n.shards[len(n.quotas.shards):] {
 		n.quotas.shards = append(n.quotas.shards, s)

@@ -106,7 +106,12 @@ func (m *Meter) countLadders(a *Account, now time.Duration, sm *shardmap.Map, sh
 			}
 			l := shardLadder{ladder{0}, p, cuts}
 			for i := len(cuts) - 1; i > 0; l.ladder = append(l.ladder, cuts[i].Bytes) {
-				older := m.timeline.reached(l.shard, now, ageOfRung(len(l.ladder)), sm.Shards[id].Marks, mapAge)
+				age := ageOfRung(len(l.ladder))
+				older := m.timeline.reached(l.shard, now, age)
+				if older == 0 { // This process didn't have the shard then. The wall clock may be wrong, but the marks are an hour apart.
+					older = stampedBy(cuts[:i+1], s.TimeOfDay().Add(-age))
+				}
+				older = max(older, markedBy(sm.Shards[id].Marks, mapAge-age))
 				for i > 0 && (cuts[i].Offset > older || len(l.ladder) == rungs) {
 					i--
 				}
@@ -175,12 +180,28 @@ func (t *timeline) note(now time.Duration, shards []Shard) {
 }
 
 // reached returns an offset that a shard had come to so long ago.
-func (t timeline) reached(shard record.ShardID, now, ago time.Duration, marks []shardmap.Mark, mapAge time.Duration) (offset record.Offset) {
+func (t timeline) reached(shard record.ShardID, now, ago time.Duration) record.Offset {
 	if i := sort.Search(len(t), func(i int) bool { return now-t[i].at < ago }); i > 0 {
-		offset = t[i-1].applied[shard]
+		return t[i-1].applied[shard]
 	}
-	if i := sort.Search(len(marks), func(i int) bool { return mapAge-marks[i].Age < ago }); i > 0 {
-		offset = max(offset, marks[i-1].Offset)
+	return 0
+}
+
+// markedBy returns one that it had come to by an age of the map.
+func markedBy(marks []shardmap.Mark, age time.Duration) record.Offset {
+	if i := sort.Search(len(marks), func(i int) bool { return marks[i].Age > age }); i > 0 {
+		return marks[i-1].Offset
 	}
-	return offset
+	return 0
+}
+
+// stampedBy returns one that it had come to by a time of day, if its events' times are right.
+func stampedBy(cuts []history.Cut, at time.Time) record.Offset {
+	unixMs := at.UnixMilli()
+	for _, c := range slices.Backward(cuts) {
+		if c.UnixMs != 0 && c.UnixMs <= unixMs {
+			return c.Offset
+		}
+	}
+	return 0
 }

@@ -20,6 +20,8 @@ type Shard interface {
 	UsedFrom(entry string, from record.Offset) (bytes uint64, known bool)
 	// CountExactly counts those in a range.
 	CountExactly(entry string, r record.Range) history.Count
+	// TimeOfDay is by the clock that its events are stamped with.
+	TimeOfDay() time.Time
 }
 
 // idleWant keeps buckets that are empty only since their start from taking the rate of those that are in use.
