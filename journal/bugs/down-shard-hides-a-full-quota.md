@@ -1,11 +1,13 @@
-# After a restart of all nodes, a shard that stays down can hide that a namespace is full
-
-**Open.** Rank 348: If a shard stays down or uncounted for 10 s after every node has restarted, a namespace whose bytes are mostly there can reach almost twice its quota. Leave room.
+# After a restart of all nodes, a shard that stayed down hid that a namespace was full
 
 **Found by** the fix of [the common case](restarts-let-a-quota-be-passed.md).
 
-**Cause.** No count is saved, so nobody knows what that shard holds. It counts for its even part of the quota. Further restarts add nothing.
+**How it showed.** A shard stayed down for 10 s after every node had restarted. A namespace whose bytes were mostly there could reach almost twice its quota.
 
-**What could be done.** Save a coarse total in the map. To refuse all appends instead would let one shard stop an almost empty namespace in every other.
+**Cause.** No count was saved, so that shard counted for its even part of the quota.
 
-**Test.** `TestAFullNamespaceTakesNoMoreThoughItsShardStaysDownAfterARestart` is expected to fail.
+**Fix.** The map notes the total of a namespace that refuses, whenever that has changed by a sixteenth of the quota (`shardmap/fills.go`). A writer that has waited in vain for a whole total goes by that note, and a sixteenth more.
+
+**Cost.** A small Raft entry for each sixteenth. While such a shard is down, a namespace may be refused up to an eighth early. It needs a finished upgrade.
+
+**Tests.** `TestAFullNamespaceTakesNoMoreThoughItsShardStaysDownAfterARestart` stored 51 more events, and now stores none. It now waits a second before the crash, since no quota counts the last second's appends. `TestAHalfFullNamespaceHasRoomThoughItsShardStaysDownAfterARestart` guards the other side.

@@ -72,7 +72,10 @@ func (n *Node) sweepQuotas(now time.Duration) {
 	if report := q.Sweep(now, n.host.Map, q.shards); report != nil {
 		n.host.ToNode(n.store.Leader(), peer.Control).Uses = report
 	}
-	q.ledger.Answer(now, n.host.Map, func(to shardmap.NodeID, totals *peer.UseTotals) { n.host.ToNode(to, peer.Control).UseTotals = totals })
+	fills := q.ledger.Answer(now, n.host.Map, func(to shardmap.NodeID, totals *peer.UseTotals) { n.host.ToNode(to, peer.Control).UseTotals = totals })
+	if len(fills) > 0 && n.host.Map.ClusterVersion() >= api.ClusterVersionCertain {
+		n.store.Propose(shardmap.Command{Fills: fills})
+	}
 }
 
 func (n *Node) receiveUses(e *peer.Envelope) {

@@ -17,6 +17,9 @@ import (
 // surveysAtOnce bounds the work that one report costs a writer.
 const surveysAtOnce = 4
 
+// The map notes a namespace's bytes whenever they have changed by one in fillSteps of its quota.
+const fillSteps = 16
+
 // A Ledger adds up the writers' reports, on the epoch store's leader.
 type Ledger struct {
 	reports []heardReport
@@ -41,10 +44,10 @@ func (l *Ledger) Hear(now time.Duration, from shardmap.NodeID, r *peer.UseReport
 	l.reports = append(l.reports, heardReport{UseReport: r, from: from, heardAt: now})
 }
 
-// Answer sends the totals to each writer that has reported since it was last called.
-func (l *Ledger) Answer(now time.Duration, m *shardmap.Map, send func(shardmap.NodeID, *peer.UseTotals)) {
+// Answer sends the totals to each writer that has reported since it was last called. It returns those that the map should note.
+func (l *Ledger) Answer(now time.Duration, m *shardmap.Map, send func(shardmap.NodeID, *peer.UseTotals)) (fills []shardmap.Fill) {
 	if len(l.reports) == 0 {
-		return
+		return nil
 	}
 	limited := slices.DeleteFunc(slices.Clone(m.Namespaces()), func(n shardmap.Namespace) bool { return !n.HasLimits() })
 	l.reports = slices.DeleteFunc(l.reports, func(r heardReport) bool {
@@ -64,6 +67,14 @@ func (l *Ledger) Answer(now time.Duration, m *shardmap.Map, send func(shardmap.N
 			send(r.from, &peer.UseTotals{Revision: r.Revision, At: r.At, Totals: own})
 		}
 	}
+	for i, total := range totals {
+		if n := limited[i]; n.Quota > 0 && !n.Trims() && !total.Partial {
+			if noted := m.FillOf(n.Prefix); max(noted, total.Bytes)-min(noted, total.Bytes) > n.Quota/fillSteps {
+				fills = append(fills, shardmap.Fill{Revision: m.TableRevision, Prefix: n.Prefix, Bytes: total.Bytes})
+			}
+		}
+	}
+	return fills
 }
 
 func (l *Ledger) add(now time.Duration, m *shardmap.Map, limited shardmap.Namespaces) []peer.UseTotal {

@@ -8,7 +8,7 @@
 //   - the writer's share of the rate, by how empty its token bucket is;
 //   - for a namespace that trims, the age from which its events no longer fit (ladder.go).
 //
-// None of this is saved, and nothing is sent while no namespace has a limit. Without a
+// Only a coarse total is saved (shardmap.Fill), and nothing is sent while no namespace has a limit. Without a
 // leader, each writer has its shards' part of the rate, and of the room that was left (room.go).
 package quota
 

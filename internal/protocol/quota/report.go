@@ -41,7 +41,7 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 	m.measureSome(sm, shards)
 	gap := timing.UseReportGap
 	for _, a := range m.limited {
-		if m.review(a, now, len(sm.Shards)); a.awaitsTotal() {
+		if m.review(a, now, sm); a.awaitsTotal() {
 			gap = 0
 		}
 	}
@@ -90,7 +90,7 @@ func (m *Meter) Hear(now time.Duration, answer *peer.UseTotals, sm *shardmap.Map
 			a.share = min(float64(a.sent.wanted/total.Wanted), 1)
 		}
 		a.takeTotal(total)
-		m.review(a, now, len(sm.Shards))
+		m.review(a, now, sm)
 		if total.Keep > 0 {
 			a.decideTrims(total.Keep, shards)
 		}

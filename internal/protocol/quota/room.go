@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -56,8 +57,9 @@ func (a *Account) takeTotal(t peer.UseTotal) {
 	a.total, a.counted, a.lacking = t.Bytes+a.hidden, a.sent.counted, t.Lacking
 }
 
-// review works out an account's room and share anew, in a cluster with so many shards.
-func (m *Meter) review(a *Account, now time.Duration, shards int) {
+// review works out an account's room and share anew.
+func (m *Meter) review(a *Account, now time.Duration, sm *shardmap.Map) {
+	shards := len(sm.Shards)
 	own, silence := float64(len(m.written))/float64(shards), now-m.answeredFor
 	if silence > timing.ShareLease && m.answeredFor != 0 {
 		a.share = own
@@ -75,7 +77,18 @@ func (m *Meter) review(a *Account, now time.Duration, shards int) {
 		a.doubtSince = now
 	}
 	a.patient = a.doubtSince == 0 || now-a.doubtSince < timing.PartialUsePatience
+	if !a.informed && !a.patient {
+		a.takeFill(sm.FillOf(a.Prefix))
+	}
 	a.findRoom()
+}
+
+// takeFill goes by the map's note, since no writer remembers a whole total. It may be a step behind.
+func (a *Account) takeFill(noted uint64) {
+	if noted > 0 {
+		a.whole, a.informed = max(a.total, noted+a.Quota/fillSteps), true
+		a.hidden, a.total = a.whole-a.total, a.whole
+	}
 }
 
 func (a *Account) findRoom() {

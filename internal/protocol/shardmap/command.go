@@ -47,6 +47,8 @@ type Command struct {
 	// Namespace and Trims need api.ClusterVersionHeaders.
 	Namespace *NamespaceChange `cbor:"132,keyasint,omitempty"`
 	Trims     []QuotaTrim      `cbor:"133,keyasint,omitempty"`
+	// Fills need api.ClusterVersionCertain.
+	Fills []Fill `cbor:"137,keyasint,omitempty"`
 	// Swap needs api.ClusterVersionHeaders.
 	Swap *Swap `cbor:"140,keyasint,omitempty"`
 	// Plans need api.ClusterVersionHeaders. See handover.go.
@@ -127,6 +129,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	for _, t := range c.Trims {
 		next.trim(t)
+	}
+	for _, f := range c.Fills {
+		next.noteFill(f)
 	}
 	for _, p := range c.Progress {
 		next.progress(p)

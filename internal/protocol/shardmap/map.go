@@ -122,6 +122,8 @@ type Map struct {
 	Table         Namespaces `cbor:"133,keyasint,omitempty"`
 	TableRevision uint64     `cbor:"134,keyasint,omitempty"`
 	TableChanges  []uint64   `cbor:"135,keyasint,omitempty"`
+	// Fills needs api.ClusterVersionCertain.
+	Fills []Fill `cbor:"137,keyasint,omitempty"`
 	// Newcomer is the member that was last given a vote.
 	Newcomer NodeID `cbor:"29,keyasint,omitempty"`
 	// Pins keep events from ageing out. See pins.go.

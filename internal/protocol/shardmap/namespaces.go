@@ -121,6 +121,7 @@ func (m *Map) changeNamespace(c NamespaceChange) {
 		return
 	}
 	m.TableRevision++
+	m.forgetFill(c.To.Prefix)
 	m.TableChanges = append(slices.Clone(m.TableChanges[max(len(m.TableChanges)-rememberedChanges+1, 0):]), c.ID)
 	parent := table.entryOf(c.To.Prefix)
 	if m.Table = slices.Clone(table); exists {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -70,9 +69,17 @@ func TestAppendsWithinTheirLimitsOutlastAnyOneMachine(t *testing.T) {
 }
 
 func TestAFullNamespaceTakesNoMoreThoughItsShardStaysDownAfterARestart(t *testing.T) {
-	if knownbug.Expect(t, "down-shard-hides-a-full-quota", `\d+ more were stored`) {
-		return
-	}
+	s, p := pressBesideADownShard(t, quotaEvents+10)
+	s.expect(p.stored == 0, "%d more were stored", p.stored)
+}
+
+func TestAHalfFullNamespaceHasRoomThoughItsShardStaysDownAfterARestart(t *testing.T) {
+	s, p := pressBesideADownShard(t, quotaEvents/2)
+	s.expect(p.stored >= quotaEvents/8 && p.stored <= quotaEvents/2, "%d more were stored", p.stored)
+}
+
+// pressBesideADownShard stores some events in a shard, and restarts the cluster without that.
+func pressBesideADownShard(t *testing.T, events int) (*story, *press) {
 	s := begin(t, sim.Config{Nodes: 7, Shards: 16})
 	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: quotaBytes})
 	var stream string
@@ -81,14 +88,15 @@ func TestAFullNamespaceTakesNoMoreThoughItsShardStaysDownAfterARestart(t *testin
 		stream = fmt.Sprint("busy/", i)
 		absent = slices.DeleteFunc(s.Replicas(s.ShardOf(stream)), func(n *sim.Node) bool { return slices.Contains(s.Voters(), n) })
 	}
-	for range quotaEvents + 10 {
+	for range events {
 		s.appendKilobyte(stream).Wait()
 	}
+	s.Run(time.Second) // What was appended in the last second may pass any quota.
 	s.crashEveryNode()
 	for _, n := range s.Others(absent[:2]...) {
 		n.Start()
 	}
 	p := s.press(10, 32, clientcore.ErrOverQuota)
 	s.Run(30 * time.Second)
-	s.expect(p.stored == 0, "%d more were stored", p.stored)
+	return s, p
 }
