@@ -80,6 +80,8 @@ func TestOneCheckpointIsEnoughToReadForgottenEpochs(t *testing.T) {
 
 // loseLastForgottenRecord keeps the logs from telling the epochs that the map has forgotten.
 func (s *story) loseLastForgottenRecord() {
+	s.keepLong("other/") // Without a later change, a node could start from a map that still has them.
+	s.Run(time.Second)
 	last := s.Map().Shards[0].Start() - 1
 	for _, n := range s.Nodes {
 		n.Crash()
