@@ -4,7 +4,7 @@
 
 **Cause.** A new writer loaded every group's saved backlogs in one turn, which looked like silence, so the shard moved again.
 
-**Fix.** A turn loads no more once it has 2,048. The longest wait is then 0.7 s. [The memory is the same](new-writer-exceeds-the-groups-bound.md).
+**Fix.** A turn loads no more once it has 2,048. The longest wait is then 0.7 s. [The memory was bounded later](new-writer-exceeds-the-groups-bound.md).
 
 **Cost.** Such groups resume a millisecond or more apart.
 

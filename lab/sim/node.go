@@ -118,6 +118,9 @@ func (n *Node) Paused() bool { return n.process != nil && n.process.paused }
 // Status returns what a running node would tell an operator.
 func (n *Node) Status() *api.NodeStatus { return n.process.node.Status() }
 
+// GroupStreams returns how many streams the node keeps in memory for consumer groups.
+func (n *Node) GroupStreams() int { return n.process.node.GroupStreams() }
+
 // InTouch reports whether the node's pipelines would keep callers that have no work.
 func (n *Node) InTouch() bool { return n.Reach().InTouch() }
 

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -40,6 +41,8 @@ type dispatcher struct {
 	// streams has those with anything to deliver or in a member's hands, and list has them in a repeatable order.
 	streams map[string]*stream
 	list    []*stream
+	// dormant has the names of the saved backlogs that are no streams yet, in order. See dormant.go.
+	dormant []string
 	// recapped is stream.recapped, for events that the feed has yet to bring.
 	recapped map[string]record.Offset
 	// resting has those that wait for a time.
@@ -69,12 +72,9 @@ func (s *Shard) startDispatcher(g *group, p *groups.Progress) {
 		s.byGroup = map[string]*dispatcher{}
 	}
 	s.byGroup[g.name], g.dispatchers = d, append(g.dispatchers, d)
-	whole := p.Whole()
-	for _, b := range whole.Backlogs {
-		st := d.stream(b.Stream)
-		st.Backlog, st.unread = b, b.From
-	}
-	d.noteParked(whole)
+	d.dormant = slices.Sorted(maps.Keys(p.Backlogs))
+	d.loadDormant(len(d.dormant))
+	d.noteParked(&groups.Change{Parked: p.ParkedInOrder()})
 	if s.log.Diverged(p.Next) { // Some of its progress may be among the records that were lost.
 		d.noteGap(p.Next)
 	}
@@ -90,7 +90,7 @@ func (d *dispatcher) subscribe() {
 }
 
 func (d *dispatcher) close() {
-	d.closed, d.inbox = true, nil
+	d.closed, d.inbox, d.dormant = true, nil, nil
 	d.feed.Cancel()
 	d.group.track(-len(d.list))
 	for _, s := range d.list {
@@ -141,6 +141,7 @@ func (d *dispatcher) digest() {
 			d.catchUp()
 		}
 	}
+	d.loadMore()
 	for len(d.inbox) > 0 {
 		r := d.inbox[0]
 		for ; len(r.Entries) > 0; r.Entries = r.Entries[1:] {
@@ -166,7 +167,7 @@ func (d *dispatcher) digest() {
 	}
 }
 
-func (d *dispatcher) full() bool { return len(d.list) >= d.groups.Window }
+func (d *dispatcher) full() bool { return len(d.list)+len(d.dormant) >= d.groups.Window }
 
 // stream returns the stream with a name, which it adds if need be.
 func (d *dispatcher) stream(name string) *stream {
@@ -176,6 +177,7 @@ func (d *dispatcher) stream(name string) *stream {
 		s = &stream{d: d, Backlog: groups.Backlog{Stream: name}, hash: xxhash.Sum64String(name), index: len(d.list), recapped: d.recapped[name]}
 		d.streams[name], d.list = s, append(d.list, s)
 		d.group.track(1)
+		s.takeDormant()
 	}
 	return s
 }
@@ -186,7 +188,7 @@ func (d *dispatcher) remove(s *stream) {
 	d.list[last], d.list = nil, d.list[:last]
 	delete(d.streams, s.Stream)
 	d.group.track(-1)
-	if s.removed = true; len(d.inbox) > 0 {
+	if s.removed = true; len(d.inbox)+len(d.dormant) > 0 {
 		d.schedule()
 	}
 }
@@ -196,6 +198,9 @@ func (d *dispatcher) newRun(kind api.Run_Kind) *api.Run {
 }
 
 func (d *dispatcher) sweep(now time.Duration) {
+	if len(d.dormant) > 0 && d.hasRoom() {
+		d.schedule()
+	}
 	d.catchUp()
 	d.resting = slices.DeleteFunc(d.resting, func(s *stream) bool {
 		if now >= s.restsUntil {
@@ -205,12 +210,14 @@ func (d *dispatcher) sweep(now time.Duration) {
 		return s.restsUntil == 0
 	})
 	if horizon := min(d.shard.log.Horizon(), d.scanned); horizon > d.horizon {
+		d.loadExpired()
 		d.horizon = horizon
 		for _, s := range d.list {
 			s.skipTo(horizon)
 		}
 	}
 	if floors := d.shard.log.Floors(); !slices.Equal(floors, d.floors) {
+		d.loadExpired()
 		d.floors = floors
 		for _, s := range d.list {
 			if s.unread < floors.Of([]byte(s.Stream)) {
@@ -250,7 +257,7 @@ func (d *dispatcher) lag() *api.GroupLag {
 // countLag changes nothing, so it may leave events as unread records.
 func (d *dispatcher) countLag() *api.GroupLag {
 	lag := &api.GroupLag{UnreadRecords: uint64(d.shard.log.Applied() - d.scanned), Gaps: d.gaps}
-	for _, s := range d.list {
+	for s := range d.backlogs {
 		if s.Count > 0 {
 			lag.Add(&api.GroupLag{Events: s.Count, Streams: 1, OldestMs: s.TimeMs, FailingStreams: uint64(min(s.Failures, 1))})
 		}
@@ -260,7 +267,7 @@ func (d *dispatcher) countLag() *api.GroupLag {
 			lag.Parked++
 		}
 	}
-	if d.full() || d.paused() && !d.group.idle() {
+	if d.full() || (d.paused() || len(d.dormant) > 0) && !d.group.idle() {
 		lag.FullWindows = 1
 	}
 	if d.noRoom {

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -25,12 +24,6 @@ func (g *group) track(n int) {
 	}
 	g.groups.idleStreams += g.idleStreams
 	g.chargeTenant()
-}
-
-// exceedsIdleShare reports whether one more stream would be too many.
-func (d *dispatcher) exceedsIdleShare() bool {
-	return d.group.idle() && len(d.list) >= leastStreams &&
-		(d.full() || !fairshare.Fits(d.group.idleStreams, d.groups.idleStreams, 1, maxIdleStreams))
 }
 
 // pause ends the feed at the event at next. One that merely waited would keep its inbox in memory.

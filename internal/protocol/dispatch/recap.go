@@ -25,6 +25,9 @@ func (d *dispatcher) recap(ack *api.RunAck) (committed bool) {
 		_, parked := p.Parked[groups.ParkedKey{Stream: ack.Stream, Offset: next - 1}]
 		return !parked
 	}
+	if d.isDormant(ack.Stream) && next > p.Backlogs[ack.Stream].From {
+		s = d.stream(ack.Stream)
+	}
 	if s != nil {
 		s.recapped = max(s.recapped, next)
 	}

@@ -24,10 +24,22 @@ func (g *group) hasRoomFor(n int) bool {
 	return fairshare.Fits(g.busyStreams, held, n, most)
 }
 
-// exceedsShare reports whether one more stream would be too many.
-func (d *dispatcher) exceedsShare() bool {
-	if d.group.idle() {
-		return d.exceedsIdleShare()
+// hasRoom reports whether the node has room for one more of the dispatcher's streams.
+func (d *dispatcher) hasRoom() bool {
+	switch g := d.group; {
+	case len(d.list) < leastStreams:
+		return true
+	case g.idle():
+		return fairshare.Fits(g.idleStreams, d.groups.idleStreams, 1, maxIdleStreams)
+	default:
+		return g.hasRoomFor(1)
 	}
-	return len(d.list) >= leastStreams && !d.full() && !d.group.hasRoomFor(1)
+}
+
+// exceedsShare reports whether one more stream would be too many. At a full window, only an idle group gives up its feed.
+func (d *dispatcher) exceedsShare() bool {
+	if d.full() {
+		return d.group.idle() && len(d.list) >= leastStreams
+	}
+	return !d.hasRoom()
 }

@@ -32,9 +32,12 @@ func (gs *Groups) Summaries() (all []*api.GroupSummary) {
 	return all
 }
 
+// Streams returns how many streams the node keeps in memory, for all its groups.
+func (gs *Groups) Streams() int { return gs.idleStreams + gs.busyStreams.Total() }
+
 func (d *dispatcher) sweepLag(now time.Duration) {
 	const turns = 8
-	if len(d.list) <= fewStreams {
+	if len(d.list)+len(d.dormant) <= fewStreams {
 		d.countedLag = nil
 	} else if d.countedLag == nil || now >= d.countLagAt {
 		d.countedLag, d.countLagAt = d.countLag(), now+timing.GroupLagAge-time.Duration(d.shard.id%turns+1)*timing.Sweep

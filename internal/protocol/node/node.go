@@ -185,6 +185,9 @@ func (n *Node) Self() shardmap.Replica { return n.host.Self() }
 // Map returns the newest map that the node knows, or nil.
 func (n *Node) Map() *shardmap.Map { return n.host.Map }
 
+// GroupStreams returns how many streams the node keeps in memory for consumer groups.
+func (n *Node) GroupStreams() int { return n.groups.Streams() }
+
 // Applied returns how far a node that has a map has applied a shard.
 func (n *Node) Applied(shard record.ShardID) record.Offset { return n.shards[shard].Applied() }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -28,24 +28,38 @@ func TestANewWriterLoadsItsGroupsBacklogsOverSeveralTurns(t *testing.T) {
 }
 
 func TestAWriterThatTakesOverKeepsItsGroupsWithinTheirBound(t *testing.T) {
-	if knownbug.Expect(t, "new-writer-exceeds-the-groups-bound", `streams in memory`) {
-		return
-	}
 	const window, bound = 16, 384 * 16
 	s := beginGroup(t, sim.Config{Shards: 3, Tuning: node.Tuning{GroupWindow: window}}, 0, 0)
 	s.fallBehind(400, 100)
 	old := s.Writer(0)
+	for _, n := range s.Others(old) {
+		s.expect(streamsInMemory(n) >= bound, "%v has room", n)
+	}
+	before := streamsInMemory(s.Others(old)...)
 	old.Crash()
 	s.Run(5 * time.Second)
-	kept := streamsInMemory(s.Writer(0))
-	s.expect(kept <= bound, "the new writer keeps %d streams in memory", kept)
+	added := streamsInMemory(s.Others(old)...) - before
+	s.expect(added == 4*400, "the new writer has taken %d streams into memory, not the four that each group has in any case", added)
+}
+
+func TestBacklogsThatANewWriterHasNoRoomForAreCountedAndHandled(t *testing.T) {
+	const window = 16
+	s := beginGroup(t, sim.Config{Shards: 3, Tuning: node.Tuning{GroupWindow: window}}, 0, 1)
+	s.everyHandler(func(*clientcore.Batch) (time.Duration, int) { return time.Millisecond, 0 })
+	s.appendToAll("first")
+	s.fallBehind(500, jobStreams)
+	s.Writer(0).Crash()
+	s.Run(5 * time.Second)
+	lag := s.producer.Lag(s.group)
+	s.expect(lag.Streams == jobStreams && lag.FullWindows > 0, "the lag is %v", lag)
+	s.everyHandler(takes(time.Millisecond))
+	s.untilHandled(time.Minute, "first", jobStreams)
+	s.untilHandled(time.Minute, "a", jobStreams)
 }
 
 func streamsInMemory(nodes ...*sim.Node) (streams uint64) {
 	for _, n := range nodes {
-		for _, g := range n.Status().Groups {
-			streams += g.Lag.Streams
-		}
+		streams += uint64(n.GroupStreams())
 	}
 	return streams
 }
