@@ -6,6 +6,6 @@
 
 **Cause.** The lag followed only the shard's horizon. The others were omissions.
 
-**Cost.** One page read for each such stream. [A long backlog](lag-of-a-long-backlog-counts-removed-events.md) is still counted too high.
+**Cost.** One page read for each such stream. [A long backlog](lag-of-a-long-backlog-counts-removed-events.md) was mended later.
 
 **Test.** `TestAGroupsLagLeavesOutWhatRetentionHasRemoved`, `TestOnlyTheFirstCreationOfAGroupSaysThatItMadeIt`, `TestAnUpdateOfAGroupMustSayWhenToPark`. Two gaps for one recovery were also reported once, which `TestARecoveryIsOneGap` doesn't show.

@@ -1,9 +1,11 @@
-# The lag of a long backlog counts removed events
+# The lag of a long backlog counted removed events
 
-**Open.** Rank 169: If retention removes part of a stream's backlog and leaves over 64 KiB, a group's lag counts the removed events until it nears the end of that backlog. The group does count a gap.
+**Fixed.** When retention cuts into a backlog of more than a page, the writer counts the rest in the background.
 
-**How it shows.** The fix of [the lag](groups-give-wrong-answers.md) left it. With 20 events of 10 KiB left of 30, the lag is 30.
+**How it showed.** The fix of [the lag](groups-give-wrong-answers.md) left it. With 20 events of 10 KiB left of 30, the lag was 30.
 
-**Cause.** Events have no number within their stream, so only reading counts them, and the writer reads one page. Reading the whole backlog at each step of retention would load a node most when its groups are furthest behind.
+**Cause.** Events have no number within their stream, so only reading counts them, and the writer read one page.
 
-**Test.** `TestTheLagOfALongBacklogLeavesOutWhatRetentionHasRemoved` is expected to fail.
+**Cost.** Reading every such backlog at once would load a node most when its groups are furthest behind. So a node reads at most ten pages of 256 KiB a second for it, and the lag is too high until a stream's turn comes. If the writer changes first, that lasts until retention next cuts into the backlog.
+
+**Test.** `TestTheLagOfALongBacklogLeavesOutWhatRetentionHasRemoved`.

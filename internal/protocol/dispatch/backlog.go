@@ -52,7 +52,7 @@ func (s *stream) findFirst() {
 		s.From = min(s.unread, s.End)
 	}
 	if s.unread >= s.End {
-		s.Count = uint64(len(sent) + len(s.cached))
+		s.Count, s.counted = uint64(len(sent)+len(s.cached)), trusted
 	}
 	s.d.noteChange(s)
 }
@@ -120,8 +120,7 @@ func (s *stream) read() {
 	}
 	gs.Count(coverage.GroupReread)
 	gs.reads++
-	q := record.Query{Range: within, Filter: record.Filter{Class: record.Stream, Name: s.Stream}, OnlySure: true, Unpurged: true, MaxRecords: math.MaxInt, MaxBytes: pageBytes / 2}
-	s.d.shard.log.ReadWhile(q, func() bool { return !s.gone() }, func(page record.Page, err error) {
+	s.d.shard.log.ReadWhile(s.query(within, pageBytes/2), func() bool { return !s.gone() }, func(page record.Page, err error) {
 		gs.reads--
 		s.reading = false
 		s.wake()
@@ -129,6 +128,10 @@ func (s *stream) read() {
 			s.takePage(page, err)
 		}
 	})
+}
+
+func (s *stream) query(within record.Range, bytes int) record.Query {
+	return record.Query{Range: within, Filter: record.Filter{Class: record.Stream, Name: s.Stream}, OnlySure: true, Unpurged: true, MaxRecords: math.MaxInt, MaxBytes: bytes}
 }
 
 func (s *stream) takePage(page record.Page, err error) {
@@ -170,7 +173,11 @@ func (s *stream) skipTo(next record.Offset) {
 
 // recount has a read find what retention has left of the backlog, though no member may want it yet.
 func (s *stream) recount() {
-	if !s.reading && s.unread < s.End {
+	if s.unread >= s.End {
+		return
+	}
+	s.counted = tooHigh // One page settles a short backlog.
+	if s.d.wantTally(); !s.reading {
 		s.wantRead()
 	}
 }

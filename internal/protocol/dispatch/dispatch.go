@@ -72,6 +72,9 @@ type Groups struct {
 	// unread has the streams that wait their turn for a read, of which reads are under way.
 	unread []*stream
 	reads  int
+	// tally is nil unless one is under way. untallied has the dispatchers that may have streams for the next.
+	tally     *tally
+	untallied []*dispatcher
 
 	// blocked has the seats whose connections have no room, which are next looked at at unblockAt.
 	blocked   []*Seat
@@ -109,6 +112,7 @@ func (gs *Groups) groupFor(name string) *group {
 
 // Sweep runs the slow timers, other than those of the shards.
 func (gs *Groups) Sweep(now time.Duration) {
+	gs.sweepTally()
 	gs.unknown = 0
 	gs.all = slices.DeleteFunc(gs.all, func(g *group) bool {
 		if g.sweep(now); now-g.usedAt >= timing.UnusedGroup {

@@ -54,6 +54,9 @@ type dispatcher struct {
 	// countedLag is for the status, while there are many streams. See summary.go.
 	countedLag *api.GroupLag
 	countLagAt time.Duration
+	// awaitsTally is set while it is in Groups.untallied. tallied is the index of the last stream that had one.
+	awaitsTally bool
+	tallied     int
 
 	// admitted is the committed Roster, and settled is as in groups.Marks.
 	admitted, settled uint64
@@ -92,6 +95,7 @@ func (d *dispatcher) subscribe() {
 func (d *dispatcher) close() {
 	d.closed, d.inbox, d.dormant = true, nil, nil
 	d.feed.Cancel()
+	d.cancelTally()
 	d.group.track(-len(d.list))
 	for _, s := range d.list {
 		s.endRun()

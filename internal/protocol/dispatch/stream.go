@@ -26,6 +26,7 @@ type stream struct {
 	// index is its place in dispatcher.list.
 	index   int
 	removed bool
+	counted countState
 
 	// owner is whom it belongs to among the members of the roster ownerAt. holder may be handling
 	// its events, and is nil if nobody is. They differ after a join, until the holder has released it.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -35,10 +34,11 @@ func TestAGroupsLagLeavesOutWhatRetentionHasRemoved(t *testing.T) {
 }
 
 func TestTheLagOfALongBacklogLeavesOutWhatRetentionHasRemoved(t *testing.T) {
-	if knownbug.Expect(t, "lag-of-a-long-backlog-counts-removed-events", `with 20 events left, the lag is events: ?30`) {
-		return
+	for _, events := range []int{20, 100} {
+		t.Run(fmt.Sprint(events), func(t *testing.T) {
+			expectLagAfterRetention(t, slices.Repeat([]string{strings.Repeat("x", 10<<10)}, events)...)
+		})
 	}
-	expectLagAfterRetention(t, slices.Repeat([]string{strings.Repeat("x", 10<<10)}, 20)...)
 }
 
 func TestARecoveryIsOneGap(t *testing.T) {
