@@ -21,8 +21,8 @@ type regrouping struct {
 	notBeforeMs int64
 	old         []*groups.Progress
 	shards      []regroupedShard
-	// overtaken is set if the group has yet to be told that it missed events.
-	overtaken bool
+	// overtaken is set if the backup lacks events of the group's, and untold if no member has heard of a gap that it has counted.
+	overtaken, untold bool
 }
 
 type regroupedShard struct {
@@ -71,7 +71,11 @@ func (r *restoring) followGroups() error {
 				g.overtaken = g.overtaken || b.From < wholeFrom
 			}
 			for key := range p.Parked {
-				g.overtaken = g.overtaken || key.Offset < wholeFrom || key.Stream == groups.NoticeStream
+				if key.Stream == groups.NoticeStream {
+					g.untold = true
+				} else if key.Offset < wholeFrom {
+					g.overtaken = true
+				}
 			}
 		}
 	}
@@ -93,7 +97,7 @@ func (r *restoring) newRegrouping(entry *api.BackupPart_State) (*regrouping, err
 		p := g.old[start.Shard]
 		if p.Next = record.Offset(start.Next); slices.Contains(d.Overtaken, start.Shard) {
 			notice := groups.Notice(p.Next)
-			p.Parked = map[groups.ParkedKey]groups.Parked{notice.Key: notice}
+			p.Gaps, p.Parked = 1, map[groups.ParkedKey]groups.Parked{notice.Key: notice}
 		}
 	}
 	d.Overtaken = nil
@@ -160,6 +164,9 @@ func (g *regrouping) progress(ends []*uint64) (entries []*api.BackupPart_State) 
 		for _, p := range s.parked {
 			p.Key.Offset = record.Offset(*p.event - 1)
 			c.Parked = append(c.Parked, p.Parked)
+		}
+		if g.untold {
+			c.Parked = append(c.Parked, groups.Notice(c.Marks.Next))
 		}
 		entry := &api.BackupPart_State{Machine: groups.Ledgers.Name, Name: g.definition.Name, Shard: uint32(shard)}
 		c.ExportTo(entry, record.ShardID(shard))

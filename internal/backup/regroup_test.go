@@ -145,3 +145,34 @@ func TestOtherShardsKeepAGroupsCountOfGaps(t *testing.T) {
 		t.Errorf("the group counts %d gaps", gaps)
 	}
 }
+
+func TestAGapThatNoMemberHasBeenToldOfIsNotCountedAgain(t *testing.T) {
+	for _, shards := range []int{1, 3} {
+		definition, _ := (&api.GroupDefinition{Generation: 1}).MarshalVT()
+		progress := &api.BackupPart_State{Machine: groups.Ledgers.Name, Name: "workers"}
+		(&groups.Change{Begin: &groups.Identity{Generation: 1}, Marks: groups.Marks{Next: 9, Gaps: 1}, Parked: []groups.Parked{groups.Notice(5)}}).ExportTo(progress, 0)
+		r := &restoring{cluster: client.Cluster{Shards: shards}, starts: slices.Repeat([]uint64{100}, shards), contents: &Contents{
+			Shards: 1, shards: []shardContents{{horizon: 9, keptFrom: 9}},
+			States: []*api.BackupPart_State{{Machine: groups.Definitions.Name, Name: "workers", Data: definition}, progress},
+		}}
+		if shards > 1 {
+			check(t, r.followGroups())
+		}
+		r.followPlaces()
+		var gaps uint64
+		for _, entry := range r.movedStates()[1:] {
+			machines, err := DecodeMachines(0, nil)
+			check(t, err)
+			ledger := machines[groups.Ledgers.Name].(*groups.Ledger)
+			ledger.Driver = idleDriver{}
+			ledger.Import(machine.Write{Write: &api.Write{Name: "workers"}, Offset: 100}, entry)
+			p := ledger.Current("workers")
+			if gaps += p.Gaps; !slices.Equal(p.ParkedInOrder(), []groups.Parked{groups.Notice(p.Next)}) {
+				t.Errorf("one of %d shards has the notices %v", shards, p.Parked)
+			}
+		}
+		if gaps != 1 {
+			t.Errorf("with %d shards, the group counts %d gaps", shards, gaps)
+		}
+	}
+}

@@ -87,8 +87,11 @@ func (l *Ledger) Import(w machine.Write, entry *api.BackupPart_State) machine.Pr
 			c.Backlogs = append(c.Backlogs, b)
 		}
 	}
+	untold := false
 	for _, parked := range old.Parked {
-		if from, end := take(), take(); from >= end || parked.Key.Stream == NoticeStream {
+		if parked.Key.Stream == NoticeStream { // Its gap has been counted.
+			places, untold = places[2:], true
+		} else if from, end := take(), take(); from >= end {
 			missed = true
 		} else {
 			parked.Key.Offset = end - 1
@@ -97,6 +100,8 @@ func (l *Ledger) Import(w machine.Write, entry *api.BackupPart_State) machine.Pr
 	}
 	if missed {
 		c.Marks.Gaps++
+	}
+	if missed || untold {
 		c.Parked = append(c.Parked, Notice(c.Marks.Next))
 	}
 	l.Driver.Replaced(w.Name)
