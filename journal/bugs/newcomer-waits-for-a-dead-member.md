@@ -1,9 +1,13 @@
-# After a failover, a newcomer's streams wait for a dead member
+# After a failover, a newcomer's streams waited for a dead member
 
-**Open.** Rank 365: If a shard's writer changes just after a member has joined a group, and another member is dead, some of the newcomer's streams wait until the dead one's lease ends. Nothing is lost. A shorter TTL shortens the wait.
+**Fixed.** A newcomer answers the new writer's barrier with a recap of the streams that it has handled. That proves their handover, so the writer asks no former member about them.
 
-**How it showed.** In [the last check from outside](../reviews/the-last-check-from-outside.md), a stream waited for 9 s. That breaks promise 79.
+**How it showed.** In [the last check from outside](../reviews/the-last-check-from-outside.md), a stream waited for 9 s. That broke promise 79.
 
-**Cause.** The new writer can't tell whether those streams had changed hands, so it [asks the member that may have had them](../consumer-groups.md#who-gets-a-stream). No fix was tried. Logging each handover as it happens would narrow the window.
+**Cause.** The new writer couldn't tell whether those streams had changed hands, so it [asked the member that may have had them](../consumer-groups.md#who-gets-a-stream).
 
-**Test.** `TestANewcomersStreamsDoNotWaitForADeadMemberAfterAFailover` is expected to fail.
+**Other ways.** Logging sooner that a newcomer has settled only narrows the window, and nothing settles while a dead member holds any of the newcomer's streams. Logging each stream's holder needs a new record.
+
+**Cost.** None. A stream of the dead member's that the newcomer has not handled in the last few seconds still counts as the dead member's after a failover, and waits with its others.
+
+**Tests.** `TestANewcomersStreamsDoNotWaitForADeadMemberAfterAFailover` and `TestANewcomerKeepsWhatItTookFromADeadMemberThroughAFailover`.

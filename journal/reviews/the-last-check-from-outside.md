@@ -8,7 +8,7 @@ An independent check ran each node as a process with its own network namespace a
 | --- | --- | --- |
 | SIGTERM took over 15 s while a gRPC or HTTP member was leaving its group, in two runs. | 48 | [Fixed](../bugs/leaving-member-held-up-the-exit.md). |
 | In a storm of restarts and partitions, five nodes let 155 appends through in 10 s at a rate of 10. The bound is 150. | 89 | [Open](../bugs/faults-let-more-than-the-rate-through.md). |
-| After a change of epoch 2 to 3 s after a join, the newcomer's stream waited 8 to 9 s for another member, which was dead. That happened in two runs. | 79 | [Open](../bugs/newcomer-waits-for-a-dead-member.md). [The design](../consumer-groups.md#who-gets-a-stream) waits for any member that may have had the stream. |
+| After a change of epoch 2 to 3 s after a join, the newcomer's stream waited 8 to 9 s for another member, which was dead. That happened in two runs. | 79 | [Fixed since](../bugs/newcomer-waits-for-a-dead-member.md). [The design](../consumer-groups.md#who-gets-a-stream) waited for any member that may have had the stream. |
 | An acknowledged event came again when a join and a change of epoch fell together, in four runs. Delivery is at least once, so nothing was lost. | 78, by the rule as first written | [Open](../bugs/join-in-a-failover-repeats-events.md). |
 | With `--pack-after 2s`, trimmed events stayed on the disks for 44 to 58 s. streams.md said 12 times that flag. | 27, for short times | [Measured](../measurements/slow-purge-under-load.md), and the page is corrected. |
 

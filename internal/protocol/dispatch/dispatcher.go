@@ -68,7 +68,7 @@ type dispatcher struct {
 func (s *Shard) startDispatcher(g *group, p *groups.Progress) {
 	d := &dispatcher{
 		groups: s.groups, group: g, shard: s, generation: p.Generation, epoch: uint64(s.log.Epoch()), scanned: p.Next,
-		streams: map[string]*stream{}, admitted: p.Roster, settled: p.Settled, barriers: barriers{p.Roster, map[*member]*Seat{}},
+		streams: map[string]*stream{}, admitted: p.Roster, settled: p.Settled, barriers: barriers{inherited: p.Roster, asked: map[*member]*Seat{}},
 	}
 	d.gaps, d.committedGaps, d.recapped = p.Gaps, p.Gaps, map[string]record.Offset{}
 	if s.byGroup == nil {

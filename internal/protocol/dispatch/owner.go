@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
@@ -16,7 +17,8 @@ import (
 //
 //  1. A member gets nothing until the shard has committed a Roster that has it.
 //  2. Until the shard has a Settled that has it, it gets a stream only once every member
-//     who could have had that stream in an earlier epoch has answered a barrier.
+//     who could have had that stream in an earlier epoch has answered a barrier. Or it recaps the stream,
+//     which shows that an earlier writer has handed that over.
 
 // barriersPerSweep paces the barriers that no stream waits for.
 const barriersPerSweep = 32
@@ -114,11 +116,36 @@ type barriers struct {
 	inherited uint64
 	// asked has the seat at which each was last asked, or nil if it has answered.
 	asked map[*member]*Seat
+	// handedOver has the streams that members have recapped who have yet to settle.
+	handedOver map[handover]struct{}
+}
+
+type handover struct {
+	stream string
+	to     *member
+}
+
+// noteHandover takes a member's word that it has had a stream. While it is the owner, no living member can have had it since.
+func (d *dispatcher) noteHandover(name string, to *member) {
+	if to.incarnation <= d.settled || to.incarnation > d.inherited || len(d.handedOver) >= maxRecapped {
+		return
+	}
+	if d.handedOver == nil {
+		d.handedOver = map[handover]struct{}{}
+	}
+	d.handedOver[handover{strings.Clone(name), to}] = struct{}{}
+	if s := d.streams[name]; s != nil {
+		s.wake()
+	}
 }
 
 // mayBegin applies rule 2 to a stream that nobody holds in this epoch.
 func (d *dispatcher) mayBegin(s *stream, owner *member) bool {
 	if d.inherited == 0 || owner.incarnation <= d.settled {
+		return true
+	}
+	// A parked event has no place in the stream's order, so only the former member can say that it has handled one.
+	if _, had := d.handedOver[handover{s.Stream, owner}]; had && len(s.replays) == 0 {
 		return true
 	}
 	r, free := &d.group.roster, true

@@ -13,7 +13,7 @@ import (
 // A recap is a member's word on what it has handled, whichever writer gave that out. It stands in for acknowledgements that were lost.
 
 // recap takes one, and reports whether the committed progress says the same, so that the member may forget it.
-func (d *dispatcher) recap(ack *api.RunAck) (committed bool) {
+func (d *dispatcher) recap(from *member, ack *api.RunAck) (committed bool) {
 	p, s, next := d.shard.ledger.Committed(d.group.name), d.streams[ack.Stream], record.Offset(ack.Next)
 	if next > d.shard.log.Applied() || api.CheckName("stream", ack.Stream) != nil {
 		return false
@@ -25,6 +25,7 @@ func (d *dispatcher) recap(ack *api.RunAck) (committed bool) {
 		_, parked := p.Parked[groups.ParkedKey{Stream: ack.Stream, Offset: next - 1}]
 		return !parked
 	}
+	d.noteHandover(ack.Stream, from)
 	if d.isDormant(ack.Stream) && next > p.Backlogs[ack.Stream].From {
 		s = d.stream(ack.Stream)
 	}

@@ -151,7 +151,7 @@ func (s *Seat) Acknowledge(acks []*api.RunAck) {
 		switch ack.Kind {
 		case api.RunAck_RECAP, api.RunAck_RECAP_PARKED:
 			for _, d := range s.group.dispatchers {
-				if uint32(d.shard.id) == ack.Shard && s.member != nil && d.recap(ack) {
+				if uint32(d.shard.id) == ack.Shard && s.member != nil && d.recap(s.member, ack) {
 					committed = append(committed, &api.RunAck{Kind: ack.Kind, Stream: strings.Clone(ack.Stream), Next: ack.Next})
 				}
 			}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -344,10 +343,28 @@ func TestAJoinDuringAFailoverRepeatsNothing(t *testing.T) {
 	s.expect(times == jobStreams, "%d events were handled %d times", jobStreams, times)
 }
 
-func TestANewcomersStreamsDoNotWaitForADeadMemberAfterAFailover(t *testing.T) {
-	if knownbug.Expect(t, "newcomer-waits-for-a-dead-member", `of the living members' \d+ streams`) {
-		return
+// The dead member holds one of the newcomer's streams, so no writer can log that the newcomer has settled.
+func TestANewcomerKeepsWhatItTookFromADeadMemberThroughAFailover(t *testing.T) {
+	s := beginGroup(t, sim.Config{}, 0, 1)
+	dead := s.members[0]
+	dead.Handle = takes(time.Minute)
+	for i := range jobStreams / 2 {
+		s.producer.Append(job(i), "held").Must()
 	}
+	dead.Kill()
+	s.join()
+	s.Run(time.Second)
+	s.appendToAll("a")
+	s.Run(time.Second)
+	before, _ := s.handlers("a")
+	s.Writer(0).Crash()
+	s.appendToAll("b")
+	s.Run(2 * time.Second)
+	after, _ := s.handlers("b")
+	s.expect(len(before) > 0 && len(after) == len(before), "the newcomer had %d streams, and %d went on", len(before), len(after))
+}
+
+func TestANewcomersStreamsDoNotWaitForADeadMemberAfterAFailover(t *testing.T) {
 	s := beginGroup(t, sim.Config{}, 0, 2)
 	s.join()
 	s.Run(100 * time.Millisecond)
