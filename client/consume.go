@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"sync"
 )
 
@@ -12,7 +14,7 @@ import (
 // names start with the prefix streams. The members share those streams, and there may be any number of them.
 //
 // handle gets each stream's events one at a time, in order, and at least once. Different streams are handled side
-// by side. To return nil acknowledges the event. After an error it is tried again, after 100 ms and then twice as
+// by side. To return nil acknowledges the event. After an error or a panic it is tried again, after 100 ms and then twice as
 // long each time, up to 30 s, and only its own stream waits. handle's context ends with ctx, and when the member's
 // lease is at risk: another member may then be given the event. If a stream is deleted, handle gets an event of the
 // type StreamDeleted, which has no data.
@@ -83,7 +85,7 @@ func (m *Member) work(ctx context.Context, o ConsumeOptions, handle func(context
 		case ctx.Err() != nil:
 			err = ctx.Err()
 		case e.Type != Resync:
-			err = handle(b.ctx, e)
+			err = m.try(b.ctx, e, handle)
 		case o.OnResync != nil:
 			o.OnResync(e)
 		default:
@@ -98,4 +100,15 @@ func (m *Member) work(ctx context.Context, o ConsumeOptions, handle func(context
 			b.Fail(0, err)
 		}
 	}
+}
+
+// try turns a panic into the event's failure. Otherwise the event would end every member in turn, and never be parked.
+func (m *Member) try(ctx context.Context, e Event, handle func(context.Context, Event) error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("tideline: a handler has panicked", "member", m.name, "stream", e.Name, "panic", cause, "stack", string(debug.Stack()))
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	return handle(ctx, e)
 }

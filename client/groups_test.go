@@ -164,3 +164,21 @@ func TestAHandlerThatIsInterruptedHasNotFailed(t *testing.T) {
 		t.Errorf("the next member got %q", got)
 	}
 }
+
+func TestAHandlersPanicIsAFailureOfItsEvent(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name, handled := newName(), make(chan struct{}, 1)
+	must(c.Append(ctx, name, []byte("poison"), []byte("next")))
+	defer consume(ctx, t, c, name, client.ConsumeOptions{ParkAfter: 2}, func(_ context.Context, e client.Event) error {
+		if string(e.Data) == "poison" {
+			panic("no such customer")
+		}
+		handled <- struct{}{}
+		return nil
+	})()
+	<-handled
+	if parked := must(c.Parked(ctx, name)); len(parked) != 1 || parked[0].Error != "panic: no such customer" {
+		t.Errorf("the parked events are %+v", parked)
+	}
+}
