@@ -178,7 +178,7 @@ func TestAHandlersPanicIsAFailureOfItsEvent(t *testing.T) {
 		return nil
 	})()
 	<-handled
-	if parked := must(c.Parked(ctx, name)); len(parked) != 1 || parked[0].Error != "panic: no such customer" {
+	if parked := must(c.Parked(ctx, name, client.ParkedFilter{})); len(parked) != 1 || parked[0].Error != "panic: no such customer" {
 		t.Errorf("the parked events are %+v", parked)
 	}
 }
