@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +18,30 @@ func takeNamespaces(ctx context.Context, c *client.Client) ([]*api.Namespace, er
 }
 
 // restoreRetentions creates the namespaces, before their events. One that refuses when full must not have them dropped for --max-bytes meanwhile.
-func restoreRetentions(ctx context.Context, c *client.Client, saved []*api.Namespace) error {
-	for _, n := range saved {
-		if err := c.SetNamespace(ctx, n.Prefix, client.NamespaceOptions{Retention: api.RetentionOf(n), WhenFull: n.WhenFull, Confirm: true}); err != nil {
+// It also lifts any limits that the new cluster has, until restoreLimits.
+func (r *restoring) restoreRetentions(ctx context.Context) error {
+	own, err := takeNamespaces(ctx, r.client)
+	if err != nil {
+		return fmt.Errorf("reading the namespaces: %w", err)
+	}
+	find := func(all []*api.Namespace, prefix string) *api.Namespace {
+		if i := slices.IndexFunc(all, func(n *api.Namespace) bool { return n.Prefix == prefix }); i >= 0 {
+			return all[i]
+		}
+		return nil
+	}
+	r.limits = slices.Clone(r.contents.Namespaces)
+	for _, n := range own {
+		if find(r.contents.Namespaces, n.Prefix) == nil {
+			r.limits = append(r.limits, n)
+		}
+	}
+	for _, n := range r.limits {
+		o := client.NamespaceOptions{Retention: api.RetentionOf(n), Quota: new(uint64(0)), Rate: new(uint64(0)), WhenFull: n.WhenFull, Confirm: true}
+		if find(own, n.Prefix).GetWhenFull() == api.WhenFull_TRIM {
+			o.WhenFull = cmp.Or(n.WhenFull, api.WhenFull_REFUSE) // What is left out would stay as it is.
+		}
+		if err := r.client.SetNamespace(ctx, n.Prefix, o); err != nil {
 			return fmt.Errorf("creating the namespace %q: %w", n.Prefix, err)
 		}
 	}
@@ -43,7 +65,7 @@ func (r *restoring) restoreLimits(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, n := range r.contents.Namespaces {
+	for _, n := range r.limits {
 		quota := quotaFor(n.QuotaBytes, used[n.Prefix], r.writes[n.Prefix])
 		if quota > 0 && n.WhenFull == api.WhenFull_TRIM {
 			// The old cluster kept these events: its trim was yet to come, or a recovery had left the quota in doubt.
@@ -61,7 +83,7 @@ func (r *restoring) restoreLimits(ctx context.Context) error {
 
 // usedBytes waits for a whole count of each namespace, if any has a quota.
 func (r *restoring) usedBytes(ctx context.Context) (map[string]uint64, error) {
-	if !slices.ContainsFunc(r.contents.Namespaces, func(n *api.Namespace) bool { return n.QuotaBytes > 0 }) {
+	if !slices.ContainsFunc(r.limits, func(n *api.Namespace) bool { return n.QuotaBytes > 0 }) {
 		return nil, nil
 	}
 	for range stuckLooks { // Each call is patient for a while.

@@ -73,3 +73,36 @@ func TestARestoreRaisesAQuotaThatWouldTrimItsEvents(t *testing.T) {
 		t.Errorf("it uses %d of %d bytes, and the raised quotas are %v", n.UsedBytes, n.QuotaBytes, restored.RaisedQuotas)
 	}
 }
+
+func TestTheNewClustersLimitsDropAndRefuseNoRestoredEvent(t *testing.T) {
+	t.Parallel()
+	const events = 50
+	ctx, page := t.Context(), new(api.BackupPart_Page)
+	streams := []string{"both/a", "refuses/a", "new/a"}
+	for i := range uint64(events * len(streams)) {
+		page.Events = append(page.Events, &api.Event{Stream: streams[i%3], Offset: i, Data: make([]byte, 100)})
+	}
+	c, _ := start(t, 1)
+	small, slow := new(uint64(1000)), new(uint64(1))
+	check(t, c.SetNamespace(ctx, "both/", client.NamespaceOptions{Quota: small}))
+	check(t, c.SetNamespace(ctx, "refuses/", client.NamespaceOptions{Quota: small, WhenFull: client.TrimWhenFull, Confirm: true}))
+	check(t, c.SetNamespace(ctx, "new/", client.NamespaceOptions{Quota: small, Rate: slow, WhenFull: client.TrimWhenFull, Confirm: true}))
+	namespaces := []*api.Namespace{{RetentionMs: 1e7}, {Prefix: "both/", QuotaBytes: 1e6, WhenFull: api.WhenFull_TRIM}, {Prefix: "refuses/", QuotaBytes: 2000}}
+	restored, err := restoreInto(t, c, fileOf(t, []*api.BackupPart{
+		{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}},
+		{Part: &api.BackupPart_Page_{Page: page}},
+		{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: uint64(len(page.Events)), Namespaces: namespaces}}},
+	}), quiet)
+	check(t, err)
+	for _, stream := range streams {
+		if got, err := c.ReadLast(ctx, stream, 2*events, 0); len(got.Events) != events {
+			t.Errorf("%s has %d events, and gives %v", stream, len(got.Events), err)
+		}
+	}
+	if n := counted(t, c, "refuses/"); n.WhenFull == api.WhenFull_TRIM || n.QuotaBytes != 2000 {
+		t.Errorf("the namespace that refused is now %v", n)
+	}
+	if n := counted(t, c, "new/"); n.Rate != *slow || n.QuotaBytes <= n.UsedBytes || n.QuotaBytes != restored.RaisedQuotas["new/"] {
+		t.Errorf("the new cluster's own namespace is now %v, and the raised quotas are %v", n, restored.RaisedQuotas)
+	}
+}

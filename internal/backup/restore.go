@@ -104,7 +104,7 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 	release := c.HoldRetention(ctx)
 	defer release()
 	r.result = Restored{Cluster: cluster.ID, Floor: floor, RaisedQuotas: map[string]uint64{}}
-	err = restoreRetentions(ctx, c, contents.Namespaces)
+	err = r.restoreRetentions(ctx)
 	if err == nil {
 		r.starts, err = r.restoreHeads(ctx)
 	}
@@ -152,8 +152,8 @@ type restoring struct {
 	room        *semaphore.Weighted // of bytesInFlight
 	// starts has where the events begin in each new shard.
 	starts []uint64
-	// namespaces has the new cluster's, which may be more than the backup's.
-	namespaces []*api.Namespace
+	// namespaces has the new cluster's, which may be more than the backup's. limits has them as they are to be in the end.
+	namespaces, limits []*api.Namespace
 	// id is that of its claim. lastLoss has, for each new shard, the offset after the last loss that it was given.
 	id       uint64
 	lastLoss []*uint64
