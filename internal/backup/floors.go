@@ -92,8 +92,22 @@ func (t *taking) fill(s *takingShard, part *api.BackupPart_Page, page client.Pag
 }
 
 // trims reports whether a namespace gives up its oldest events at a quota. No hold stops that, so it fails no backup.
+// It takes the prefix of a floor, which may be that of a removed namespace.
 func (t *taking) trims(prefix string) bool {
+	prefix = namespaceOf(t.namespaces, prefix)
 	return slices.ContainsFunc(t.namespaces, func(n *api.Namespace) bool {
 		return n.Prefix == prefix && n.QuotaBytes > 0 && n.WhenFull == api.WhenFull_TRIM
 	})
+}
+
+// passHorizon has a shard go on from its new horizon, and has page void all before it. Unless only quotas have raised it, the backup is overtaken.
+func (t *taking) passHorizon(s *takingShard, page *api.BackupPart_Page, horizon uint64) {
+	s.next = horizon
+	if horizon <= s.horizon || slices.ContainsFunc(s.firstFloors, func(f record.Floor) bool { return uint64(f.Offset) < horizon && !t.trims(f.Prefix) }) {
+		s.horizon = horizon
+		return
+	}
+	page.NamespaceFloors, page.ThinnedBelow = []*api.BackupPart_Floor{{IsPrefix: true, Offset: horizon}}, horizon
+	t.groups.noteRemovedUnder(page, "", horizon)
+	s.voided, s.voidBelow = record.Floors{{Offset: record.Offset(horizon)}}, max(s.voidBelow, horizon)
 }

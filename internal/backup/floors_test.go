@@ -94,3 +94,53 @@ func TestARestoredCursorIsToldOfADeletionAfterIt(t *testing.T) {
 		t.Errorf("the watch gives %q, want a resync first", got)
 	}
 }
+
+func TestAQuotaFailsNoBackupWhicheverFloorItRaises(t *testing.T) {
+	t.Parallel()
+	for name, prefix := range map[string]string{"the horizon": "", "a removed namespace's": "ring"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const events = 64
+			ctx := t.Context()
+			c, _ := start(t, 1)
+			left := func(c *client.Client, stream string) client.Page {
+				page, err := c.ReadLast(ctx, stream, 2*events, 0)
+				check(t, err)
+				return page
+			}
+			fill := func(stream string, events int) {
+				for range events {
+					_, err := c.Append(ctx, stream, make([]byte, 1000))
+					check(t, err)
+				}
+			}
+			trimTo := func(prefix string, events int) {
+				check(t, c.SetNamespace(ctx, prefix, client.NamespaceOptions{Quota: new(uint64(1000 * events)), WhenFull: client.TrimWhenFull, Confirm: true}))
+				for end := time.Now().Add(time.Minute); len(left(c, "ring/a").Events) > events; time.Sleep(50 * time.Millisecond) {
+					if time.Now().After(end) {
+						t.Fatal("the quota doesn't trim")
+					}
+				}
+			}
+			trimTo(prefix, 2*events)
+			fill("ring/idle", 1)
+			if fill("ring/a", events); prefix != "" {
+				trimTo("ring/", events-1)
+				check(t, c.RemoveNamespace(ctx, "ring/", true))
+			}
+			trimmed := false
+			restored, _, _ := restore(t, take(t, c, func(part *api.BackupPart) {
+				if !trimmed && len(part.GetPage().GetEvents()) > 0 {
+					trimmed = true
+					trimTo(prefix, events/2)
+				}
+			}))
+			if got := left(restored, "ring/a"); len(got.Events) != len(left(c, "ring/a").Events) || !got.StartMayBeTrimmed {
+				t.Errorf("it has %d events for %d, and its start is trimmed: %t", len(got.Events), len(left(c, "ring/a").Events), got.StartMayBeTrimmed)
+			}
+			if got := left(restored, "ring/idle"); len(got.Events) > 0 || got.Last == "" {
+				t.Errorf("the stream that has no event left has %d, and the head %q", len(got.Events), got.Last)
+			}
+		})
+	}
+}

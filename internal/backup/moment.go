@@ -81,7 +81,7 @@ func (t *taking) momentOf(ctx context.Context, shard uint32, cut client.ShardCut
 func (t *taking) move(s *takingShard, to *moment, newGroups GroupPrefixes) *api.BackupPart_Page {
 	from, page := s.moment, &api.BackupPart_Page{End: to.end}
 	if s.moment, s.outdated = to, false; from == nil {
-		s.next, s.horizon = to.horizon, to.horizon
+		t.passHorizon(s, page, to.horizon)
 		return page
 	}
 	if s.thinnedBelow > 0 {
@@ -94,9 +94,9 @@ func (t *taking) move(s *takingShard, to *moment, newGroups GroupPrefixes) *api.
 		}
 	}
 	for _, f := range to.floors {
-		floor := &api.BackupPart_Floor{Name: f.Prefix, IsPrefix: true}
+		floor := &api.BackupPart_Floor{Name: f.Prefix, IsPrefix: true, Offset: uint64(s.voided.Of([]byte(f.Prefix)))}
 		if t.trims(f.Prefix) { // What has only aged out was retained when the backup began, and stays.
-			floor.Offset = min(uint64(f.Offset), s.next)
+			floor.Offset = max(floor.Offset, min(uint64(f.Offset), s.next))
 		}
 		if record.Offset(floor.Offset) > from.floors.Of([]byte(f.Prefix)) {
 			page.ThinnedBelow = max(page.ThinnedBelow, floor.Offset)
@@ -104,6 +104,7 @@ func (t *taking) move(s *takingShard, to *moment, newGroups GroupPrefixes) *api.
 		}
 		page.NamespaceFloors = append(page.NamespaceFloors, floor)
 	}
+	s.voided, _ = splitFloors(page.NamespaceFloors)
 	s.voidBelow = max(s.voidBelow, page.ThinnedBelow)
 	return page
 }

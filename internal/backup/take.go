@@ -44,7 +44,7 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	defer release()
 	t := taking{client: c, cluster: cluster, send: send, copied: new(nameFilter)}
 	for id := range uint32(cluster.Shards) {
-		t.shards = append(t.shards, &takingShard{id: id})
+		t.shards = append(t.shards, &takingShard{id: id, voided: record.Floors{{}}})
 	}
 	if err := t.horizons(ctx); err != nil {
 		return err
@@ -94,8 +94,9 @@ type takingShard struct {
 	// firstFloors has the floors from when the backup began.
 	firstFloors                 record.Floors
 	next, horizon, thinnedBelow uint64
-	// voidBelow is above the events that were removed after they had been copied.
+	// voidBelow is above the events that were removed after they had been copied. voided has the NamespaceFloors that were last sent.
 	voidBelow uint64
+	voided    record.Floors
 }
 
 func (t *taking) eachShard(do func(*takingShard) error) error {
@@ -221,7 +222,8 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 	part := &api.BackupPart_Page{End: page.End}
 	switch gap, _ := errors.AsType[*client.GapError](err); {
 	case gap != nil && errors.Is(err, client.ErrTrimmed):
-		s.next, s.horizon, s.outdated = gap.Next, gap.Next, true
+		t.passHorizon(s, part, gap.Next)
+		s.outdated = true
 	case gap != nil && t.wasRecovered(ctx):
 		return errRecovered
 	case gap != nil:
