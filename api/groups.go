@@ -43,6 +43,14 @@ const membersSuffix = "#members"
 // MembersOf returns the service whose instances are a group's members.
 func MembersOf(group string) string { return group + membersSuffix }
 
+// GroupOfMembers is the inverse of MembersOf.
+func GroupOfMembers(service string) (group string, ok bool) {
+	return strings.CutSuffix(service, membersSuffix)
+}
+
+// NotAReaderOfTheGroup is the message with which a request about a member is DENIED.
+const NotAReaderOfTheGroup = "the token may not read the streams of the group, so it can't act as or on its members"
+
 // GenerationKey is the item of a member's metadata that has its group's generation, in decimal.
 const GenerationKey = "generation"
 

@@ -12,7 +12,6 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
@@ -54,10 +53,42 @@ func TestAGroupShowsNothingOfStreamsThatTheTokenMayNotRead(t *testing.T) {
 	}
 }
 
-func TestATokenThatMayNotReadAGroupsStreamsCannotBeItsMember(t *testing.T) {
-	if knownbug.Expect(t, "member-without-the-right-to-its-streams", `the group has 1 members`) {
-		return
+func TestATokenThatMayNotReadAGroupsStreamsCannotTouchItsMembers(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{})
+	allowed := c.connect(c.token("auditor", client.Rights{Read: []string{"app/", "secret/"}, Write: []string{"app/"}}))
+	member, err := allowed.Join(deadline(t), "app/auditors", "secret/", client.ConsumeOptions{TTL: time.Hour})
+	check(t, err)
+	status, err := c.admin.GroupStatus(deadline(t), "app/auditors")
+	check(t, err)
+	in := status.Members[0]
+
+	token := c.token("writer", client.Rights{Read: []string{"app/"}, Write: []string{"app/"}})
+	writer, own := c.connect(token), client.Instance{Service: in.Service, Name: "own", TTL: time.Hour}
+	registered, err := writer.RegisterOnce(deadline(t), own, false) // Without a generation it is no member.
+	check(t, err)
+	own.Incarnation, own.Meta = registered.Incarnation(), in.Meta
+	for way, err := range map[string]error{
+		"becoming one by an update": errOf(writer.Update(deadline(t), own)),
+		"a renewal":                 writer.Renew(deadline(t), in.Service, in.Name, in.Incarnation),
+		"an update":                 errOf(writer.Update(deadline(t), client.Instance{Service: in.Service, Name: in.Name, Incarnation: in.Incarnation, TTL: in.TTL})),
+		"a deregistration":          errOf(writer.Deregister(deadline(t), in.Service, in.Name, in.Incarnation)),
+		"a replacement":             errOf(writer.RegisterOnce(deadline(t), client.Instance{Service: in.Service, Name: in.Name, TTL: in.TTL}, false)),
+		"an eviction":               errOf(writer.EvictInstance(deadline(t), in.Service, in.Name)),
+	} {
+		if !errors.Is(err, client.ErrDenied) {
+			t.Errorf("%s got %v", way, err)
+		}
 	}
+	body := fmt.Sprintf(`{"service": %q, "instance": %q, "incarnation": "%d"}`, in.Service, in.Name, in.Incarnation)
+	if answer := c.https(0, token, "/v1/renew", body); answer.StatusCode != http.StatusForbidden {
+		t.Errorf("over HTTP it got %s", answer.Status)
+	}
+	check(t, allowed.Renew(deadline(t), in.Service, in.Name, in.Incarnation))
+	check(t, member.Leave(deadline(t)))
+}
+
+func TestATokenThatMayNotReadAGroupsStreamsCannotBeItsMember(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
 	first, err := c.admin.Join(deadline(t), "app/auditors", "secret/", client.ConsumeOptions{})
@@ -65,7 +96,7 @@ func TestATokenThatMayNotReadAGroupsStreamsCannotBeItsMember(t *testing.T) {
 	check(t, first.Leave(deadline(t)))
 	in := client.Instance{Service: api.MembersOf("app/auditors"), Name: "a", TTL: time.Hour, Meta: map[string]string{api.GenerationKey: fmt.Sprint(first.Generation())}}
 	if _, err := c.connect(c.token("writer", client.Rights{Write: []string{"app/"}})).RegisterOnce(deadline(t), in, false); !errors.Is(err, client.ErrDenied) {
-		check(t, err)
+		t.Errorf("its registration got %v", err)
 	}
 	status, err := c.admin.GroupStatus(deadline(t), "app/auditors")
 	if check(t, err); len(status.Members) > 0 {

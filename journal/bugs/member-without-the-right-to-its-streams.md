@@ -1,11 +1,11 @@
-# A token that may write a group's name can hold up streams that it may not read
+# A token that could write a group's name could hold up streams that it might not read
 
-**Open.** Rank 189: A token that may write a group's name can register as its member, or end its members, though it may not read its streams. It gets no event, but holds up a share of them. Name a group under the prefix of its streams.
-
-**How it shows.** An independent test under stress found it by reading. A writer of `app/` registers in `app/auditors#members`, and counts as a member of that group, whose streams are under `secret/`.
+**How it showed.** An independent test under stress found it by reading. A writer of `app/` registered in `app/auditors#members`, and counted as a member of that group, whose streams were under `secret/`. It could also end the real members.
 
 **Cause.** Members are instances of an ordinary service, whose shard doesn't have the group's definition.
 
-**What could be done.** Have a registration state the streams, check the right to those, and count only members that state the right ones. The Go client of a2e46cfa states none, so its members would get nothing. And the token could still deregister the real members, unless that write were checked against the instance too. Neither was built.
+**Fix.** That shard's writer asks its node's dispatch, which follows every group's definition. A registration, update, renewal or deregistration that concerns a member of the present generation is denied unless the token may read the streams. Having the registration state the streams would have shut out the members of a2e46cfa.
 
-**Test.** `TestATokenThatMayNotReadAGroupsStreamsCannotBeItsMember` is expected to fail.
+**Cost.** With a token that may not read everything, a join waits until the members' writer has heard of the group. A member's own tenant never waits to renew or end it. So while that node lacks the definition, as just after its start, another token of the same tenant can still do those.
+
+**Tests.** `TestATokenThatMayNotReadAGroupsStreamsCannotBeItsMember` and `TestATokenThatMayNotReadAGroupsStreamsCannotTouchItsMembers` fail without it.

@@ -44,6 +44,15 @@ func newGroup(gs *Groups, name string) *group {
 	return g
 }
 
+// Definition returns a group's, if the node's copy is no older than a generation. If not, ask again.
+func (gs *Groups) Definition(name string, generation uint64) (_ *api.GroupDefinition, known bool) {
+	g := gs.groupFor(name)
+	if g == nil || g.definition.GetGeneration() != generation && !g.definitions.reaches(generation) {
+		return nil, false
+	}
+	return g.definition, true
+}
+
 func (g *group) close() {
 	g.definitions.stop()
 	g.registry.stop()

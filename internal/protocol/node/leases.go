@@ -11,6 +11,10 @@ import (
 )
 
 func (s *shard) renew(session *Session, r *api.Request, arrived time.Duration) {
+	if v := s.checkMember(session, registry.Key{Service: r.Renew.Service, Instance: r.Renew.Instance}, nil); v.code != api.Code_OK {
+		session.fail(r, v.code, v.message)
+		return
+	}
 	s.renewAndConfirm(session, r.Renew, arrived, func(code api.Code) {
 		held := s.ExpiryHeld()
 		if code == api.Code_OK && held == "" {

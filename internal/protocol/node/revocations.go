@@ -136,6 +136,8 @@ func (s *shard) checkToken(w *write) verdict {
 		return turnAway(api.Code_DENIED, tokenRevoked)
 	case w.session.inDoubt(): // The write may have been parked since it arrived.
 		return turnAway(api.Code_RETRY, tokenInDoubt)
+	case w.Register != nil || w.Update != nil || w.Deregister != nil:
+		return s.checkMembership(w)
 	}
 	return admitted
 }

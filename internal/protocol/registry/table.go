@@ -50,6 +50,16 @@ type Registration struct {
 	follows uint64
 }
 
+// Tenant returns that of the token that registered it.
+func (r *Registration) Tenant() access.Tenant { return r.tenant }
+
+// Meta decodes the metadata.
+func (r *Registration) Meta() map[string]string {
+	var in api.Instance
+	_ = in.UnmarshalVT(r.Data) // A writer encoded it.
+	return in.Meta
+}
+
 // parse reads what the table needs of an encoded api.Instance. It skips the metadata,
 // since building a map for each registration would make a checkpoint slow to load.
 func parse(data []byte, holder uint64, token access.Tenant) (*Registration, error) {

@@ -63,6 +63,8 @@ func statusOf(err error) *status.Status {
 	}
 	if failure, ok := errors.AsType[*clientcore.Error](err); ok && failure.Detail == api.TooManyWatches {
 		return status.New(codes.ResourceExhausted, failure.Detail)
+	} else if ok && failure.Detail == api.NotAReaderOfTheGroup && !errors.Is(err, client.ErrOutcomeUnknown) {
+		return status.New(codes.PermissionDenied, failure.Detail)
 	}
 	for _, c := range errorCodes {
 		if errors.Is(err, c.err) {
