@@ -1,11 +1,11 @@
-# One tenant's flood of renewals puts a warning on everybody's look-ups
+# One tenant's flood of renewals put a warning on everybody's look-ups
 
-**Open.** Rank 194: One tenant's flood of renewals sets `expiry_held` for every service in those shards, and can slow others' renewals over gRPC and HTTP. Their leases still expire on time.
+**How it showed.** A reading of the manual found it. While a writer was behind on one tenant, a look-up of another's service warned of `overloaded`.
 
-**How it shows.** A reading of the manual found it. While a writer is behind on one tenant, a look-up of another's service warns of `overloaded`. The test doesn't cover the slower calls, which come from the channels that a node's gateway shares.
+**Cause.** `ExpiryHeld` was one value for a shard, and followers heard only that.
 
-**Cause.** `ExpiryHeld` is one value for a shard, and followers hear only that.
+**Fix.** The writer sums up the leases that such a flood has held apart from the others. If only they call for a warning, it is only for their services, and the writer's word to its followers names those. A follower keeps a wider warning until its state is newer than that.
 
-**What could be done.** Say which services have a held lease, in the writer's word to its followers too.
+**Cost.** The services go as at most eight ranges of names, one for each first part of a name. Another tenant's service that sorts inside a range is still warned. So are all after a change of writer, while a lease that the flood had held is late. The flood still slows other tenants' renewals over gRPC and HTTP, as docs/security.md says.
 
-**Test.** `TestOneTenantsFloodOfRenewalsPutsNoWarningOnAnothersService` is expected to fail.
+**Tests.** `TestOneTenantsFloodOfRenewalsPutsNoWarningOnAnothersService` failed before. `TestServicesHaveAllThatWereAdded` checks the ranges.

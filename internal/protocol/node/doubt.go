@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -74,6 +75,31 @@ type writersWord struct {
 	at     time.Duration
 	// late is how old it may have been by then.
 	late time.Duration
+	// only is peer.ExpiryPause.Only.
+	only peer.Services
+}
+
+// concerns reports whether it is a warning about some service that a filter picks.
+func (w writersWord) concerns(f record.Filter) bool {
+	return w.reason != "" && (len(w.only) == 0 || w.only.Meet(f))
+}
+
+// stillCounts reports whether the expiries that ended a warning may have yet to be applied here.
+func (s *shard) stillCounts(w writersWord) bool {
+	return w.reason != "" && s.Staleness() >= s.node.host.Now()-w.at
+}
+
+// keepWarning remembers the services of lastWarning, which one about others is about to replace.
+func (s *shard) keepWarning() {
+	kept, older := s.lastWarning, s.olderWarnings
+	switch {
+	case !s.stillCounts(older):
+	case len(older.only) == 0 || len(kept.only) == 0:
+		kept.only = nil
+	default:
+		kept.only = slices.Clone(kept.only).Add(older.only...)
+	}
+	s.olderWarnings = kept
 }
 
 // freshUntil returns until when the writer is known to have been at work a moment ago.
@@ -86,6 +112,9 @@ func (w writersWord) justHeard(epoch record.Epoch, now time.Duration) bool {
 
 func (s *shard) hearWriter(w writersWord) {
 	if w.reason != "" {
+		if !slices.Equal(w.only, s.lastWarning.only) {
+			s.keepWarning()
+		}
 		s.lastWarning = w
 	} else if s.writersWord.reason != "" && s.Ready() {
 		s.AwaitReadIndex(func(bool) {}) // Or an idle follower would go on warning until its next probe.
@@ -93,8 +122,7 @@ func (s *shard) hearWriter(w writersWord) {
 	s.writersWord = w
 }
 
-// ExpiryHeld says why the shard may list instances that are dead, or is empty. It
-// implements watch.Log.
+// ExpiryHeld says why the shard may list instances that are dead, or is empty.
 func (s *shard) ExpiryHeld() api.HoldReason {
 	now := s.node.host.Now()
 	switch {
@@ -110,6 +138,29 @@ func (s *shard) ExpiryHeld() api.HoldReason {
 		return "" // The last writer had nothing overdue, and its timers are on their way.
 	}
 	return reason
+}
+
+// ExpiryHeldFor is ExpiryHeld for the services that a filter picks. It implements watch.Log.
+func (s *shard) ExpiryHeldFor(f record.Filter) api.HoldReason {
+	reason := s.ExpiryHeld()
+	switch {
+	case reason == "":
+	case s.registry.Leases == nil && !s.IsWriter():
+		if s.lastWarning.concerns(f) || s.stillCounts(s.olderWarnings) && s.olderWarnings.concerns(f) {
+			return reason
+		}
+	case writersWord{reason: reason, only: s.heldOnly()}.concerns(f):
+		return reason
+	}
+	return ""
+}
+
+// heldOnly returns the services that a writer's ExpiryHeld is about, or none if it is about all.
+func (s *shard) heldOnly() peer.Services {
+	if s.registry.Leases == nil {
+		return nil
+	}
+	return s.registry.Leases.HeldOnly(s.node.host.Now())
 }
 
 // eachConfirmed visits the shards that an envelope has a probe or a confirmation of.
@@ -132,22 +183,22 @@ func (n *Node) eachConfirmed(e *peer.Envelope, visit func(*shard, peer.At)) {
 func (n *Node) announceHolds(e *peer.Envelope) {
 	n.eachConfirmed(e, func(s *shard, at peer.At) {
 		if reason := s.ExpiryHeld(); reason != "" && s.IsWriter() {
-			e.ExpiryPauses = append(e.ExpiryPauses, peer.ExpiryPause{At: at, Reason: string(reason)})
+			e.ExpiryPauses = append(e.ExpiryPauses, peer.ExpiryPause{At: at, Reason: string(reason), Only: s.heldOnly()})
 		}
 	})
 }
 
 // noteHolds takes what announceHolds has said. It must come before the confirmations release any look-up.
 func (n *Node) noteHolds(e *peer.Envelope) {
-	note := func(at peer.At, reason api.HoldReason) {
+	note := func(at peer.At, reason api.HoldReason, only peer.Services) {
 		if s := n.shards[at.Shard]; at.Epoch == s.Epoch() && s.Info().Open().Writer() == e.From.Replica() {
-			s.hearWriter(writersWord{reason, at.Epoch, n.host.Now(), n.detector.Backlog(e.From.Node)})
+			s.hearWriter(writersWord{reason, at.Epoch, n.host.Now(), n.detector.Backlog(e.From.Node), only})
 		}
 	}
-	n.eachConfirmed(e, func(_ *shard, at peer.At) { note(at, "") })
+	n.eachConfirmed(e, func(_ *shard, at peer.At) { note(at, "", nil) })
 	for _, hold := range e.ExpiryPauses {
 		if n.host.Map.HasShard(hold.At.Shard) {
-			note(hold.At, api.HoldReason(hold.Reason))
+			note(hold.At, api.HoldReason(hold.Reason), hold.Only)
 		}
 	}
 }

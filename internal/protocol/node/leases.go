@@ -16,7 +16,7 @@ func (s *shard) renew(session *Session, r *api.Request, arrived time.Duration) {
 		return
 	}
 	s.renewAndConfirm(session, r.Renew, arrived, func(code api.Code) {
-		held := s.ExpiryHeld()
+		held := s.ExpiryHeldFor(record.Filter{Class: record.Service, Name: r.Renew.Service})
 		if code == api.Code_OK && held == "" {
 			session.SendFlat(s.node.watches.Slabs.Acks.New(flat.Ack{ID: r.Id}), flat.AckBytes)
 			return

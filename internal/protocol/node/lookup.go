@@ -21,7 +21,7 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 	}
 	s.whenFreshAndUncongested(session, r, maxStalenessUs, func() {
 		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness())}
-		answer.SetExpiryHeld(s.ExpiryHeld())
+		answer.SetExpiryHeld(s.ExpiryHeldFor(filterOf(l.Filter)))
 		op := operation.Of(r)
 		switch doubt := s.doubtAboutLookup(op, l); {
 		case doubt != "":

@@ -52,6 +52,8 @@ type shard struct {
 	// writersWord is the last that a writer of the shard has said about expiry, and lastWarning
 	// is the last that had a reason.
 	writersWord, lastWarning writersWord
+	// olderWarnings sums up those before that, which were about other services.
+	olderWarnings writersWord
 
 	// heads has those of the streams that take conditional appends. They follow the state, and go when it is replaced.
 	heads map[string]*head

@@ -44,6 +44,8 @@ type timer struct {
 	lapse, expiry countdown
 	// held is how long the expiry has been put off on a suspicion.
 	held time.Duration
+	// flooded is set once it has been held because the writer is behind on its tenant.
+	flooded bool
 }
 
 // A countdown is one of a lease's two deadlines.
@@ -126,6 +128,7 @@ func (v *verdict) leavesAlone(t *timer) bool {
 func (v verdict) apply(t *timer, own api.HoldReason) (lapsing, expiring bool) {
 	quiet := min(v.elapsed, t.silence.Age(v.now))
 	behind, suspected := own == api.HoldOverloaded, own.IsGuess() && t.held < v.limit
+	t.flooded = t.flooded || behind
 	if v.reason != "" || behind {
 		t.silence.CutOff += quiet
 	} else if suspected {

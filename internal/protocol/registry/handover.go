@@ -55,7 +55,7 @@ func (l *Leases) Adopt(timers peer.Timers, now time.Duration, fresh bool) {
 			l.leases[i].adopt(handed, timers.Age, now, fresh)
 		}
 	}
-	l.warning.lateAt, l.warning.promisedBy, l.warning.anyGuessed = never, never, false
+	l.warning.forgetTimes()
 	for i := range l.leases {
 		l.warning.note(l.leases[i])
 	}

@@ -38,7 +38,7 @@ type Leases struct {
 	// delayedBy is the latest reason for doubt.
 	delayedBy api.HoldReason
 	// warning is from the last look at every lease.
-	warning warning
+	warning warnings
 	due     dueFlips
 }
 
@@ -127,7 +127,8 @@ func (l *Leases) restart(now, doubtLimit time.Duration) {
 		t.silence.Basis, t.silence.Client = silence.Guessed, client
 		t.renewer, t.renewedHere, t.returned, t.among = client.Tenant, false, false, t.serving()
 	}
-	l.warning.anyGuessed = len(l.leases) > l.table.unheard
+	l.warning.all.anyGuessed = len(l.leases) > l.table.unheard
+	l.warning.unflooded = l.warning.all
 }
 
 // serving returns how many instances of the lease's service take new work, counting this one as heard.

@@ -3,9 +3,11 @@ package registry
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -25,11 +27,36 @@ type warning struct {
 	anyGuessed bool
 	// behind is set if some lease is held because the writer is behind on its tenant.
 	behind bool
+}
+
+// warnings keep the leases that their own tenant's flood has held from putting a warning on other services.
+type warnings struct {
+	// all is for every lease. unflooded leaves those out, and flooded has their services.
+	all, unflooded warning
+	flooded        peer.Services
 	// suspicion is why some lease is held on a guess, if one is. No answer warns of that, since it delays no mark.
 	suspicion api.HoldReason
 }
 
-func noWarning() warning { return warning{lateAt: never, promisedBy: never} }
+func noWarning() warnings {
+	none := warning{lateAt: never, promisedBy: never}
+	return warnings{all: none, unflooded: none}
+}
+
+func (ws *warnings) note(t *lease) {
+	if ws.all.note(t); t.flooded {
+		ws.flooded = ws.flooded.Add(peer.Span{First: t.Service, Last: t.Service})
+	} else {
+		ws.unflooded.note(t)
+	}
+}
+
+// forgetTimes undoes note, but for the services.
+func (ws *warnings) forgetTimes() {
+	for _, w := range []*warning{&ws.all, &ws.unflooded} {
+		w.lateAt, w.promisedBy, w.anyGuessed = never, never, false
+	}
+}
 
 func (w *warning) note(t *lease) {
 	if t.Unheard {
@@ -47,7 +74,7 @@ func (l *Leases) noteHold(t *lease, own api.HoldReason, now time.Duration) {
 	long := t.expiry.stopped > timing.LongestGap
 	switch {
 	case own == api.HoldOverloaded && long:
-		l.warning.behind, l.delayedBy = true, own
+		l.warning.all.behind, l.delayedBy = true, own
 	case own.IsGuess() && long, own == api.HoldMassSilence && t.silence.Age(now) > t.silence.TTL:
 		l.warning.suspicion = own
 	}
@@ -58,8 +85,18 @@ func (l *Leases) Suspicion() api.HoldReason { return l.warning.suspicion }
 
 // Held says why the shard may list dead instances as heard, or is empty. That is so
 // during a doubt, and whenever a lease that is listed may be late.
-func (l *Leases) Held(now time.Duration) api.HoldReason {
-	switch w := l.warning; {
+func (l *Leases) Held(now time.Duration) api.HoldReason { return l.held(l.warning.all, now) }
+
+// HeldOnly returns the services that Held is about, or none if it is about all. Later sweeps leave the result as it is.
+func (l *Leases) HeldOnly(now time.Duration) peer.Services {
+	if l.held(l.warning.unflooded, now) != "" {
+		return nil
+	}
+	return slices.Clone(l.warning.flooded)
+}
+
+func (l *Leases) held(w warning, now time.Duration) api.HoldReason {
+	switch {
 	case len(l.leases) == 0:
 		return ""
 	case now-l.doubt.judged > timing.LongestGap:

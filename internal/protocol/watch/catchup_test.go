@@ -28,7 +28,7 @@ func (l *slowLog) Floors() record.Floors { return nil }
 
 func (l *slowLog) Start(record.Filter) record.Offset { return 0 }
 
-func (l *slowLog) ExpiryHeld() api.HoldReason { return "" }
+func (l *slowLog) ExpiryHeldFor(record.Filter) api.HoldReason { return "" }
 
 func (l *slowLog) ReadWhile(q record.Query, _ func() bool, done func(record.Page, error)) {
 	page := record.Page{Next: q.Start()}

@@ -38,8 +38,8 @@ type Log interface {
 	Diverged(cursor record.Offset) bool
 	// Snapshot returns the state that a filter picks, at Applied.
 	Snapshot(record.Filter) Snapshot
-	// ExpiryHeld says why that may list instances that are dead, or is empty.
-	ExpiryHeld() api.HoldReason
+	// ExpiryHeldFor says why that may list instances that are dead, or is empty.
+	ExpiryHeldFor(record.Filter) api.HoldReason
 }
 
 // A Hub has the subscriptions of one shard.

@@ -84,7 +84,7 @@ func (s *Subscription) restart(why api.Restart, next record.Offset) {
 		s.conn.Send(s.restarted(why, Whole(snapshot)))
 		return
 	}
-	staleness, held := api.Micros(log.Staleness()), log.ExpiryHeld()
+	staleness, held := api.Micros(log.Staleness()), log.ExpiryHeldFor(s.filter)
 	s.transferring = true
 	s.SendPaged(&Transfer{
 		Snapshot: snapshot, To: s.conn, ID: s.id,

@@ -282,7 +282,7 @@ func (s *Subscription) standing() (stalenessUs uint64, held api.HoldReason) {
 		return api.UnknownStaleness, ""
 	}
 	if !s.ofEvents() {
-		held = s.hub.log.ExpiryHeld()
+		held = s.hub.log.ExpiryHeldFor(s.filter)
 	}
 	return api.Micros(s.hub.log.Staleness()), held
 }

@@ -28,9 +28,6 @@ func TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting(t *testing.T) {
 }
 
 func TestOneTenantsFloodOfRenewalsPutsNoWarningOnAnothersService(t *testing.T) {
-	if knownbug.Expect(t, "one-tenants-flood-warns-all", `another service is warned of "overloaded"`) {
-		return
-	}
 	s := beginWithTenants(t, sim.Config{})
 	s.Run(10 * time.Second)
 	r := write(1, "")
@@ -41,6 +38,16 @@ func TestOneTenantsFloodOfRenewalsPutsNoWarningOnAnothersService(t *testing.T) {
 	s.Run(10 * time.Second)
 	answer := s.client.Lookup(0, sim.Service(billing), 0).Must().Response
 	s.expect(!answer.ExpiryHeld, "another service is warned of %q", answer.ExpiryHeldReason)
+	prefix := func(name string) *api.Filter { return &api.Filter{Kind: api.Filter_PREFIX, Name: name} }
+	for _, n := range s.Nodes {
+		for _, c := range []struct {
+			filter *api.Filter
+			warned bool
+		}{{sim.Service(billing), false}, {prefix("bi"), false}, {sim.Service("busy"), true}, {prefix("b"), true}, {prefix(""), true}} {
+			answer := s.Dial(n).Send(&api.Request{Lookup: &api.Lookup{Filter: c.filter, MaxStalenessUs: api.Micros(time.Second)}}).Wait()
+			s.expect(answer.Code == api.Code_OK && answer.ExpiryHeld == c.warned, "a look-up of %v got %v", c.filter, answer)
+		}
+	}
 }
 
 func TestEveryWriteCountsTowardsItsNamespacesQuota(t *testing.T) {
