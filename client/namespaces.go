@@ -143,23 +143,27 @@ func (c *Client) ListNamespaces(ctx context.Context, prefix string) (*api.Namesp
 		return nil, err
 	}
 	for patientUntil := min(c.now()+countPatience, deadline-adminTimeout); ; {
-		results, err := c.ask(ctx, deadline, c.nodes(), &api.Admin{ListNamespaces: &prefix})
+		asking, giveBack := borrowRoom(ctx)
+		results, err := c.ask(asking, deadline, c.nodes(), &api.Admin{ListNamespaces: &prefix})
 		var tables []*api.NamespaceTable
 		var revision uint64
 		for _, r := range results {
 			if table := r.Response.GetNamespaces(); table != nil {
 				tables, revision = append(tables, table), max(revision, table.Revision)
-			} else if err == nil || errors.Is(r.Err, ErrDenied) {
+			} else if err == nil || errors.Is(r.Err, ErrDenied) || r.Err == errNoRoom {
 				err = r.Err
 			}
 		}
 		namespaces, whole := api.SumNamespaces(tables)
 		switch {
+		case err == errNoRoom:
+			return nil, err
 		case len(tables) > 0 && (whole || c.now() >= patientUntil):
 			return &api.NamespacesResponse{Namespaces: namespaces, Revision: revision}, nil
 		case len(tables) == 0 && (ctx.Err() != nil || c.now()+adminInterval >= deadline || errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed) || errors.Is(err, ErrInvalid)):
 			return nil, fmt.Errorf("no node told its namespaces: %w", cmp.Or(err, context.DeadlineExceeded))
 		}
+		giveBack()
 		select {
 		case <-time.After(adminInterval):
 		case <-ctx.Done():

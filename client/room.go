@@ -44,8 +44,8 @@ func memoryFor(r *api.Response) (bytes int) {
 	for _, f := range r.Fences {
 		bytes += answerCopies*f.SizeVT() + itemBytes
 	}
-	bytes += answerCopies * (len(r.Cursor) + len(r.Result) + r.Status.SizeVT())
-	return bytes + itemBytes*(countItems(r.Snapshot...)+countItems(r.Result)+len(r.Status.GetShards()))
+	bytes += answerCopies * (len(r.Cursor) + len(r.Result) + r.Status.SizeVT() + r.Namespaces.SizeVT())
+	return bytes + itemBytes*(countItems(r.Snapshot...)+countItems(r.Result)+len(r.Status.GetShards())+len(r.Namespaces.GetNamespaces()))
 }
 
 // countItems returns how many elements some encoded lists have.

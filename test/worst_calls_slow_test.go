@@ -50,6 +50,20 @@ func TestNoCallMakesANodeHoldOverThreeTimesItsTokensMemory(t *testing.T) {
 	}
 }
 
+func TestListsOfManyNamespacesAreCharged(t *testing.T) {
+	started := clustertest.Start(t, localcluster.Config{Shards: 4, Secure: true, Args: leastMemory})
+	c := withTokens(t, cluster{started, shell{t, started.Addrs()}})
+	for i := range api.MaxNamespaces - 1 {
+		check(t, c.admin.SetNamespace(deadline(t), fmt.Sprint(i, strings.Repeat("x", 240), "/"), client.NamespaceOptions{Rate: new(uint64(1))}))
+	}
+	token, idle := c.token("monitor", client.Rights{Monitor: true}), c.markedBytes()
+	c.Node(2).Pause() // Each call now keeps two nodes' answers while it waits for the third.
+	held := c.heapUnder(token, calls.Of(api.Tideline_Namespaces_FullMethodName), &api.NamespacesRequest{}) - idle
+	if t.Logf("%d MiB", held>>20); held > guard.MinBytes {
+		t.Errorf("a token with %d MiB holds %d", guard.MinBytes>>20, held>>20)
+	}
+}
+
 // crowd gives each call something large to ask for.
 func (c secureCluster) crowd() {
 	ctx, long := deadline(c.t), strings.Repeat("x", 200)

@@ -65,10 +65,10 @@ var All = []*Call{
 	unary("RetryParked", "POST /v1/retry-parked", service.RetryParked, uses((*api.ParkedRequest).GetGroup)).large(),
 	unary("DiscardParked", "POST /v1/discard-parked", service.DiscardParked, uses((*api.ParkedRequest).GetGroup)).large(),
 
-	unary("SetNamespace", "POST /v1/set-namespace", service.SetNamespace, admins),
+	unary("SetNamespace", "POST /v1/set-namespace", service.SetNamespace, admins).large(),
 	unary("Namespaces", "GET /v1/namespaces", service.Namespaces, func(rights *access.Rights, r *api.NamespacesRequest) error {
 		return rights.SeeNamespaces(r.Prefix)
-	}),
+	}).large(),
 
 	// A mark has only offsets, which every session learns from its routes and pings.
 	unary("Mark", "GET /v1/mark", service.Mark, anyToken).large(),
