@@ -62,12 +62,16 @@ const (
 	Requests
 	// Answers is those that are being gathered, or have yet to be read.
 	Answers
+	// Deliveries is the same for gRPC and HTTP calls with many answers. Those come unasked,
+	// so watchers that have stopped reading fill this use.
+	Deliveries
 	// Scans is reads of the log that are under way. They may have half as much as another use.
 	Scans
 	uses
 )
 
-var useNames = [uses]string{"connections", "calls", "watches", "requests", "answers", "scans"}
+// useNames is for metrics, which count deliveries as answers.
+var useNames = [uses]string{"connections", "calls", "watches", "requests", "answers", "answers", "scans"}
 
 // An Account is one caller's budget on this node. A caller is a token, together with
 // the tokens that it has made. All strangers have one account between them.
@@ -75,8 +79,8 @@ type Account struct {
 	connections, bytes quota
 	// strangers is the account of those, which pays for a call of Status when this one can't.
 	strangers *Account
-	// answerLine has a token while one of its gatherings waits for room. The others queue for that.
-	answerLine chan struct{}
+	// lines has a token for a use while one of its gatherings waits for room. The others queue for that.
+	lines [uses]chan struct{}
 	// tokensPaidAt is when the tenant will have waited a tokenGap for each token that it has made. Guard.mu guards it.
 	tokensPaidAt time.Time
 }
@@ -100,8 +104,8 @@ func (a *Account) NewWaitingReservation(use Use, evict func()) *Reservation {
 
 // newDeferrableReservation is NewReservation for answers that can wait. It finds no room while the caller's
 // other answers have half of their limit, which leaves the rest for those that can't wait.
-func (a *Account) newDeferrableReservation(evict func()) *Reservation {
-	h := a.NewReservation(Answers, evict)
+func (a *Account) newDeferrableReservation(use Use, evict func()) *Reservation {
+	h := a.NewReservation(use, evict)
 	h.deferrable = true
 	return h
 }
@@ -119,7 +123,7 @@ func (a *Account) newRequestReservation(request any, evict func()) *Reservation 
 
 // HasRoomForAnswer reports whether an answer that can wait may be made now.
 func (a *Account) HasRoomForAnswer() bool {
-	probe := a.newDeferrableReservation(func() {})
+	probe := a.newDeferrableReservation(Answers, func() {})
 	defer probe.Close()
 	return probe.Take(1)
 }
@@ -150,7 +154,7 @@ func (g *Guard) newAccount(l Limits, connections, bytes *pool) *Account {
 		connections: quota{pool: connections, limit: l.Connections, useLimit: l.Connections, hits: &g.hits},
 		bytes:       quota{pool: bytes, limit: l.Bytes, useLimit: l.Bytes / 2, hits: &g.hits},
 		strangers:   g.strangers,
-		answerLine:  make(chan struct{}, 1),
+		lines:       [uses]chan struct{}{Answers: make(chan struct{}, 1), Deliveries: make(chan struct{}, 1)},
 	}
 }
 
@@ -195,7 +199,7 @@ func (g *Guard) FitDescriptors() int {
 func (g *Guard) Hits() map[string]uint64 {
 	hits := map[string]uint64{}
 	for use, name := range useNames {
-		hits[name] = g.hits[use].Load()
+		hits[name] += g.hits[use].Load()
 	}
 	return hits
 }

@@ -101,6 +101,13 @@ func (c *call) begin(ctx context.Context, account *Account) (context.Context, er
 
 func (c *call) monitors() bool { return c.kind == calls.Of(api.Tideline_Status_FullMethodName) }
 
+func (c *call) answersUse() Use {
+	if c.kind != nil && c.kind.Stream != nil {
+		return Deliveries
+	}
+	return Answers
+}
+
 func (c *call) evict() { c.cancel(errEvicted) }
 
 // Allow fails, with a gRPC code, unless the pass may make this request.
@@ -162,7 +169,7 @@ func (c *call) becomeWatch(account *Account) (release func(), err error) {
 func (c *call) serveStream(ctx context.Context, handle func(context.Context, *outlet) error) error {
 	ctx, cancel := c.pass.Begin(ctx)
 	defer cancel()
-	out := &outlet{call: c, stalled: c.pass.NewWaitingReservation(Answers, c.evict), charged: make(chan struct{}, 1)}
+	out := &outlet{call: c, stalled: c.pass.NewWaitingReservation(c.answersUse(), c.evict), charged: make(chan struct{}, 1)}
 	defer out.stalled.Close()
 
 	err := handle(ctx, out)

@@ -48,6 +48,8 @@ type meteredAnswer struct {
 	conn    *Conn
 	// stream is nil for the one answer of a unary call.
 	stream *stream
+	// delivery has it counted among Deliveries.
+	delivery bool
 }
 
 func (c codec) Marshal(v any) (mem.BufferSlice, error) {
@@ -68,9 +70,12 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 	buf := make([]byte, size, max(size, trackedBytes))
 	data.CopyTo(buf)
 
-	conn, charge := answer.conn, size+callOverhead
-	conn.AddUnread(charge)
-	refund := sync.OnceFunc(func() { conn.AddUnread(-charge) })
+	add, charge := answer.conn.AddUnread, size+callOverhead
+	if answer.delivery {
+		add = answer.conn.AddUndelivered
+	}
+	add(charge)
+	refund := sync.OnceFunc(func() { add(-charge) })
 	// gRPC drops a buffer without freeing it if the call is cancelled just as it is queued.
 	cleanup := runtime.AddCleanup(&buf, func(refund func()) { refund() }, refund)
 	return mem.BufferSlice{mem.NewBuffer(&buf, onFree(func() {

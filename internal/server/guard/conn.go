@@ -58,8 +58,8 @@ type Conn struct {
 	mu     sync.Mutex // guards the rest
 	closed bool
 	// seat is the connection's hold on its account's Connections.
-	seat            *Reservation
-	partial, unread meter
+	seat                         *Reservation
+	partial, unread, undelivered meter
 	// received counts the bytes that were read while a request was expected, and
 	// requests has the count at which each expected request began, oldest first.
 	received int
@@ -110,6 +110,7 @@ func (c *Conn) chargeTo(a *Account, evict func()) bool {
 	c.release()
 	c.seat = seat
 	c.partial.hold, c.unread.hold = a.NewWaitingReservation(Requests, evict), a.NewWaitingReservation(Answers, evict)
+	c.undelivered.hold = a.NewWaitingReservation(Deliveries, evict)
 	return true
 }
 
@@ -118,6 +119,7 @@ func (c *Conn) release() {
 		c.seat.Close()
 		c.partial.hold.Close()
 		c.unread.hold.Close()
+		c.undelivered.hold.Close()
 	}
 }
 
@@ -190,6 +192,7 @@ func (c *Conn) Write(p []byte) (written int, err error) {
 		if c.hasUnread.Load() {
 			c.mu.Lock()
 			c.unread.moved()
+			c.undelivered.moved()
 			c.mu.Unlock()
 		}
 	}
@@ -206,13 +209,19 @@ func (c *Conn) chargePartial() {
 
 // AddUnread charges n bytes as unread answers, or gives them back if n is negative.
 // If there is no room, the connection is closed.
-func (c *Conn) AddUnread(n int) {
+func (c *Conn) AddUnread(n int) { c.add(&c.unread, n) }
+
+// AddUndelivered is AddUnread for Deliveries.
+func (c *Conn) AddUndelivered(n int) { c.add(&c.undelivered, n) }
+
+func (c *Conn) add(m *meter, n int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.unread.set(c.unread.bytes + n)
-	c.hasUnread.Store(c.unread.bytes > freeBytes)
+	m.set(m.bytes + n)
+	c.hasUnread.Store(max(c.unread.bytes, c.undelivered.bytes) > freeBytes)
 	if n < 0 {
 		c.unread.moved()
+		c.undelivered.moved()
 	}
 }
 

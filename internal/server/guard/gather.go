@@ -36,8 +36,8 @@ type gathering struct {
 	wanted int
 }
 
-func (a *Account) newGathering(evict func()) *gathering {
-	return &gathering{account: a, hold: a.newDeferrableReservation(evict)}
+func (a *Account) newGathering(use Use, evict func()) *gathering {
+	return &gathering{account: a, hold: a.newDeferrableReservation(use, evict)}
 }
 
 // Take implements access.Room.
@@ -45,7 +45,7 @@ func (g *gathering) Take(bytes int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	covered := g.held+bytes <= max(g.reserved, freeBytes)
-	jumpsTheLine := !covered && g.reserved == 0 && len(g.account.answerLine) > 0
+	jumpsTheLine := !covered && g.reserved == 0 && len(g.account.lines[g.hold.use]) > 0
 	if g.wanted > 0 || jumpsTheLine || !g.resize(g.held+bytes, g.reserved) {
 		g.wanted = max(g.wanted, g.held) + bytes
 		return false
@@ -78,7 +78,7 @@ func (g *gathering) run(ctx context.Context, attempt func(context.Context) error
 		// A watch ends at the first answer that it drops, so there may be many more.
 		reservation = max(wanted, min(2*reservation, g.hold.quota.useLimit))
 		if refusal := g.reserve(ctx, reservation); refusal != nil {
-			g.hold.quota.hits[Answers].Add(1)
+			g.hold.quota.hits[g.hold.use].Add(1)
 			return refusal
 		}
 		// The shard may have died since, or the answer shrunk.
@@ -119,8 +119,8 @@ func (g *gathering) reserve(ctx context.Context, bytes int) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	select {
-	case g.account.answerLine <- struct{}{}:
-		defer func() { <-g.account.answerLine }()
+	case g.account.lines[g.hold.use] <- struct{}{}:
+		defer func() { <-g.account.lines[g.hold.use] }()
 	case <-ctx.Done():
 		return errTooManyAnswers
 	}
@@ -145,7 +145,7 @@ func (g *gathering) tryReserve(bytes int) bool {
 // Gather waits for room and calls attempt again. Its own errors have gRPC codes.
 func Gather(ctx context.Context, attempt func(context.Context) error) error {
 	c := callOf(ctx)
-	g := c.pass.newGathering(c.evict)
+	g := c.pass.newGathering(c.answersUse(), c.evict)
 	c.answers = g.hold
 	context.AfterFunc(ctx, g.hold.Close)
 	return g.run(ctx, attempt)

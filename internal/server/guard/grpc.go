@@ -253,5 +253,5 @@ func (s *checkedStream) RecvMsg(request any) error {
 }
 
 func (s *checkedStream) SendMsg(answer any) error {
-	return s.out.send(meteredAnswer{message: answer, conn: s.call.conn, stream: s.call.stream}, s.ServerStream.SendMsg)
+	return s.out.send(meteredAnswer{message: answer, conn: s.call.conn, stream: s.call.stream, delivery: s.call.answersUse() == Deliveries}, s.ServerStream.SendMsg)
 }

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"container/list"
 	"sync"
 	"sync/atomic"
@@ -207,6 +208,8 @@ func (h *Reservation) makeRoom(growth int) (evicted []*Reservation, ok bool) {
 		switch {
 		case u.used+growth > limit, h.deferrable && u.used-h.size > q.useLimit/2:
 			victim = q.stalled(h.use)
+		case h.crowdsOutCalls(growth):
+			victim = cmp.Or(q.stalled(Deliveries), q.stalled(Answers))
 		case q.used+growth > q.limit:
 			victim = q.anyStalled()
 		case p.used+growth <= p.limit:
@@ -222,6 +225,14 @@ func (h *Reservation) makeRoom(growth int) (evicted []*Reservation, ok bool) {
 		victim.close()
 		evicted = append(evicted, victim)
 	}
+}
+
+// crowdsOutCalls reports whether answers and deliveries together would have over three quarters of
+// the caller's bytes. Those that can wait stop an eighth sooner, which is left for those that can't.
+func (h *Reservation) crowdsOutCalls(growth int) bool {
+	q := h.quota
+	both, eighth := q.byUse[Answers].used+q.byUse[Deliveries].used, q.limit/8
+	return (h.use == Answers || h.use == Deliveries) && (both+growth > q.limit-2*eighth || h.deferrable && both+growth > q.limit-3*eighth)
 }
 
 func (h *Reservation) grow(n int) {

@@ -77,8 +77,12 @@ type meteredWriter struct {
 }
 
 func (w meteredWriter) Write(p []byte) (int, error) {
-	w.conn.AddUnread(copies * len(p))
-	defer w.conn.AddUnread(-copies * len(p))
+	add := w.conn.AddUnread
+	if w.Header().Get("Content-Type") == eventStreamType {
+		add = w.conn.AddUndelivered
+	}
+	add(copies * len(p))
+	defer add(-copies * len(p))
 	return w.ResponseWriter.Write(p)
 }
 
