@@ -9,7 +9,6 @@ from collections.abc import Awaitable, Callable, Coroutine
 from time import monotonic
 from typing import Any, Literal, TypeVar
 
-import grpc
 from google.protobuf.message import Message
 
 from ._config import Config
@@ -161,11 +160,10 @@ class Cluster:
 
     async def _send(self, call: Any) -> None:
         began = monotonic()
-        with contextlib.suppress(grpc.RpcError, grpc.aio.BaseError, asyncio.InvalidStateError):  # _receive learns why.
-            while True:
-                message = await self.producer.next_message()
-                message.sent_ms = int((monotonic() - began) * 1000)
-                await call.write(message)
+        while True:
+            message = await self.producer.next_message()
+            message.sent_ms = int((monotonic() - began) * 1000)
+            await call.write(message)
 
     async def _receive(self, node: Connection, call: Any, watchdog: Watchdog) -> None:
         settled = monotonic() + SETTLED_AFTER
