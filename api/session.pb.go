@@ -3811,11 +3811,9 @@ type Routes struct {
 	// The histories that recoveries have begun, from the oldest to the node's own.
 	Histories []*History `protobuf:"bytes,200,rep,name=histories,proto3" json:"histories,omitempty"`
 	// Unset by a node that would ignore a write's headers, instead of storing or refusing them.
-	KnowsHeaders bool `protobuf:"varint,7,opt,name=knows_headers,json=knowsHeaders,proto3" json:"knows_headers,omitempty"`
-	// Unset by a node that knows no cluster version above 2.
-	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	KnowsHeaders  bool `protobuf:"varint,7,opt,name=knows_headers,json=knowsHeaders,proto3" json:"knows_headers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
@@ -3902,13 +3900,6 @@ func (x *Routes) GetKnowsHeaders() bool {
 		return x.KnowsHeaders
 	}
 	return false
-}
-
-func (x *Routes) GetClusterVersion() uint32 {
-	if x != nil {
-		return x.ClusterVersion
-	}
-	return 0
 }
 
 type History struct {
@@ -5455,7 +5446,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"_linger_ms\"@\n" +
 	"\tInstances\x123\n" +
-	"\tinstances\x18\x01 \x03(\v2\x15.tideline.v1.InstanceR\tinstances\"\xca\x02\n" +
+	"\tinstances\x18\x01 \x03(\v2\x15.tideline.v1.InstanceR\tinstances\"\xa1\x02\n" +
 	"\x06Routes\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -5465,8 +5456,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12*\n" +
 	"\x06shards\x18\x06 \x03(\v2\x12.tideline.v1.RouteR\x06shards\x123\n" +
 	"\thistories\x18\xc8\x01 \x03(\v2\x14.tideline.v1.HistoryR\thistories\x12#\n" +
-	"\rknows_headers\x18\a \x01(\bR\fknowsHeaders\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"6\n" +
+	"\rknows_headers\x18\a \x01(\bR\fknowsHeaders\"6\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tforked_at\x18\x02 \x01(\x04R\bforkedAt\"\x83\x01\n" +

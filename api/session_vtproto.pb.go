@@ -3252,11 +3252,6 @@ func (m *Routes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
-	if m.ClusterVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.KnowsHeaders {
 		i--
 		if m.KnowsHeaders {
@@ -5562,9 +5557,6 @@ func (m *Routes) SizeVT() (n int) {
 	}
 	if m.KnowsHeaders {
 		n += 2
-	}
-	if m.ClusterVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	if len(m.Histories) > 0 {
 		for _, e := range m.Histories {
@@ -14203,25 +14195,6 @@ func (m *Routes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KnowsHeaders = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
-			}
-			m.ClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClusterVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Histories", wireType)
@@ -25192,25 +25165,6 @@ func (m *Routes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KnowsHeaders = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
-			}
-			m.ClusterVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClusterVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Histories", wireType)

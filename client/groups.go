@@ -141,7 +141,7 @@ func (c *Client) startGroup(ctx context.Context, g *api.GroupDefinition, start S
 	if g.Start, err = c.offsetsOf(ctx, g.Streams, start); err != nil {
 		return nil, err
 	}
-	g.NewNotBeforeMs = c.notBefore(start.time)
+	g.NewNotBeforeMs = timeToKeep(start.time)
 	ack, err := send()
 	if err != nil {
 		return nil, err

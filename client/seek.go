@@ -43,7 +43,7 @@ func (c *Client) seek(ctx context.Context, filter *api.Filter, first uint32, cou
 	if filter.Kind == api.Filter_SHARD {
 		filter = &api.Filter{Kind: api.Filter_STREAMS}
 	}
-	notBefore := c.notBefore(at)
+	notBefore := timeToKeep(at)
 	type found struct{ history, next uint64 }
 	inShards, err := eachShard(ctx, c, func(ctx context.Context, shard uint32) (found, error) {
 		if shard < first || shard >= first+uint32(count) {
@@ -76,14 +76,10 @@ func (c *Client) seek(ctx context.Context, filter *api.Filter, first uint32, cou
 	return Cursor(p.String()), nil
 }
 
-// notBefore returns the time, as Unix milliseconds, that a reader which starts at it must keep, or 0. No offset
+// timeToKeep returns the time, as Unix milliseconds, that a reader which starts at it must keep, or 0. No offset
 // can stand for a time: even one that has passed here may be yet to come by a writer's clock.
-func (c *Client) notBefore(at time.Time) int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	// An older node refuses a cursor with a time, which would end a watch that moves to it.
-	mayMeetOlder := c.session.ClusterVersion() < api.ClusterVersionCertain
-	if !at.After(Oldest) || at.Location() == present || mayMeetOlder && !at.After(time.Now()) {
+func timeToKeep(at time.Time) int64 {
+	if !at.After(Oldest) || at.Location() == present {
 		return 0
 	}
 	return at.UnixMilli()

@@ -51,9 +51,6 @@ func (s *Session) Cluster() uint64 { return s.cluster }
 // KnowsHeaders is false while the nodes are of a release that would drop a write's headers.
 func (s *Session) KnowsHeaders() bool { return s.knowsHeaders }
 
-// ClusterVersion returns the highest cluster version that a node has stated, or 0.
-func (s *Session) ClusterVersion() api.ClusterVersion { return s.upgradedTo }
-
 // MaxEventBytes returns the cluster's limit on one event.
 func (s *Session) MaxEventBytes() int { return s.maxEventBytes }
 
@@ -111,7 +108,6 @@ func (s *Session) checkRoutes(r *api.Routes) error {
 // mergeRoutes keeps whatever is newer in r, and moves work to where it now belongs.
 func (s *Session) mergeRoutes(r *api.Routes) {
 	s.knowsHeaders = s.knowsHeaders || r.KnowsHeaders
-	s.upgradedTo = max(s.upgradedTo, api.ClusterVersion(r.ClusterVersion))
 	if s.shards == nil {
 		s.cluster, s.histories, s.maxEventBytes = r.Cluster, r.Histories, int(r.MaxEventBytes)
 		s.shards = make([]shard, r.ShardCount)

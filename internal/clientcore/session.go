@@ -106,7 +106,6 @@ type Session struct {
 	version       uint64         // of the list of members
 	maxEventBytes int
 	knowsHeaders  bool
-	upgradedTo    api.ClusterVersion
 	shards        []shard
 	active        []*shard // those that have work, and some that had
 	writes        uint64   // how many it has been given

@@ -19,8 +19,8 @@ import (
 //	cluster    8 bytes
 //	source     4 bytes, from version 2
 //	missed     1 byte, from version 3
-//	histories  from version 4: a uvarint, and that many ids of 8 bytes
-//	not before in version 5: a uvarint
+//	histories  in version 4: a uvarint, and that many ids of 8 bytes, in rising order. NotBefore and 0
+//	           may follow as two more, which no shard refers to, so that older releases pass over them
 //	first      uvarint
 //	next + 1   a uvarint for each shard from first on; 0 is NotBegun. If there
 //	           are several histories, each is followed by the index of its own, as a uvarint
@@ -65,7 +65,6 @@ const (
 	versionWithSource    = 2
 	versionWithMissed    = 3
 	versionWithHistories = 4
-	versionWithTime      = 5
 )
 
 // A Source identifies the kind of read or watch that a cursor came from. For a
@@ -109,7 +108,7 @@ func (p Place) String() string {
 	}
 	switch {
 	case p.NotBefore != 0:
-		version = versionWithTime
+		version, histories = versionWithHistories, append(histories, uint64(p.NotBefore), 0)
 	case histories[len(histories)-1] != 0:
 		version = versionWithHistories
 	case p.Missed != MissedNothing:
@@ -130,14 +129,11 @@ func (p Place) String() string {
 			b = binary.BigEndian.AppendUint64(b, id)
 		}
 	}
-	if version >= versionWithTime {
-		b = binary.AppendUvarint(b, uint64(p.NotBefore))
-	}
 	b = binary.AppendUvarint(b, uint64(p.First))
 	for i, next := range p.Next {
 		b = binary.AppendUvarint(b, next+1) // NotBegun wraps round to 0.
 		if len(histories) > 1 {
-			b = binary.AppendUvarint(b, uint64(slices.Index(histories, p.Histories[i])))
+			b = binary.AppendUvarint(b, uint64(slices.Index(histories, p.History(i))))
 		}
 	}
 	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
@@ -187,7 +183,7 @@ func parseWhole(cursor string) (Place, error) {
 	p, rest := Place{Cluster: binary.BigEndian.Uint64(body[1:])}, body[head:]
 	version := body[0]
 	switch {
-	case version < versionWithoutSource || version > versionWithTime:
+	case version < versionWithoutSource || version > versionWithHistories:
 		return Place{}, fmt.Errorf("%w: its format is version %d; upgrade this client", ErrBad, version)
 	case version >= versionWithSource && len(rest) <= sourceBytes:
 		return Place{}, errGarbled
@@ -211,8 +207,8 @@ func parseWhole(cursor string) (Place, error) {
 		}
 		numbers, rest = append(numbers, v), rest[n:]
 	}
-	if version >= versionWithTime && len(numbers) > 0 {
-		p.NotBefore, numbers = int64(numbers[0]), numbers[1:]
+	if n := len(histories); n > 2 && histories[n-1] == 0 {
+		p.NotBefore = int64(histories[n-2])
 	}
 	perShard := min(len(histories), 2)
 	if len(numbers) < 2 || (len(numbers)-1)%perShard != 0 || numbers[0] > math.MaxUint32 {

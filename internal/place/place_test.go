@@ -63,3 +63,11 @@ func TestAPlaceReachesOnlyThoseThatAreNowhereAheadOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestACursorWithATimeHasAFormatThatTheLastReleaseReads(t *testing.T) {
+	const newestOfTheLastRelease = 4
+	b, err := encoding.DecodeString(Place{Cluster: 7, Source: LogSource, Next: []uint64{5}, NotBefore: 1 << 40}.String())
+	if err != nil || b[0] > newestOfTheLastRelease {
+		t.Errorf("it is %x, %v", b, err)
+	}
+}

@@ -6,6 +6,6 @@
 
 **Cause.** The time became an offset at the start, and no offset stands for a time that is yet to come. A filter in the watch alone would not do: a client resumes by its cursor, which comes before `since`.
 
-**Cost.** Those cursors have a fifth format, which a2e46cfa refuses. A node of that release ignores a group's time. A restore keeps a saved cursor's place but not its time.
+**Cost.** a2e46cfa ignores the time of a cursor or a group. A restore keeps a saved cursor's place but not its time.
 
 **Tests.** `TestAStartThatIsStillAheadGivesNoEarlierEvent`.

@@ -56,7 +56,7 @@ func (n *Node) noteRoutes() {
 		defer n.updateSessions(func(s *Session) bool { return !s.forwarded })
 	}
 	r.noted, r.updates = m, map[update]*api.Response{}
-	if !slices.Equal(before.Members, m.Members) || before.ClusterVersion() != m.ClusterVersion() {
+	if !slices.Equal(before.Members, m.Members) {
 		r.changedAt = r.now
 	}
 	var failed []shardmap.Replica
@@ -130,7 +130,6 @@ func (r *routes) message(u update) *api.Response {
 
 func routesOf(m *shardmap.Map, include func(shard int) bool) *api.Routes {
 	routes := &api.Routes{KnowsHeaders: true, Cluster: m.Cluster, Version: m.Version, ShardCount: uint32(len(m.Shards)), MaxEventBytes: uint32(m.Settings.MaxEventBytes)}
-	routes.ClusterVersion = uint32(m.ClusterVersion())
 	for _, h := range m.Histories {
 		routes.Histories = append(routes.Histories, &api.History{Id: h.ID, ForkedAt: h.ForkedAt})
 	}
