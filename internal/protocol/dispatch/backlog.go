@@ -102,9 +102,12 @@ func (s *stream) wantRead() {
 	s.reading, s.d.groups.unread = true, append(s.d.groups.unread, s)
 }
 
+// wantsReplay reports whether the next read is of a parked event. A recap comes first, since a member that leaves waits for it.
+func (s *stream) wantsReplay() bool { return len(s.replays) > 0 && !s.recapNeedsRead() }
+
 // wanted returns the part of the log that the stream needs next.
 func (s *stream) wanted() record.Range {
-	if len(s.replays) > 0 {
+	if s.wantsReplay() {
 		return record.Range{From: s.replays[0], To: s.replays[0] + 1}
 	}
 	return record.Range{From: s.unread, To: s.End}
@@ -112,7 +115,7 @@ func (s *stream) wanted() record.Range {
 
 // read fetches the next page of the backlog, or a parked event.
 func (s *stream) read() {
-	gs, within, isReplay := s.d.groups, s.wanted(), len(s.replays) > 0
+	gs, within, isReplay := s.d.groups, s.wanted(), s.wantsReplay()
 	if s.gone() || within.From >= within.To {
 		s.reading = false
 		s.wake()
@@ -124,7 +127,7 @@ func (s *stream) read() {
 		gs.reads--
 		s.reading = false
 		s.wake()
-		if !s.gone() && isReplay == (len(s.replays) > 0) && s.wanted().From == within.From {
+		if !s.gone() && isReplay == s.wantsReplay() && s.wanted().From == within.From {
 			s.takePage(page, err)
 		}
 	})
@@ -136,7 +139,7 @@ func (s *stream) query(within record.Range, bytes int) record.Query {
 
 func (s *stream) takePage(page record.Page, err error) {
 	switch outcome, lost := history.OutcomeOf(err); {
-	case outcome == history.Found && len(s.replays) > 0:
+	case outcome == history.Found && s.wantsReplay():
 		s.takeReplay(watch.Entries(page))
 	case outcome == history.Found:
 		for _, e := range watch.Entries(page) {
@@ -146,7 +149,7 @@ func (s *stream) takePage(page record.Page, err error) {
 		s.findFirst()
 	case outcome == history.Unavailable || outcome == history.Lost && !lost.Accepted:
 		s.rest(timing.Sweep)
-	case len(s.replays) > 0:
+	case s.wantsReplay():
 		s.takeReplay(nil)
 	case outcome == history.Trimmed:
 		s.skipTo(max(s.d.shard.log.Horizon(), history.ResumeAt(err)))

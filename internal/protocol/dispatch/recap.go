@@ -29,8 +29,11 @@ func (d *dispatcher) recap(from *member, ack *api.RunAck) (committed bool) {
 	if d.isDormant(ack.Stream) && next > p.Backlogs[ack.Stream].From {
 		s = d.stream(ack.Stream)
 	}
-	if s != nil {
-		s.recapped = max(s.recapped, next)
+	if s != nil && next > s.recapped {
+		if s.recapped = next; next > s.From { // It must not wait out the pause after a parked event's failure.
+			s.restsUntil = min(s.restsUntil, d.groups.Now())
+			s.wake()
+		}
 	}
 	if next > d.scanned && len(d.recapped) < maxRecapped {
 		d.recapped[strings.Clone(ack.Stream)] = max(d.recapped[ack.Stream], next)
@@ -54,13 +57,17 @@ func (d *dispatcher) holdsRecaps() bool {
 	return len(d.recapped) > 0 || slices.ContainsFunc(d.list, func(s *stream) bool { return s.From < min(s.recapped, s.End) })
 }
 
+func (s *stream) recapNeedsRead() bool {
+	return len(s.cached) == 0 && s.unread < min(s.recapped, s.End)
+}
+
 // passRecapped moves the backlog past events that have been handled already, and reports whether there were any, or may be.
 // It passes only those that it has read, since any among them that are gone may call for a notice.
 func (s *stream) passRecapped() bool {
-	if s.run.id != 0 || len(s.replays) > 0 {
+	if s.run.id != 0 && s.run.kind == api.Run_EVENTS {
 		return false
 	}
-	if len(s.cached) == 0 && s.unread < min(s.recapped, s.End) {
+	if s.recapNeedsRead() {
 		s.wantRead()
 		return true
 	}

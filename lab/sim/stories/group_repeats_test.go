@@ -79,3 +79,27 @@ func TestALeaveDuringAFailoverRepeatsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaveBesideARetryRepeatsNothingAfterTwoFailovers(t *testing.T) {
+	s := beginGroup(t, sim.Config{}, 1, 1)
+	s.everyHandler(failsOnPoison)
+	s.producer.Append(job(0), "poison").Must()
+	s.Run(time.Second)
+	s.everyHandler(takes(2 * time.Second))
+	s.producer.Append(job(0), "a").Must()
+	s.producer.Unpark(api.OpRetryParked, s.group, 0).Must()
+	first := s.Writer(0)
+	first.Kill()
+	s.Run(time.Second)
+	s.members[0].Leave()
+	s.Run(3 * time.Second)
+	s.expect(!s.members[0].IsMember() && s.producer.Lag(s.group).Events == 0, "the member is still leaving")
+	first.Start()
+	s.Run(15 * time.Second)
+	s.Writer(0).Kill()
+	s.Run(2 * time.Second)
+	s.join()
+	s.round("b", 2*time.Second)
+	_, times := s.handlers("a")
+	s.expect(times == 1, "it was handled %d times", times)
+}
