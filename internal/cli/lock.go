@@ -58,7 +58,9 @@ func runLocked(ctx context.Context, in invocation, o client.LockOptions) error {
 	o.OnRenew = func(status client.LeaseStatus) { stopBeforeExpiry(deadlines, status, o.TTL) }
 	o.OnRetry = func(err error) { in.out.note("not in the queue of the lock %s, and trying again: %v", in.args[0], err) }
 	waiting := time.AfterFunc(time.Second, func() { in.out.note("waiting for the lock %s", in.args[0]) })
-	lock, err := in.client.Lock(ctx, in.args[0], o)
+	queueing, stopQueueing := supervisor.BeforeCommand(ctx)
+	defer stopQueueing()
+	lock, err := in.client.Lock(queueing, in.args[0], o)
 	if waiting.Stop(); err != nil {
 		return fmt.Errorf("%s was not run: %w", in.args[1], err)
 	}
@@ -66,7 +68,10 @@ func runLocked(ctx context.Context, in invocation, o client.LockOptions) error {
 
 	working, stop := context.WithCancel(ctx)
 	defer stop()
-	defer context.AfterFunc(lock.Context(), stop)()
+	defer context.AfterFunc(lock.Context(), func() {
+		stop()
+		deadlines.Lost()
+	})()
 	err = supervise(working, in, in.args[1:], lock.Token(), deadlines)
 	if lock.Context().Err() != nil {
 		err = errors.Join(fmt.Errorf("lost the lock: %w", context.Cause(lock.Context())), withoutStatus(err))

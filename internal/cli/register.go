@@ -96,7 +96,13 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 	}
 	flush := in.out.detach()
 	defer flush()
-	lease, err := r.register(ctx, in, nil)
+	registering := ctx
+	if len(in.args) > 2 {
+		var stop func()
+		registering, stop = supervisor.BeforeCommand(ctx)
+		defer stop()
+	}
+	lease, err := r.register(registering, in, nil)
 	if err != nil {
 		return err
 	}
@@ -119,6 +125,7 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 			if stopWork(); errors.Is(err, context.Canceled) {
 				return <-finished
 			}
+			r.deadlines.Lost()
 			return errors.Join(fmt.Errorf("lost the lease: %w", err), withoutStatus(<-finished))
 		}
 	}

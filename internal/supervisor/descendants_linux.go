@@ -81,6 +81,12 @@ func terminateDescendants(command *os.Process) {
 	signalAll(syscall.SIGTERM, command, slices.Values(slices.Collect(descendants)))
 }
 
+// terminateOthers is terminateDescendants for a command that has had its signal.
+func terminateOthers(command *os.Process) {
+	others := slices.DeleteFunc(slices.Collect(descendants), func(pid int) bool { return pid == command.Pid })
+	signalAll(syscall.SIGTERM, nil, slices.Values(others))
+}
+
 // killDescendants kills each as soon as it is found, so that it stops competing with the
 // search for a CPU. It may miss one that moves meanwhile, so it must be repeated.
 func killDescendants(command *os.Process) { signalAll(syscall.SIGKILL, command, descendants) }

@@ -23,6 +23,8 @@ func terminateDescendants(command *os.Process) {
 	_ = command.Signal(syscall.SIGTERM) // It may have exited.
 }
 
+func terminateOthers(*os.Process) {}
+
 func killDescendants(command *os.Process) {
 	if command != nil {
 		_ = command.Kill()

@@ -157,8 +157,7 @@ type fuses struct {
 // With the deadline never, there are only tripwires.
 func newFuses(command *syscall.SysProcAttr, d deadline) (*fuses, error) {
 	f := &fuses{job: unix.Getpgrp(), room: freeDescriptors(), waking: noFuse, groups: make(map[int]fuse), tripwires: tripwires{}}
-	if terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
-		terminal.Close()
+	if hasTerminal() {
 		f.groups[f.job] = noFuse
 	} else if command.Setpgid, command.Pgid = true, newGroup(); command.Pgid != 0 {
 		f.groups[command.Pgid] = noFuse

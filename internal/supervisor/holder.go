@@ -64,6 +64,17 @@ func (c *Deadlines) Set(terminate, kill time.Time) {
 	d := deadline{Terminate: onSystemClock(terminate), Kill: onSystemClock(kill)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.set(d)
+}
+
+// Lost says that the lease has ended, so that all the command's processes get SIGTERM at once.
+func (c *Deadlines) Lost() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.set(deadline{Terminate: min(c.latest.Terminate, systemClock()), Kill: c.latest.Kill})
+}
+
+func (c *Deadlines) set(d deadline) {
 	c.latest = d
 	select {
 	case c.changed <- struct{}{}:

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"context"
 	"os"
 	"os/signal"
 	"syscall"
@@ -25,4 +26,34 @@ func relaySignals(to *os.Process) (stop func()) {
 		signal.Stop(signals)
 		close(signals)
 	}
+}
+
+// BeforeCommand is for a holder's wait for its lease. An order to reload is then for nobody, and must not end the holder.
+// So SIGHUP ends the context only if it has cost the process its terminal. Call stop once the command has ended.
+func BeforeCommand(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	signals, hadTerminal := make(chan os.Signal, 1), hasTerminal()
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(signals, syscall.SIGHUP)
+	}
+	go func() {
+		for range signals {
+			if hadTerminal && !hasTerminal() {
+				cancel()
+			}
+		}
+	}()
+	return ctx, func() {
+		signal.Stop(signals)
+		close(signals)
+		cancel()
+	}
+}
+
+func hasTerminal() bool {
+	terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err == nil {
+		terminal.Close()
+	}
+	return err == nil
 }

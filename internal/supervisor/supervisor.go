@@ -20,6 +20,8 @@ const Subcommand = "supervise"
 const (
 	// commandGrace is the longest that COMMAND has between SIGTERM and SIGKILL.
 	commandGrace = 10 * time.Second
+	// workersGrace is how much of that COMMAND has to stop its own processes, after an interrupt.
+	workersGrace = 7 * time.Second
 	// killAgainAfter paces the search for processes that were forked during a kill.
 	killAgainAfter = 20 * time.Millisecond
 )
@@ -76,7 +78,7 @@ func readDeadlines(pipe io.Reader) <-chan deadline {
 
 // supervise runs a command, and returns when it and its descendants are all gone.
 func supervise(ctx context.Context, command []string, deadlines <-chan deadline, isBatch bool) error {
-	s := supervisor{isBatch: isBatch, deadlines: deadlines, deadline: <-deadlines, ended: make(chan error, 1), allGone: make(chan struct{})}
+	s := supervisor{isBatch: isBatch, deadlines: deadlines, deadline: <-deadlines, ended: make(chan struct{}), allGone: make(chan struct{})}
 	if systemClock() >= s.deadline.Terminate {
 		return errLeaseAtRisk
 	}
@@ -84,12 +86,21 @@ func supervise(ctx context.Context, command []string, deadlines <-chan deadline,
 		return err
 	}
 	defer relaySignals(s.command)()
-	err := s.awaitEnd(ctx, nil)
+	err := s.awaitEnd(ctx, s.ended)
+	if err == nil {
+		err = s.result
+	}
 	if err == nil && isBatch {
 		err = s.awaitChildren(ctx, command[0])
 	}
-	go terminateDescendants(s.command) // However long that takes, SIGKILL must not wait for it.
-	s.awaitGrace()
+	graceEnd := systemClock() + commandGrace
+	if err == errInterrupted && !isBatch {
+		s.letCommandStop()
+		go terminateOthers(s.command)
+	} else {
+		go terminateDescendants(s.command) // However long that takes, SIGKILL must not wait for it.
+	}
+	s.awaitGrace(graceEnd)
 	go func() { // A process may be slow to die, and no fuse must stop the holder's renewals meanwhile.
 		for d := range deadlines {
 			s.setDeadline(d)
@@ -100,8 +111,11 @@ func supervise(ctx context.Context, command []string, deadlines <-chan deadline,
 		s.fuses.putOut()
 	}
 	if err == errInterrupted && !isBatch {
-		if status, exited := errors.AsType[ExitStatus](<-s.ended); exited {
+		<-s.ended
+		if status, exited := errors.AsType[ExitStatus](s.result); exited {
 			return status
+		} else if sig, died := errors.AsType[fatalSignal](s.result); died {
+			return ExitStatus(128 + sig)
 		}
 	}
 	return err
@@ -114,7 +128,8 @@ type supervisor struct {
 	command   *os.Process
 	fuses     *fuses        // a lock's, or only tripwires for a batch, or else nil
 	unlit     error         // why the fuses could not follow the last renewal
-	ended     chan error    // gets the command's result
+	ended     chan struct{} // closed when the command has a result
+	result    error
 	allGone   chan struct{} // closed when no descendant is left
 }
 
@@ -154,7 +169,8 @@ func (s *supervisor) start(command []string) error {
 		reapChildren(func(pid int, status syscall.WaitStatus) {
 			if pid == commandPID {
 				commandPID = 0 // The id may be given to a descendant now.
-				s.ended <- exitError(status)
+				s.result = exitError(status)
+				close(s.ended)
 			}
 		})
 	}()
@@ -171,7 +187,7 @@ func (s *supervisor) setDeadline(d deadline) {
 	s.deadline = d
 }
 
-// awaitEnd waits until the command has ended or must be stopped, or done is closed.
+// awaitEnd waits until done is closed, or the command must be stopped.
 func (s *supervisor) awaitEnd(ctx context.Context, done <-chan struct{}) error {
 	for {
 		select {
@@ -186,17 +202,23 @@ func (s *supervisor) awaitEnd(ctx context.Context, done <-chan struct{}) error {
 			return errLeaseAtRisk
 		case <-ctx.Done():
 			return errInterrupted
-		case err := <-s.ended:
-			return err
 		case <-done:
 			return nil
 		}
 	}
 }
 
+// letCommandStop sends SIGTERM to the command alone, which may want its workers to finish. It returns when
+// that has ended, or when the others must have their signal too: a script runs no trap while it waits for one.
+func (s *supervisor) letCommandStop() {
+	_ = s.command.Signal(syscall.SIGTERM) // It may have exited.
+	ctx, cancel := context.WithTimeout(context.Background(), workersGrace)
+	defer cancel()
+	_ = s.awaitEnd(ctx, s.ended)
+}
+
 // awaitGrace gives the processes time to exit, for as long as the lease allows.
-func (s *supervisor) awaitGrace() {
-	graceEnd := systemClock() + commandGrace
+func (s *supervisor) awaitGrace(graceEnd time.Duration) {
 	for s.deadline != (deadline{}) {
 		select {
 		case d := <-s.deadlines:
