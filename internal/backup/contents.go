@@ -50,7 +50,7 @@ type Contents struct {
 	thinnedUnder map[prefixInShard]uint64
 	// removed and risen have the pages' Removed: the streams, and the namespaces.
 	removed Removed
-	risen   map[prefixInShard]bool
+	risen   map[prefixInShard]uint64
 	ended   bool
 }
 
@@ -79,7 +79,7 @@ func (c *Contents) add(part *api.BackupPart) error {
 		c.Cluster, c.Shards, c.Began = header.Cluster, header.Shards, time.UnixMilli(header.UnixMs)
 		c.shards, c.Namespaces = make([]shardContents, header.Shards), header.Namespaces
 		c.floors, c.prefixes, c.thinnedUnder = map[string]uint64{}, map[string]string{}, map[prefixInShard]uint64{}
-		c.removed, c.risen = Removed{}, map[prefixInShard]bool{}
+		c.removed, c.risen = Removed{}, map[prefixInShard]uint64{}
 	case cursor != nil && cursor.Shard < c.Shards && (cursor.Nexts == nil || len(cursor.Nexts) == int(c.Shards)):
 		c.Cursors = append(c.Cursors, cursor)
 	case part.GetState() != nil && c.hasShardsOf(part.GetState()):
@@ -144,7 +144,7 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 	}
 	for _, f := range page.Removed {
 		if f.IsPrefix {
-			c.risen[prefixInShard{f.Name, page.Shard}] = true
+			c.risen[prefixInShard{f.Name, page.Shard}] = f.Offset
 		} else {
 			c.removed.Add(f)
 		}

@@ -2,22 +2,15 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // A stream whose first events are gone keeps its head, and a read says that its start may be trimmed. So a backup
-// names those streams, and the namespaces whose floors have risen. Before any event, a restore removes something of each in the
-// same way: in such a namespace by raising the floor past a head that no reader gets, and elsewhere by a trim that is itself the head.
-// A deleted stream gets no head.
+// names those streams, and the namespaces whose floors have risen. See restoreheads.go.
 
 // Removed has, for each stream, the last record that is known to be gone or to be its deletion.
 type Removed map[string]*api.BackupPart_Floor
@@ -51,12 +44,16 @@ func Risen(floors record.Floors) (risen []*api.BackupPart_Floor) {
 
 // TrimPages names the streams that have trims, since a trim may have no removed record to show for it, as a restored
 // deletion has none. Each counts as deleted at offset 0, so it has no head unless such a record gives it one.
-func TrimPages(trims map[string]record.Trim) (pages []*api.BackupPart_Page) {
+// If the shard's first loss ends at lostUntil, they also say where the streams begin whose readers don't meet that.
+func TrimPages(trims map[string]record.Trim, lostUntil uint64) (pages []*api.BackupPart_Page) {
 	const streamsPerPage = 2048
 	for some := range slices.Chunk(slices.Sorted(maps.Keys(trims)), streamsPerPage) {
 		page := new(api.BackupPart_Page)
 		for _, stream := range some {
 			page.Removed = append(page.Removed, &api.BackupPart_Floor{Name: stream, Deleted: true})
+			if before := uint64(trims[stream].Before); lostUntil > 0 && before >= lostUntil {
+				page.Floors = append(page.Floors, &api.BackupPart_Floor{Name: stream, Offset: before})
+			}
 		}
 		pages = append(pages, page)
 	}
@@ -81,7 +78,7 @@ func (t *taking) copyHeads(ctx context.Context, s *takingShard) error {
 		}
 		from = next
 	}
-	for _, page := range TrimPages(s.moment.trims) {
+	for _, page := range TrimPages(s.moment.trims, s.firstLoss) {
 		if err := t.sendPage(s, page); err != nil {
 			return err
 		}
@@ -95,73 +92,4 @@ func namespaceOf(all []*api.Namespace, name string) string {
 		return ""
 	}
 	return all[record.LongestPrefix([]byte(name), len(all), func(i int) string { return all[i].Prefix })].Prefix
-}
-
-func (r *restoring) homeOf(stream string) prefixInShard {
-	return prefixInShard{namespaceOf(r.namespaces, stream), r.cluster.ShardOf(stream)}
-}
-
-// floorsToRaise returns those of the new shards that had risen in an old one, or whose streams' trims would not fit.
-func (r *restoring) floorsToRaise(streams []string) map[prefixInShard]bool {
-	raised, trimBytes := map[prefixInShard]bool{}, make([]int, r.cluster.Shards)
-	for old := range r.contents.risen {
-		for _, shard := range heirsOf(old.shard, int(r.contents.Shards), r.cluster.Shards) {
-			raised[prefixInShard{namespaceOf(r.namespaces, old.prefix), shard}] = true
-		}
-	}
-	for _, stream := range streams {
-		if home := r.homeOf(stream); !raised[home] {
-			if trimBytes[home.shard] += api.TrimBytes + len(stream); trimBytes[home.shard] > api.MaxShardTrimBytes {
-				raised[home] = true
-			}
-		}
-	}
-	return raised
-}
-
-// restoreHeads returns where the events will begin in each new shard.
-func (r *restoring) restoreHeads(ctx context.Context) (starts []uint64, err error) {
-	const headsInFlight = 1024
-	if len(r.contents.removed)+len(r.contents.risen) > 0 {
-		if r.namespaces, err = r.client.Namespaces(ctx, ""); err != nil {
-			return nil, err
-		}
-	}
-	streams := slices.Sorted(maps.Keys(r.contents.removed))
-	raised, starts := r.floorsToRaise(streams), slices.Repeat([]uint64{r.result.Floor}, r.cluster.Shards)
-	var mu sync.Mutex
-	writing, writes := errgroup.WithContext(ctx)
-	writing.SetLimit(headsInFlight)
-	for _, stream := range streams {
-		writing.Go(func() (err error) {
-			var ack client.Ack
-			home := r.homeOf(stream)
-			switch deleted := r.contents.removed[stream].Deleted; {
-			case deleted && raised[home]:
-			case raised[home]:
-				ack, err = r.client.RestoreHead(writes, stream)
-			default:
-				ack, err = r.client.RestoreTrim(writes, stream, deleted)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			starts[home.shard] = max(starts[home.shard], ack.Offset+1)
-			return err
-		})
-	}
-	if err := writing.Wait(); err != nil {
-		return nil, fmt.Errorf("restoring the streams' heads: %w", err)
-	}
-	var floors []*api.BackupPart_Page
-	for home := range raised {
-		floor := &api.BackupPart_Floor{Name: home.prefix, IsPrefix: true, Offset: starts[home.shard]}
-		floors = append(floors, &api.BackupPart_Page{Shard: home.shard, NamespaceFloors: []*api.BackupPart_Floor{floor}})
-	}
-	const floorsPerCall = 1024
-	for some := range slices.Chunk(floors, floorsPerCall) {
-		if err := r.client.RestoreFloors(ctx, r.id, some); err != nil {
-			return nil, fmt.Errorf("raising the floors: %w", err)
-		}
-	}
-	return starts, nil
 }

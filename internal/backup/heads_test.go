@@ -3,11 +3,13 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 func TestHeadsAndTrimmedStartsOutlastRestores(t *testing.T) {
@@ -201,7 +203,7 @@ func TestARestoredHeadIsNoEventBeforeItsFloorRises(t *testing.T) {
 	check(t, err)
 	// Without the claim it can't raise the floor, which leaves every node with a map from before that.
 	r := &restoring{client: c, cluster: cluster, id: 2, result: Restored{Floor: floor}, contents: &Contents{
-		Shards: 1, removed: Removed{"order": {Name: "order", Offset: 1}}, risen: map[prefixInShard]bool{{}: true},
+		Shards: 1, shards: make([]shardContents, 1), removed: Removed{"order": {Name: "order", Offset: 1}}, risen: map[prefixInShard]uint64{{}: 1},
 	}}
 	if _, err := r.restoreHeads(ctx); !errors.Is(err, client.ErrConflict) {
 		t.Fatalf("raising the floor gave %v", err)
@@ -216,5 +218,78 @@ func TestARestoredHeadIsNoEventBeforeItsFloorRises(t *testing.T) {
 	contents, err := Verify(bytes.NewReader(salvage(t, nodes, "")), quiet)
 	if check(t, err); len(page.Events) > 0 || len(listed.Streams) > 0 || contents.Events > 0 || contents.removed["order"] == nil {
 		t.Errorf("a read has %d events, the list %d streams, and the disks %d events and the heads %v", len(page.Events), len(listed.Streams), contents.Events, contents.removed)
+	}
+}
+
+func TestWhatWasRemovedAfterALossIsRestoredAfterIt(t *testing.T) {
+	t.Parallel()
+	for _, shards := range [][2]int{{1, 1}, {1, 2}, {2, 1}} {
+		t.Run(fmt.Sprint(shards), func(t *testing.T) {
+			t.Parallel()
+			ctx := t.Context()
+			named := func(name string) string {
+				for api.ShardOf(name, shards[0]) != 0 {
+					name += "+"
+				}
+				return name
+			}
+			removed := func(name string, offset uint64) *api.BackupPart_Floor {
+				return &api.BackupPart_Floor{Name: named(name), Offset: offset, Deleted: name == "again"}
+			}
+			event := func(name string, offset uint64) *api.Event { return &api.Event{Stream: named(name), Offset: offset} }
+			parts := []*api.BackupPart{
+				{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: uint32(shards[0])}}},
+				{Part: &api.BackupPart_Cursor{Cursor: &api.BackupPart_SavedCursor{Name: "reader", Next: new(uint64(30))}}},
+			}
+			for _, page := range append(TrimPages(map[string]record.Trim{named("mended"): {Before: 20}}, 10), []*api.BackupPart_Page{
+				{Events: []*api.Event{event("old", 0)}, Removed: []*api.BackupPart_Floor{removed("mended", 2)}},
+				{LostUntil: 10},
+				{LostUntil: 20, Removed: []*api.BackupPart_Floor{removed("between", 11)}},
+				{Events: []*api.Event{event("compacted", 30), event("again", 31), event("short/new", 32), event("mended", 33)}},
+				{Removed: []*api.BackupPart_Floor{removed("compacted", 21), removed("emptied", 22), removed("again", 23), removed("short/idle", 24)}},
+				{Removed: Risen(record.Floors{{Prefix: "short/", Offset: 25}})},
+			}...) {
+				parts = append(parts, &api.BackupPart{Part: &api.BackupPart_Page_{Page: page}})
+			}
+			end := &api.BackupPart_End{Events: 5, Namespaces: []*api.Namespace{{RetentionMs: 1e7}, {Prefix: "short/", RetentionMs: 1e7}}}
+			c, _ := start(t, shards[1])
+			done, err := restoreInto(t, c, fileOf(t, append(parts, &api.BackupPart{Part: &api.BackupPart_End_{End: end}})), quiet)
+			if check(t, err); done.TrimmedShards > 0 {
+				t.Errorf("the restore gave %+v", done)
+			}
+			whole := map[string]int{"compacted": 1, "emptied": 0, "again": 1, "mended": 1, "short/idle": 0, "short/new": 1}
+			if shards[0] > shards[1] { // That floor would pass the other old shard's events.
+				delete(whole, "short/new")
+			}
+			cursor, err := c.LoadCursor(ctx, "reader")
+			check(t, err)
+			for name, events := range whole {
+				first, err1 := c.Read(ctx, named(name), client.ReadOptions{})
+				rest, err2 := c.Read(ctx, named(name), client.ReadOptions{After: cursor})
+				last, err3 := c.ReadLast(ctx, named(name), 5, 0)
+				if err := errors.Join(err1, err2, err3); err != nil || len(first.Events) != events || len(rest.Events) != events || last.Last == "" {
+					t.Errorf("%s has %d events, %d after the cursor, and the head %q, and gives %v", name, len(first.Events), len(rest.Events), last.Last, err)
+				}
+			}
+			for _, name := range []string{"old", "between"} {
+				if _, err := c.ReadLast(ctx, named(name), 5, 0); !errors.Is(err, client.ErrLost) {
+					t.Errorf("%s may have lost events, and gives %v", name, err)
+				}
+			}
+		})
+	}
+}
+
+// A backup keeps the events that age out while it runs, though its floors are those of its end.
+func TestAFloorBeyondALossTakesNoRestoredEvent(t *testing.T) {
+	t.Parallel()
+	c, _, _ := restore(t, fileOf(t, []*api.BackupPart{
+		{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}},
+		{Part: &api.BackupPart_Page_{Page: &api.BackupPart_Page{Events: []*api.Event{{Stream: "s"}}}}},
+		{Part: &api.BackupPart_Page_{Page: &api.BackupPart_Page{LostUntil: 10, Removed: Risen(record.Floors{{Offset: 15}})}}},
+		{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: 1}}},
+	}))
+	if page, err := c.Read(t.Context(), "s", client.ReadOptions{}); len(page.Events) != 1 {
+		t.Errorf("the stream has %d events, and gives %v", len(page.Events), err)
 	}
 }

@@ -49,6 +49,11 @@ func (r *restoring) restoreDueLosses(ctx context.Context, old uint32, offset uin
 			return err
 		}
 	}
+	for _, id := range due {
+		if err := r.restoreLaterHeads(ctx, id, r.shards[id].heads, inFlight); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -59,10 +64,14 @@ func (r *restoring) nextEventOf(old uint32) uint64 {
 	return math.MaxUint64
 }
 
-// restoreLosses gives the new shards those of an old one's losses that lie before an offset.
+// restoreLosses gives the new shards those of an old one's losses that lie before an offset. The last one's heads are left to the caller.
 func (r *restoring) restoreLosses(ctx context.Context, old uint32, before uint64, inFlight *sync.WaitGroup) error {
 	s := &r.shards[old]
 	for ; len(s.losses) > 0 && s.losses[0] <= before; s.losses = s.losses[1:] {
+		if err := r.restoreLaterHeads(ctx, old, s.heads, inFlight); err != nil {
+			return err
+		}
+		s.heads = r.heads.after[lossEnd{old, s.losses[0]}]
 		inFlight.Wait()
 		s.reach(s.losses[0] - 1)
 		for _, shard := range heirsOf(old, len(r.shards), len(r.ends)) {

@@ -23,6 +23,8 @@ type restoringShard struct {
 	gaps []*gap
 	// losses has the ends of those that they have not passed, in order.
 	losses []uint64
+	// heads follow the last that they have passed.
+	heads *headBatch
 }
 
 // A gap lies in a new shard, between two consecutive events from one old shard.
@@ -52,6 +54,7 @@ func (r *restoring) target(shard uint32) uint32 {
 
 func (r *restoring) followPlaces() {
 	r.shards, r.lastLoss = make([]restoringShard, r.contents.Shards), make([]*uint64, r.cluster.Shards)
+	r.raisedTo = slices.Clone(r.starts)
 	for i := range r.starts {
 		r.ends = append(r.ends, &r.starts[i])
 	}

@@ -150,8 +150,9 @@ type restoring struct {
 	ends        []*uint64
 	regroupings []*regrouping
 	room        *semaphore.Weighted // of bytesInFlight
-	// starts has where the events begin in each new shard.
-	starts []uint64
+	// starts has where the events begin in each new shard, and raisedTo the highest floor that the restore has given it.
+	starts, raisedTo []uint64
+	heads            headBatches
 	// namespaces has the new cluster's, which may be more than the backup's. limits has them as they are to be in the end.
 	namespaces, limits []*api.Namespace
 	// id is that of its claim. lastLoss has, for each new shard, the offset after the last loss that it was given.
@@ -200,6 +201,11 @@ func (r *restoring) appendEvents(ctx context.Context, file Parts, progress func(
 			fail(err)
 		}
 	}
+	for old := 0; old < len(r.shards) && ctx.Err() == nil; old++ {
+		if err := r.restoreLaterHeads(ctx, uint32(old), r.shards[old].heads, &inFlight); err != nil {
+			fail(err)
+		}
+	}
 	inFlight.Wait()
 	return context.Cause(ctx)
 }
@@ -214,6 +220,12 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 	for len(events) > 0 {
 		if err := r.restoreDueLosses(ctx, page.Shard, events[0].Offset, inFlight); err != nil {
 			return err
+		}
+		// No trim or floor may come after an event that it would remove.
+		for _, b := range []*headBatch{r.heads.ofFloor[r.homeOf(events[0].Stream)], r.heads.ofStream[events[0].Stream]} {
+			if err := r.restoreLaterHeads(ctx, page.Shard, b, inFlight); err != nil {
+				return err
+			}
 		}
 		n, weight := firstBatch(events)
 		if err := r.appendBatch(ctx, page.Shard, events[:n], weight, inFlight, fail); err != nil {
@@ -326,7 +338,7 @@ func (r *restoring) checkKept(ctx context.Context) error {
 	horizons, err := r.settledHorizons(ctx)
 	for id, horizon := range horizons {
 		switch next := *r.ends[id]; {
-		case next == r.starts[id] || horizon <= r.starts[id]:
+		case next == r.starts[id] || horizon <= r.raisedTo[id]:
 		case horizon < next:
 			r.result.TrimmedShards++
 		default:

@@ -16,6 +16,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,6 +98,8 @@ type takingShard struct {
 	// voidBelow is above the events that were removed after they had been copied. voided has the NamespaceFloors that were last sent.
 	voidBelow uint64
 	voided    record.Floors
+	// firstLoss is where that ends, or 0.
+	firstLoss uint64
 }
 
 func (t *taking) eachShard(do func(*takingShard) error) error {
@@ -228,6 +231,7 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 		return errRecovered
 	case gap != nil:
 		s.next, part.LostUntil, part.LossUnaccepted = gap.Next, gap.Next, gap.Unaccepted
+		s.firstLoss = cmp.Or(s.firstLoss, gap.Next)
 	case err != nil:
 		return err
 	default:

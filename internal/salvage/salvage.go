@@ -156,7 +156,11 @@ func (c *copying) begin(id record.ShardID) error {
 	if st.thinned.To > 0 {
 		pages = append(pages, c.lack(id, st.thinned, "were thinned out after the last saved state, so values, fences, groups and trims may lack changes"))
 	}
-	for _, page := range append(pages, backup.TrimPages(st.machines.Trims().All())...) {
+	var firstLoss uint64
+	if len(info.Lost) > 0 && s.unreached.To == 0 { // Otherwise some trims are not obeyed.
+		firstLoss = uint64(info.Lost[0].To)
+	}
+	for _, page := range append(pages, backup.TrimPages(st.machines.Trims().All(), firstLoss)...) {
 		if err := c.sendPage(id, page); err != nil {
 			return err
 		}

@@ -1,0 +1,186 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// Before a stream's events, a restore removes something of it in the way that the old cluster had: in a namespace whose
+// floor had risen by raising the floor past a head that no reader gets, and elsewhere by a trim that is itself the head.
+// A deleted stream gets no head. Each follows the losses that it followed before, or its readers would meet those.
+
+// A headBatch has what is removed at one place: before all events, or after a loss.
+type headBatch struct {
+	// trimmed has the streams that get a trim, and expired those that one of the floors passes.
+	trimmed, expired []string
+	floors           []prefixInShard
+	written          bool
+}
+
+// A lossEnd is where a loss ends in an old shard. Zero is before all events.
+type lossEnd struct {
+	shard  uint32
+	offset uint64
+}
+
+// headBatches has each by its place, and by its streams and floors.
+type headBatches struct {
+	after    map[lossEnd]*headBatch
+	ofStream map[string]*headBatch
+	ofFloor  map[prefixInShard]*headBatch
+}
+
+func (h headBatches) at(place lossEnd) *headBatch {
+	if h.after[place] == nil {
+		h.after[place] = new(headBatch)
+	}
+	return h.after[place]
+}
+
+func (r *restoring) homeOf(stream string) prefixInShard {
+	return prefixInShard{namespaceOf(r.namespaces, stream), r.cluster.ShardOf(stream)}
+}
+
+// lossBefore returns the last that is restored, of those that end by an offset.
+func (c *Contents) lossBefore(shard uint32, offset uint64) (last lossEnd) {
+	for _, end := range c.shards[shard].losses {
+		if max(c.shards[shard].horizon, last.offset) < end && end <= offset {
+			last = lossEnd{shard, end}
+		}
+	}
+	return last
+}
+
+// floorsToRaise returns those of the new shards that had risen in an old one.
+func (r *restoring) floorsToRaise() map[prefixInShard]lossEnd {
+	raised := map[prefixInShard]lossEnd{}
+	for old, offset := range r.contents.risen {
+		var place lossEnd
+		if r.cluster.Shards%int(r.contents.Shards) == 0 { // Otherwise it would pass other old shards' events.
+			place = r.contents.lossBefore(old.shard, offset)
+		}
+		for _, shard := range heirsOf(old.shard, int(r.contents.Shards), r.cluster.Shards) {
+			home := prefixInShard{namespaceOf(r.namespaces, old.prefix), shard}
+			if other, known := raised[home]; !known || place.offset < other.offset {
+				raised[home] = place
+			}
+		}
+	}
+	return raised
+}
+
+// planHeads also raises the floors of the streams whose trims would not fit.
+func (r *restoring) planHeads() headBatches {
+	c, raised, trimBytes := r.contents, r.floorsToRaise(), make([]int, r.cluster.Shards)
+	placeOf := func(stream string) lossEnd {
+		return c.lossBefore(api.ShardOf(stream, int(c.Shards)), max(c.removed[stream].Offset, c.floors[stream]))
+	}
+	streams, unfit := slices.Sorted(maps.Keys(c.removed)), map[string]bool{}
+	expires := func(stream string) bool {
+		floor, isRaised := raised[r.homeOf(stream)]
+		return isRaised && (unfit[stream] || placeOf(stream).offset <= floor.offset)
+	}
+	for _, stream := range streams {
+		if home := r.homeOf(stream); !expires(stream) {
+			if trimBytes[home.shard] += api.TrimBytes + len(stream); trimBytes[home.shard] > api.MaxShardTrimBytes {
+				floor := raised[home] // It is before all events, unless it is raised anyway.
+				raised[home], unfit[stream] = floor, true
+			}
+		}
+	}
+	h := headBatches{map[lossEnd]*headBatch{}, map[string]*headBatch{}, map[prefixInShard]*headBatch{}}
+	for home, place := range raised {
+		b := h.at(place)
+		b.floors, h.ofFloor[home] = append(b.floors, home), b
+	}
+	for _, stream := range streams {
+		if expires(stream) {
+			b := h.ofFloor[r.homeOf(stream)]
+			b.expired = append(b.expired, stream)
+		} else {
+			b := h.at(placeOf(stream))
+			b.trimmed, h.ofStream[stream] = append(b.trimmed, stream), b
+		}
+	}
+	return h
+}
+
+// restoreHeads writes those that follow no loss. It returns where the events will begin in each new shard.
+func (r *restoring) restoreHeads(ctx context.Context) (starts []uint64, err error) {
+	if len(r.contents.removed)+len(r.contents.risen) > 0 {
+		if r.namespaces, err = r.client.Namespaces(ctx, ""); err != nil {
+			return nil, err
+		}
+	}
+	r.heads, starts = r.planHeads(), slices.Repeat([]uint64{r.result.Floor}, r.cluster.Shards)
+	return starts, r.writeHeads(ctx, r.heads.at(lossEnd{}), starts)
+}
+
+// restoreLaterHeads writes a batch that follows an old shard's loss, unless it is nil or written.
+func (r *restoring) restoreLaterHeads(ctx context.Context, old uint32, b *headBatch, inFlight *sync.WaitGroup) error {
+	if b == nil || b.written {
+		return nil
+	}
+	inFlight.Wait()
+	var ends []uint64
+	for _, end := range r.ends {
+		ends = append(ends, *end)
+	}
+	err := r.writeHeads(ctx, b, ends)
+	for _, home := range b.floors {
+		r.raisedTo[home.shard] = ends[home.shard]
+	}
+	for shard, end := range ends {
+		if end > *r.ends[shard] || slices.ContainsFunc(b.floors, func(home prefixInShard) bool { return home.shard == uint32(shard) }) {
+			r.pass(&r.shards[old], uint32(shard), &ends[shard])
+		}
+	}
+	return err
+}
+
+// writeHeads takes where each new shard ends, and moves that on.
+func (r *restoring) writeHeads(ctx context.Context, b *headBatch, ends []uint64) error {
+	const headsInFlight = 1024
+	b.written = true
+	var mu sync.Mutex
+	writing, writes := errgroup.WithContext(ctx)
+	writing.SetLimit(headsInFlight)
+	for i, stream := range slices.Concat(b.trimmed, b.expired) {
+		writing.Go(func() (err error) {
+			var ack client.Ack
+			if deleted := r.contents.removed[stream].Deleted; i < len(b.trimmed) {
+				ack, err = r.client.RestoreTrim(writes, stream, deleted)
+			} else if !deleted {
+				ack, err = r.client.RestoreHead(writes, stream)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			shard := r.cluster.ShardOf(stream)
+			ends[shard] = max(ends[shard], ack.Offset+1)
+			return err
+		})
+	}
+	if err := writing.Wait(); err != nil {
+		return fmt.Errorf("restoring the streams' heads: %w", err)
+	}
+	var floors []*api.BackupPart_Page
+	for _, home := range b.floors {
+		floor := &api.BackupPart_Floor{Name: home.prefix, IsPrefix: true, Offset: ends[home.shard]}
+		floors = append(floors, &api.BackupPart_Page{Shard: home.shard, NamespaceFloors: []*api.BackupPart_Floor{floor}})
+	}
+	const floorsPerCall = 1024
+	for some := range slices.Chunk(floors, floorsPerCall) {
+		if err := r.client.RestoreFloors(ctx, r.id, some); err != nil {
+			return fmt.Errorf("raising the floors: %w", err)
+		}
+	}
+	return nil
+}
