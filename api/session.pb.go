@@ -3045,6 +3045,8 @@ type Response struct {
 	Unconfirmed bool `protobuf:"varint,158,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Of a cut: the state may have gone back in a loss.
 	StateInDoubt bool `protobuf:"varint,221,opt,name=state_in_doubt,json=stateInDoubt,proto3" json:"state_in_doubt,omitempty"`
+	// Of a cut: a restore had claimed the cluster, and not ended.
+	HalfRestored bool `protobuf:"varint,137,opt,name=half_restored,json=halfRestored,proto3" json:"half_restored,omitempty"`
 	// Where the retained log begins, of the shard or of the scan's streams.
 	Horizon uint64 `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// A scan of several streams may have passed records that were removed, all of them below this offset.
@@ -3247,6 +3249,13 @@ func (x *Response) GetUnconfirmed() bool {
 func (x *Response) GetStateInDoubt() bool {
 	if x != nil {
 		return x.StateInDoubt
+	}
+	return false
+}
+
+func (x *Response) GetHalfRestored() bool {
+	if x != nil {
+		return x.HalfRestored
 	}
 	return false
 }
@@ -5333,7 +5342,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xfb\r\n" +
+	"\x06_maker\"\xa1\x0e\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5352,7 +5361,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x03end\x18\r \x01(\x04R\x03end\x12\x19\n" +
 	"\aapplied\x18\x9d\x01 \x01(\x04R\aapplied\x12!\n" +
 	"\vunconfirmed\x18\x9e\x01 \x01(\bR\vunconfirmed\x12%\n" +
-	"\x0estate_in_doubt\x18\xdd\x01 \x01(\bR\fstateInDoubt\x12\x18\n" +
+	"\x0estate_in_doubt\x18\xdd\x01 \x01(\bR\fstateInDoubt\x12$\n" +
+	"\rhalf_restored\x18\x89\x01 \x01(\bR\fhalfRestored\x12\x18\n" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12#\n" +
 	"\rthinned_below\x18- \x01(\x04R\fthinnedBelow\x126\n" +
 	"\x06floors\x18\x83\x01 \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x06floors\x12\x16\n" +

@@ -7055,7 +7055,11 @@ type BackupPart_End struct {
 	// The cluster may have had a longer retention or a larger quota than the backup says.
 	Unconfirmed bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Values, fences and groups may have gone back in a loss that no operator had confirmed.
-	StateInDoubt  bool `protobuf:"varint,5,opt,name=state_in_doubt,json=stateInDoubt,proto3" json:"state_in_doubt,omitempty"`
+	StateInDoubt bool `protobuf:"varint,5,opt,name=state_in_doubt,json=stateInDoubt,proto3" json:"state_in_doubt,omitempty"`
+	// The values, fences and groups whose last change may never have been committed.
+	UnsureState []string `protobuf:"bytes,37,rep,name=unsure_state,json=unsureState,proto3" json:"unsure_state,omitempty"`
+	// The cluster's own restore had not ended, so the backup is not complete.
+	HalfRestored  bool `protobuf:"varint,38,opt,name=half_restored,json=halfRestored,proto3" json:"half_restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7121,6 +7125,20 @@ func (x *BackupPart_End) GetUnconfirmed() bool {
 func (x *BackupPart_End) GetStateInDoubt() bool {
 	if x != nil {
 		return x.StateInDoubt
+	}
+	return false
+}
+
+func (x *BackupPart_End) GetUnsureState() []string {
+	if x != nil {
+		return x.UnsureState
+	}
+	return nil
+}
+
+func (x *BackupPart_End) GetHalfRestored() bool {
+	if x != nil {
+		return x.HalfRestored
 	}
 	return false
 }
@@ -7608,7 +7626,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +
 	"\rBackupRequest\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\"\xc5\r\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"\x8d\x0e\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -7663,7 +7681,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_prefix\x18\x02 \x01(\bR\bisPrefix\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\x1a\xb3\x01\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x1a\xfb\x01\n" +
 	"\x03End\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\x04R\x06events\x126\n" +
 	"\n" +
@@ -7671,7 +7689,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"namespaces\x12\x14\n" +
 	"\x05apart\x18\x03 \x01(\bR\x05apart\x12 \n" +
 	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x12$\n" +
-	"\x0estate_in_doubt\x18\x05 \x01(\bR\fstateInDoubtB\x06\n" +
+	"\x0estate_in_doubt\x18\x05 \x01(\bR\fstateInDoubt\x12!\n" +
+	"\funsure_state\x18% \x03(\tR\vunsureState\x12#\n" +
+	"\rhalf_restored\x18& \x01(\bR\fhalfRestoredB\x06\n" +
 	"\x04part\"\x9d\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +

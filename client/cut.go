@@ -22,6 +22,8 @@ type ShardCut struct {
 	Unconfirmed bool
 	// InDoubt says that the State may have gone back in a loss, and was waiting too.
 	InDoubt bool
+	// HalfRestored says that a restore had claimed the cluster, and not ended.
+	HalfRestored bool
 }
 
 const (
@@ -78,7 +80,7 @@ func (c *Client) cut(ctx context.Context, cut *api.Cut) (began []*api.Response, 
 func isSameCut(a, b *api.Response) bool { return a.Epoch == b.Epoch && a.Offset == b.Offset }
 
 func (c *Client) readCut(ctx context.Context, shard uint32, cut *api.Cut, began *api.Response) (ShardCut, error) {
-	s := ShardCut{End: began.Offset, Horizon: began.Horizon, Floors: began.Floors, Unconfirmed: began.Unconfirmed, InDoubt: began.StateInDoubt}
+	s := ShardCut{End: began.Offset, Horizon: began.Horizon, Floors: began.Floors, Unconfirmed: began.Unconfirmed, InDoubt: began.StateInDoubt, HalfRestored: began.HalfRestored}
 	for {
 		piece := &api.Cut{Backup: cut.Backup, Attempt: cut.Attempt, Format: cut.Format, At: uint64(len(s.State))}
 		r := c.lookUpIn(ctx, shard, api.OpReadCut, "", marshal(piece))

@@ -19,9 +19,8 @@ import (
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
-// The survivor is a writer, which has numbered an event since its followers died.
-func TestUnsureEventsAreGivenOnlyToThoseWhoAsk(t *testing.T) {
-	t.Parallel()
+// recoverAfter leaves the writer of "s" as the survivor, which has numbered a write since its followers died.
+func recoverAfter(t *testing.T, write func(context.Context, *client.Client) error) (cluster, *localcluster.Node) {
 	c := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "2s"}}) // The writer must stay.
 	check(t, c.WaitRepaired(deadline(t)))
 	survivor, err := c.Writer(deadline(t), api.ShardOf("s", shards))
@@ -32,8 +31,8 @@ func TestUnsureEventsAreGivenOnlyToThoseWhoAsk(t *testing.T) {
 	localcluster.Kill(lost...)
 	short, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	if _, err := own.Append(short, "s", []byte("doubtful")); !errors.Is(err, client.ErrOutcomeUnknown) {
-		t.Fatalf("an append without a quorum gave %v", err)
+	if err := write(short, own); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("a write without a quorum gave %v", err)
 	}
 	for _, n := range lost {
 		check(t, os.RemoveAll(n.Dir))
@@ -45,7 +44,28 @@ func TestUnsureEventsAreGivenOnlyToThoseWhoAsk(t *testing.T) {
 	c.start("confirm-recovery").fails("add --yes")
 	c.run("confirm-recovery", "--yes")
 	c.run("confirm-recovery")
+	return c, survivor
+}
 
+func TestARestoreDoesNotPassAnUnsureValueForSure(t *testing.T) {
+	t.Parallel()
+	c, _ := recoverAfter(t, func(ctx context.Context, own *client.Client) error {
+		return errOf(own.Put(ctx, "s", []byte("doubtful"), client.PutOptions{IfRevision: new(uint64(0))}))
+	})
+	check(t, c.WaitRepaired(deadline(t)))
+	file := filepath.Join(t.TempDir(), "backup")
+	c.run("backup", file)
+	fresh := startCluster(t, localcluster.Config{})
+	fresh.run("restore", file)
+	check(t, fresh.WaitRepaired(deadline(t)))
+	fresh.start("kv", "get", "s").fails("confirm-recovery")
+}
+
+func TestUnsureEventsAreGivenOnlyToThoseWhoAsk(t *testing.T) {
+	t.Parallel()
+	c, survivor := recoverAfter(t, func(ctx context.Context, own *client.Client) error {
+		return errOf(own.Append(ctx, "s", []byte("doubtful")))
+	})
 	get := func(query string) string {
 		response, err := http.Get("http://" + survivor.Addr + "/v1/read?stream=s" + query)
 		check(t, err)

@@ -36,6 +36,10 @@ type Contents struct {
 	Unconfirmed bool
 	// InDoubt says that its state may have gone back in a loss.
 	InDoubt bool
+	// UnsureState names the values, fences and groups whose last change may never have been committed.
+	UnsureState []string
+	// HalfRestored says that the cluster's own restore had not ended.
+	HalfRestored bool
 	// Spared names the streams that keep events which an unsure trim or deletion would have removed.
 	Spared []string
 
@@ -93,7 +97,7 @@ func (c *Contents) add(part *api.BackupPart) error {
 		c.addPage(page)
 	case end != nil && begun && end.Events == c.Events:
 		c.ended, c.Apart, c.Unconfirmed, c.Namespaces = true, end.Apart, end.Unconfirmed, slices.Concat(c.Namespaces, end.Namespaces)
-		c.InDoubt = end.StateInDoubt
+		c.InDoubt, c.UnsureState, c.HalfRestored = end.StateInDoubt, end.UnsureState, end.HalfRestored
 		order := operation.BackedUp()
 		slices.SortStableFunc(c.States, func(a, b *api.BackupPart_State) int {
 			return slices.Index(order, a.Machine) - slices.Index(order, b.Machine)

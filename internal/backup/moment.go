@@ -48,6 +48,8 @@ func (t *taking) moveToNow(ctx context.Context) error {
 	}
 	t.unconfirmed = slices.ContainsFunc(cuts, func(cut client.ShardCut) bool { return cut.Unconfirmed })
 	t.inDoubt = slices.ContainsFunc(cuts, func(cut client.ShardCut) bool { return cut.InDoubt })
+	// Some writer may have yet to hear of its end.
+	t.halfRestored = !slices.ContainsFunc(cuts, func(cut client.ShardCut) bool { return !cut.HalfRestored })
 	known, moments := len(t.groups), make([]*moment, len(cuts))
 	for id, cut := range cuts {
 		if moments[id], err = t.momentOf(ctx, uint32(id), cut); err != nil {
@@ -107,4 +109,18 @@ func (t *taking) move(s *takingShard, to *moment, newGroups GroupPrefixes) *api.
 	s.voided, _ = splitFloors(page.NamespaceFloors)
 	s.voidBelow = max(s.voidBelow, page.ThinnedBelow)
 	return page
+}
+
+// unsureValues names those that a recovery has marked. Only a new write ends a mark, so any later moment has no others.
+func (t *taking) unsureValues(ctx context.Context) (keys []string, _ error) {
+	if t.cluster.History == 0 {
+		return nil, nil
+	}
+	values, err := outwaitStall(func() ([]client.Value, error) { return t.client.ValuesWithUnsure(ctx, "") })
+	for _, v := range values {
+		if v.Unsure {
+			keys = append(keys, v.Key)
+		}
+	}
+	return keys, err
 }

@@ -128,7 +128,7 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 		err = r.restoreLimits(ctx)
 	}
 	if err == nil {
-		err = c.EndRestore(ctx, r.id, contents.InDoubt)
+		err = c.EndRestore(ctx, r.id, contents.InDoubt || len(contents.UnsureState) > 0 && o.Unsure != KeepUnsure)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w (if the link or the cluster is slow, raise --timeout)", err)

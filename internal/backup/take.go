@@ -57,6 +57,10 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if err := t.eachShard(func(s *takingShard) error { return t.sendPage(s, new(api.BackupPart_Page)) }); err != nil {
 		return err
 	}
+	unsure, err := t.unsureValues(ctx)
+	if err != nil {
+		return fmt.Errorf("listing the unsure values: %w", err)
+	}
 	if err := t.copyEvents(ctx); err != nil {
 		return err
 	}
@@ -67,6 +71,9 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 		return err
 	}
 	end := &api.BackupPart_End{Events: t.events, Namespaces: t.namespaces, Apart: !t.together, Unconfirmed: t.unconfirmed, StateInDoubt: t.inDoubt}
+	if end.HalfRestored = t.halfRestored; !t.inDoubt { // Otherwise that goes for all of them.
+		end.UnsureState = unsure
+	}
 	return send(&api.BackupPart{Part: &api.BackupPart_End_{End: end}})
 }
 
@@ -79,11 +86,12 @@ type taking struct {
 	// copied has the streams with events so far. See floors.go.
 	copied *nameFilter
 	// together says that the shards' moments are one, and namespaces has those of that time.
-	together    bool
-	namespaces  []*api.Namespace
-	unconfirmed bool
-	inDoubt     bool
-	groups      GroupPrefixes
+	together     bool
+	namespaces   []*api.Namespace
+	unconfirmed  bool
+	inDoubt      bool
+	halfRestored bool
+	groups       GroupPrefixes
 }
 
 // A takingShard is how far a shard has been copied.

@@ -40,3 +40,26 @@ func TestReadersMeetALossWhereARestoreLeavesOutWhatIsUnsure(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnsureValueIsServedOnlyIfTheOperatorSaysSo(t *testing.T) {
+	t.Parallel()
+	file := fileOf(t, []*api.BackupPart{
+		{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}},
+		{Part: &api.BackupPart_Cursor{Cursor: &api.BackupPart_SavedCursor{Name: "owner", Value: []byte("a")}}},
+		{Part: &api.BackupPart_End_{End: &api.BackupPart_End{UnsureState: []string{"owner"}}}},
+	})
+	for choice, want := range map[Unsure]error{"": client.ErrLost, DropUnsure: client.ErrLost, KeepUnsure: nil} {
+		t.Run(string(choice), func(t *testing.T) {
+			t.Parallel()
+			contents, err := Verify(bytes.NewReader(file), quiet)
+			check(t, err)
+			c, cluster := start(t, 1)
+			_, err = Restore(t.Context(), c, bytes.NewReader(file), contents, Options{Unsure: choice}, quiet)
+			check(t, err)
+			check(t, cluster.WaitRepaired(t.Context()))
+			if _, err := c.LoadCursor(t.Context(), "owner"); !errors.Is(err, want) {
+				t.Errorf("the value gives %v, want %v", err, want)
+			}
+		})
+	}
+}

@@ -101,7 +101,7 @@ func saveBackup(out *output, path, ifLost string, next nextPart) error {
 		if err != nil {
 			return "", err
 		}
-		if contents.Overtaken > 0 || contents.Unaccepted > 0 || contents.Apart {
+		if contents.Overtaken > 0 || contents.Unaccepted > 0 || contents.Apart || contents.HalfRestored {
 			suffix = incomplete
 		}
 		return suffix, nil
@@ -109,6 +109,9 @@ func saveBackup(out *output, path, ifLost string, next nextPart) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("no backup was made: %s", status.Convert(err).Message())
+	case contents.HalfRestored:
+		return errors.Join(printContents(out, path+incomplete, contents),
+			fmt.Errorf("a restore into this cluster has not ended: keep the backup that it was given. %s has what the cluster has", path+incomplete))
 	case contents.Unaccepted > 0:
 		return errors.Join(printContents(out, path+incomplete, contents),
 			fmt.Errorf("%s. %s has the rest", ifLost, path+incomplete))
@@ -138,6 +141,15 @@ func printContents(out *output, file string, c *backup.Contents) error {
 	if c.Unsure > 0 {
 		out.note("Warning: %d events from just before a loss are unsure. They are marked, and a restore must be told to keep or drop them.", c.Unsure)
 	}
+	if c.HalfRestored {
+		out.note("Warning: the cluster's own restore had not ended, so the backup may lack any of its data.")
+	}
+	for _, name := range c.UnsureState {
+		out.note("Warning: the last change of the value, fence or group %s may never have been committed.", printable(name))
+	}
+	if len(c.UnsureState) > 0 && !c.InDoubt {
+		out.note("Unless a restore has --unsure keep, it serves no value, fence or group until you have put those right, and run `tideline confirm-recovery`.")
+	}
 	for _, stream := range c.Spared {
 		out.note("Warning: an unsure trim or deletion of %s was left out, so its events are kept. After a restore, readers meet a loss in its place.", printable(stream))
 	}
@@ -151,7 +163,7 @@ func printContents(out *output, file string, c *backup.Contents) error {
 	return out.result(map[string]any{
 		"type": "backup", "file": file, "cluster": cluster, "began": began, "shards": c.Shards,
 		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "losses": c.Losses, "overtaken_shards": c.Overtaken, "unsure_events": c.Unsure,
-		"spared_streams": append([]string{}, c.Spared...), "unconfirmed": c.Unconfirmed,
+		"spared_streams": append([]string{}, c.Spared...), "unconfirmed": c.Unconfirmed, "unsure_state": append([]string{}, c.UnsureState...),
 	}, "%s holds %d events (%s) and %d saved cursors or values, from the %d shards of cluster %s at %s",
 		file, c.Events, humanize.IBytes(c.Bytes), len(c.Cursors), c.Shards, cluster, began)
 }

@@ -86,6 +86,8 @@ type copying struct {
 	states []*state
 	groups backup.GroupPrefixes
 	events uint64
+
+	unsureState []string
 }
 
 func (c *copying) run() error {
@@ -110,6 +112,7 @@ func (c *copying) run() error {
 		}
 	}
 	end := &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed, StateInDoubt: slices.ContainsFunc(c.known.Shards, c.known.DoubtsState)}
+	end.UnsureState = c.unsureState
 	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: end}})
 }
 

@@ -136,3 +136,28 @@ func TestACommitNoteVouchesOnlyForItsOwnEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueThatMayNeverHaveBeenCommittedIsNamed(t *testing.T) {
+	for name, c := range map[string]struct {
+		unsureFrom record.Offset
+		recovered  record.Ranges
+		want       []string
+	}{
+		"committed":            {3, nil, nil},
+		"a put":                {2, nil, []string{"owner"}},
+		"a deletion":           {1, nil, []string{"gone", "owner"}},
+		"left by a recovery":   {3, record.Ranges{{From: 2, To: 3}}, []string{"owner"}},
+		"written again surely": {3, record.Ranges{{To: 1}}, nil},
+	} {
+		var entries []record.Entry
+		for i, put := range [][2]string{{"owner", "nobody"}, {"gone", ""}, {"owner", "a"}} {
+			entries = append(entries, record.Entry{Epoch: 1, Offset: record.Offset(i), Record: record.Parts{Kind: record.CursorSaved, Name: put[0], Data: []byte(put[1])}.Encode()})
+		}
+		r := eventThen(record.Event, nil, c.unsureFrom)
+		r.shards[0].pieces = []piece{{record.Range{To: 3}, func(take func([]record.Entry) error) error { return take(entries) }}}
+		r.known.Shards[0].Unsure = c.recovered
+		if contents, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {}); err != nil || !slices.Equal(contents.UnsureState, c.want) {
+			t.Errorf("%s: the backup has %+v, and gives %v", name, contents, err)
+		}
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/backup"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/protocol/cursors"
+	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -26,16 +28,24 @@ type state struct {
 	// committed or not, so the events are kept. Those that a recovery left unsure are known to have removed nothing.
 	perhapsRemoved map[string]record.Trim
 	unsureFrom     record.Offset
+	// changed has what the replay has changed, and whether the last such record was unsure.
+	changed map[subject]bool
 	// thinned spans the records that the replay found removed. Any of them may have changed the state: even an event can raise a fence.
 	thinned record.Range
 	// purgedSince spans the evicted events that the archive has removed, and the disks had not.
 	purgedSince record.Range
 }
 
+// A subject is a value, a fence or a group, by the kind of its records.
+type subject struct {
+	kind record.Kind
+	name string
+}
+
 func newState(id record.ShardID, saved shardlog.SavedState, info shardmap.Shard, unsureFrom record.Offset) (*state, error) {
 	info.Unsure = slices.Clone(info.Unsure).Add(record.Range{From: unsureFrom, To: shardmap.NoEnd})
 	machines, err := backup.DecodeMachines(id, saved.Sections)
-	return &state{machines: machines, applier: machines.Applier(), next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Trim{}}, err
+	return &state{machines: machines, applier: machines.Applier(), next: saved.Next, info: &info, unsureFrom: unsureFrom, perhapsRemoved: map[string]record.Trim{}, changed: map[subject]bool{}}, err
 }
 
 func (st *state) replay(p piece) error {
@@ -67,10 +77,30 @@ func (st *state) passOver(span record.Range) {
 func (st *state) apply(e record.Entry) {
 	st.next = e.Offset + 1
 	st.applier.Apply(e, st.info)
+	if kind := e.Record.Kind(); kind == record.CursorSaved || kind == record.FenceChanged || e.Record.IsCommandOf(groups.Definitions.Name) {
+		st.changed[subject{kind, string(e.Record.Name())}] = st.info.Unsure.Has(e.Offset)
+	}
 	if st.info.IsVoid(e) && e.Offset >= st.unsureFrom {
 		name := string(e.Record.Name())
 		st.perhapsRemoved[name] = record.Trim{Before: max(st.perhapsRemoved[name].Before, streams.Asked(e)), At: e.Offset}
 	}
+}
+
+// unsureState returns the shard's part of api.BackupPart_End.UnsureState. It takes the parts of its state.
+func (st *state) unsureState(parts []*api.BackupPart) (names []string) {
+	values := st.machines[cursors.Definition.Name].(*cursors.Machine)
+	for _, part := range parts {
+		if v := part.GetCursor(); v != nil && st.info.IsUnsureRevision(record.Offset(values.ChangedAt(v.Name))) {
+			names = append(names, v.Name)
+		}
+	}
+	for s, unsure := range st.changed {
+		if unsure {
+			names = append(names, s.name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // removedBelow returns the offset below which a record shows that its stream has no events left, or 0.
@@ -101,6 +131,7 @@ func (c *copying) sendState(id record.ShardID) error {
 		return err
 	}
 	c.groups.Add(parts)
+	c.unsureState = append(c.unsureState, c.states[id].unsureState(parts)...)
 	for _, part := range parts {
 		if err := c.send(part); err != nil {
 			return err

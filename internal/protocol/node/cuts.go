@@ -106,6 +106,7 @@ func (s *shard) beginCut(session *Session, r *api.Request, c *cut) {
 			answer := s.answerOf(c, r)
 			answer.Horizon, answer.Floors = uint64(c.horizon), wireFloors(c.floors)
 			answer.Unconfirmed, answer.StateInDoubt = s.node.host.Map.UnconfirmedRecovery() != 0, s.doubtsState()
+			answer.HalfRestored = s.node.host.Map.IsBeingRestored()
 			session.Send(answer)
 		}
 	})

@@ -38,12 +38,8 @@ func (s *shard) mayHaveGoneBack(revision uint64) bool {
 }
 
 // isUnsureValue is also true, for good, of a value that an unsure record wrote.
-// Its revision is where that loss ended, before any later one adjoined it.
 func (s *shard) isUnsureValue(revision uint64) bool {
-	info := s.Info()
-	return s.mayHaveGoneBack(revision) || info.Lost.Has(record.Offset(revision-1)) && slices.ContainsFunc(info.Unsure, func(r record.Range) bool {
-		return r.To < record.Offset(revision) && record.Offset(revision) <= info.LostOrUnsure().Reach(r.From)
-	})
+	return s.mayHaveGoneBack(revision) || s.Info().IsUnsureRevision(record.Offset(revision))
 }
 
 // doubtAboutLookup says why a look-up can't be answered, or returns "".

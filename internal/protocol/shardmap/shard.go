@@ -130,6 +130,14 @@ func (s *Shard) LostOrUnsure() record.Ranges {
 	return both
 }
 
+// IsUnsureRevision reports whether a value with a revision was written by an unsure record.
+// Such a one is where that loss ended, before any later one adjoined it.
+func (s *Shard) IsUnsureRevision(revision record.Offset) bool {
+	return s.Lost.Has(revision-1) && slices.ContainsFunc(s.Unsure, func(r record.Range) bool {
+		return r.To < revision && revision <= s.LostOrUnsure().Reach(r.From)
+	})
+}
+
 // usualHomes returns the homes that the shard has when no member is away.
 func (s *Shard) usualHomes() []NodeID {
 	if s.Usual != nil {
