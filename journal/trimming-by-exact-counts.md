@@ -19,4 +19,6 @@
 | 1% over, in 256 shards | about 187 of 202 | 68 | 189 |
 | just over, after a restore | 93% of the quota | none of the restored | 93% |
 
+`TestAQuotaDropsOnlyWhatDoesNotFit` checks the promise on real nodes, by its own count of bytes: with 256 shards, neighbours and bursts, after a recount, a failover, a restart and a restore.
+
 **Cost.** The first trim after a restart, or after a trim or deletion of one of its streams, reads the whole namespace, from the archive too. The quota is passed meanwhile. That was not timed on a large namespace.

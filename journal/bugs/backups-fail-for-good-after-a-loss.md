@@ -8,6 +8,6 @@
 
 **Fix.** The first read goes on past losses.
 
-**Test.** `TestABackupThatMeetsALossFailsUntilThatIsAccepted`, whose shard now has such a stub.
+**Test.** `TestABackupThatMeetsALossFailsUntilThatIsAccepted`, whose shard now has such a stub. The tester's script now needs `confirm-recovery --yes` after `accept-loss`, since [no streams are listed until then](../doubt-after-a-loss.md). With that step it passes.
 
 **Cost.** None.

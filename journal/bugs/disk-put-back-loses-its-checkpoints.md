@@ -10,6 +10,6 @@
 
 To take back every newer one would have been wrong. The disk may come from a mistaken recovery, whose offsets are far higher: the node would then never save another, and would report those offsets as committed.
 
-**Test.** `TestADiskWithoutItsIdentityGivesBackTheLastCheckpoint`, `TestOnlyACheckpointOfTheShardsOwnHistoryIsTakenBack` and `TestADiskOffersItsOldCheckpointsOnlyToItsOwnCluster`.
+**Test.** `TestADiskWithoutItsIdentityGivesBackTheLastCheckpoint`, `TestOnlyACheckpointOfTheShardsOwnHistoryIsTakenBack` and `TestADiskOffersItsOldCheckpointsOnlyToItsOwnCluster`. The tester's script now needs `confirm-recovery --yes` after `accept-loss`, since [values are refused until then](../doubt-after-a-loss.md). With that step it finds all 100.
 
 **Cost.** Each start reads those files, until an operator deletes them.

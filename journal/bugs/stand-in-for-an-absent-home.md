@@ -2,6 +2,8 @@
 
 **Open.** Rank 312: A node that stands in for one that is down can exceed `--max-bytes`, and fill its disk. Leave room.
 
+**Found by** the simulator's long run, seed 331192471260, whose [fix](stand-in-beyond-its-limit.md) left this case.
+
 **How it shows.** With a home killed and steady appends, its stand-in has over 22,000 bytes under a limit of 5,000. It keeps the shard's records until the home is back or replaced, or the homes trim them. If its disk fills, it takes no more, as any full node.
 
 **Cause.** Its copy is the third, so it may not drop it. And [only a home's limit may trim a shard](every-byte-was-history.md).
