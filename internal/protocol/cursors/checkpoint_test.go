@@ -64,3 +64,16 @@ func TestACheckpointKeepsALateSaveFromBringingADeletedCursorBack(t *testing.T) {
 		t.Errorf("a save from before the deletion got %v, and one from after it %v", before, after)
 	}
 }
+
+func TestDeletingAnEmptyValueTakesARevisionLikeAnyOther(t *testing.T) {
+	m := newMachine()
+	if code := m.Propose(machine.Write{Write: &api.Write{Name: "flag", Cursor: []byte{}, EmptyValue: true, Revision: new(uint64(0))}, Offset: 1}).Refusal; code != api.Code_OK {
+		t.Fatalf("the put got %v", code)
+	}
+	remove := func(revision *uint64) api.Code {
+		return m.Propose(machine.Write{Write: &api.Write{Name: "flag", Cursor: []byte{}, Revision: revision}, Offset: 2}).Refusal
+	}
+	if bare, named := remove(nil), remove(new(machine.Revision(1))); bare != api.Code_CONFLICT || named != api.Code_OK {
+		t.Errorf("it got %v without a revision, and %v with it", bare, named)
+	}
+}

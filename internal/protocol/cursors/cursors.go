@@ -153,13 +153,15 @@ func mayReplace(w machine.Write, old cursor) api.Code {
 		return api.Code_CONFLICT
 	case bounded && old.revision > bound && !w.Follows(old.producer):
 		return api.Code_OVERTAKEN
-	case w.Revision == nil && !bounded && !movesForwards(old.data, w.Cursor):
+	case w.Revision == nil && !bounded && (deletes(w) && old.exists() || !movesForwards(old.data, w.Cursor)):
 		return api.Code_CONFLICT
 	}
 	return api.Code_OK
 }
 
-// movesForwards is true of a repeat too. Deleting a cursor is no move forwards.
+func deletes(w machine.Write) bool { return len(w.Cursor) == 0 && !w.EmptyValue }
+
+// movesForwards is true of a repeat too.
 func movesForwards(from, to []byte) bool {
 	if len(from) == 0 || bytes.Equal(from, to) {
 		return true
@@ -175,7 +177,7 @@ func movesForwards(from, to []byte) bool {
 // Frees reports whether a write deletes a cursor that exists.
 func (m *Machine) Frees(w machine.Write) bool {
 	old := m.current(w.Name)
-	return len(w.Cursor) == 0 && !w.EmptyValue && old.exists() && mayReplace(w, old) == api.Code_OK
+	return deletes(w) && old.exists() && mayReplace(w, old) == api.Code_OK
 }
 
 // Explain returns the explanation of a conflict.
