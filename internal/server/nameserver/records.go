@@ -65,10 +65,8 @@ func endpointsOf(instances []*api.Registration) *endpoints {
 
 func (e *endpoints) add(endpoint string) {
 	e.any = true
-	host, portText, err := net.SplitHostPort(endpoint)
-	if err != nil {
-		host = endpoint
-	}
+	host, _, _ := api.SplitEndpoint(endpoint)
+	_, portText, _ := net.SplitHostPort(endpoint) // An SRV record would lose a URL's scheme and path.
 	t, ok := targetOf(host)
 	switch {
 	case !ok:

@@ -151,9 +151,11 @@ func (z *zone) records(ctx context.Context, q dns.Question, from asker) (iter.Se
 		return only(&dns.NS{Hdr: header(z.domain, dns.TypeNS), Ns: z.domain}), nil
 	case isAddress && (q.Qtype == dns.TypeA && addr.Is4() || q.Qtype == dns.TypeAAAA && addr.Is6()):
 		return only(target{addr: addr}.record(q, z.domain)), nil
+	case isAddress:
+		return only(), nil
 	case !published && z.mayMeanPublished(strings.Join(labels, ".")):
 		return only(), z.checkLookalike(ctx, strings.Join(labels, "."), service)
-	case !published && !isAddress && !z.isParent(labels):
+	case !published && !z.isParent(labels):
 		return nil, errNotPublished
 	case !published || q.Qtype != dns.TypeSRV && q.Qtype != dns.TypeA && q.Qtype != dns.TypeAAAA:
 		return only(), nil

@@ -54,6 +54,7 @@ func testZone() *zone {
 			{Endpoint: "10.0.0.1:80"}, {Endpoint: "https://db.example/"}, {Endpoint: "10.0.0.2"}, {Endpoint: ":80"},
 			{Endpoint: "10.0.0.3 :80"}, {Endpoint: "0.0.0.0:80"}, {Endpoint: "[::]:80"}, {Endpoint: "10.0.0.4:http"},
 		},
+		"app/urls":            {{Endpoint: "http://10.0.0.1:80/a"}, {Endpoint: "[::2]"}, {Endpoint: "https://[::3]"}, {Endpoint: "10.0.0.2:80"}},
 		"app/useless":         {{Endpoint: "https://db.example/"}, {Endpoint: "0.0.0.0:80"}},
 		"app/OrderService":    instances(1),
 		"app/api/_tcp/_db":    instances(2),
@@ -114,6 +115,11 @@ func TestAnswers(t *testing.T) {
 		{"odd.app.tideline.", dns.TypeSRV, "NOERROR 1 1 80 ip--0a000001.tideline."},
 		{"odd.app.tideline.", dns.TypeA, "NOERROR 10.0.0.1, 10.0.0.2, 10.0.0.4"},
 		{"odd.app.tideline.", dns.TypeAAAA, "NOERROR "},
+
+		// An address counts however it is written.
+		{"urls.app.tideline.", dns.TypeA, "NOERROR 10.0.0.1, 10.0.0.2"},
+		{"urls.app.tideline.", dns.TypeAAAA, "NOERROR ::2, ::3"},
+		{"urls.app.tideline.", dns.TypeSRV, "NOERROR 1 1 80 ip--0a000002.tideline."},
 
 		// Never a short list, nor an empty one for a live service.
 		{"down.app.tideline.", dns.TypeA, "SERVFAIL "},
@@ -485,4 +491,15 @@ func TestAListFromBeforeAPauseIsNotFreshAfterIt(t *testing.T) {
 			t.Errorf("the answer has %d records, want the one from after the pause", len(answer))
 		}
 	})
+}
+
+func TestNoServiceAddsARecordToTheNameOfAnAddress(t *testing.T) {
+	z := &zone{domain: "tideline.", prefixes: []string{"i"}}
+	z.registry = registry{services: map[string][]*api.Registration{"ip--0a000001": {{Endpoint: "[::9]:80"}}}}
+	for name, want := range map[string]int{"ip--0a000001": 0, nameOf("ip--0a000001"): 1} {
+		reply := z.reply(t.Context(), new(dns.Msg).SetQuestion(name+".tideline.", dns.TypeAAAA), asker{})
+		if reply.Rcode != dns.RcodeSuccess || len(reply.Answer) != want {
+			t.Errorf("got %v", reply)
+		}
+	}
 }
