@@ -6,6 +6,12 @@
 
 **Cause.** Whoever waits may be a holder, so `registry/doubt.go` excuses that time without limit.
 
-**What could be done.** Bound it by `--away-after`, like any suspicion. A stranger could then end the leases of live holders that must reconnect, which `TestWaitingHandshakesDelayAnExpiryAndNoMark` forbids. Before its handshake has ended, a holder behind the same proxy can't be told from the stranger, so one of the two promises must give way. A live lease comes first.
+**Why no fix keeps both promises.** Take two runs with the same flood through one proxy. In the first, the holder is dead. In the second it lives, has lost its connection, and dials again and again, and each of its handshakes waits until it is given up. In the first, the flood has a stranger's handshake in the place of each of those. Until a handshake has ended it shows no token, so the node sees the same in both runs. If it ever expires the dead lease, it expires the live one, and a live lease comes first.
+
+| way out | why not |
+| --- | --- |
+| Bound the wait by `--away-after` | A stranger could then end live leases, which `TestWaitingHandshakesDelayAnExpiryAndNoMark` forbids. |
+| Count only handshakes from a holder's last address | A new writer knows no addresses, and a holder may come back through another proxy. Behind one proxy it changes nothing. |
+| Wait only for the handshakes that came before the lease's deadline | The holder may have given that one up, and be waiting in a later one. |
 
 **Test.** `TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting` is expected to fail.

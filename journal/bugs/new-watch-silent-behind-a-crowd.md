@@ -2,10 +2,20 @@
 
 **Open.** Rank 364: While one token begins hundreds of prefix watches at a node, its new gRPC or HTTP watches there can be silent for over 5 s. Resume at another node.
 
-**How it shows.** Promise 32 says that such a silence means that the node hears from none of the watch's shards. On three real nodes with 256 shards and no fault, one node was given 900 prefix watches at once, and then 20 of a stream. In two runs, 1 and 3 of those 20 had their first event after 6 to 12.5 s. With 600 prefix watches, none took over 3.8 s. The machine's load average was over 400. A watcher that follows the rules goes to another node, and misses nothing.
+**How it shows.** [An independent review](../reviews/of-waiting-pipelines-and-turns.md) found it. Promise 32 says that such a silence means that the node hears from none of the watch's shards. On three real nodes with 256 shards and no fault, one node was given 900 prefix watches at once, and then 20 of a stream. In two runs, 1 and 3 of those 20 had their first event after 6 to 12.5 s. With 600 prefix watches, none took over 3.8 s. The machine's load average was over 400. A watcher that follows the rules goes to another node, and misses nothing.
 
 **Cause.** A token's subscriptions are [paced](subscriptions-made-at-full-speed.md), and its gRPC and HTTP callers at a node are one session. A watch sends nothing while its subscription waits in that session's part of the line, or gets Busy. Since [sessions take turns](one-line-for-all-new-watches.md), one that has many waiting is also overtaken for as long as the token's others keep the line busy. We saw that only in the inbox.
 
-**What was tried.** Only the tracing. Without the pace, a crowd costs the node its shards. A watch that has yet to begin has no cursor to put in a `PROGRESS`. The gateway could let its watches take turns, or end one that has waited for too long. That was not built: a herd of patient watchers, which now all begin in the end, would lose their places in the line.
+It takes a node that is short of CPU. With enough, the last of 1,900 prefix watches began after 2.6 s.
+
+**What was tried.** Without the pace, a crowd costs the node its shards. A watch that has yet to begin has no cursor to put in a `PROGRESS`, and callers take a first event to mean that it has begun. So the only other answer is an error. Two ways were built, and given 1,500 HTTP watches of 256 shards at a node with a thirteenth of a core. Refused callers called again. Each had two runs.
+
+| | watches that began | longest silence |
+| --- | --- | --- |
+| As it is | all, in 12 and 24 s | 12 and 24 s |
+| End a watch that hasn't begun in 4 s | 209 and 1, in 45 s | 9 s |
+| Let 32 begin at a time, and refuse one that has waited 3 s for that | 829 and 896, in 45 s | 11 and 16 s |
+
+The refusals and repeats take the CPU that the watches need, and such a node can't even refuse within 5 s. Neither was kept.
 
 **Tests.** `TestANewWatchBehindItsTokensCrowdIsNotSilent` and `TestASessionWithManySubscriptionsIsNotOvertakenForLong` are expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** A deletion may erase only what its caller has seen, and that is a round trip old when it arrives. So it succeeds only if no append is taken for a round trip, and appends wait 2 s at most.
 
+**Why only the limit can move.** The writer can't tell a far caller's attempt from one that a proxy has held, so it must refuse both once a later append is stored. Either it holds appends back for that caller's whole round trip, or the caller fails. So any bound on the producers' wait is a bound on the distance.
+
 **What was weighed.** Attempts that overlap are each as old. A longer pause only moves the line, and lets one slow caller stop a stream's producers for as long. Trusting the attempt [erased acknowledged events](late-delete-erases-later-events.md).
 
 **Test.** `TestAVeryFarCallerIsGivenWay` is expected to fail.

@@ -6,6 +6,11 @@
 
 **Cause.** A quota measures and refuses only events.
 
-**What could be done.** Charge every record to its name's namespace. The log must then also give up old ones at the quota, or a full namespace could register nothing.
+**What was tried.** Registrations and values were charged and refused as appends are. The log had as many bytes as before, since a namespace's room is renewed from counts of the disks, which have only events. Counting them there too would not make a fix:
+
+- These records go by the default namespace's retention, and nothing that their tenant does removes them. A namespace that they had filled could register nothing, take no lock and save no cursor until they aged out, and for good if that retention is for ever. docs/namespaces.md promises that all of those go on at a quota.
+- A refusal is a record so that it is final for every attempt. Without it, a conditional append at a quota would end as unknown.
+
+**What is left to try.** Remove a namespace's superseded records below the checkpoints, by a floor of their own. That changes the map, the packs and the archive, whose restores replay those records, as does a shard that has lost every checkpoint. It was not built. Meanwhile such a tenant is refused first when a disk is nearly full, and nothing is lost.
 
 **Test.** `TestEveryWriteCountsTowardsItsNamespacesQuota` is expected to fail.
