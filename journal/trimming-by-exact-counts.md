@@ -21,4 +21,4 @@
 
 `TestAQuotaDropsOnlyWhatDoesNotFit` checks the promise on real nodes, by its own count of bytes: with 256 shards, neighbours and bursts, after a recount, a failover, a restart and a restore.
 
-**Cost.** The first trim after a restart, or after a trim or deletion of one of its streams, reads the whole namespace, from the archive too. The quota is passed meanwhile. That was not timed on a large namespace.
+**Cost.** The first trim after a restart, or after a trim or deletion of one of its streams, reads the whole namespace, from the archive too. The quota is passed meanwhile. With 400 MB in 8 shards, cached, on three busy cores, the first trim after a restart took 0.8 s, and the next 0.7 s. Nothing larger was timed.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -77,9 +78,8 @@ func TestAQuotaTrimsNothingThatFitsAndOtherwiseAboutASixteenth(t *testing.T) {
 	}
 }
 
-func TestAQuotaTrimsNothingForEventsThatWereNeverCommitted(t *testing.T) {
-	s := begin(t, sim.Config{})
-	s.trimAtTheQuota()
+// strandABatch half fills the namespace, and leaves its writer a batch that was never committed.
+func (s *story) strandABatch(bytes uint64) {
 	s.appendKilobytes("busy/kept", quotaEvents/2)
 	writer := s.Writer(0)
 	for _, n := range s.Nodes {
@@ -87,7 +87,7 @@ func TestAQuotaTrimsNothingForEventsThatWereNeverCommitted(t *testing.T) {
 			n.Pause()
 		}
 	}
-	s.Dial(writer).Send(&api.Request{Write: &api.Write{Producer: 7, Sequence: 1, Floor: 1, Name: "busy/lost", Events: [][]byte{make([]byte, *quotaBytes*3/4)}}})
+	s.Dial(writer).Send(&api.Request{Write: &api.Write{Producer: 7, Sequence: 1, Floor: 1, Name: "busy/lost", Events: [][]byte{make([]byte, bytes)}}})
 	s.Run(100 * time.Millisecond)
 	for _, n := range s.Nodes {
 		n.Kill()
@@ -102,6 +102,23 @@ func TestAQuotaTrimsNothingForEventsThatWereNeverCommitted(t *testing.T) {
 	writer.Start()
 	s.RunUntil(5*time.Minute, func() bool { return s.Writer(0) == writer })
 	s.Run(10 * time.Second)
+}
+
+func TestAQuotaRefusesNothingForEventsThatWereNeverCommitted(t *testing.T) {
+	if knownbug.Expect(t, "refusing-quota-counts-uncommitted-events", `at 55% of the quota, an append gives .*full`) {
+		return
+	}
+	s := begin(t, sim.Config{})
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: quotaBytes})
+	s.strandABatch(*quotaBytes * 48 / 100)
+	err := s.appendKilobyte("busy/kept").Wait().Err
+	s.expect(err == nil, "at 55%% of the quota, an append gives %v", err)
+}
+
+func TestAQuotaTrimsNothingForEventsThatWereNeverCommitted(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.trimAtTheQuota()
+	s.strandABatch(*quotaBytes * 3 / 4)
 	left := len(s.client.Read("busy/kept"))
 	s.expect(left == quotaEvents/2+10, "%d events are left", left)
 }
