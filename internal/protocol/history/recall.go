@@ -19,7 +19,7 @@ func (s *Shard) NoteLostCheckpoints(applied record.Offset, atPurged bool) {
 	switch {
 	case s.all.Map.ClusterVersion() < api.ClusterVersionCertain:
 		s.all.NoteLoss(s.ID, 0, record.Range{From: applied, To: info.ReplayFrom()})
-	case info.Start() > max(applied, earliest):
+	case info.ForgottenTo() > max(applied, earliest):
 		s.recall(lost, earliest)
 	case applied < lost.To:
 		s.all.NoteLoss(s.ID, 0, lost)

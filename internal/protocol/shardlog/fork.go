@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -51,12 +52,18 @@ func (s *Shard) passPurged(to record.Offset, info *shardmap.Shard) {
 	for st := &s.state; st.applied < min(to, st.skippedTo) && !info.Lost.Has(st.applied); {
 		epoch, span, known := info.Locate(st.applied)
 		if !known {
+			span.To = min(info.Start(), info.Archive.Evicted) // No read asks for the epoch of those.
+		}
+		if span.To <= st.applied {
 			return
 		}
-		segment, _, _ := info.Segment(epoch)
 		gap := info.Lost.Gaps(record.Range{From: st.applied, To: min(to, st.skippedTo, span.To)})[0]
-		s.History.Applied(segment, gap.From)
-		s.History.Applied(segment, gap.To-1)
+		if segment, _, _ := info.Segment(epoch); known {
+			s.History.Applied(segment, gap.From)
+			s.History.Applied(segment, gap.To-1)
+		} else {
+			s.History.SetIndex(history.EpochIndex{Epochs: s.History.Index().Epochs, End: gap.To})
+		}
 		if gap.From < info.Floors().Of(nil) {
 			s.dedup.Reset() // The ticks are gone by which these keys have expired.
 		}

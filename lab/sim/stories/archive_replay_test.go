@@ -34,3 +34,23 @@ func TestAReplicaThatGetsNoCheckpointOutlivesForgottenEpochsFromTheArchive(t *te
 	withheld = false
 	s.end(events...)
 }
+
+func TestEvictedEventsFromBeforeAPurgeOutlastEveryCheckpoint(t *testing.T) {
+	s := begin(t, archiving(time.Millisecond))
+	var events []string
+	for range 3 {
+		s.client.Append("other", "to be purged").Must()
+		events = append(events, s.closeEpochs(3)...)
+	}
+	s.client.Delete("other", nil).Must()
+	events = slices.Concat(events, s.archiveMany(3), s.closeEpochs(8))
+	s.untilEvicted()
+	s.until(func() bool { return !s.bucketHas("to be purged") })
+	s.WaiveLost()
+	s.loseEveryCheckpointOfOldEpochs()
+	s.acceptUntilServed()
+	s.restartEach()
+	entries, _ := s.readPastLosses(orders, true)
+	s.expectList(payloads(entries), events...)
+	s.AwaitCleanStatus()
+}
