@@ -2,7 +2,7 @@
 
 **Fixed.** A link counts as lossy only while one of its directions has lost a packet in the last 4 s.
 
-**How it showed.** Seed 7033424 at fb88b98a failed L4. A node counted as slow for 22 s after the last fault. Two of its shards then waited out a probation of 8 s, and it was still copying one of them when the 30 s were over. No answer was wrong.
+**How it showed.** The simulator, seed 7033424 at fb88b98a, failed L4. A node counted as slow for 22 s after the last fault. Two of its shards then waited out a probation of 8 s, and it was still copying one of them when the 30 s were over. No answer was wrong.
 Two more seeds failed L4 in this way. In 770000026 at a2e46cfa the node counted as slow for 21 s, and in 920007082 at e95965ad for 19.6 s. A probation followed in each.
 
 **Cause.** `health.Loss` lets its counts fade over 4 s, and clears a link at a quarter of the limit. The link had resent 300 of 16,000 packets. Once the node was relieved it got few new ones to outweigh those, so the count had to fade from 300 to about 1, which takes 4 s × ln 300. Ten times the losses add 9 s.

@@ -192,6 +192,9 @@ func (d *Detector) Tick() {
 	d.compareWork(now, step)
 	d.queueing = d.measureQueueing()
 	d.load.MeasureLinks(step, d.queueing.Own)
+	if d.state(d.host.ID()).fault == health.Slow {
+		d.load.ForgetCongestion()
+	}
 	d.record(step)
 }
 

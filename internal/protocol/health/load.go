@@ -54,6 +54,14 @@ func (l *Load) MeasureLinks(step, queueing time.Duration) {
 	}
 }
 
+// ForgetCongestion is for a node that the others find slow. Its delays are then its own fault, as when it loses
+// packets, and end with that fault. If they were remembered, no other node could be relieved for a while afterwards.
+func (l *Load) ForgetCongestion() {
+	if l.onLinks <= timing.CongestedWait {
+		l.congestedFor = 0
+	}
+}
+
 // Congested reports whether the node's link has lately been full. Nothing shows how much room
 // a link has until it has none, so that is remembered for a while.
 func (l *Load) Congested() bool { return l.congestedFor > 0 }

@@ -7,7 +7,6 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
-	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 	"github.com/harborline/tideline/lab/sim/memdisk"
@@ -18,11 +17,7 @@ func TestShardsGoHomeSoonAfterTheirNodeStopsLosingPackets(t *testing.T) {
 	s.trickle()
 	lossy := s.Nodes[0]
 	written := len(s.writtenBy(lossy))
-	for range 50 {
-		stalled := s.Hold(all(from(lossy), on(peer.Replication)))
-		s.After(150*time.Millisecond, stalled.Release)
-		s.Run(200 * time.Millisecond)
-	}
+	s.losePackets(lossy, 10*time.Second)
 	s.expect(written > 0 && len(s.writtenBy(lossy)) == 0, "the lossy node was not relieved")
 	s.Run(timing.PacketLossMemory + timing.Probation + 4*time.Second)
 	s.expect(len(s.writtenBy(lossy)) == written, "it writes %d of its %d shards", len(s.writtenBy(lossy)), written)

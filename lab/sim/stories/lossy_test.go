@@ -1,0 +1,33 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// losePackets stalls a node's replication again and again, as TCP does while it resends.
+func (s *story) losePackets(n *sim.Node, length time.Duration) {
+	const gap = 200 * time.Millisecond
+	for range length / gap {
+		stalled := s.Hold(all(from(n), on(peer.Replication)))
+		s.After(150*time.Millisecond, stalled.Release)
+		s.Run(gap)
+	}
+}
+
+// The first node took its delays for a full link, so that an idle cluster seemed to have no room for the second's shards.
+func TestShardsSoonLeaveANodeThatLosesPacketsJustAfterAnother(t *testing.T) {
+	s := begin(t, five)
+	s.trickle()
+	first, second := s.Nodes[0], s.Nodes[1]
+	s.losePackets(first, 4*time.Second)
+	s.expect(len(s.writtenBy(first)) == 0, "the first node was not relieved")
+	s.Run(timing.PacketLossMemory + time.Second)
+	s.expect(len(s.writtenBy(second)) > 0, "the second node writes no shard")
+	s.losePackets(second, 4*time.Second)
+	s.expect(len(s.writtenBy(second)) == 0, "the second node still writes %d shards", len(s.writtenBy(second)))
+}
