@@ -35,13 +35,18 @@ const (
 )
 
 // AppendAsync sends an append, and calls done with its outcome.
-func (c *Client) AppendAsync(_ context.Context, stream string, done func(client.Ack, error), events ...[]byte) error {
+func (c *Client) AppendAsync(ctx context.Context, stream string, done func(client.Ack, error), events ...[]byte) error {
 	body := &api.AppendRequest{Stream: stream}
 	for _, event := range events {
 		body.Events = append(body.Events, bytes.Clone(event))
 	}
+	made := time.Now()
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		deadline = made.Add(c.config.Timeout)
+	}
 	c.appends.add(&request[*api.AppendRequest]{
-		body: body, made: time.Now(), deadline: time.Now().Add(c.config.Timeout),
+		body: body, made: made, deadline: deadline,
 		done: func(w *api.WriteResponse, err error, doubtful bool) {
 			if err != nil {
 				done(client.Ack{}, failure(err, doubtful))

@@ -76,6 +76,16 @@ func (j job) held(sent time.Duration) time.Duration {
 	return sent - j.queued
 }
 
+// timeLeft returns what a job that is sent late has left of its Timeout, or 0 for any other. With
+// a new one, an overload would seem to take twice as long to drain as it does for a real caller.
+func (j job) timeLeft(sent time.Duration) time.Duration {
+	const late = 100 * time.Millisecond // This spares nearly every append a context of its own.
+	if sent-j.due < late {
+		return 0
+	}
+	return max(j.due+Timeout-sent, 1)
+}
+
 func newPacer(ctx context.Context, g *generator, number int) (p *pacer, err error) {
 	p = &pacer{generator: g, ctx: ctx, rand: g.Plan.random(drawsOfPacer, number), phases: g.Plan.phases()}
 	p.extra = rand.New(rand.NewPCG(p.rand.Uint64(), p.rand.Uint64()))
@@ -238,17 +248,23 @@ func (p *pacer) send(m *machine, j job) bool {
 	m.pendingBytes.Add(int64(j.size + appendOverhead))
 
 	sent := p.Clock.Now()
+	ctx, timeout := context.Background(), j.timeLeft(sent)
+	if timeout != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel() // The append keeps the deadline.
+	}
 	done := func(ack client.Ack, err error) {
 		r := history.Record{
 			Op: history.Write, Kind: history.Event, Topic: history.Stream(j.stream), Hash: hash, Bytes: uint64(j.size),
-			Due: j.due, Sent: sent, Got: p.Clock.Now(), Held: j.held(sent),
+			Due: j.due, Sent: sent, Got: p.Clock.Now(), Held: j.held(sent), Timeout: timeout,
 		}
 		describeAck(&r, ack, err)
 		m.record(&r)
 		m.pendingBytes.Add(-int64(j.size + appendOverhead))
 		m.requests.Add(-1)
 	}
-	if err := c.AppendAsync(context.Background(), name, done, payload); err != nil {
+	if err := c.AppendAsync(ctx, name, done, payload); err != nil {
 		done(client.Ack{}, err)
 	}
 	return true

@@ -35,6 +35,8 @@ type crowd struct {
 	seconds []crowdSecond
 	began   time.Duration
 	backlog int
+	// ackedBy counts the appends that each node has acknowledged.
+	ackedBy map[string]float64
 }
 
 // A crowdSecond has what ended in one second.
@@ -46,7 +48,7 @@ type crowdSecond struct {
 func beginCrowd(t *testing.T, config sim.Config, rate float64, eventBytes int, newClient func(*story, int) *sim.Client) *crowd {
 	t.Helper()
 	config.Shards = cmp.Or(config.Shards, crowdShards)
-	c := &crowd{story: begin(t, config), rate: rate}
+	c := &crowd{story: begin(t, config), rate: rate, ackedBy: map[string]float64{}}
 	var streams []string
 	for shard := range record.ShardID(config.Shards) {
 		streams = append(streams, c.NameIn(shard))
@@ -86,6 +88,7 @@ func (c *crowd) offer(client *sim.Client, stream, event string) {
 			second.failed++
 		} else {
 			second.acked, second.longest = second.acked+1, max(second.longest, c.Now()-sent)
+			c.ackedBy[op.Response.Writer]++
 		}
 	}
 }
