@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -19,8 +20,10 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 var everyName = []string{""}
@@ -129,7 +132,13 @@ func ask(conn net.Conn, r *api.Request) *api.Response {
 // greet begins a session on conn, and reports whether the node took the token.
 func greet(conn net.Conn, token string) bool {
 	io.WriteString(conn, api.SessionPreamble)
-	return ask(conn, &api.Request{Id: 1, Hello: &api.Hello{Version: api.Version, Token: token}}).GetRoutes() != nil
+	for { // Like a client, it asks again while the node can't judge the token. The node hangs up if that lasts.
+		answer := ask(conn, &api.Request{Id: 1, Hello: &api.Hello{Version: api.Version, Token: token}})
+		if why := answer.GetMessage(); why != guard.ErrBehind.Error() && why != access.ErrTooNew.Error() {
+			return answer.GetRoutes() != nil
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
 }
 
 // otherThan returns the address of a node that is not at addr.
