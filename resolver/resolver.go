@@ -8,8 +8,8 @@
 // expires, deregisters or starts to drain. Calls under way there may finish. While
 // the registry can't be reached, the connection keeps the last list that it had.
 // So does one that gRPC had put to sleep for being idle. To that end, a service stays
-// watched after its connections have gone, until the client is closed. This holds for
-// the 1,024 services that the process left last.
+// watched after its connections have gone, until the client is closed. Beyond the 1,024
+// services that the process left last, a connection has the list with which it fell asleep.
 //
 // Calls go to the instances in turn. For another policy, give both
 // grpc.WithDisableServiceConfig and grpc.WithDefaultServiceConfig.
@@ -18,6 +18,7 @@ package resolver
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/resolver"
@@ -49,12 +50,13 @@ type builder struct {
 
 func (builder) Scheme() string { return Scheme }
 
-func (b builder) Build(target resolver.Target, conn resolver.ClientConn, _ resolver.BuildOptions) (resolver.Resolver, error) {
+func (b builder) Build(target resolver.Target, conn resolver.ClientConn, options resolver.BuildOptions) (resolver.Resolver, error) {
 	if target.URL.Host != "" || target.Endpoint() == "" {
 		return nil, fmt.Errorf("the target is %q: use %s:///SERVICE, with three slashes", target.String(), Scheme)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &follower{source: source{b.client, target.Endpoint(), b.subset}, conn: conn, cancel: cancel, done: make(chan struct{})}
+	f.last = lastListOf(f.source, options)
 	go f.run(ctx)
 	return f, nil
 }
@@ -67,6 +69,7 @@ type follower struct {
 	done   chan struct{}
 	// told says that the connection has had a list.
 	told bool
+	last *lastList
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -91,7 +94,7 @@ func (f *follower) follow(ctx context.Context) error {
 	defer kept.add(f.source, view)
 	for view.Err() == nil {
 		changed := view.Changed()
-		f.tell(view)
+		f.tell(endpointsOf(view))
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -102,31 +105,39 @@ func (f *follower) follow(ctx context.Context) error {
 }
 
 // open returns a new view, which unlike a kept one has every registration that was made before
-// the connection. If it is slow to come, the connection has the kept one's list meanwhile.
+// the connection. If it is slow to come, the connection has the kept one's list meanwhile, or else its own last.
 func (f *follower) open(ctx context.Context) (*client.View, error) {
-	if last := kept.find(f.source); last != nil && !f.told {
+	if old := kept.find(f.source); (old != nil || f.last.Load() != nil) && !f.told {
 		soon, cancel := context.WithTimeout(ctx, firstListWait)
 		defer cancel()
 		if view, err := f.client.ViewSubset(soon, f.service, f.subset); err == nil || ctx.Err() != nil {
 			return view, err
 		}
+		endpoints := f.last.Load()
+		if old != nil {
+			endpoints = new(endpointsOf(old))
+		}
 		// An empty list would fail calls that can wait for a registration which it lacks.
-		if len(last.Listing().Instances) > 0 {
-			f.tell(last)
+		if len(*endpoints) > 0 {
+			f.tell(*endpoints)
 		}
 	}
 	return f.client.ViewSubset(ctx, f.service, f.subset)
 }
 
-func (f *follower) tell(view *client.View) {
-	state := resolver.State{ServiceConfig: f.conn.ParseServiceConfig(roundRobin)}
+func endpointsOf(view *client.View) (endpoints []resolver.Endpoint) {
 	for _, in := range view.Listing().Instances {
 		if !in.Draining && in.Endpoint != "" {
-			state.Endpoints = append(state.Endpoints, resolver.Endpoint{Addresses: []resolver.Address{{Addr: in.Endpoint}}})
+			endpoints = append(endpoints, resolver.Endpoint{Addresses: []resolver.Address{{Addr: in.Endpoint}}})
 		}
 	}
+	return endpoints
+}
+
+func (f *follower) tell(endpoints []resolver.Endpoint) {
+	f.last.Store(&endpoints)
 	// An error only asks for a new list, and the view will bring one when there is one.
-	_ = f.conn.UpdateState(state)
+	_ = f.conn.UpdateState(resolver.State{Endpoints: slices.Clone(endpoints), ServiceConfig: f.conn.ParseServiceConfig(roundRobin)})
 	f.told = true
 }
 

@@ -1,11 +1,13 @@
-# Beyond 1,024 idle services, a resolver's connection can have no list in an outage
+# Beyond 1,024 idle services, a resolver's connection could have no list in an outage
 
-**Open.** Rank 318: Once a process has left over 1,024 services idle or closed, a resolver's idle connection can have no list in an outage. Dial with `grpc.WithIdleTimeout(0)`.
+**Fixed.** Each connection's last list is kept until the connection is garbage.
 
-**How it shows.** A connection goes idle, and then those of 1,024 other services in that process go idle or are closed. If the first wakes while the cluster is down, its calls wait for the cluster. Promise 65 has it keep its last list. This is what is left of [an earlier bug](idle-connection-lost-its-list.md). An independent review of the documents added the test.
+**How it showed.** A connection went idle, and then those of 1,024 other services went idle or were closed. The first woke while the cluster was down, and its calls waited, against promise 65. This was left of [an earlier bug](idle-connection-lost-its-list.md). An independent review of the documents added the test.
 
-**Cause.** gRPC closes the resolver of an idle connection just as it does that of a closed one. So what is kept for them needs a bound (`resolver/kept.go`).
+**Cause.** gRPC closes the resolver of an idle connection just as it does that of a closed one. So what was kept for them needed a bound.
 
-**What was tried.** No further fix. A connection with `grpc.WithIdleTimeout(0)` never goes idle, and keeps its list.
+**Other ways.** Lists in the builder would grow for good where many connections share one.
 
-**Test.** `TestAConnectionHasItsLastListHoweverManyOthersWentIdle` (slow) is expected to fail.
+**Cost.** gRPC gives a resolver no name for its connection, so the recorder of metrics stands for it. If a later gRPC changes that, the test fails, and only this fix is lost.
+
+**Test.** `TestAConnectionHasItsLastListHoweverManyOthersWentIdle` (slow). It now uses real connections, and also wants closed ones' lists to go.

@@ -1,0 +1,8 @@
+package resolver
+
+func CountLastLists() (n int) {
+	for range lastLists.Range {
+		n++
+	}
+	return n
+}
