@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,6 +33,7 @@ const (
 	firstSearchAfter, searchEvery = 10 * time.Millisecond, time.Second
 	// spareDescriptors are for the supervisor's own use: to search for processes, and to move a fuse.
 	spareDescriptors = 32
+	lowestSharedPort = 1024
 )
 
 // A fuse is a socket's descriptor, or noFuse.
@@ -43,10 +46,9 @@ const noFuse fuse = -1
 const undeliverable = "\x44\x08\x05\xf0\x00\x00\x00\x00"
 
 var (
-	loopback = [4]byte{127, 0, 0, 1}
-	// quietLoopback has ports of its own, for when other programs have taken all of loopback's.
-	quietLoopback = [4]byte{127, 84, 76, 1}
-	errAnswered   = errors.New("a firewall answers calls on loopback with a TTL of 255")
+	loopback    = [4]byte{127, 0, 0, 1}
+	portsRanOut atomic.Bool
+	errAnswered = errors.New("a firewall answers calls on loopback with a TTL of 255")
 )
 
 // lightFuse has the kernel send sig to owner, which is a process or the negative of a group, at a time by
@@ -103,12 +105,27 @@ func (f fuse) call() error {
 	return nil
 }
 
+// bind asks the kernel for a port until that has once had none. Each such failure takes milliseconds, and hundreds
+// would outlast the old fuses. From then on all share one port, as a rule above those that the kernel gives out.
 func (f fuse) bind() error {
+	if portsRanOut.Load() && f.bindShared() {
+		return nil
+	}
 	err := unix.Bind(int(f), &unix.SockaddrInet4{Addr: loopback})
-	if err == unix.EADDRINUSE && unix.Bind(int(f), &unix.SockaddrInet4{Addr: quietLoopback}) == nil {
+	if err == unix.EADDRINUSE && f.bindShared() {
+		portsRanOut.Store(true)
 		return nil
 	}
 	return err
+}
+
+// bindShared takes the highest port that is free at an address of loopback which is the fuse's own.
+func (f fuse) bindShared() bool {
+	var err error = unix.EADDRINUSE
+	for port := math.MaxUint16; port >= lowestSharedPort && err == unix.EADDRINUSE; port-- {
+		err = unix.Bind(int(f), &unix.SockaddrInet4{Addr: [4]byte{127, 84, byte(rand.Uint32()), byte(rand.Uint32())}, Port: port})
+	}
+	return err == nil
 }
 
 // aim reads the clock after the call began, from which the timeout counts. So a pause makes it earlier.

@@ -14,8 +14,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/harborline/tideline/internal/knownbug"
 )
 
 // ownNetwork moves the test's thread, and the programs that it starts, to a new network, and runs a script there.
@@ -199,7 +197,7 @@ func TestADistantDeadlineHasAFuseThatIsReplacedInTime(t *testing.T) {
 }
 
 func TestAFuseIsLitThoughAnotherProgramHasEveryPort(t *testing.T) {
-	t.Parallel()
+	defer portsRanOut.Store(false)
 	ownNetwork(t, "echo 40000 40003 >/proc/sys/net/ipv4/ip_local_port_range")
 	for port := 40000; port <= 40003; port++ {
 		taken, err := net.Listen("tcp4", fmt.Sprint("127.0.0.1:", port))
@@ -235,9 +233,7 @@ func TestAReaderOfTheSupervisorsDescriptorsTripsNoWire(t *testing.T) {
 }
 
 func TestAFuseIsLitThoughAnotherProgramHasEveryPortOfEveryAddress(t *testing.T) {
-	if knownbug.Expect(t, "no-port-for-a-fuse", "address already in use") {
-		return
-	}
+	defer portsRanOut.Store(false)
 	ownNetwork(t, "echo 40000 40003 >/proc/sys/net/ipv4/ip_local_port_range")
 	for port := 40000; port <= 40003; port++ {
 		taken, err := net.Listen("tcp4", fmt.Sprint(":", port))
@@ -247,4 +243,11 @@ func TestAFuseIsLitThoughAnotherProgramHasEveryPortOfEveryAddress(t *testing.T) 
 		defer taken.Close()
 	}
 	outlast(t, 2)
+}
+
+func TestAFirewallDoesNotBlowAFuseOnTheSharedPort(t *testing.T) {
+	portsRanOut.Store(true)
+	t.Cleanup(func() { portsRanOut.Store(false) })
+	TestAFirewallDoesNotBlowAFuse(t)
+	TestAFuseNeedsNoPrivilege(t)
 }

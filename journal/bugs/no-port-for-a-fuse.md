@@ -1,11 +1,11 @@
-# A lock's healthy command is stopped if other programs take the local ports
+# A lock's healthy command was stopped if other programs took the local ports
 
-**Open.** Rank 330: If other programs take all the local ports, `register --if-absent` can stop a healthy command.
+**Fixed.** Once the kernel has had no port for a fuse, all later ones share port 65535, or the next below that is free, each at its own address in 127.84.0.0/16.
 
-**How it shows.** An independent tester of [a fix](supervisor-short-of-descriptors-or-ports.md) found it. Other programs took every local port of 127.0.0.1, and a command with 300 process groups and a TTL of 2 s was killed, though its lease was renewed. A command with one group is stopped only if the second address has no port either. The lock is not broken.
+**How it showed.** An independent tester of [a fix](supervisor-short-of-descriptors-or-ports.md) found it. Other programs took every local port of 127.0.0.1, and a command with 300 process groups and a TTL of 2 s was killed, though its lease was renewed.
 
-**Cause.** Each renewal needs a new port for each group's fuse, and [no command runs without one](fuse-that-relies-on-the-ttl.md). A search for a port that fails takes milliseconds, so hundreds of them outlast the old fuses.
+**Cause.** Each renewal needed a new port for each group's fuse, and [no command runs without one](fuse-that-relies-on-the-ttl.md). A search for a port that fails takes milliseconds, so hundreds of them outlasted the old fuses.
 
-**What was tried.** Trying the second address first mended the tester's case. It was not kept, since it moves every fuse, and was not run against the firewall rules that fuses must survive.
+**Cost.** While such a lock is held, no server can listen on that port of all addresses. So fuses don't share it from the start.
 
-**Test.** `TestAFuseIsLitThoughAnotherProgramHasEveryPortOfEveryAddress` (slow) is expected to fail. It has the case with no port at all.
+**Tests.** `TestAFuseIsLitThoughAnotherProgramHasEveryPortOfEveryAddress` and `TestAFirewallDoesNotBlowAFuseOnTheSharedPort` (slow).

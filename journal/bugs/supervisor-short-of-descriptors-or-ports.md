@@ -11,6 +11,6 @@
 
 **Tests.** All are slow, and failed before: `TestACommandWithMoreGroupsThanItsSupervisorHasDescriptorsRunsOn`, `TestAFuseIsLitThoughAnotherProgramHasEveryPort`, `TestAReaderOfTheSupervisorsDescriptorsTripsNoWire` and `TestTheKernelEndsHundredsOfGroupsWhoseHolderAndSupervisorAreKilledTogether`. The tester's scripts for these cases pass.
 
-**Cost.** A group takes three descriptors, and at a terminal each process of the job takes two. Those beyond the limit go without, which is part of [a known bug](group-unseen-by-a-starved-supervisor.md). A command is still stopped if the whole machine has no descriptors left, if the supervisor's limit is lowered under it, or if both addresses have no port.
+**Cost.** A group takes three descriptors, and at a terminal each process of the job takes two. Those beyond the limit go without, which is part of [a known bug](group-unseen-by-a-starved-supervisor.md). A command is still stopped if the whole machine has no descriptors left, or if the supervisor's limit is lowered under it. [The lack of any port](no-port-for-a-fuse.md) was mended later.
 
 **Not changed.** The tester also showed that a command is refused at a terminal whose job is outside the PID namespace, as under `unshare -pf`, where it used to run. No fuse can name that job. One for each process would miss every new child, and a group of its own would take the terminal from the command. It runs under `setsid`, or with a terminal under `script`, inside the namespace.
