@@ -10,4 +10,6 @@
 
 **Cost.** A start up to 30 s after a loss was accepted is told of it too, since a writer's clock may lead by that much. After the node restarts, that reaches to the next mark of retention. A node of a2e46cfa gives no bound, so there any start before the stream's next event is told.
 
+**The tester's script** makes its group straight after `recover`, which is now refused until `confirm-recovery`. With that one command added, it passes, and so does its control.
+
 **Tests.** `TestASearchByTimeAgreesWithAWholeRead`, `TestASearchByTimePassesOnlyALossThatIsOlder` and `TestALossSaysHowLateItsEventsCanHaveBeen`.

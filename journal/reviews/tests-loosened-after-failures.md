@@ -13,6 +13,7 @@ Each was read against its old form. This is their author's account, and not an i
 | `readShrinking` | A read that failed though it had missed nothing, or that gave events which the last had called removed. | Both fail it. |
 | The fixture of format 1 | Wrong counts of records and bytes. | Every stream's are compared. |
 | The simulator's L2 | It covered half as many leases. | `TestFixedSeedsWithoutLingers` plays 300 seeds in which it covers all. |
+| The conformance suite | A reader that was slow but not stuck, since the load waited for it. | The load waits for no reader. So the suite needs more than a fifth of a core. |
 | Two tests of the transport | A link that always drops its first envelope. | `TestTheFirstEnvelopeOfALaneWaitsForItsDial` |
 
 ## Where the old test was wrong
@@ -28,7 +29,6 @@ Each was read against its old form. This is their author's account, and not an i
 ## Not made stricter
 
 - **The count of spans that a repeated search visits.** It counted a structure that no longer exists. Nothing bounds a search's work in memory, only its reads.
-- **The conformance suite** still holds its load back for its readers, so one that is slow but not stuck passes.
 - **The outside checker** is no part of this tree. A lock that is taken from a live holder in a fault is [a bug of its own](../bugs/holder-cut-off-with-a-node-loses-its-lock.md), and the simulator counts a group's repeats.
 
 The stricter `expectCheckToPass` then failed once on busy cores, in `TestALoneSurvivorGoesOnWithNewMachines`. Status called one shard short of replicas, and the logs show shards moving to their new homes, with no stall. It now also allows that one problem within a second of such a move. That the move caused it is an inference, and nobody else has checked the change.

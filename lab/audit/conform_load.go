@@ -31,10 +31,9 @@ func (d *driver) stream(i int) string { return fmt.Sprint(sharedStreams, d.name,
 
 func (s *suite) startClients() *readers {
 	var valueCalls atomic.Int64
-	readers := s.startReaders()
 	for _, d := range s.drivers {
 		room := make(chan struct{}, 500)
-		s.repeat(10*time.Millisecond, func() { s.appendSome(d, readers, room) })
+		s.repeat(10*time.Millisecond, func() { s.appendSome(d, room) })
 		s.work.Go(func() { s.readPages(d) })
 		s.work.Go(func() { s.keepLease(d, longTTL) })
 		s.repeat(50*time.Millisecond, func() { s.keepLease(d, shortTTL) })
@@ -43,7 +42,7 @@ func (s *suite) startClients() *readers {
 		// Each key gets few calls, so that the search for their order is short.
 		s.repeat(20*time.Millisecond, func() { s.changeValue(d, fmt.Sprint(ownPrefix, "value/", valueCalls.Add(1)/30)) })
 	}
-	return readers
+	return s.startReaders()
 }
 
 // expect records a breach that the load can see for itself.
@@ -73,21 +72,12 @@ func (s *suite) beginAppend(d *driver, stream string, lock reply) func() reply {
 }
 
 // appendSome pipelines a few appends. Half are to the first stream, which is read and watched.
-func (s *suite) appendSome(d *driver, readers *readers, room chan struct{}) {
+func (s *suite) appendSome(d *driver, room chan struct{}) {
 	for range 1 + rand.N(3) {
-		stream, backlog := d.stream(0), 500
-		if oneIn(2) {
-			stream, backlog = d.stream(1+rand.N(streamsEach-1)), 20
-		}
-		if readers.lagBy(stream, backlog) {
-			continue // A slow machine's readers would otherwise fall behind for good.
-		}
 		room <- struct{}{}
-		finish := s.beginAppend(d, stream, reply{})
+		finish := s.beginAppend(d, d.stream(rand.N(2)*rand.N(streamsEach)), reply{})
 		s.work.Go(func() {
-			if r := finish(); r.Error == "" {
-				readers.noteStored(stream, r.Ack.Offset)
-			}
+			finish()
 			<-room
 		})
 	}

@@ -22,8 +22,6 @@ type readers struct {
 	mu sync.Mutex
 	// next is the offset after the last event that each reader has handled.
 	next map[reader]uint64
-	// stored has the offsets of each stream's acknowledged appends.
-	stored map[string][]uint64
 }
 
 // A reader is one watcher's view of a stream. The group is watcher 0.
@@ -33,7 +31,7 @@ type reader struct {
 }
 
 func (s *suite) startReaders() *readers {
-	rs := &readers{suite: s, next: map[reader]uint64{}, stored: map[string][]uint64{}}
+	rs := &readers{suite: s, next: map[reader]uint64{}}
 	rs.reading, rs.cancel = context.WithCancel(context.Background())
 	for i, d := range s.drivers {
 		rs.advance(reader{i + 1, d.stream(0)}, 0)
@@ -58,25 +56,6 @@ func (rs *readers) advance(r reader, next uint64) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	rs.next[r] = max(rs.next[r], next)
-}
-
-func (rs *readers) noteStored(stream string, offset uint64) {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	rs.stored[stream] = append(rs.stored[stream], offset)
-}
-
-// lagBy reports whether a reader of the stream has yet to handle so many appends.
-func (rs *readers) lagBy(stream string, appends int) bool {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	stored := rs.stored[stream]
-	for watcher := 0; watcher <= len(rs.drivers) && len(stored) >= appends; watcher++ {
-		if next, reads := rs.next[reader{watcher, stream}]; reads && next <= stored[len(stored)-appends] {
-			return true
-		}
-	}
-	return false
 }
 
 // catchUp waits until every reader has had the last event of its stream.
