@@ -63,6 +63,18 @@ func TestAJoinThatAResetOvertakesIsOfTheNewGeneration(t *testing.T) {
 	}
 }
 
+func TestAResetKeepsASettingThatWasChangedBesideIt(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name := newName()
+	must(0, c.CreateGroup(ctx, client.Group{Name: name, Streams: name, ParkAfter: 3}, client.Start{}))
+	_, operator := connect(t, interceptedAt(api.OpListGroups, func() { must(0, c.SetParkAfter(ctx, name, 0)) }))
+	must(0, operator.ResetGroup(ctx, name, client.StartNow()))
+	if got := must(c.GroupStatus(ctx, name)).ParkAfter; got != 0 {
+		t.Errorf("it parks after %d failures", got)
+	}
+}
+
 func TestAMemberWaitsThroughAnOutageThatBeganBeforeIt(t *testing.T) {
 	t.Parallel()
 	var mute sync.RWMutex

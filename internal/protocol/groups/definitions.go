@@ -80,6 +80,8 @@ func (m *definitions) Propose(w machine.Write) machine.Proposal {
 		return m.replace(w, old)
 	case api.OpDeleteGroup:
 		return m.replace(w, nil)
+	case api.OpResetGroup:
+		g.ParkAfter = old.ParkAfter // It may have changed since the caller read it.
 	}
 	return m.replace(w, &api.GroupDefinition{
 		Name: w.Name, Streams: g.Streams, Generation: machine.Revision(w.Offset), ParkAfter: g.ParkAfter, Start: g.Start,
