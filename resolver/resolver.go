@@ -54,6 +54,9 @@ func (b builder) Build(target resolver.Target, conn resolver.ClientConn, options
 	if target.URL.Host != "" || target.Endpoint() == "" {
 		return nil, fmt.Errorf("the target is %q: use %s:///SERVICE, with three slashes", target.String(), Scheme)
 	}
+	if target.URL.Fragment != "" || target.URL.RawQuery != "" {
+		return nil, fmt.Errorf("the target is %q: in a service's name, write # as %%23 and ? as %%3F", target.URL.String())
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &follower{source: source{b.client, target.Endpoint(), b.subset}, conn: conn, cancel: cancel, done: make(chan struct{})}
 	f.last = lastListOf(f.source, options)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -129,4 +130,19 @@ func TestAConnectionThatWakesInAnOutageHasTheLastList(t *testing.T) {
 	awaitCallsTo(t, conn, current)
 	awaitSleep()
 	awaitCallsTo(t, conn, current)
+}
+
+func TestATargetIsNotTakenForAServiceWithAShorterName(t *testing.T) {
+	c, err := client.New(client.Config{Addrs: clustertest.Start(t, localcluster.Config{Shards: 1}).Addrs()})
+	check(t, err)
+	defer c.Close()
+	instance(t, c, time.Hour)
+	for _, service := range []string{"payments/api#v2", "payments/api?v2"} {
+		conn, err := grpc.NewClient("tideline:///"+service, grpc.WithResolvers(resolver.New(c)), grpc.WithTransportCredentials(insecure.NewCredentials()))
+		check(t, err)
+		defer conn.Close()
+		if _, err := healthpb.NewHealthClient(conn).Check(t.Context(), &healthpb.HealthCheckRequest{}); err == nil || !strings.Contains(err.Error(), "%23") {
+			t.Errorf("a call to %s got %v", service, err)
+		}
+	}
 }
