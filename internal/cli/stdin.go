@@ -31,7 +31,7 @@ type interruptible struct {
 }
 
 func (r interruptible) Read(p []byte) (int, error) {
-	n, err := r.input.Read(p)
+	n, err := r.readUnlessInterrupted(p)
 	if err != io.EOF || isRegularFile(r.input) {
 		return n, err
 	}
@@ -42,6 +42,26 @@ func (r interruptible) Read(p []byte) (int, error) {
 		}
 	}
 	return n, io.EOF
+}
+
+// readUnlessInterrupted leaves the read under way after an interrupt, so that has a buffer of its own.
+func (r interruptible) readUnlessInterrupted(p []byte) (int, error) {
+	if r.ctx.Err() != nil {
+		return 0, errInterrupted
+	}
+	const most = 64 << 10
+	own, done := make([]byte, min(len(p), most)), make(chan error, 1)
+	go func() {
+		n, err := r.input.Read(own)
+		own = own[:n]
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return copy(p, own), err
+	case <-r.ctx.Done():
+		return 0, errInterrupted
+	}
 }
 
 // isRegularFile reports whether r has no writer that an interrupt could end.

@@ -83,3 +83,19 @@ func TestAShortFirstLineDoesNotWaitForASecond(t *testing.T) {
 		}
 	})
 }
+
+func TestAnInterruptEndsTheWaitForAnInputThatStaysOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, read := range []func(context.Context, io.Reader) ([][]byte, error){readBatch, readRaw} {
+			input, writer := io.Pipe()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			time.AfterFunc(time.Hour, func() { writer.Close() })
+			began := time.Now()
+			if _, err := read(ctx, input); err != errInterrupted || time.Since(began) > time.Minute {
+				t.Errorf("got %v after %v", err, time.Since(began))
+			}
+			cancel()
+			writer.Close()
+		}
+	})
+}
