@@ -1,9 +1,11 @@
-# Backlogs behind slow handlers hold up their member's other streams
+# Backlogs behind slow handlers held up their member's other streams
 
-**Open.** Rank 354: Events that wait behind slow handlers can fill a member's buffer for one node (1 MiB in Go, 128 KiB over gRPC and HTTP), and its other streams there then wait. That takes four backlogs, or one very large event. Nothing is lost. In Go, raise `BufferBytes`.
+**Fixed.** A member whose buffer is full, and which has nothing to take, drops what waits behind a batch that has been in hand for half a second. It releases that stream after the batch, and the node sends the rest again.
 
-**How it shows.** Work on [large events in hand](large-event-holds-up-its-member.md) showed it.
+**How it showed.** Work on [large events in hand](large-event-holds-up-its-member.md) showed it. Four backlogs took all of a member's credit at one node.
 
-**What could be done.** A member whose buffer is full, and which has nothing to take, could give back what waits behind its handlers. A node can't yet take back part of a run.
+**Cause.** Credit came back only as events were handled.
 
-**Test.** `TestBacklogsBehindSlowHandlersHoldUpNoOtherStream` is expected to fail.
+**Cost.** Up to a quarter of the buffer is sent again after each slow batch, and other streams still wait for up to a second. Unlike the fix that was undone for large events, this gives credit only for what has been dropped.
+
+**Test.** `TestBacklogsBehindSlowHandlersHoldUpNoOtherStream`.
