@@ -51,7 +51,8 @@ func TestWatchersThatStopReadingFailNoRenewalOfTheirToken(t *testing.T) {
 	renewals := &api.RenewManyRequest{Leases: slices.Repeat([]*api.LeaseRequest{{Service: "web", Instance: "a", Incarnation: 1}}, api.MaxManyRequests)}
 	for range 90 { // Newcomers take the room of those that are ended.
 		for range 20 {
-			check(t, errOf(api.NewTidelineClient(stopped).Watch(t.Context(), &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "big"}, After: first.Cursor})))
+			// This fails if the node has just closed their connection, as it may.
+			_, _ = api.NewTidelineClient(stopped).Watch(t.Context(), &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "big"}, After: first.Cursor})
 		}
 		time.Sleep(60 * time.Millisecond)
 		check(t, errOf(service.RenewMany(deadline(t), renewals)))

@@ -6,7 +6,7 @@
 
 **Cause.** An answer of over 32 KiB waits in one line for its token's room. A watcher that has stopped gives its room back only once it has been still for 3 to 4 s, and the next in line may be another such.
 
-**What is fixed.** Calls with many answers have their own share and line, so they hold up no read. Nor do they fill the room for the outcomes of `RenewMany` and pipelines, which then failed with `UNAVAILABLE`. A token's answers may now have three quarters of its memory, where they had half.
+**What is fixed.** Calls with many answers have their own share and line, so they hold up no read. Nor do they fill the room for the outcomes of `RenewMany` and pipelines, which then failed with `UNAVAILABLE`. A token's answers may now have three quarters of its memory, where they had half. A first version still counted the buffers of watches that had been ended as answers, and renewals failed in 2 runs of 31. With those moved too, none of 60 did.
 
 **What was tried for watches.** Answers of up to 256 KiB passed the line. That only moved the size at which it shows, and a flow of small answers could have starved the large ones. It was not kept.
 A shorter patience would end watchers that only wait for TCP to resend. Room for callers that are known to read was not built: one that has just stopped looks the same as those until a write to it blocks, and by then it has the room.

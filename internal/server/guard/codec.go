@@ -70,10 +70,7 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 	buf := make([]byte, size, max(size, trackedBytes))
 	data.CopyTo(buf)
 
-	add, charge := answer.conn.AddUnread, size+callOverhead
-	if answer.delivery {
-		add = answer.conn.AddUndelivered
-	}
+	add, charge := answer.conn.adderFor(answer.delivery), size+callOverhead
 	add(charge)
 	refund := sync.OnceFunc(func() { add(-charge) })
 	// gRPC drops a buffer without freeing it if the call is cancelled just as it is queued.

@@ -214,6 +214,13 @@ func (c *Conn) AddUnread(n int) { c.add(&c.unread, n) }
 // AddUndelivered is AddUnread for Deliveries.
 func (c *Conn) AddUndelivered(n int) { c.add(&c.undelivered, n) }
 
+func (c *Conn) adderFor(delivery bool) func(n int) {
+	if delivery {
+		return c.AddUndelivered
+	}
+	return c.AddUnread
+}
+
 func (c *Conn) add(m *meter, n int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -138,7 +138,7 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 		c.arrived()
 		c.hold.Close()
 		if c.stream != nil {
-			c.stream.end()
+			c.stream.end(c.answersUse())
 		}
 	})
 	return ctx, nil

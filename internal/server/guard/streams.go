@@ -41,6 +41,8 @@ type stream struct {
 	// over is set once the call has ended, and gone once gRPC has let go of it.
 	over, gone bool
 	charged    int
+	// delivers has the charge counted among Deliveries.
+	delivers bool
 }
 
 func (s *stream) price() int {
@@ -54,7 +56,7 @@ func (s *stream) recharge() {
 		due = s.price()
 	}
 	if due != s.charged {
-		s.of.conn.AddUnread(due - s.charged)
+		s.of.conn.adderFor(s.delivers)(due - s.charged)
 		s.charged = due
 	}
 }
@@ -67,10 +69,10 @@ func (all *streams) open(id uint32, headerBytes int) *stream {
 }
 
 // end says that the call's own charges are over.
-func (s *stream) end() {
+func (s *stream) end(answers Use) {
 	s.of.mu.Lock()
 	defer s.of.mu.Unlock()
-	s.over = true
+	s.over, s.delivers = true, answers == Deliveries
 	s.recharge()
 }
 

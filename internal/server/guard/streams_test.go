@@ -119,7 +119,7 @@ func TestAWatchThatHasEndedIsChargedUntilItIsRead(t *testing.T) {
 		c.begin(api.Tideline_Watch_FullMethodName, 0)
 		c.WriteData(c.id, true, emptyMessage)
 	}
-	waitUntilUsed(t, &g.anyone.bytes, Answers, calls*60_000, 2*calls*60_000)
+	waitUntilUsed(t, &g.anyone.bytes, Deliveries, calls*60_000, 2*calls*60_000)
 }
 
 func TestACallerThatReadsToTheEndOfItsCallsOwesNothing(t *testing.T) {
@@ -134,10 +134,11 @@ func TestACallerThatReadsToTheEndOfItsCallsOwesNothing(t *testing.T) {
 		cancel()
 	}
 	// A reset is paid for by the next write.
-	for end := time.Now().Add(20 * time.Second); time.Now().Before(end) && used(&g.anyone.bytes, Answers) > 0; {
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end) && used(&g.anyone.bytes, Answers)+used(&g.anyone.bytes, Deliveries) > 0; {
 		service.LoadCursor(t.Context(), &api.LoadCursorRequest{})
 	}
 	waitUntilUsed(t, &g.anyone.bytes, Answers, 0, 0)
+	waitUntilUsed(t, &g.anyone.bytes, Deliveries, 0, 0)
 }
 
 func used(q *quota, use Use) int {
