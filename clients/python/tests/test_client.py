@@ -264,6 +264,46 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             async with self.client.lock(self.name, ttl=1):
                 time.sleep(1.1)  # noqa: ASYNC251
 
+    async def test_no_call_holds_up_the_cancellation_of_a_lost_locks_body(self):
+        unary, stuck, healed = Connection.unary, asyncio.Event(), asyncio.Event()
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+
+        async def cut_off(node, method, request, *rest):
+            if method == "Acknowledge" or (method == "Register" and "inner" in request.registration.service):
+                stuck.set()
+                await healed.wait()
+            return await unary(node, method, request, *rest)
+
+        async def other_client(seconds):
+            async with Tideline(f"127.0.0.1:{silent.getsockname()[1]}") as other:
+                other.append("s", "x").cancel()
+                stuck.set()
+                await asyncio.sleep(seconds)
+
+        async def lead(name, body, locked):
+            async with self.client.lock(f"{self.name}/{name}", ttl=600) as lock:
+                locked.set_result(lock)
+                await body()
+
+        for name, body in {
+            "consume": lambda: self.client.consume(self.name, f"{self.name}/", mock.AsyncMock()),
+            "lock": lambda: self.client.lock(f"{self.name}/inner").__aenter__(),
+            "exit": lambda: other_client(600),
+            "close": lambda: other_client(0),
+        }.items():
+            with self.subTest(name), mock.patch.object(Connection, "unary", cut_off):
+                stuck.clear()
+                healed.clear()
+                leader = asyncio.create_task(lead(name, body, locked := asyncio.Future()))
+                await asyncio.wait_for(stuck.wait(), 120)
+                locked.result()._lease.abandon()
+                for _ in range(30):  # Turns of the loop, unlike seconds, are the same on a slow machine.
+                    await asyncio.sleep(0)
+                stopped = leader.done()
+                healed.set()
+                self.assertTrue(stopped)
+                self.assertIsInstance(leader.exception(), LeaseLostError)
+
     async def test_a_task_that_is_cancelled_while_it_runs_ends_at_its_next_call(self):
         """That is how asyncio.run passes Ctrl-C on to a busy program."""
 

@@ -3,7 +3,6 @@ import os
 import re
 from collections.abc import AsyncGenerator, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
-from time import monotonic
 from typing import Self, TypeVar
 
 from google.protobuf.message import Message
@@ -17,7 +16,6 @@ from ._errors import ConflictError
 from ._lease import Lease, register
 from ._numbers import ms, ttl_ms, whole
 from ._staleness import WatchedList
-from ._waiting import pause
 
 Response = TypeVar("Response", bound=Message)
 _READS = re.compile("Read|Get|List|Load|Discover|Groups$|Parked$|Namespaces$|Status$|Mark$")
@@ -310,12 +308,7 @@ class Tideline:
 
     async def close(self) -> None:
         """Waits for the outcomes of appends, and ends all else. Leases that are still held expire after their TTL."""
-        deadline = self._cluster.deadline()
-        try:
-            while self._cluster.producer.pending_bytes and monotonic() < deadline:
-                await pause(0.005)
-        finally:
-            await self._cluster.close()
+        await self._cluster.close()
 
     async def __aenter__(self) -> Self:
         return self

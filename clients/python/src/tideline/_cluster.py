@@ -14,6 +14,7 @@ from google.protobuf.message import Message
 from ._config import Config
 from ._connection import Connection
 from ._errors import RefusedError, TidelineError, is_transient, unknown
+from ._leeway import allow
 from ._producer import Producer
 from ._waiting import Watchdog, pause, wait
 
@@ -38,6 +39,8 @@ InDoubt = Literal["repeat", "fail"] | None
 
 # The process that made each client that is still open.
 _open: "weakref.WeakKeyDictionary[Cluster, int]" = weakref.WeakKeyDictionary()
+# A client may go on closing when its caller has dropped it.
+_draining: set[asyncio.Task[None]] = set()
 
 
 def closed_error() -> RefusedError:
@@ -96,6 +99,23 @@ class Cluster:
             _track(channel.close(), self._closings)
 
     async def close(self) -> None:
+        caller, closing = asyncio.current_task(), _track(self._drain(), _draining)
+        try:
+            await (allow(closing) if caller and caller.cancelling() else asyncio.shield(closing))
+        except asyncio.CancelledError:
+            closing.cancel()
+            await allow(closing)
+            raise
+
+    async def _drain(self) -> None:
+        deadline = self.deadline()
+        try:
+            while self.producer.pending_bytes and monotonic() < deadline:
+                await pause(0.005)
+        finally:
+            await self._leave()
+
+    async def _leave(self) -> None:
         deadline = monotonic() + LONGEST_FAREWELL
         try:
             while self._farewells and self._current and monotonic() < deadline:

@@ -8,6 +8,7 @@ from . import tideline_pb2 as api
 from ._cluster import Cluster, log
 from ._connection import Connection
 from ._errors import LeaseLostError, TidelineError, may_resume
+from ._leeway import LEAVING_WAIT, allow, exclusive
 from ._waiting import pause, wait
 
 # How long a node has to take a new member in, and to let one go.
@@ -33,8 +34,8 @@ async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handle
         try:
             why = await asyncio.shield(running)
         except asyncio.CancelledError:
-            member.end(TidelineError("CANCELLED", "the member is leaving"))
-            await asyncio.shield(running)
+            await member.interrupt()
+            await allow(cluster.farewell(_await_leave(running)), LEAVING_WAIT)
             raise
         joined |= bool(member.name)
         if not may_resume(why, joined) and not (member.name and why.code == "NOT_FOUND"):
@@ -47,6 +48,10 @@ async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handle
             backoff = min(2 * backoff, LONGEST_BACKOFF)
         else:
             await pause()
+
+
+async def _await_leave(running: asyncio.Task[TidelineError]) -> None:
+    await running
 
 
 class _Member:
@@ -107,6 +112,12 @@ class _Member:
                 task.cancel()
             self._changed.set()
 
+    async def interrupt(self) -> None:
+        """Ends the member, and returns once no handler runs."""
+        self.end(TidelineError("CANCELLED", "the member is leaving"))
+        if self._running:
+            await asyncio.wait(self._running)
+
     def _expire(self) -> None:
         self.end(LeaseLostError("DEADLINE_EXCEEDED", "the member's lease is at risk"))
 
@@ -150,7 +161,8 @@ class _Member:
         try:
             while rest.handled < len(batch.events) and self._may_work():
                 event = batch.events[rest.handled]
-                await (self._on_resync if event.type == api.Event.RESYNC else self._handler)(event)
+                with exclusive(lambda: self._valid_until - monotonic()):
+                    await (self._on_resync if event.type == api.Event.RESYNC else self._handler)(event)
                 rest.handled += 1
                 await asyncio.sleep(0)  # A handler that never waits must not keep the acknowledgements from going out.
         except (Exception, asyncio.CancelledError) as error:

@@ -7,12 +7,11 @@ from . import tideline_pb2 as api
 from ._cluster import Cluster
 from ._errors import LeaseLostError, TidelineError
 from ._lease import Lease, register
+from ._leeway import LEAVING_WAIT, allow, exclusive
 from ._staleness import WatchedList
 from ._waiting import pause
 from ._watch import watch_registrations
 
-# How long a contender that gives up waits to be out of the queue, since its program may be about to exit.
-LEAVING_WAIT = 0.5
 # How often a contender asks whether locks are still in doubt after a loss.
 DOUBT_PAUSE = 0.5
 
@@ -69,7 +68,8 @@ async def hold(cluster: Cluster, name: str, ttl_ms: int, value: str) -> AsyncIte
     async with await _acquire(cluster, name, ttl_ms, value) as lease:
         lock = Lock(name, lease)
         async with _until(lock._lost):
-            yield lock
+            with exclusive(lambda: lease.remaining):
+                yield lock
         if not lock.held:  # A body that has blocked the event loop, and not awaited since, could not be cancelled.
             raise await lease.ended()
 
@@ -102,7 +102,7 @@ async def _acquire(cluster: Cluster, name: str, ttl_ms: int, value: str) -> Leas
 
 
 async def _give_up(cluster: Cluster, registering: Awaitable[Lease]) -> None:
-    await asyncio.wait([cluster.farewell(_leave_queue(registering))], timeout=LEAVING_WAIT)
+    await allow(cluster.farewell(_leave_queue(registering)), LEAVING_WAIT)
 
 
 async def _leave_queue(registering: Awaitable[Lease]) -> None:
