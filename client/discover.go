@@ -79,7 +79,7 @@ type ShardState struct {
 }
 
 // Cursor returns the cursor from which a watch of the same service or prefix
-// delivers what has changed since. It gives a Snapshot for each missing shard.
+// delivers what has changed since. It gives a Resync for each missing shard.
 func (l Listing) Cursor() Cursor {
 	if len(l.Shards) == 0 {
 		return ""

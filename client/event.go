@@ -25,7 +25,8 @@ const (
 	// Snapshot gives the live instances of one shard, at the start of a watch.
 	Snapshot
 	// Resync says that records of one shard were missed, because they were trimmed,
-	// lost or not restored. For a service or a prefix it also gives that shard's live instances.
+	// lost or not restored, or because the watch reached that shard only after its first event.
+	// For a service or a prefix it also gives that shard's live instances.
 	Resync
 	// Progress says that nothing has been missed in one shard, and moves the cursor.
 	Progress

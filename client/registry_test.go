@@ -128,8 +128,10 @@ func TestAPrefixWatchResumedMidSnapshotMissesNothing(t *testing.T) {
 
 	w = must(c.WatchPrefix(ctx, prefix, client.WatchOptions{After: must(c.LoadCursor(ctx, prefix))}))
 	for len(seen) < len(want) {
-		if e := next(ctx, w); e.Type == client.Snapshot {
+		if e := next(ctx, w); e.Type == client.Resync {
 			seen = append(seen, e.Instances...)
+		} else if e.Type != client.Registered {
+			t.Fatalf("shard %d gave a %v, which doesn't say that changes were passed over", e.Shard, e.Type)
 		} else {
 			seen = append(seen, *e.Instance)
 		}

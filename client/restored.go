@@ -59,6 +59,7 @@ func (w *Watcher) resumeAfter(cursor Cursor, filter *api.Filter) (err error) {
 		return err
 	}
 	w.place.Histories, w.place.NotBefore = p.Histories, p.NotBefore
+	w.underWay = slices.Min(w.place.Next) != place.NotBegun
 	if filter.Kind == api.Filter_STREAMS && slices.Contains(w.place.Next, place.NotBegun) {
 		return errNotBegun
 	}

@@ -80,6 +80,8 @@ type Watcher struct {
 	mu    sync.Mutex
 	queue queue[delivery]
 	err   error // changed only under both locks
+	// underWay is set once the reader has had an event, here or from the watch that gave it its cursor.
+	underWay bool
 	// done is of the context that signals wake, until unhook is called.
 	done   <-chan struct{}
 	unhook func() bool
@@ -102,6 +104,8 @@ type delivery struct {
 	feed int
 	// charge is what it has taken of the watcher's room.
 	charge int
+	// late means that the watch was under way, so a snapshot may stand for changes that the reader was owed.
+	late bool
 }
 
 // WatchStream watches the events of a stream.
@@ -279,6 +283,7 @@ func (w *Watcher) deliver(d delivery) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	f, r := &w.feeds[d.feed], d.Response
+	d.late = w.underWay && w.subset == nil
 	isMark := len(r.Entries) == 0 && r.Restart == api.Restart_RESTART_NONE
 	// Marks spend no credit, so they would pile up behind a reader that has stopped.
 	switch unread := w.queue.at(f.mark); {
@@ -343,7 +348,7 @@ func (w *Watcher) Next(ctx context.Context) (Event, error) {
 		}
 		w.shard, w.history, w.entries = w.place.First+uint32(d.feed), d.Response.History, d.Response.Entries
 		if w.answer = d.Response; len(w.entries) == 0 {
-			return w.yield(w.decodeNotice(d.Delivery))
+			return w.yield(w.decodeNotice(d))
 		}
 		if since := w.place.NotBefore; since != 0 { // The next progress mark moves the cursor past these.
 			w.entries = slices.DeleteFunc(slices.Clone(w.entries), func(e *api.Entry) bool { return e.IsBefore(since) })
@@ -359,6 +364,7 @@ func (w *Watcher) take(ctx context.Context) (delivery, error) {
 	for {
 		w.mu.Lock()
 		if d, ok := w.queue.pop(); ok {
+			w.underWay = true
 			w.mu.Unlock()
 			w.giveCredit(d.Cost)
 			return d, nil
@@ -406,13 +412,13 @@ func signal(c chan struct{}) {
 }
 
 // decodeNotice decodes a delivery that has no entries.
-func (w *Watcher) decodeNotice(d clientcore.Delivery) (e Event, err error) {
+func (w *Watcher) decodeNotice(d delivery) (e Event, err error) {
 	r := d.Response
 	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.Cluster, history: r.History, source: w.place.Source}
 	e.ExpiryHeld, e.ExpiryHeldReason = r.ExpiryHeld, api.HoldReason(r.ExpiryHeldReason)
 	if r.Restart != api.Restart_RESTART_NONE {
 		e.Type = Resync
-		if r.Restart == api.Restart_RESTART_FIRST && w.place.Missed == place.MissedNothing {
+		if r.Restart == api.Restart_RESTART_FIRST && w.place.Missed == place.MissedNothing && !d.late {
 			e.Type = Snapshot
 		}
 		switch w.machine {
@@ -456,7 +462,8 @@ func (w *Watcher) yield(e Event, err error) (Event, error) {
 }
 
 // Cursor returns the cursor after the last event that Next returned. A watch that
-// resumes from it misses nothing, not even a Snapshot that had yet to be returned.
+// resumes from it misses nothing in silence. If only some of the shards' Snapshots had been returned,
+// it gets the others as Resyncs.
 func (w *Watcher) Cursor() Cursor { return Cursor(w.place.String()) }
 
 // ShortCursor is Cursor for those who send or store a cursor with every event of a watch by prefix,

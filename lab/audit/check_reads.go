@@ -168,7 +168,9 @@ func (c *checker) checkMark(w *follower, o *op) {
 		if w.filter.isRegistry() {
 			horizon = next + 1
 		}
-		c.checkHorizon("L3", o, s.Shard, horizon)
+		if begun || !w.filter.isRegistry() { // Otherwise it is the late snapshot of a shard.
+			c.checkHorizon("L3", o, s.Shard, horizon)
+		}
 	}
 	w.next[s.Shard] = s.Next
 	if o.Kind != kindProgress && w.filter.isRegistry() {

@@ -46,6 +46,31 @@ func TestANewPrefixWatchBeginsWhileAShardIsDown(t *testing.T) {
 	})
 }
 
+// A slowShardConn's second shard answers a subscription late.
+type slowShardConn struct{ halfDeadConn }
+
+func (c slowShardConn) Send(r *api.Request) {
+	if c.halfDeadConn.Send(r); r.Subscribe != nil {
+		time.AfterFunc(api.ProgressInterval*3/4, func() {
+			c.answers <- &api.Response{Id: r.Id, Part: 2, Restart: api.Restart_RESTART_FIRST}
+		})
+	}
+}
+
+func TestAShardThatBeginsAfterAWatchsFirstEventSaysResync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := clientOf(t, func(conn fakeConn) clientcore.LocalConn { return slowShardConn{halfDeadConn{conn}} })
+		w, err := c.WatchPrefix(t.Context(), "", client.WatchOptions{})
+		check(t, err)
+		defer w.Close()
+		for shard, want := range []client.EventType{client.Snapshot, client.Resync} {
+			if e, err := w.Next(t.Context()); err != nil || e.Type != want || int(e.Shard) != shard {
+				t.Errorf("got a %v of shard %d and %v, want a %v of shard %d", e.Type, e.Shard, err, want, shard)
+			}
+		}
+	})
+}
+
 // A deposedConn's node has two shards. It goes on marking both, and vouches for neither.
 type deposedConn struct {
 	halfDeadConn

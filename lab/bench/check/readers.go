@@ -98,6 +98,12 @@ func (c *Checker) onReader(w *reader, r *history.Record) {
 	case history.Horizon:
 		c.queueRead(r, w.topic, false)
 		return
+	case history.Resync:
+		if w.topic.IsGroup() && w.places[r.Shard] == nil { // It is the late snapshot of a shard.
+			c.place(w, r)
+			c.queueRead(r, w.topic, true)
+			return
+		}
 	}
 
 	p := c.place(w, r)
