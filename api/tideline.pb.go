@@ -214,6 +214,7 @@ const (
 	Event_SNAPSHOT Event_Type = 6
 	// Records after your cursor are gone, and the watch goes on from offset. For
 	// a service or prefix, instances replace all that you hold of this shard.
+	// It also takes the place of the SNAPSHOT of a shard that the watch reaches only after its first event.
 	Event_RESYNC Event_Type = 7
 	// The watch is alive and has missed nothing. It comes about every 2 seconds
 	// while the node hears from any watched shard, and speaks for the stalest.
@@ -1188,7 +1189,9 @@ type ReadRequest struct {
 	// Unless there is an after: start at the first event that is not before this time. It is in RFC 3339, or a duration ago, such as "2h".
 	Since string `protobuf:"bytes,40,opt,name=since,proto3" json:"since,omitempty"`
 	// End before the first event that is not before this time. Give it with every page.
-	Until         string `protobuf:"bytes,41,opt,name=until,proto3" json:"until,omitempty"`
+	Until string `protobuf:"bytes,41,opt,name=until,proto3" json:"until,omitempty"`
+	// For a call that is made late, or again: "now" and durations count from so long before it.
+	WaitedMs      uint64 `protobuf:"varint,42,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1288,6 +1291,13 @@ func (x *ReadRequest) GetUntil() string {
 		return x.Until
 	}
 	return ""
+}
+
+func (x *ReadRequest) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
 }
 
 type isReadRequest_Source interface {
@@ -1795,6 +1805,8 @@ type WatchRequest struct {
 	After string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	// For a stream, streams or a shard, unless there is an after: start at "oldest", or at a time as in ReadRequest.
 	Since string `protobuf:"bytes,40,opt,name=since,proto3" json:"since,omitempty"`
+	// As in ReadRequest.
+	WaitedMs uint64 `protobuf:"varint,42,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// For prefix and streams, whose cursors have an offset for every shard: most events then have a cursor of
 	// about ten bytes, which begins with a dot. Add such a one to the end of the cursor that you hold, and let
 	// any other replace it. It is off because it takes that rule. Set it for a busy watch (journal/prefix-subscriptions.md).
@@ -1913,6 +1925,13 @@ func (x *WatchRequest) GetSince() string {
 		return x.Since
 	}
 	return ""
+}
+
+func (x *WatchRequest) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
 }
 
 func (x *WatchRequest) GetShortCursors() bool {
@@ -4515,7 +4534,9 @@ type ConsumeRequest struct {
 	MaxBatches uint32 `protobuf:"varint,6,opt,name=max_batches,json=maxBatches,proto3" json:"max_batches,omitempty"`
 	MaxEvents  uint32 `protobuf:"varint,7,opt,name=max_events,json=maxEvents,proto3" json:"max_events,omitempty"`
 	// For a member that joins again: that of its last Batch. It is refused if the group has been reset or deleted since.
-	Generation    uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
+	// For a call that is made late, or again: a duration in from counts from so long before it.
+	WaitedMs      uint64 `protobuf:"varint,42,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4602,6 +4623,13 @@ func (x *ConsumeRequest) GetMaxEvents() uint32 {
 func (x *ConsumeRequest) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *ConsumeRequest) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
 	}
 	return 0
 }
@@ -7339,7 +7367,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
-	"\x05write\x18\x04 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\xf2\x01\n" +
+	"\x05write\x18\x04 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\x8f\x02\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
@@ -7348,7 +7376,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x10max_staleness_ms\x18\x05 \x01(\rR\x0emaxStalenessMs\x12%\n" +
 	"\x0einclude_unsure\x18\x06 \x01(\bR\rincludeUnsure\x12\x14\n" +
 	"\x05since\x18( \x01(\tR\x05since\x12\x14\n" +
-	"\x05until\x18) \x01(\tR\x05untilB\b\n" +
+	"\x05until\x18) \x01(\tR\x05until\x12\x1b\n" +
+	"\twaited_ms\x18* \x01(\x04R\bwaitedMsB\b\n" +
 	"\x06source\"i\n" +
 	"\x0fReadLastRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
@@ -7385,7 +7414,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\n" +
 	"\n" +
 	"\b_if_lastB\a\n" +
-	"\x05_seen\"\xcc\x02\n" +
+	"\x05_seen\"\xe9\x02\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
@@ -7394,7 +7423,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\astreams\x18\x06 \x01(\tH\x00R\astreams\x12\x18\n" +
 	"\x06values\x18\b \x01(\tH\x00R\x06values\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12\x14\n" +
-	"\x05since\x18( \x01(\tR\x05since\x12#\n" +
+	"\x05since\x18( \x01(\tR\x05since\x12\x1b\n" +
+	"\twaited_ms\x18* \x01(\x04R\bwaitedMs\x12#\n" +
 	"\rshort_cursors\x18\a \x01(\bR\fshortCursors\x12\x15\n" +
 	"\x05pages\x18\x8c\x01 \x01(\bR\x05pages\x12,\n" +
 	"\x06subset\x18\x8d\x01 \x01(\v2\x13.tideline.v1.SubsetR\x06subsetB\b\n" +
@@ -7703,7 +7733,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"\b_streamsB\a\n" +
 	"\x05_seen\"\x0e\n" +
-	"\fGroupChanged\"\xfb\x01\n" +
+	"\fGroupChanged\"\x98\x02\n" +
 	"\x0eConsumeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
 	"\astreams\x18\x02 \x01(\tH\x00R\astreams\x88\x01\x01\x12\x12\n" +
@@ -7717,7 +7747,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"max_events\x18\a \x01(\rR\tmaxEvents\x12\x1e\n" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
-	"generationB\n" +
+	"generation\x12\x1b\n" +
+	"\twaited_ms\x18* \x01(\x04R\bwaitedMsB\n" +
 	"\n" +
 	"\b_streams\"\xca\x01\n" +
 	"\x05Batch\x12\x16\n" +

@@ -22,14 +22,17 @@ func StartNow() Start { return Start{now: true} }
 func StartAt(t time.Time) Start { return Start{time: t} }
 
 // ParseStart reads "oldest", "now", a time in RFC 3339, or a duration ago.
-func ParseStart(text string) (Start, error) {
+func ParseStart(text string) (Start, error) { return ParseStartAsOf(text, time.Now()) }
+
+// ParseStartAsOf is ParseStart with the time from which a duration counts back.
+func ParseStartAsOf(text string, now time.Time) (Start, error) {
 	switch strings.ToLower(strings.TrimSpace(text)) {
 	case "oldest":
 		return Start{}, nil
 	case "now":
 		return StartNow(), nil
 	}
-	at, err := input.Moment(text, time.Now())
+	at, err := input.Moment(text, now)
 	if err != nil {
 		return Start{}, invalid("a group starts at oldest, now or a time: %v", err)
 	}

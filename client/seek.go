@@ -19,16 +19,19 @@ var Oldest = time.UnixMilli(0)
 var present = time.FixedZone("now", 0)
 
 // ParseTime reads "oldest", "now", a time in RFC 3339, or a duration ago. Empty text gives the zero time.
-func ParseTime(text string) (time.Time, error) {
+func ParseTime(text string) (time.Time, error) { return ParseTimeAsOf(text, time.Now()) }
+
+// ParseTimeAsOf is ParseTime for text that was given at another time than the present.
+func ParseTimeAsOf(text string, now time.Time) (time.Time, error) {
 	switch strings.ToLower(strings.TrimSpace(text)) {
 	case "":
 		return time.Time{}, nil
 	case "oldest":
 		return Oldest, nil
 	case "now":
-		return time.Now().In(present), nil
+		return now.In(present), nil
 	}
-	at, err := input.Moment(text, time.Now())
+	at, err := input.Moment(text, now)
 	if err != nil {
 		return at, invalid("%v", err)
 	}

@@ -14,6 +14,7 @@ from functools import partial
 from unittest import mock
 
 from tideline import ConflictError, Event, LeaseLostError, RefusedError, Tideline, UnknownOutcomeError, api, offered
+from tideline._cluster import Cluster
 from tideline._connection import Connection
 from tideline._errors import from_code
 
@@ -93,13 +94,35 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             computing.cancel()
 
     async def test_a_watch_that_is_asked_for_in_a_new_task_misses_no_append(self):
-        for i in range(100):
-            async with contextlib.aclosing(self.client.watch(f"{self.name}/{i}")) as events:
+        for i, since in enumerate(["", "now"] * 100):
+            async with contextlib.aclosing(self.client.watch(f"{self.name}/{i}", since=since)) as events:
                 first = asyncio.ensure_future(anext(events))
                 await self.client.append(f"{self.name}/{i}", "early")
                 await first
                 await self.client.append(f"{self.name}/{i}", "late")
                 self.assertEqual((await until(events, lambda event: event.type == Event.APPENDED)).data, b"early")
+
+    async def test_a_duration_counts_from_the_call_through_an_outage(self):
+        client, current, stream, handled = self.client, Cluster.current, f"{self.name}/s", asyncio.Queue()
+        began = time.monotonic()
+        await client.append(stream, "inside")
+        window = math.ceil(time.monotonic() - began) + 3
+        since, outage = f"{window}s", asyncio.create_task(asyncio.sleep(window))
+
+        async def late(*arguments):
+            await outage
+            return await current(*arguments)
+
+        with mock.patch.object(Cluster, "current", late):
+            read = asyncio.create_task(client.read(stream, since=since))
+            watched = asyncio.create_task(until(client.watch(stream, since=since), lambda event: event.data))
+            member = asyncio.create_task(client.consume(self.name, f"{self.name}/", handled.put, start=since))
+            await outage
+            await client.append(stream, "later")
+            first = [*(await read).events[:1], await watched, await handled.get()]
+            member.cancel()
+            await asyncio.wait([member])
+        self.assertEqual([event.data for event in first], [b"inside"] * 3)
 
     async def test_a_watch_that_is_cancelled_before_it_runs_holds_no_append(self):
         events = self.client.watch(self.name)
@@ -269,7 +292,8 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
 
         async def cut_off(node, method, request, *rest):
-            if method == "Acknowledge" or (method == "Register" and "inner" in request.registration.service):
+            renewing = method == "Acknowledge" and not request.leave
+            if renewing or (method == "Register" and "inner" in request.registration.service):
                 stuck.set()
                 await healed.wait()
             return await unary(node, method, request, *rest)
@@ -301,6 +325,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                     await asyncio.sleep(0)
                 stopped = leader.done()
                 healed.set()
+                await asyncio.sleep(0)
                 self.assertTrue(stopped)
                 self.assertIsInstance(leader.exception(), LeaseLostError)
 

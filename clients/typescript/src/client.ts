@@ -99,7 +99,7 @@ export class Tideline implements AsyncDisposable {
 
   /** Returns one page of a stream, oldest first. While it has `more`, go on from its `cursor`. */
   read(stream: string, { signal, ...options }: ReadOptions = {}): Promise<api.ReadResponse> {
-    return this.#cluster.call("read", { ...options, stream }, { signal });
+    return this.#cluster.read({ ...options, stream }, { signal });
   }
 
   /** Returns a stream's newest events, oldest first. */
@@ -142,7 +142,7 @@ export class Tideline implements AsyncDisposable {
    * It throws DATA_LOSS if it reaches lost records, until that loss is accepted.
    */
   watch(source: WatchSource, { after, since, signal }: WatchOptions = {}): AsyncGenerator<api.Event, never> {
-    return watch(this.#cluster, { ...source, after, since }, signal);
+    return watch(this.#cluster, { ...source, after, since }, now(), signal);
   }
 
   /** Registers an instance, in place of any of that name, and renews it until the lease ends. */

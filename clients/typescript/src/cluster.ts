@@ -7,7 +7,7 @@ import { Connection, type Method, prepare, type Request, type Response } from ".
 import { fromStatus, hasCode, isTransient, RefusedError, TidelineError, UnknownOutcomeError } from "./errors.js";
 import type { Outcomes } from "./generated/tideline.js";
 import { Producer } from "./producer.js";
-import { Condition, now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
+import { Condition, msSince, now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
 
 /** The silence that a node is allowed. It doubles after each lap in which no node would do. */
 const SHORTEST_SILENCE = 400;
@@ -192,6 +192,14 @@ export class Cluster {
   async call<M extends Method>(method: M, request: Request<M>, policy: Policy): Promise<Response<M>> {
     const call = prepare(method, request);
     return await this.#repeat(policy, (node, timeoutMs) => node.unary(call, timeoutMs, policy.signal));
+  }
+
+  /** Is `call` for a Read, whose durations count from now in every try. */
+  async read(request: Request<"read">, policy: Policy): Promise<Response<"read">> {
+    const asked = now();
+    const late = () => prepare("read", { ...request, waitedMs: msSince(asked) });
+    late(); // A bad argument fails at once, even in an outage.
+    return await this.#repeat(policy, (node, timeoutMs) => node.unary(late(), timeoutMs, policy.signal));
   }
 
   /** Is `call` for a read whose answer comes in pages. They are all from one try. */

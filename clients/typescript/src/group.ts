@@ -8,7 +8,7 @@ import { hasCode, LeaseLostError, TidelineError } from "./errors.js";
 import type { AcknowledgeRequest_Failure as Failure, Batch, Event } from "./generated/tideline.js";
 import { DEFAULT_TTL } from "./lease.js";
 import { uint32 } from "./numbers.js";
-import { Condition, now, onAbort, pause, RETRY_PAUSE } from "./waiting.js";
+import { Condition, msSince, now, onAbort, pause, RETRY_PAUSE } from "./waiting.js";
 import { mayResume } from "./watch.js";
 
 /** How long a node has to take a new member in, and to let one go. */
@@ -28,8 +28,11 @@ export interface ConsumeOptions {
   ttlMs?: number;
   /** How many streams are handled side by side. The default is 32, and the limit 1,000. */
   concurrency?: number;
-  /** Hears that retention may have removed events before the group got to them. The default is a process warning. */
-  onResync?: (event: Event) => void;
+  /**
+   * Hears that retention may have removed events before the group got to them. The default is a process warning.
+   * Like the handler, it is awaited, and is tried again if it throws.
+   */
+  onResync?: (event: Event) => unknown;
   /** Ends the member. `consume` waits for its handlers, passes its streams on, and returns. */
   signal?: AbortSignal;
 }
@@ -54,17 +57,18 @@ export async function consume(
 ): Promise<void> {
   const { from, parkAfter, ttlMs, concurrency, signal } = options;
   const request = { group, streams, from, parkAfter, ttlMs, maxBatches: uint32("concurrency", concurrency ?? 0) };
-  let call = prepare("consume", request);
+  prepare("consume", request); // A bad argument fails at once, even in an outage.
+  const asked = now();
   try {
-    for (let joined = false, backoff = FIRST_BACKOFF; ;) {
+    for (let joined = false, generation = 0n, backoff = FIRST_BACKOFF; ;) {
       const { addr } = await cluster.current(Infinity, signal);
       // A member that moves leaves its streams waiting for a TTL. So it has a connection of its own, and stays while its lease does.
       const member = new Member(new Connection(addr, cluster.config), handler, options);
       const began = now();
-      const why = await member.run(cluster, call);
+      const why = await member.run(cluster, prepare("consume", { ...request, generation, waitedMs: msSince(asked) }));
       joined ||= member.joined;
       // The next member must not make the group anew.
-      if (member.joined) call = prepare("consume", { ...request, generation: member.generation });
+      if (member.joined) generation = member.generation;
       if (!mayResume(why, joined) && !(member.joined && hasCode(why, "NOT_FOUND"))) throw why;
       if (now() - began >= STEADY) backoff = FIRST_BACKOFF;
       if (member.joined && (hasCode(why, "NOT_FOUND") || why instanceof LeaseLostError)) {
@@ -189,7 +193,7 @@ class Member {
     try {
       for (const event of events) {
         if (!this.#mayWork()) signal.throwIfAborted();
-        if (event.type === "RESYNC") (this.options.onResync ?? warn)(event);
+        if (event.type === "RESYNC") await (this.options.onResync ?? warn)(event);
         else await this.handler(event, { signal, wasParked, failures: handled === 0 ? failures : 0 });
         handled++;
         await setImmediate(); // A handler that never waits must not keep the acknowledgements from going out.

@@ -6,6 +6,10 @@ export function now(): number {
   return performance.now();
 }
 
+export function msSince(moment: number): bigint {
+  return BigInt(Math.floor(now() - moment));
+}
+
 /** Calls `listener` when a signal aborts, or at once if one has. It returns a function that stops listening. */
 export function onAbort(signals: (AbortSignal | undefined)[], listener: (reason: Error) => void): () => void {
   const check = () => {

@@ -2,7 +2,7 @@ import type { Cluster } from "./cluster.js";
 import { Connection, prepare, type Request } from "./connection.js";
 import { hasCode, isTransient, RefusedError, TidelineError } from "./errors.js";
 import type { Event, Registration } from "./generated/tideline.js";
-import { now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
+import { msSince, now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
 
 /** A watch hears something every 2 s. The limit doubles while no node does better, as behind a crowd of new watches. */
 const SHORTEST_SILENCE = 5000;
@@ -19,11 +19,13 @@ export function mayResume(error: unknown, begun: boolean): boolean {
 export async function* watch(
   cluster: Cluster,
   request: Request<"watch">,
+  asked: number,
   signal?: AbortSignal,
 ): AsyncGenerator<Event, never> {
   const { stream, streams, after, since } = request;
-  const events = follow(cluster, request, signal);
-  if (after || since || (stream ?? streams) === undefined) return yield* events;
+  const events = follow(cluster, request, asked, signal);
+  const isFixed = after || since === "oldest" || since?.includes(":"); // Only a time of day has a colon.
+  if (isFixed || (stream ?? streams) === undefined) return yield* events;
   const release = cluster.producer.hold((name) => (streams === undefined ? name === stream : name.startsWith(streams)));
   try {
     yield (await events.next().finally(release)).value;
@@ -37,6 +39,7 @@ export async function* watch(
 async function* follow(
   cluster: Cluster,
   request: Request<"watch">,
+  asked: number,
   signal?: AbortSignal,
   onCall?: (at: number) => void,
 ): AsyncGenerator<Event, never> {
@@ -57,7 +60,7 @@ async function* follow(
       const called = now();
       onCall?.(called);
       for await (const event of connection.stream(
-        prepare("watch", { ...request, after, pages: true }),
+        prepare("watch", { ...request, after, pages: true, waitedMs: msSince(asked) }),
         Infinity,
         call.signal,
       )) {
@@ -110,7 +113,7 @@ export async function* watchRegistrations<T>(
 ): AsyncGenerator<WatchedList<T>, void> {
   const instances = new Map<string, Registration>();
   let [called, freshness] = [0, { asOf: -Infinity }];
-  const events = follow(cluster, request, signal, (at) => (called = at));
+  const events = follow(cluster, request, now(), signal, (at) => (called = at));
   for await (const { type, registration, instances: listed, asOfMs } of events) {
     let { asOf } = freshness;
     if (type === "PROGRESS") freshness.asOf = Math.max(asOf, called + Number(asOfMs));

@@ -95,6 +95,56 @@ test("a put and a waiter get past a loss that a get reports", async (t) => {
   assert.deepEqual(Object.values(refusals).flat(), []);
 });
 
+test("a watch since now misses no append that follows it", async () => {
+  for (let i = 0; i < 50; i++) {
+    const stream = unique();
+    const events = client.watch({ stream }, { since: "now" });
+    const first = until(events, ({ type }) => type === "APPENDED");
+    await client.append(stream, "early");
+    while (!(await Promise.race([first, setTimeout(100)]))) await client.append(stream, "late");
+    assert.equal((await first).data.toString(), "early");
+    await events.return();
+  }
+});
+
+test("a duration counts from the call through an outage", async (t) => {
+  const { Cluster } = await import(new URL("cluster.js", import.meta.resolve("@harborline/tideline")));
+  const [{ current }, group, stop, began] = [Cluster.prototype, unique(), new AbortController(), performance.now()];
+  const stream = `${group}/s`;
+  await client.append(stream, "inside");
+  const window = Math.ceil(performance.now() - began) + 4000;
+  const [since, outage, handled] = [`${window}ms`, setTimeout(window), []];
+  t.mock.method(Cluster.prototype, "current", function (...rest) {
+    return outage.then(() => current.apply(this, rest));
+  });
+  const handle = (event) => (handled.push(event), stop.abort());
+  const [page, watched] = await Promise.all([
+    client.read(stream, { since }),
+    until(client.watch({ stream }, { since }), ({ type }) => type === "APPENDED"),
+    client.consume(group, `${group}/`, handle, { from: since, signal: stop.signal }),
+    outage.then(() => client.append(stream, "later")),
+  ]);
+  assert.deepEqual([texts(page)[0], ...texts({ events: [watched, handled[0]] })], ["inside", "inside", "inside"]);
+});
+
+test("a resync whose async handler fails is not acknowledged", async (t) => {
+  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  const [{ stream }, group, stop, told] = [Connection.prototype, unique(), new AbortController(), []];
+  await client.append(`${group}/s`, ["gap", "after"]);
+  t.mock.method(Connection.prototype, "stream", async function* (...rest) {
+    for await (const batch of stream.apply(this, rest)) {
+      for (const event of batch.events ?? []) if (event.data.toString() === "gap") event.type = "RESYNC";
+      yield batch;
+    }
+  });
+  const onResync = async () => {
+    await setTimeout(10);
+    if (told.push("resync") === 1) throw new Error("the database is down");
+  };
+  await client.consume(group, `${group}/`, () => (told.push("event"), stop.abort()), { onResync, signal: stop.signal });
+  assert.deepEqual(told.slice(0, 2), ["resync", "resync"]);
+});
+
 test("a header may have any name", async () => {
   const [stream, headers] = [unique(), JSON.parse('{"__proto__": "a", "constructor": "b", "é": "\\ufeff"}')];
   await client.append(stream, "x", { headers });

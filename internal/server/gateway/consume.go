@@ -48,10 +48,11 @@ type member struct {
 
 // Consume implements api.TidelineServer.
 func (g *Gateway) Consume(r *api.ConsumeRequest, stream api.Tideline_ConsumeServer) error {
+	asked := askedAt(time.Now(), r.WaitedMs)
 	return g.follow(stream.Context(), func(ctx context.Context, t *tenant) error {
 		ctx, end := context.WithCancelCause(ctx)
 		defer end(nil)
-		m, err := join(ctx, t.client, r, end)
+		m, err := join(ctx, t.client, r, asked, end)
 		if err != nil {
 			return forbidden(err)
 		}
@@ -66,8 +67,8 @@ func (g *Gateway) Consume(r *api.ConsumeRequest, stream api.Tideline_ConsumeServ
 	})
 }
 
-func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, end context.CancelCauseFunc) (*member, error) {
-	start, startErr := client.ParseStart(cmp.Or(r.From, "oldest"))
+func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, asked time.Time, end context.CancelCauseFunc) (*member, error) {
+	start, startErr := client.ParseStartAsOf(cmp.Or(r.From, "oldest"), asked)
 	cluster, err := c.Cluster(ctx)
 	switch err := cmp.Or(startErr, err); {
 	case err != nil:

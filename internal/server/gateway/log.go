@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 	"unicode/utf8"
 
@@ -63,13 +64,20 @@ func toMark(ctx context.Context, c *client.Client, encoded []byte) (*client.Mark
 	return &mark, err
 }
 
+// askedAt returns when a caller first asked, by this node's clock, since the caller's own may be wrong.
+func askedAt(called time.Time, waitedMs uint64) time.Time {
+	const longest = uint64(math.MaxInt64 / time.Millisecond)
+	return called.Add(-time.Duration(min(waitedMs, longest)) * time.Millisecond)
+}
+
 // Read implements api.TidelineServer.
 func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
 	options := client.ReadOptions{After: client.Cursor(r.After), Limit: int(r.Limit), MaxStaleness: duration(r.MaxStalenessMs), IncludeUnsure: r.IncludeUnsure}
+	asked := askedAt(time.Now(), r.WaitedMs)
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ReadResponse, error) {
 		var badSince, badUntil error
-		options.Since, badSince = client.ParseTime(r.Since)
-		options.Until, badUntil = client.ParseTime(r.Until)
+		options.Since, badSince = client.ParseTimeAsOf(r.Since, asked)
+		options.Until, badUntil = client.ParseTimeAsOf(r.Until, asked)
 		if err := cmp.Or(badSince, badUntil); err != nil {
 			return nil, err
 		}
@@ -109,7 +117,7 @@ func (g *Gateway) watch(ctx context.Context, t *tenant, r *api.WatchRequest, cal
 	if err != nil {
 		return err
 	}
-	since, err := client.ParseTime(r.Since)
+	since, err := client.ParseTimeAsOf(r.Since, askedAt(called, r.WaitedMs))
 	if err != nil {
 		return err
 	}

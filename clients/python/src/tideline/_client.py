@@ -1,8 +1,9 @@
 import asyncio
 import os
 import re
-from collections.abc import AsyncGenerator, Iterable, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
+from time import monotonic
 from typing import Self, TypeVar
 
 from google.protobuf.message import Message
@@ -11,11 +12,12 @@ from . import _group, _lock, _values, _watch
 from . import tideline_pb2 as api
 from ._cluster import Cluster, InDoubt, closed_error
 from ._config import configure
-from ._connection import SERVICE
+from ._connection import SERVICE, Connection
 from ._errors import ConflictError
 from ._lease import Lease, register
 from ._numbers import ms, ttl_ms, whole
 from ._staleness import WatchedList
+from ._waiting import ms_since
 
 Response = TypeVar("Response", bound=Message)
 _READS = re.compile("Read|Get|List|Load|Discover|Groups$|Parked$|Namespaces$|Status$|Mark$")
@@ -96,7 +98,13 @@ class Tideline:
             until=until,
             max_staleness_ms=ms("max_staleness", max_staleness),
         )
-        return await self._cluster.call("Read", request, api.ReadResponse)
+        asked = monotonic()
+
+        def attempt(node: Connection, seconds: float) -> Awaitable[api.ReadResponse]:
+            request.waited_ms = ms_since(asked)
+            return node.unary("Read", request, seconds)
+
+        return await self._cluster.repeat(attempt)
 
     async def read_last(self, stream: str, count: int = 1, *, max_staleness: float = 0) -> api.ReadResponse:
         """Returns a stream's newest events, oldest first."""

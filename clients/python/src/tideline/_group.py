@@ -9,7 +9,7 @@ from ._cluster import Cluster, log
 from ._connection import Connection
 from ._errors import LeaseLostError, TidelineError, may_resume
 from ._leeway import LEAVING_WAIT, allow, exclusive
-from ._waiting import pause, wait
+from ._waiting import ms_since, pause, wait
 
 # How long a node has to take a new member in, and to let one go.
 JOIN_TIMEOUT, LEAVE_TIMEOUT = 10, 2
@@ -24,10 +24,11 @@ async def warn(event: api.Event) -> None:
 
 
 async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handler, on_resync: Handler) -> None:
-    joined, backoff = False, FIRST_BACKOFF
+    joined, backoff, asked = False, FIRST_BACKOFF, monotonic()
     while True:
         # A member that moves leaves its streams waiting for a TTL. So it has its own connection, and stays there.
         node = cluster.dial((await cluster.current(math.inf)).addr)
+        request.waited_ms = ms_since(asked)
         member = _Member(node, request, handler, on_resync)
         began = monotonic()
         running = asyncio.create_task(member.run(cluster))

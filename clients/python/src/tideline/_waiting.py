@@ -3,6 +3,11 @@ import contextlib
 import math
 import random
 from collections.abc import Callable
+from time import monotonic
+
+
+def ms_since(moment: float) -> int:
+    return int((monotonic() - moment) * 1000)
 
 
 async def pause(seconds: float = 0.05) -> None:

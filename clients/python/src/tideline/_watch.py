@@ -10,7 +10,7 @@ from ._cluster import Cluster
 from ._connection import Connection, SilenceError
 from ._errors import RefusedError, TidelineError, may_resume
 from ._staleness import Freshness, WatchedList
-from ._waiting import pause
+from ._waiting import ms_since, pause
 from .tideline_pb2 import Event
 
 # A watch hears something every 2 s. The limit doubles while no node does better, as behind a crowd of new watches.
@@ -27,9 +27,11 @@ def watch(cluster: Cluster, request: api.WatchRequest) -> AsyncGenerator[Event]:
     def covers(stream: str) -> bool:
         return stream.startswith(request.streams) if request.HasField("streams") else stream == request.stream
 
-    if request.WhichOneof("source") in ("stream", "streams") and not (request.after or request.since):
-        return _FromNow(_follow(cluster, request), lambda: cluster.producer.hold(covers))
-    return _follow(cluster, request)
+    events = _follow(cluster, request, time.monotonic())
+    is_fixed = request.after or request.since == "oldest" or ":" in request.since  # Only a time of day has a colon.
+    if request.WhichOneof("source") in ("stream", "streams") and not is_fixed:
+        return _FromNow(events, lambda: cluster.producer.hold(covers))
+    return events
 
 
 _Hold = Callable[[], contextlib.AbstractContextManager[None]]
@@ -71,7 +73,7 @@ async def _hold_until_first(events: AsyncGenerator[Event], hold: _Hold) -> Async
 
 
 async def _follow(
-    cluster: Cluster, request: api.WatchRequest, on_call: Callable[[float], None] | None = None
+    cluster: Cluster, request: api.WatchRequest, asked: float, on_call: Callable[[float], None] | None = None
 ) -> AsyncGenerator[Event]:
     """Yields each event once and in order, through any number of calls. `on_call` gets the time of each."""
     request.pages, begun, silences = True, False, 0
@@ -81,7 +83,7 @@ async def _follow(
                 node = stack.enter_context(contextlib.closing(cluster.dial(cluster.addr_after(silences))))
             else:
                 node = await cluster.current(math.inf if begun else cluster.deadline())
-            called = time.monotonic()
+            called, request.waited_ms = time.monotonic(), ms_since(asked)
             if on_call:
                 on_call(called)
             events = _whole_events(node, request, min(SHORTEST_SILENCE << silences, LONGEST_SILENCE))
@@ -125,7 +127,7 @@ async def watch_registrations(
         nonlocal called
         called = at
 
-    async with contextlib.aclosing(_follow(cluster, request, note_call)) as events:
+    async with contextlib.aclosing(_follow(cluster, request, time.monotonic(), note_call)) as events:
         async for event in events:
             as_of = freshness.as_of
             match event.type:
