@@ -38,8 +38,8 @@ type Member struct {
 	ready  []*memberStream
 	inHand roster[*Batch]
 	// barriers have yet to be answered.
-	barriers         []barrier
-	acking, shedding timer
+	barriers []barrier
+	acking   timer
 
 	// left has those to call when it has finished leaving.
 	leaving bool
@@ -51,7 +51,7 @@ type Member struct {
 func (s *Session) Join(config MemberConfig, notify func()) *Member {
 	config.Window = min(config.Window, maxWindow)
 	m := &Member{s: s, config: config, history: s.History(), notify: notify, epochs: map[uint32]uint64{}, streams: map[string]*memberStream{}}
-	m.acking.fire, m.shedding.fire, m.leaveBy.fire = m.sendAcks, m.shed, func() { m.End(ErrClosed) }
+	m.acking.fire, m.leaveBy.fire = m.sendAcks, func() { m.End(ErrClosed) }
 	s.groupMembers.add(m)
 	s.armSweep()
 	m.findNodes()
@@ -71,7 +71,6 @@ func (m *Member) End(cause error) {
 		seat.close()
 	}
 	m.s.timers.stop(&m.acking)
-	m.s.timers.stop(&m.shedding)
 	m.s.timers.stop(&m.leaveBy)
 	m.s.groupMembers.remove(m)
 	m.notify()

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/harborline/tideline/api"
 )
@@ -53,9 +52,8 @@ type Batch struct {
 	// Failures is how often the first has failed.
 	Failures uint32
 
-	stream  *memberStream
-	run     *run
-	takenAt time.Duration
+	stream *memberStream
+	run    *run
 }
 
 // A barrier waits for the batches from a shard's earlier epochs.
@@ -189,7 +187,7 @@ func (m *Member) Take(most int) *Batch {
 			continue
 		}
 		first := st.run.first
-		b := &Batch{Kind: first.Kind, Shard: first.Shard, History: m.history, Entries: st.queue[:min(most, len(st.queue))], stream: st, run: st.run, takenAt: m.s.world.Now()}
+		b := &Batch{Kind: first.Kind, Shard: first.Shard, History: m.history, Entries: st.queue[:min(most, len(st.queue))], stream: st, run: st.run}
 		if st.busy = true; st.run.next == 0 {
 			b.Failures = first.Failures
 		}

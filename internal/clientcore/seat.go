@@ -57,7 +57,6 @@ func (t *seat) onAnswer(r *api.Response) {
 		if t.missed, t.tries, t.answered = 0, 0, true; r.Run != nil {
 			t.hold(costOf(r.Entries))
 			m.receive(t, r.Run, r.Entries)
-			t.shedSoon()
 		}
 	case retryable(r.Code):
 		t.detach()

@@ -1,6 +1,6 @@
 # A large event in a slow handler holds up its member's other streams
 
-**Open.** Rank 354: While a member of a group has events in hand that are together as large as its buffer (1 MiB in Go, 128 KiB over gRPC and HTTP), it gets no other stream's events from that node. Nothing is lost. In Go, set `BufferBytes` to several times the largest event. Otherwise keep such handlers short.
+**Open.** Rank 354: While a member of a group handles an event as large as its buffer (1 MiB in Go, 128 KiB over gRPC and HTTP), it gets no other stream's events from that node. Nothing is lost. In Go, set `BufferBytes` to several times the largest event. Otherwise keep such handlers short.
 
 **How it shows.** A seat's credit comes back only when an event has been handled (`clientcore/seat.go`). A stream is held to a quarter of the window, but one event may exceed that.
 

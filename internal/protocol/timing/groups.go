@@ -8,8 +8,6 @@ const (
 	// gathers them into one record. Deliveries wait for neither. A crash repeats about that much work.
 	AckDelay    = 100 * time.Millisecond
 	ProgressGap = 2 * Sweep
-	// SlowHandler is how long a batch is in hand before a full member drops the events behind it. They are then sent twice.
-	SlowHandler = 500 * time.Millisecond
 	// A failed event is tried again after FirstRetry, and then after twice as long each time, up to LongestRetry.
 	FirstRetry   = 100 * time.Millisecond
 	LongestRetry = 30 * time.Second
