@@ -70,9 +70,6 @@ type Options struct {
 	Above uint64
 }
 
-// writtenSince is more records than a shard can have taken after its backup, which may have given out that many fencing tokens.
-const writtenSince = 1 << 36
-
 // Restore appends a backup's events to a new cluster, and saves its cursors and fences there.
 // contents must be what Verify returned for the same file. It calls progress with
 // the number of events sent so far.

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/operation"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // claimTarget makes sure that a cluster is new, and that no other restore gets it. It returns the lowest offset that a record can now have.
@@ -24,7 +27,8 @@ func claimTarget(ctx context.Context, c *client.Client, cluster client.Cluster, 
 		return 0, fmt.Errorf("this cluster already has %s: restore into a new one", found)
 	}
 	// The fences' tokens have no say, since any writer may name any number.
-	floor, err := c.BeginRestore(ctx, id, max(above, contents.lastOffset+writtenSince), contents.Unconfirmed)
+	givenOut := shardmap.FloorAfterBackup(record.Offset(contents.lastOffset), contents.Began.Unix(), time.Now().Unix())
+	floor, err := c.BeginRestore(ctx, id, max(above, uint64(givenOut)), contents.Unconfirmed)
 	switch {
 	case errors.Is(err, client.ErrDenied):
 		return 0, errors.New("nothing was restored, since only an admin can put fencing tokens above the old cluster's: use an admin's token over all names, or --certs")

@@ -19,9 +19,9 @@ type Host struct {
 	peer.Outbox
 	// Map is the newest map that the node knows, or nil until it is a member.
 	Map *shardmap.Map
-	// VouchedAt is the Unix time, in seconds, at which an operator said that this boot's disk is not an old copy, or 0.
+	// VouchedAt is the Unix time now, in seconds, once an operator has said that this boot's disk is not an old copy, or 0.
 	VouchedAt int64
-	// CopiedAt is such a time of this boot while the disk is a copy, and some epoch from before that is open, or 0.
+	// CopiedAt is the same while the disk is a copy, and some epoch from before that is open, or 0.
 	CopiedAt int64
 
 	Now   func() time.Duration

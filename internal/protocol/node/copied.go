@@ -5,6 +5,13 @@ func (n *Node) unixSeconds() int64 {
 	return max(1, (n.timeOfDay.bounded+n.host.Now().Milliseconds())/1000)
 }
 
+// redateWord keeps the time of an operator's word current. A leap may rest on it long after it was given.
+func (n *Node) redateWord() {
+	if n.host.VouchedAt != 0 {
+		n.host.VouchedAt = n.unixSeconds()
+	}
+}
+
 // doubtCopy has a directory that was copied say so in its answers to seals, until every epoch from before the copy has ended.
 func (n *Node) doubtCopy() {
 	switch {

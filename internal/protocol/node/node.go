@@ -330,6 +330,7 @@ func (n *Node) tick(now time.Duration) {
 		n.clearMendedDamage() // First, since the leader's tick leaves Raft with work that is not synced.
 	}
 	n.timeOfDay.tick(now, n.host.Map.Members)
+	n.redateWord()
 	n.doubtCopy()
 	n.detector.Tick()
 	n.tickRationing(now, now-n.lastTick)

@@ -17,6 +17,33 @@ const (
 	floorPerSecond = 1 << 22       // This keeps numbers exact in JSON for 68 years.
 )
 
+// Offsets up to clockSlack beyond a clock's floor are with that clock: another second, or another machine, explains them.
+// They skip only a little, since whatever gets ahead of the time of day is above a later floor.
+//
+// Offsets that are further ahead skip fixed distances. Each is beyond several of those that it may have forgotten:
+// a recovery beyond leaps, and a restore beyond both.
+const (
+	clockSlack      = 64 * floorPerSecond
+	recoveryIfAhead = 4 * leapCycle
+	restoreIfAhead  = 4 * recoveryIfAhead
+)
+
+// isAhead reports whether a clock's floor says nothing of what may have followed an offset. One that was never set doesn't.
+func isAhead(offset, clock record.Offset) bool {
+	return offset > clock+clockSlack || clock < clockSlack
+}
+
+// FloorAfterBackup returns an offset above any that a cluster has given out since a backup, whose highest is last.
+// The times are Unix seconds.
+func FloorAfterBackup(last record.Offset, taken, now int64) record.Offset {
+	const margin = 2 * floorPerSecond // For a leap or a recovery in this very second.
+	then, clock := FloorAbove(min(taken, now), 0), FloorAbove(now, 0)
+	if isAhead(last+margin, then) {
+		last += restoreIfAhead
+	}
+	return max(last, then) + clock - then + margin
+}
+
 func floorAt(unixSeconds int64) uint64 {
 	return uint64(min(max(unixSeconds, floorOrigin)-floorOrigin, math.MaxUint32)) * floorPerSecond
 }

@@ -30,12 +30,18 @@ type Leap struct {
 // that two leaps from one end land apart. The whole of it would soon use up the numbers that are exact in JSON.
 const leapCycle = 1 << 40
 
+// landing returns where a leap from an end goes, given the clock's floor.
+func landing(end, clock record.Offset) record.Offset {
+	if isAhead(end, clock) {
+		return end + guessedOffsets + clock%leapCycle
+	}
+	// An end that the clock has yet to pass skips from half a second's worth to a whole one, the more the later it is.
+	return max(clock, end+floorPerSecond/2+(clock+clockSlack-end)/(2*clockSlack/floorPerSecond))
+}
+
 // awaitLeap has the next close that may skip anything go beyond the floor that c names.
 func (s *Shard) awaitLeap(c Close) {
-	s.SkipTo, s.WillLeap = max(s.SkipTo, c.LeapTo), true
-	if c.LeapTo <= c.End { // The clock is behind.
-		s.SkipTo = max(s.SkipTo, c.End+guessedOffsets+c.LeapTo%leapCycle)
-	}
+	s.SkipTo, s.WillLeap = max(s.SkipTo, landing(c.End, c.LeapTo)), true
 	s.SkipToEpoch = max(s.SkipToEpoch, c.Epoch+guessedEpochs, record.Epoch(c.LeapTo))
 }
 

@@ -33,8 +33,64 @@ func TestALaterLeapFromOneEndLandsHigherOnceTheClockHasPassedIt(t *testing.T) {
 	if knownbug.Expect(t, "second-leap-ahead-of-the-clock-lands-lower", `lands lower`) {
 		return
 	}
-	end := FloorAbove(someSecond+60, 0)
-	if first, second := leapAt(someSecond, end), leapAt(someSecond+120, end); second <= first {
+	end := FloorAbove(someSecond+600, 0)
+	if first, second := leapAt(someSecond, end), leapAt(someSecond+1200, end); second <= first {
 		t.Errorf("the second leap lands lower: at %d, after %d", second, first)
+	}
+}
+
+// The second may follow within a second, or by the clock of a node that is a little behind.
+func TestRepeatedLeapsStayWithTheClock(t *testing.T) {
+	for _, behind := range []int64{0, 1, 30} {
+		first := leapAt(someSecond, 7) + 100
+		second := leapAt(someSecond-behind, first)
+		if second < first+floorPerSecond/2 || second > FloorAbove(someSecond+2, 0) {
+			t.Errorf("by a clock %d s behind, a leap from %d lands at %d", behind, first, second)
+		}
+	}
+}
+
+func TestLaterLeapsFromAnEndNearTheClockLandHigher(t *testing.T) {
+	end := FloorAbove(someSecond+60, 0)
+	for at := int64(someSecond); at < someSecond+120; at++ {
+		if first, second := leapAt(at, end), leapAt(at+1, end); second <= first {
+			t.Fatalf("a leap to %d is followed by one to %d", first, second)
+		}
+	}
+}
+
+func TestARestoreLandsAboveTheLeapsThatFollowedItsBackup(t *testing.T) {
+	for _, lead := range []int64{-86_400, 0, 30, 63, 65, 3600, 1 << 30} {
+		for _, gap := range []int64{1, 100, 86_400} {
+			last := FloorAbove(someSecond+lead, 0)
+			end, now := last, int64(someSecond)
+			for range 10 {
+				end = leapAt(now, end) + 1000
+				if floor := FloorAfterBackup(last, someSecond, now); floor <= end {
+					t.Fatalf("%d s ahead, with leaps %d s apart: the restore goes on at %d, after %d", lead, gap, floor, end)
+				}
+				now += gap
+			}
+		}
+	}
+}
+
+func TestALaterRestoreOfOneBackupLandsHigher(t *testing.T) {
+	for _, lead := range []int64{-60, 0, 30, 3600} {
+		last := FloorAbove(someSecond+lead, 0)
+		if first, second := FloorAfterBackup(last, someSecond, someSecond+5), FloorAfterBackup(last, someSecond, someSecond+6); second < first+floorPerSecond {
+			t.Errorf("%d s ahead, a restore at %d is followed by one at %d", lead, first, second)
+		}
+	}
+}
+
+func TestARecoveryLandsAboveALeapThatItHasForgotten(t *testing.T) {
+	for _, above := range []uint64{0, 1 << 52} {
+		stale := guess(cluster(3, 1, 1).Recover(Recovery{History: 1, UnixSeconds: someSecond, Above: above}), someSecond)
+		const later = someSecond + 200_000
+		leapt := leapAt(later, stale.Shards[0].Open().Start)
+		if next := guess(stale.Recover(Recovery{History: 3, UnixSeconds: later + 5}), later+5).Shards[0].Open().Start; next <= leapt {
+			t.Errorf("offset %d came after %d", next, leapt)
+		}
 	}
 }

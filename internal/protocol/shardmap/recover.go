@@ -39,8 +39,10 @@ func scatter(history uint64) uint64 { return history % (floorPerSecond / 2) }
 // Any retention may have been lengthened: see unconfirmed.go.
 func (m *Map) Recover(r Recovery) *Map {
 	next := m.branch(r.History)
-	if next.Floor = floorAt(r.UnixSeconds); next.Floor <= m.Floor {
-		// The lost store may have gone on from the old Floor, and skipped a fixed distance since.
+	// The lost store may have gone on from the old Floor, and skipped fixed distances since.
+	if next.Floor = floorAt(r.UnixSeconds); isAhead(record.Offset(m.Floor), record.Offset(next.Floor)) {
+		next.Floor = m.Floor + recoveryIfAhead
+	} else if next.Floor <= m.Floor {
 		next.Floor = m.Floor + 2*guessedOffsets
 	}
 	next.Floor = max(next.Floor, r.Above+1) + scatter(r.History)
