@@ -17,6 +17,12 @@ func (s *Shard) leapTo() record.Offset {
 	return leapAfter(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has)
 }
 
+// hasSealedWriter reports whether knownCommit includes the writer's own commit point, which is then final.
+func (s *Shard) hasSealedWriter() bool {
+	return s.log.Map.ClusterVersion() >= api.ClusterVersionCertain &&
+		slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
+}
+
 // leapAfter takes ChooseEnd's arguments. One doubted disk is enough, since the other with a record may be lost.
 func leapAfter(segment shardmap.Segment, committed record.Offset, replies []Reply, isMember func(shardmap.NodeID) bool) (floor record.Offset) {
 	unvouched := slices.Clone(replies)
@@ -40,7 +46,9 @@ func leapAfter(segment shardmap.Segment, committed record.Offset, replies []Repl
 func (l *Log) LeaptOver() string {
 	var shards []record.ShardID
 	for _, s := range l.shards {
-		if slices.ContainsFunc(s.Info().Leaps, func(leap shardmap.Leap) bool { return l.Disk.Held(s.ID, leap.Ended).End() > leap.Offsets.From }) {
+		if slices.ContainsFunc(s.Info().Leaps, func(leap shardmap.Leap) bool {
+			return !leap.Exact && l.Disk.Held(s.ID, leap.Ended).End() > leap.Offsets.From
+		}) {
 			shards = append(shards, s.ID)
 		}
 	}

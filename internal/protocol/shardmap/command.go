@@ -83,6 +83,9 @@ type Close struct {
 	Sure record.Offset `cbor:"8,keyasint,omitempty"`
 	// LeapTo is the clock's floor, if End may be too early. It needs api.ClusterVersionCertain: see leaps.go.
 	LeapTo record.Offset `cbor:"211,keyasint,omitempty"`
+	// WriterSealed says that the writer has answered the seal without having restarted, so Sure is all that it ever committed.
+	// It needs api.ClusterVersionCertain too.
+	WriterSealed bool `cbor:"212,keyasint,omitempty"`
 }
 
 // So many offsets and epochs are skipped after a guessed end if the Floor is no help, so that no
@@ -211,6 +214,8 @@ func (m *Map) close(c Close) {
 	if c.LeapTo != 0 {
 		m.edit(c.Shard).awaitLeap(c)
 	}
+	var exact bool
+	c.End, exact = m.endBeforeLeap(c)
 	if s := m.Shards[c.Shard]; s.Planned != nil && !s.IsAbandoned() {
 		// A takeover must not pass for a handover, after which lease timers follow and no routes are pushed.
 		next := s.PlannedFrom(c.End)
@@ -235,7 +240,7 @@ func (m *Map) close(c Close) {
 	}
 	s.Found, s.Planned = nil, nil
 	m.noteBranch(s, record.Range{From: shared, To: c.End})
-	c.Epoch, c.End = m.skipAll(s, c.Epoch, c.End)
+	c.Epoch, c.End = m.skipAll(s, c.Epoch, c.End, exact)
 	s.Add(Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
 	}, s.Base())

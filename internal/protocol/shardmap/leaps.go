@@ -24,6 +24,8 @@ type Leap struct {
 	Version   uint64 `cbor:"4,keyasint"`
 	Term      uint64 `cbor:"5,keyasint"`
 	TermBegan uint64 `cbor:"6,keyasint"`
+	// Exact says that the writer of Ended is known to have acknowledged nothing beyond the end.
+	Exact bool `cbor:"7,keyasint,omitempty"`
 }
 
 // leapCycle is three days of the clock's floor. That much of a clock which is behind the offsets goes into a leap, so
@@ -53,11 +55,22 @@ func (m *Map) leapAll(floor record.Offset) {
 	}
 }
 
+// endBeforeLeap returns where c ends its epoch, and whether that is at the writer's commit point, for a leap. A writer that
+// a forgotten close had deposed has given offsets of lost records to the rest. Nobody has seen those, and their clients retry.
+// lab/model/leaps checks this.
+func (m *Map) endBeforeLeap(c Close) (end record.Offset, exact bool) {
+	s := m.Shards[c.Shard]
+	if !s.WillLeap || !c.WriterSealed || m.endsOnAGuess(s) {
+		return c.End, false
+	}
+	return min(c.End, max(c.Sure, s.Open().Start)), true
+}
+
 // skipAll is skip, with any epochs that are to be skipped as well.
-func (m *Map) skipAll(s *Shard, epoch record.Epoch, end record.Offset) (record.Epoch, record.Offset) {
+func (m *Map) skipAll(s *Shard, epoch record.Epoch, end record.Offset, exact bool) (record.Epoch, record.Offset) {
 	leap := Leap{Ended: s.Open().Epoch, Resumed: max(epoch, s.SkipToEpoch) + 1, Version: m.Version, Term: m.Term, TermBegan: m.TermBegan}
 	last, next := s.skip(leap.Resumed-1, end)
-	if leap.Offsets = (record.Range{From: end, To: next}); s.WillLeap && end < next {
+	if leap.Offsets, leap.Exact = (record.Range{From: end, To: next}), exact; s.WillLeap && end < next {
 		s.Leaps = append(slices.Clip(s.Leaps), leap)
 	}
 	s.SkipToEpoch, s.WillLeap = 0, false

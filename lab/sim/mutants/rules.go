@@ -536,6 +536,9 @@ var All = append([]Mutant{
 	{"23vs", "a store that goes on by an operator's word makes no leap", []Edit{
 		{"protocol/epochstore/check.go", "s.noteWord()", ""},
 	}},
+	{"23vt", "a leap keeps what a deposed writer never committed", []Edit{
+		{"protocol/shardlog/close.go", " WriterSealed: s.hasSealedWriter(),", ""},
+	}},
 	{"23w", "a disk of the parent brings its checkpoints to a moved cluster", []Edit{
 		{"protocol/shardlog/reclaim.go", "!indexed || !known", "true || !indexed || !known"},
 	}},

@@ -155,6 +155,7 @@ var Stories = map[string]Test{
 	"23f":  story("TestNodesWithAQuorumNeverFollowARecovery"),
 	"23g":  story("TestOldMachinesThatStartBesideAMovedClusterStop"),
 	"23vs": story("TestAMistakenVouchBesideADeposedWriterLeaps"),
+	"23vt": story("TestAWriteThatADeposedWriterNumberedBeforeAMistakenVouchGetsANewOffset"),
 	"23v":  story("TestAMistakenVouchForReplicasAloneGivesNoOffsetTwice"),
 	"23w":  story("TestDisksOfAMovedClustersParentBringNothingOfTheirOwn"),
 	"24a":  story("TestACopyThatTakesANodesPlaceNeverVotesBesideIt"),

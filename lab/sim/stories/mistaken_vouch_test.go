@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 	"github.com/harborline/tideline/lab/sim/memdisk"
 )
@@ -118,14 +119,44 @@ func TestAMistakenVouchBesideADeposedWriterLeaps(t *testing.T) {
 }
 
 func TestAWriteThatWaitsAtADeposedWriterDuringAMistakenVouchGetsANewOffset(t *testing.T) {
-	if knownbug.Expect(t, "mistaken-vouch-commits-a-deposed-writers-tail", `offset \d+ was given twice`) {
-		return
-	}
 	s := begin(t, sim.Config{})
 	deposed, restored, _, lost := s.forgetATakeover()
 	s.vouch(restored, deposed)
 	next := s.client.Append(orders, "after").Must().Response
 	s.expect(next.Offset > lost.Offset, "offset %d was given twice", next.Offset)
+}
+
+func TestAWriteThatADeposedWriterNumberedBeforeAMistakenVouchGetsANewOffset(t *testing.T) {
+	s := begin(t, sim.Config{})
+	deposed, restored, _, lost := s.forgetATakeover()
+	waiting := s.client.Append(orders, "waiting")
+	s.until(func() bool {
+		return deposed.Disk.Held(0, deposed.Map().Shards[0].Open().Epoch).Has(record.Offset(lost.Offset))
+	})
+	s.vouch(restored, deposed)
+	next := waiting.Must().Response
+	s.expect(next.Offset > lost.Offset, "offset %d was given twice", next.Offset)
+	s.expectList(s.client.Read(orders), "before", "waiting")
+	w := s.client.Subscribe(watchFrom(lost))
+	s.Run(time.Second)
+	s.expectList(w.Events(), "waiting")
+	s.expect(w.Resyncs == 1, "the lost event's cursor got %d resyncs", w.Resyncs)
+}
+
+func TestTheTailOfADeposedWriterThatRestartedTakesNoLostOffset(t *testing.T) {
+	if knownbug.Expect(t, "mistaken-vouch-keeps-a-restarted-writers-tail", `cursor got 0 resyncs`) {
+		return
+	}
+	s := begin(t, sim.Config{})
+	_, _, absent, lost := s.forgetATakeover()
+	s.client.Append(orders, "waiting")
+	s.Run(time.Second)
+	s.vouch(s.cutPower(absent)...)
+	s.client = s.NewClient()
+	s.save("after")
+	w := s.client.Subscribe(watchFrom(lost))
+	s.Run(time.Second)
+	s.expect(w.Resyncs == 1, "the lost event's cursor got %d resyncs", w.Resyncs)
 }
 
 func TestWritesThatAMistakenVouchLostAreAProblemInStatus(t *testing.T) {
