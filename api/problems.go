@@ -34,6 +34,7 @@ var (
 	ProblemSplit               = problemKind("split", Critical, "TidelineCriticalProblem")
 	ProblemCheckpointUnusable  = problemKind("checkpoint_unusable", Critical, "TidelineCriticalProblem")
 	ProblemArchiveDamaged      = problemKind("archive_damaged", Critical, "TidelineCriticalProblem")
+	ProblemRecordsLeftOut      = problemKind("records_left_out", Warning, "TidelineProblem")
 	ProblemRestoring           = problemKind("restoring", Warning, "TidelineProblem")
 	ProblemNodeAbsent          = problemKind("node_absent", Warning, "TidelineNodeDown")
 	ProblemNotReady            = problemKind("not_ready", Warning, "TidelineNodeDown")

@@ -2253,6 +2253,8 @@ type Admin struct {
 	// longest TTL in use must have passed since that status. The answer is RETRY until the node's map has the change.
 	ConfirmState uint64 `protobuf:"varint,210,opt,name=confirm_state,json=confirmState,proto3" json:"confirm_state,omitempty"`
 	ConfirmLocks uint64 `protobuf:"varint,211,opt,name=confirm_locks,json=confirmLocks,proto3" json:"confirm_locks,omitempty"`
+	// The same for the problem records_left_out, and the leaps up to this map_version.
+	ConfirmLeftOut uint64 `protobuf:"varint,217,opt,name=confirm_left_out,json=confirmLeftOut,proto3" json:"confirm_left_out,omitempty"`
 	// With accept_loss or recover: the caller has waited for the longest TTL in use, so no locks will be in doubt.
 	LocksOutwaited bool `protobuf:"varint,212,opt,name=locks_outwaited,json=locksOutwaited,proto3" json:"locks_outwaited,omitempty"`
 	// Any number that a restore has drawn. With raise_floor_above it first claims the cluster, and the answer is
@@ -2427,6 +2429,13 @@ func (x *Admin) GetConfirmState() uint64 {
 func (x *Admin) GetConfirmLocks() uint64 {
 	if x != nil {
 		return x.ConfirmLocks
+	}
+	return 0
+}
+
+func (x *Admin) GetConfirmLeftOut() uint64 {
+	if x != nil {
+		return x.ConfirmLeftOut
 	}
 	return 0
 }
@@ -5251,7 +5260,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xe1\b\n" +
+	"\b_history\"\x8c\t\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -5271,7 +5280,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x11raise_floor_above\x18\xca\x01 \x01(\x04H\x00R\x0fraiseFloorAbove\x88\x01\x01\x12*\n" +
 	"\x10confirm_recovery\x18\xcb\x01 \x01(\x06R\x0fconfirmRecovery\x12$\n" +
 	"\rconfirm_state\x18\xd2\x01 \x01(\x04R\fconfirmState\x12$\n" +
-	"\rconfirm_locks\x18\xd3\x01 \x01(\x04R\fconfirmLocks\x12(\n" +
+	"\rconfirm_locks\x18\xd3\x01 \x01(\x04R\fconfirmLocks\x12)\n" +
+	"\x10confirm_left_out\x18\xd9\x01 \x01(\x04R\x0econfirmLeftOut\x12(\n" +
 	"\x0flocks_outwaited\x18\xd4\x01 \x01(\bR\x0elocksOutwaited\x12\x19\n" +
 	"\arestore\x18\x9d\x01 \x01(\x06R\arestore\x120\n" +
 	"\x13restore_unconfirmed\x18\x9e\x01 \x01(\bR\x12restoreUnconfirmed\x12)\n" +

@@ -1681,6 +1681,13 @@ func (m *Admin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
+	if m.ConfirmLeftOut != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmLeftOut))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.LocksOutwaited {
 		i--
 		if m.LocksOutwaited {
@@ -5011,6 +5018,9 @@ func (m *Admin) SizeVT() (n int) {
 	}
 	if m.LocksOutwaited {
 		n += 3
+	}
+	if m.ConfirmLeftOut != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmLeftOut))
 	}
 	if m.RestoreInDoubt {
 		n += 3
@@ -10539,6 +10549,25 @@ func (m *Admin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LocksOutwaited = bool(v != 0)
+		case 217:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmLeftOut", wireType)
+			}
+			m.ConfirmLeftOut = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmLeftOut |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 221:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreInDoubt", wireType)
@@ -21473,6 +21502,25 @@ func (m *Admin) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LocksOutwaited = bool(v != 0)
+		case 217:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmLeftOut", wireType)
+			}
+			m.ConfirmLeftOut = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmLeftOut |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 221:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoreInDoubt", wireType)

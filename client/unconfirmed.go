@@ -66,3 +66,8 @@ func (c *Client) ConfirmLocks(ctx context.Context, node *api.NodeStatus, longest
 	}
 	return c.askOne(ctx, c.deadline(ctx), node.Address, &api.Admin{ConfirmLocks: node.MapVersion}).Err
 }
+
+// ConfirmLeftOut ends the problem records_left_out, for each `tideline vouch` that a node's status knows of.
+func (c *Client) ConfirmLeftOut(ctx context.Context, node *api.NodeStatus) error {
+	return c.askOne(ctx, c.deadline(ctx), node.GetAddress(), &api.Admin{ConfirmLeftOut: node.GetMapVersion()}).Err
+}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/overview"
 )
 
@@ -34,7 +36,10 @@ With --yes it says that all of this is right. The state is then served as it is,
 are dropped by the namespaces, for good.
 
 Unless those commands had --lock-ttl, such a shard also grants no lock for 24 h. To end that
-sooner, add --lock-ttl here.`,
+sooner, add --lock-ttl here.
+
+After 'tideline vouch', it lists any disks with records that the cluster went on without, and
+--yes ends that problem in status.`,
 		Example: `  tideline confirm-recovery
   tideline confirm-recovery --yes --lock-ttl 10s`,
 		Args: arguments(0, 0),
@@ -67,8 +72,8 @@ func confirmRecovery(ctx context.Context, in invocation, yes bool, lockTTL time.
 			return err
 		}
 	}
-	node := overview.Newest(status)
-	switch settled := node.UnconfirmedRecovery == 0 && !node.StateInDoubt && !node.LocksInDoubt; {
+	node, leftOut := overview.Newest(status), noteLeftOut(in, status)
+	switch settled := node.UnconfirmedRecovery == 0 && !node.StateInDoubt && !node.LocksInDoubt && !leftOut; {
 	case settled && down != nil:
 		return down
 	case settled:
@@ -78,6 +83,9 @@ func confirmRecovery(ctx context.Context, in invocation, yes bool, lockTTL time.
 	}
 	if lockTTL, err = announceLockWait(in, lockTTL); err == nil && lockTTL != 0 {
 		err = in.client.ConfirmLocks(ctx, node, lockTTL)
+	}
+	if err == nil && leftOut {
+		err = in.client.ConfirmLeftOut(ctx, node)
 	}
 	if err != nil {
 		return err
@@ -92,6 +100,19 @@ func confirmRecovery(ctx context.Context, in invocation, yes bool, lockTTL time.
 		return fmt.Errorf("the recovery is confirmed so far, but %w", down)
 	}
 	return in.out.result(map[string]any{"confirmed": true}, "The recovery is confirmed. The state is served, and retention and limits drop events again.")
+}
+
+// noteLeftOut names each node that has the problem records_left_out, and reports whether there is one.
+func noteLeftOut(in invocation, status client.Status) (found bool) {
+	for _, n := range status.Nodes {
+		for _, p := range n.Findings {
+			if p.Kind == api.ProblemRecordsLeftOut.Name {
+				found = true
+				in.out.note("%s: %s.", n.Address, p.Text)
+			}
+		}
+	}
+	return found
 }
 
 func listUnsureValues(ctx context.Context, in invocation) error {

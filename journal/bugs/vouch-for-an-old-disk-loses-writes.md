@@ -8,8 +8,6 @@
 
 **Fix.** The shard [leaps over](../leaping-after-a-doubtful-end.md) all that may have been given out. A cursor from the lost records gets a resync or an error. A returning node that has a forgotten change of the map stops, and one that has only records beyond the end names them in its status.
 
-**Test.** `TestAMistakenVouchGivesNothingTwiceAndIsReported`, `TestANodeWithEpochsThatAMistakenVouchForgotStops` and `TestANodeWithASettingThatAMistakenVouchForgotStops`. The script took only a failed read or `status --check` for a report, and still fails so. It passes once it also reads the advice in status.
+**Test.** `TestAMistakenVouchGivesNothingTwiceAndIsReported`, `TestANodeWithEpochsThatAMistakenVouchForgotStops` and `TestANodeWithASettingThatAMistakenVouchForgotStops`. The script passes since those records are [a problem in status](status-clean-after-a-mistaken-vouch.md).
 
 **Cost.** Offsets, epochs and fencing tokens jump after a `vouch`. It takes cluster version 3.
-
-**What remains.** Records beyond the end are [advice, and no problem](status-clean-after-a-mistaken-vouch.md). No disk notes which records were acknowledged, so all three are just as they would be if the writer had died before it sent them and the word was true.

@@ -39,6 +39,8 @@ func (s *Session) admin(r *api.Request) {
 		s.confirmRecovery(r)
 	case m.ConfirmState != 0 || m.ConfirmLocks != 0:
 		s.endDoubts(r)
+	case m.ConfirmLeftOut != 0:
+		s.confirmLeftOut(r)
 	case m.SetNamespace != nil:
 		s.setNamespace(r)
 	case len(m.SwapHomes) > 0:

@@ -40,3 +40,24 @@ func (s *Session) acceptLoss(r *api.Request) {
 	})
 	s.fail(r, api.Code_RETRY, "the map does not have every loss yet")
 }
+
+// describeLeftOut reports the records that a leap has left on this disk. They are a problem until an operator has seen it.
+func (n *Node) describeLeftOut(status *api.NodeStatus) {
+	if text := n.log.LeaptOver(n.host.Map.LeapsConfirmed); text != "" {
+		status.Report(api.ProblemRecordsLeftOut.New(text + ". Once you know which, run `tideline confirm-recovery --yes`"))
+	} else if text := n.log.LeaptOver(0); text != "" {
+		status.Advice = append(status.Advice, text)
+	}
+}
+
+func (s *Session) confirmLeftOut(r *api.Request) {
+	switch m, version := s.node.host.Map, r.Admin.ConfirmLeftOut; {
+	case version > m.Version:
+		s.fail(r, api.Code_RETRY, "this node does not have that version of the map")
+	case version <= m.LeapsConfirmed || !m.HasLeaps():
+		s.Send(&api.Response{Id: r.Id})
+	default:
+		s.propose(shardmap.Command{ConfirmLeaps: version})
+		s.fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
+	}
+}

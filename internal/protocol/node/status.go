@@ -111,10 +111,9 @@ func (n *Node) Status() *api.NodeStatus {
 		status.Advice = append(status.Advice, unconfirmedAdvice)
 	}
 	n.describeDoubts(status)
-	for _, advice := range []string{n.store.LeftBehind(), n.log.LeaptOver()} {
-		if advice != "" {
-			status.Advice = append(status.Advice, advice)
-		}
+	n.describeLeftOut(status)
+	if advice := n.store.LeftBehind(); advice != "" {
+		status.Advice = append(status.Advice, advice)
 	}
 	status.ClusterVersion = uint32(m.ClusterVersion())
 	status.RetentionMs, status.Overloaded = uint64(m.Settings.Retention.Milliseconds()), view.Overloaded()

@@ -41,14 +41,15 @@ func leapAfter(segment shardmap.Segment, committed record.Offset, replies []Repl
 	return floor
 }
 
-// LeaptOver says so if this disk has records beyond an end that rests on an operator's word, or returns "".
-// No disk shows whether they were acknowledged: if the word was true, they were not.
-func (l *Log) LeaptOver() string {
+// LeaptOver says so if this disk has records beyond an end that rests on an operator's word, or returns "". It looks at the leaps
+// after a version of the map. No disk shows whether the records were acknowledged: if the word was true, they were not.
+func (l *Log) LeaptOver(after uint64) string {
 	var shards []record.ShardID
 	for _, s := range l.shards {
-		if slices.ContainsFunc(s.Info().Leaps, func(leap shardmap.Leap) bool {
-			return !leap.Exact && l.Disk.Held(s.ID, leap.Ended).End() > leap.Offsets.From
-		}) {
+		leftOut := func(leap shardmap.Leap) bool {
+			return leap.Version > after && !leap.Exact && l.Disk.Held(s.ID, leap.Ended).End() > leap.Offsets.From
+		}
+		if slices.ContainsFunc(s.Info().Leaps, leftOut) {
 			shards = append(shards, s.ID)
 		}
 	}

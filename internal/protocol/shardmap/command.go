@@ -30,6 +30,8 @@ type Command struct {
 	LeapTo record.Offset `cbor:"219,keyasint,omitempty"`
 	// LeapSince is the first term in which such a leap makes this one needless.
 	LeapSince uint64 `cbor:"218,keyasint,omitempty"`
+	// ConfirmLeaps raises the map's LeapsConfirmed. It needs api.ClusterVersionCertain.
+	ConfirmLeaps uint64 `cbor:"217,keyasint,omitempty"`
 	// Restore and Inherit need api.ClusterVersionCertain.
 	Inherit *Loss    `cbor:"158,keyasint,omitempty"`
 	Restore *Restore `cbor:"157,keyasint,omitempty"`
@@ -166,6 +168,7 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	if c.LeapSince > m.LeaptIn {
 		next.leapAll(c.LeapTo)
 	}
+	next.LeapsConfirmed = max(next.LeapsConfirmed, c.ConfirmLeaps)
 	if c.Recall != nil {
 		next.recall(*c.Recall)
 	}

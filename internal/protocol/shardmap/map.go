@@ -103,6 +103,8 @@ type Map struct {
 	TermBegan uint64 `cbor:"211,keyasint,omitempty"`
 	// LeaptIn is the last term in which every shard was told to leap, or 0.
 	LeaptIn uint64 `cbor:"219,keyasint,omitempty"`
+	// LeapsConfirmed is the version up to which an operator knows that leaps have left records out, or 0.
+	LeapsConfirmed uint64 `cbor:"217,keyasint,omitempty"`
 	// Age is the clock that retention runs on. See retention.go.
 	Age time.Duration `cbor:"8,keyasint,omitempty"`
 	// Tokens are here so that every node can check one by itself.

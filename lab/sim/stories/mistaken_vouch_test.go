@@ -49,7 +49,10 @@ func TestAMistakenVouchGivesNothingTwiceAndIsReported(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer := s.vouchForAnOldDisk(func(*sim.Node) {})
 	writer.Start()
-	s.until(func() bool { return strings.Contains(fmt.Sprint(writer.Status().Advice), "may have been acknowledged") })
+	s.until(func() bool { return strings.Contains(fmt.Sprint(writer.Status().Problems), "may have been acknowledged") })
+	s.expect(s.repeat(s.Leader(), &api.Admin{ConfirmLeftOut: s.Map().Version}).Code == api.Code_OK, "the confirmation was refused")
+	s.until(func() bool { return len(writer.Status().Problems) == 0 })
+	s.expect(strings.Contains(fmt.Sprint(writer.Status().Advice), "may have been acknowledged"), "no advice is left")
 	s.Settle()
 	s.expectList(s.NewClientOf(writer).Read(orders), "before", "after")
 }
@@ -160,9 +163,6 @@ func TestTheTailOfADeposedWriterThatRestartedTakesNoLostOffset(t *testing.T) {
 }
 
 func TestWritesThatAMistakenVouchLostAreAProblemInStatus(t *testing.T) {
-	if knownbug.Expect(t, "status-clean-after-a-mistaken-vouch", `no node has a problem`) {
-		return
-	}
 	s := begin(t, sim.Config{})
 	s.vouchForAnOldDisk(func(*sim.Node) {}).Start()
 	s.Run(30 * time.Second)
