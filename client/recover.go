@@ -76,18 +76,6 @@ func outwaitLocks(ctx context.Context, ttl time.Duration) error {
 	}
 }
 
-// checkLockTTL refuses to leave the TTL unknown in a cluster whose nodes can't yet hold locks back.
-func checkLockTTL(s Status, ttl time.Duration) error {
-	var version uint32
-	for _, n := range s.Nodes {
-		version = max(version, n.ClusterVersion)
-	}
-	if ttl == 0 && len(s.Nodes) > 0 && version < uint32(api.ClusterVersionCertain) {
-		return invalid("nothing was changed: before cluster version %d, give the longest TTL of any lock or group member as --lock-ttl", api.ClusterVersionCertain)
-	}
-	return nil
-}
-
 // recoverIf gives the order if hasWaited agrees, and otherwise fails with errLocksMayBeHeld.
 func (c *Client) recoverIf(ctx context.Context, o RecoverOptions, hasWaited func([]*api.Order_Party) bool) (Recovery, error) {
 	deadline := c.deadline(ctx)
@@ -104,9 +92,6 @@ func (c *Client) recoverIf(ctx context.Context, o RecoverOptions, hasWaited func
 			return Recovery{}, err
 		}
 		order, newest, err := planRecovery(status, o)
-		if err == nil {
-			err = checkLockTTL(status, o.LockTTL)
-		}
 		if err == nil && !hasWaited(order.Nodes) {
 			return Recovery{}, errLocksMayBeHeld
 		}
@@ -192,4 +177,17 @@ func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.Nod
 		}
 	}
 	return order, newest, nil
+}
+
+// checkKeepsDoubts refuses a loss in a cluster that can't yet put state in doubt. A node of an older release would accept it.
+func checkKeepsDoubts(s Status) error {
+	var version uint32
+	for _, n := range s.Nodes {
+		version = max(version, n.ClusterVersion)
+	}
+	hasMap := slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.MapVersion != 0 })
+	if hasMap && version < uint32(api.ClusterVersionCertain) {
+		return invalid("%s", api.LossNeedsUpgrade)
+	}
+	return nil
 }

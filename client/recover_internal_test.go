@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/harborline/tideline/api"
 )
@@ -21,12 +20,10 @@ func TestARecoveryIsRefusedBesideAnOlderRelease(t *testing.T) {
 	}
 }
 
-func TestALossNeedsTheLockTTLUntilTheUpgradeIsFinished(t *testing.T) {
-	status := Status{Nodes: []*api.NodeStatus{{ClusterVersion: uint32(api.ClusterVersionHeaders)}}}
-	if err := checkLockTTL(status, 0); !errors.Is(err, ErrInvalid) {
-		t.Errorf("without a TTL: %v", err)
-	}
-	if err := checkLockTTL(status, time.Second); err != nil {
-		t.Errorf("with a TTL: %v", err)
+func TestALossIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
+	for version, want := range map[api.ClusterVersion]error{api.ClusterVersionHeaders: ErrInvalid, api.ClusterVersionCertain: nil} {
+		if err := checkKeepsDoubts(Status{Nodes: []*api.NodeStatus{{}, {MapVersion: 1, ClusterVersion: uint32(version)}}}); !errors.Is(err, want) {
+			t.Errorf("at version %d: %v", version, err)
+		}
 	}
 }

@@ -21,7 +21,7 @@ Only the chosen ones were built, and nothing was measured.
 
 Doubts begin with the fork, and not with the order: most accepted losses are of old records, which the state has applied. Each is named by that version of the map, so a late confirmation covers no further loss.
 
-They need cluster version 3. Before it, the commands refuse without `--lock-ttl`, and a recovery's pin stands for the doubt about the state.
+They need cluster version 3. `recover` raises it, and `accept-loss` waits for it. At first a recovery's pin stood for the doubt, which [a downgrade ignored](bugs/downgrade-after-recover-ends-the-doubt.md).
 
 ## The simulator
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,6 +25,7 @@ command gives those ranges up, for good, so that the shards can go on. Acknowled
 writes may be among them. Bring back any disk that you can first.
 
 It takes a quorum of the epoch store. If that is gone for good, see 'tideline recover'.
+In the middle of an upgrade, it takes 'tideline upgrade finish' first.
 
 New offsets go on from this machine's time of day. The command refuses if the
 clocks of most nodes differ from that.
@@ -94,8 +94,6 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, lockTTL time.Durat
 	case len(listed) == 0:
 		in.out.note("No node reports a loss, so there is nothing to accept.")
 		return nil
-	case awaitsFinish(status):
-		return errors.New("nothing was changed: run `tideline upgrade finish` first, or state that has gone back would be served as sure")
 	case !yes:
 		return errors.New("nothing was changed: add --yes to give these records up for good")
 	}
@@ -106,22 +104,8 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, lockTTL time.Durat
 		return err
 	}
 	in.out.note("The cluster has given these up. Look at `tideline status` again, since one loss can hide another.")
-	if keepsDoubts(status) {
-		noteDoubts(in, lockTTL)
-	} else {
-		in.out.note("Values, fences and groups may have gone back. Before cluster version %d they are served all the same, so check them now.", api.ClusterVersionCertain)
-	}
+	noteDoubts(in, lockTTL)
 	return nil
-}
-
-func keepsDoubts(s client.Status) bool {
-	return overview.Newest(s).ClusterVersion >= uint32(api.ClusterVersionCertain)
-}
-
-// awaitsFinish reports whether the cluster would keep doubts after `upgrade finish`, which nothing prevents.
-func awaitsFinish(s client.Status) bool {
-	isOlder := func(n *api.NodeStatus) bool { return n.NewestClusterVersion < uint32(api.ClusterVersionCertain) }
-	return !keepsDoubts(s) && len(overview.Absent(s)) == 0 && !slices.ContainsFunc(s.Nodes, isOlder)
 }
 
 func describeLoss(l *api.Loss) string {

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -111,7 +110,7 @@ func (c *copying) run() error {
 			}
 		}
 	}
-	end := &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed, StateInDoubt: slices.ContainsFunc(c.known.Shards, c.known.DoubtsState)}
+	end := &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed, StateInDoubt: c.known.Doubts().State != 0}
 	end.UnsureState = c.unsureState
 	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: end}})
 }

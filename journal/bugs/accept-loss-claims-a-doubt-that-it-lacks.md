@@ -1,6 +1,6 @@
 # Before `upgrade finish`, `accept-loss` claimed a doubt that it lacked
 
-**Fixed.** It asks for `upgrade finish` first if that can work. Otherwise it says that [old state is served](accept-loss-in-mid-upgrade-serves-old-state.md).
+**Fixed.** It [asks for `upgrade finish` first](accept-loss-in-mid-upgrade-serves-old-state.md).
 
 **How it showed.** An independent test of recoveries accepted a loss at cluster version 2. The command said that no older value or fence would be served, and both were.
 
@@ -8,4 +8,4 @@
 
 **Cost.** One more command, which ends the way back to the older release.
 
-**Test.** `TestALossWaitsForAnUpgradeThatCanBeFinished`. The original script stops at the refusal, so its rerun follows that advice first.
+**Test.** `TestNoLossIsAcceptedUntilTheUpgradeIsFinished`. The original script stops at the refusal, so its rerun follows that advice first.

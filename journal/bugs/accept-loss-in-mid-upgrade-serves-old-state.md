@@ -1,9 +1,11 @@
-# A loss that is accepted before an upgrade can be finished leaves old state served as sure
+# A loss that was accepted before an upgrade could be finished left old state served as sure
 
-**Open.** Rank 161: If a loss is accepted before cluster version 3, values, fences and groups that went back are served as sure. Finish the upgrade first, if you can.
+**Found by** an independent test of recoveries, which got an old value, and passed an old fence.
 
-**How it shows.** An independent test of recoveries got an old value, and passed an old fence. The command [now refuses](accept-loss-claims-a-doubt-that-it-lacks.md) unless a member is absent or runs an older release. Go's `AcceptLoss` does not.
+**Cause.** Older nodes keep no doubt. The command [refused](accept-loss-claims-a-doubt-that-it-lacks.md) only if `upgrade finish` could work at once, for fear of leaving a cluster that had lost a member with no way on.
 
-**What could be done.** Older nodes keep no doubt, and would answer regardless. To refuse always could leave a cluster that has lost a member with no way on. Newer nodes could derive a doubt from a pin, as after `recover`. That has not been tried.
+**Fix.** Nodes and the Go client refuse before cluster version 3. There is a way on: a loss takes a quorum of the epoch store, and that is all that `node remove`, a join and `upgrade finish` need. Without a quorum, [`recover` raises the version](downgrade-after-recover-ends-the-doubt.md).
 
-**Test.** `TestALossThatIsAcceptedBesideOlderNodesPutsStateInDoubt` is expected to fail.
+**Test.** `TestNoLossIsAcceptedUntilTheUpgradeIsFinished` and `TestALossIsRefusedUntilTheUpgradeIsFinished`. The way on was followed on real nodes of both releases, with a voter and another member gone: by removing them first, by upgrading first, and with empty nodes in their place.
+
+**Cost.** The shard stays down until the upgrade is finished, and an absent member must be started or removed. The older release's own command can still have one of its nodes accept a loss.

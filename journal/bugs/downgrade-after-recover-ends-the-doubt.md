@@ -1,9 +1,13 @@
-# A node that is downgraded after `recover` ignores its doubts
+# A node that was downgraded after `recover` ignored its doubts
 
-**Open.** Rank 134: Before `upgrade finish`, a node can go back to an older release after `recover`. It then serves old state as sure, and may obey unsure deletions and stale retention.
+**Found by** a review of [doubts](../doubt-after-a-loss.md).
 
-**How it shows.** A review of [doubts](../doubt-after-a-loss.md) found it. `recover` checks each node's release only when it runs.
+**How it showed.** Before `upgrade finish`, nodes went back to the older release after a recovery, and served an old cursor as sure.
 
-**What could be done.** Have a recovery raise the cluster version, which older releases refuse. That has not been tried.
+**Cause.** `recover` checked each node's release only when it ran.
 
-**Test.** `test/open/testdata/record/downgrade-after-recover-ends-the-doubt.py` is expected to fail.
+**Fix.** The new history begins at cluster version 3, which older releases refuse. A recovery's pin no longer stands for a doubt.
+
+**Test.** `TestARefusedValueNeverPassesForASureOne` and `TestASecondRecoveryKeepsTheDoubtOfOneInMidUpgrade`. In the script, the older nodes now refuse to start.
+
+**Cost.** A recovery ends the way back to the older release.

@@ -10,4 +10,4 @@
 
 **Cost.** One field in the map.
 
-**Test.** `TestASecondRecoveryKeepsADoubtThatHadOnlyAPin`.
+**Test.** `TestASecondRecoveryKeepsTheDoubtOfOneInMidUpgrade`. A recovery [has since come to raise the version](downgrade-after-recover-ends-the-doubt.md), which replaced this fix.

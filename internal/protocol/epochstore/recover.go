@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -74,9 +73,6 @@ func (s *Store) Recover(o Order, lost []string, r shardmap.Recovery) error {
 	s.begin(next.WithFound(heldBy(survivors, len(m.Shards))).Succeeding(m, r.UnixSeconds), true)
 	return pendingf("%s is saving the new map", s.host.From.Addr)
 }
-
-// SavedClusterVersion returns that of the map which a moved node would recover from.
-func (s *Store) SavedClusterVersion() api.ClusterVersion { return s.known().ClusterVersion() }
 
 func hasLeader(addr string) error {
 	return fmt.Errorf("%s reaches a leader of the epoch store, so there is a quorum: use `tideline node remove` for a node that is gone, and `tideline accept-loss` for its records", addr)

@@ -33,8 +33,12 @@ func (s *Session) acceptLoss(r *api.Request) {
 		s.Send(&api.Response{Id: r.Id})
 		return
 	}
+	if n.host.Map.ClusterVersion() < api.ClusterVersionCertain {
+		s.fail(r, api.Code_INVALID, api.LossNeedsUpgrade)
+		return
+	}
 	seen := slices.DeleteFunc(n.log.Losses(), func(l shardmap.Loss) bool { return !slices.Contains(left, l) })
-	unixSeconds, outwaited := r.Admin.UnixSeconds, r.Admin.LocksOutwaited && n.host.Map.ClusterVersion() >= api.ClusterVersionCertain
+	unixSeconds, outwaited := r.Admin.UnixSeconds, r.Admin.LocksOutwaited
 	n.log.ConfirmLosses(seen, func(confirmed []shardmap.Loss) {
 		s.propose(shardmap.Command{Losses: confirmed, UnixSeconds: unixSeconds, LocksOutwaited: outwaited})
 	})

@@ -46,7 +46,7 @@ func (n *Node) Status() *api.NodeStatus {
 	m := n.host.Map
 	if m == nil {
 		if status.MovedFrom = n.store.MovedFrom(); status.MovedFrom != "" {
-			status.SavedMapVersion, status.ClusterVersion = n.store.SavedMap(), uint32(n.store.SavedClusterVersion())
+			status.SavedMapVersion = n.store.SavedMap()
 		}
 		return status
 	}

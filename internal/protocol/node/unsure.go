@@ -22,7 +22,7 @@ const (
 		" or until an operator states the longest TTL in use with `tideline confirm-recovery --lock-ttl`"
 )
 
-func (s *shard) doubtsState() bool { return s.node.host.Map.DoubtsState(s.Info()) }
+func (s *shard) doubtsState() bool { return s.Info().Doubts.State != 0 }
 
 func (s *shard) doubtsLocks() bool { return s.Info().Doubts.Locks != 0 }
 

@@ -39,16 +39,6 @@ func (m *Map) Doubts() (all Doubts) {
 	return all
 }
 
-// DoubtsState reports whether a shard's state from before its fork may be wrong.
-func (m *Map) DoubtsState(s *Shard) bool {
-	if s.Doubts.State != 0 {
-		return true
-	}
-	// A recovery in an earlier cluster version leaves only its pin.
-	pin := m.UnconfirmedRecovery()
-	return pin != 0 && (s.Fork.Epoch > s.RebuiltIn || s.DoubtedUnder == pin)
-}
-
 // HasEnded reports whether to end some doubts would change nothing.
 func (m *Map) HasEnded(ended Doubts) bool {
 	return !slices.ContainsFunc(m.Shards, func(s *Shard) bool { return s.Doubts.without(ended) != s.Doubts })

@@ -2,22 +2,22 @@ package shardmap
 
 import "testing"
 
-func TestASecondRecoveryKeepsADoubtThatHadOnlyAPin(t *testing.T) {
+func TestASecondRecoveryKeepsTheDoubtOfOneInMidUpgrade(t *testing.T) {
 	const day = 1_800_000_000
 	m := Found(1, []Member{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}, {ID: 3, Addr: "c"}}, 1, Settings{})
 	m = guess(m.Recover(Recovery{History: 1, UnixSeconds: day}), day)
 	open := m.Shards[0].Open()
 	m = m.Apply(m.Version+1, m.Term, Command{Forks: []Fork{{Epoch: open.Epoch, At: open.Start}}})
-	if !m.DoubtsState(m.Shards[0]) || m.Doubts().State != 0 {
-		t.Fatal("the first recovery's pin doesn't stand for a doubt")
+	if m.Doubts().State == 0 {
+		t.Fatal("the first recovery has left no doubt")
 	}
-	if m = m.Recover(Recovery{History: 2, UnixSeconds: day + 60}); !m.DoubtsState(m.Shards[0]) {
+	if m = m.Recover(Recovery{History: 2, UnixSeconds: day + 60}); m.Doubts().State == 0 {
 		t.Error("the second recovery has ended the doubt")
 	}
-	if m.dropPins(func(pin RetentionPin) bool { return pin.ID == 2 }); m.DoubtsState(m.Shards[0]) {
+	if m = m.Apply(m.Version+1, m.Term, Command{EndDoubts: &Doubts{State: m.Version}}); m.Doubts().State != 0 {
 		t.Error("the doubt outlasts its confirmation")
 	}
-	if m = m.Recover(Recovery{History: 3, UnixSeconds: day + 120}); m.DoubtsState(m.Shards[0]) {
+	if m = m.Recover(Recovery{History: 3, UnixSeconds: day + 120}); m.Doubts().State != 0 {
 		t.Error("a third recovery has brought it back")
 	}
 }

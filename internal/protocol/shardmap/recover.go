@@ -3,6 +3,7 @@ package shardmap
 import (
 	"slices"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -36,8 +37,10 @@ func scatter(history uint64) uint64 { return history % (floorPerSecond / 2) }
 // can prove that it is still open, it ends on a guess, which tells readers of a
 // loss and skips every epoch and offset that may have been used. WithFound keeps
 // what is left of those. Any token may have been revoked, so all are.
-// Any retention may have been lengthened: see unconfirmed.go.
+// Any retention may have been lengthened: see unconfirmed.go. An older release
+// would ignore such doubts, so the cluster version rises.
 func (m *Map) Recover(r Recovery) *Map {
+	m = m.atLeast(api.ClusterVersionCertain)
 	next := m.branch(r.History)
 	// The lost store may have gone on from the old Floor, and skipped fixed distances since.
 	if next.Floor = floorAt(r.UnixSeconds); isAhead(record.Offset(m.Floor), record.Offset(next.Floor)) {
@@ -66,9 +69,6 @@ func (m *Map) Recover(r Recovery) *Map {
 		shard := next.edit(record.ShardID(id))
 		shard.Abandoned, shard.RebuiltIn = s.Open().Epoch, s.Open().Epoch
 		shard.MovesSincePlan = 0
-		if s.Doubts.State == 0 && m.DoubtsState(s) {
-			shard.DoubtedUnder = r.History
-		}
 		next.noteGivenUp(shard, r.LocksOutwaited)
 		shard.Archive = s.Archive.forked(next.Floor, r.History)
 	}

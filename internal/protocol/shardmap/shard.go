@@ -108,8 +108,6 @@ type Shard struct {
 	// Doubts is what the forks have left open, and GivenUp says what the next will, or is nil. See doubt.go.
 	Doubts  Doubts   `cbor:"210,keyasint,omitzero"`
 	GivenUp *GivenUp `cbor:"220,keyasint,omitzero"`
-	// DoubtedUnder is the id of a recovery that took over the doubt for which an earlier one had only its pin, or 0.
-	DoubtedUnder uint64 `cbor:"221,keyasint,omitempty"`
 	// Archive says which records are in the bucket, and which only there. See archive.go.
 	Archive Archive `cbor:"230,keyasint,omitzero"`
 }

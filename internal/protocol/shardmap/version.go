@@ -45,3 +45,14 @@ func (m *Map) upgrade(u Upgrade) {
 	m.Settings.Version = u.To
 	m.shortenStep(step - m.AgeStep())
 }
+
+// atLeast returns a copy of m that has been upgraded to a version, unless it is there already.
+func (m *Map) atLeast(version api.ClusterVersion) *Map {
+	next, u := *m, Upgrade{To: version}
+	next.Shards = slices.Clone(m.Shards)
+	for _, n := range m.Members {
+		u.Members = append(u.Members, n.ID)
+	}
+	next.upgrade(u)
+	return &next
+}

@@ -492,7 +492,7 @@ var All = append([]Mutant{
 		{"protocol/shardmap/history.go", "s.Unsure.Has(e.Offset) && e.Record.RemovesEvents()", "false"},
 	}},
 	{"25b", "state from before a loss is served as sure", []Edit{
-		{"protocol/node/unsure.go", "s.node.host.Map.DoubtsState(s.Info())", "false"},
+		{"protocol/node/unsure.go", "s.Info().Doubts.State != 0", "false"},
 	}},
 	{"25c", "a lock is granted though a lost one's holder may run", []Edit{
 		{"protocol/node/unsure.go", "s.Info().Doubts.Locks != 0", "false"},

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -186,9 +187,12 @@ func TestARefusedValueNeverPassesForASureOne(t *testing.T) {
 	for name, version := range map[string]api.ClusterVersion{"upgraded": api.ClusterVersionCertain, "not yet": api.ClusterVersionHeaders} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, sim.Config{Tuning: node.Tuning{NewestVersion: version}})
+			s.upgrade(s.Nodes...)
+			s.Settle()
 			survivor, _ := s.deposeWith(putValue("owner", "stranded"))
 			s.NewGatewayOf(s.Writer(0)).Write(putValue("owner", "acknowledged")).Must()
 			s.rebuildFrom(survivor)
+			s.expect(s.Map().CheckVersion(api.ClusterVersionHeaders) != nil, "an older release could run in the new history")
 
 			s.expectError(s.getValue("owner"), clientcore.ErrLost)
 			s.confirmRecovery()
@@ -292,14 +296,23 @@ func TestARefusedDeletionNeverPassesForASureOne(t *testing.T) {
 	})
 }
 
-func TestALossThatIsAcceptedBesideOlderNodesPutsStateInDoubt(t *testing.T) {
-	if knownbug.Expect(t, "accept-loss-in-mid-upgrade-serves-old-state", `the old value is served as sure|D3: the value "changed" has gone back`) {
-		return
-	}
-	eachLoss(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}}, func(s *story, lose func(func())) {
-		s.client.Write(putValue("changed", "old")).Must()
-		s.Run(time.Second)
-		lose(func() { s.client.Write(putValue("changed", "new")).Must() })
-		s.expect(s.getValue("changed").Wait().Err != nil, "the old value is served as sure")
-	})
+func TestNoLossIsAcceptedUntilTheUpgradeIsFinished(t *testing.T) {
+	s := beginApart(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}})
+	s.client.Write(putValue("changed", "old")).Must()
+	s.upgrade(s.Nodes...)
+	s.Run(time.Minute)
+	writer, a, b := s.cast()
+	lag := s.Drop(all(to(b), records))
+	s.client.Write(putValue("changed", "new")).Must()
+	s.WaiveLost()
+	replaceDisks(writer, a)
+	lag.Release()
+	s.untilSaid("shard 0", "accept-loss")
+
+	answer := s.repeat(s.Leader(), &api.Admin{AcceptLoss: true, Losses: s.Losses()})
+	s.expect(strings.Contains(answer.Message, "upgrade finish"), "the order gave %v", answer)
+	s.expect(s.finishUpgrade(s.Leader()).Code == api.Code_OK, "the upgrade can't be finished")
+	s.acceptLoss()
+	s.Settle()
+	s.expectError(s.getValue("changed"), clientcore.ErrLost)
 }
