@@ -1550,7 +1550,9 @@ type Renew struct {
 	Instance    string                 `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Unless it is 0, a lease with another TTL is not renewed, and the answer is CONFLICT. A writer of an earlier release ignores it.
-	TtlMs         uint32 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	TtlMs uint32 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// As in LeaseRequest.
+	Revision      uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1611,13 @@ func (x *Renew) GetIncarnation() uint64 {
 func (x *Renew) GetTtlMs() uint32 {
 	if x != nil {
 		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Renew) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -5175,12 +5184,14 @@ const file_api_session_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
 	"\x06events\x18\x04 \x01(\rR\x06events\x12\x12\n" +
-	"\x04cost\x18\x05 \x01(\rR\x04cost\"v\n" +
+	"\x04cost\x18\x05 \x01(\rR\x04cost\"\x92\x01\n" +
 	"\x05Renew\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x15\n" +
-	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\"\xf7\x01\n" +
+	"\x06ttl_ms\x18\x04 \x01(\rR\x05ttlMs\x12\x1a\n" +
+	"\brevision\x18\n" +
+	" \x01(\x04R\brevision\"\xf7\x01\n" +
 	"\x06Filter\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tideline.v1.Filter.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

@@ -216,11 +216,18 @@ func (l *Lease) Status() LeaseStatus {
 	return status
 }
 
-// Update replaces what the registry says about the instance.
+// Update replaces what the registry says about the instance. If a recovery or an accepted loss
+// undoes that, the lease ends with ErrNoLease.
 func (l *Lease) Update(ctx context.Context, endpoint string, meta map[string]string, draining bool) (Ack, error) {
 	in := l.instance
 	in.Endpoint, in.Meta, in.Draining = endpoint, meta, draining
-	return l.client.Update(ctx, in)
+	ack, err := l.client.Update(ctx, in)
+	if err == nil {
+		l.client.mu.Lock()
+		defer l.client.unlock()
+		l.keeper.NoteUpdate(ack.Revision)
+	}
+	return ack, err
 }
 
 // Deregister ends the lease and removes the instance. If it fails, the instance

@@ -261,5 +261,5 @@ func (c *Client) beginRenewal(ctx context.Context, service, instance string, inc
 		return nil, 0, err
 	}
 	deadline, err := c.begin(ctx)
-	return &api.Renew{Service: service, Instance: instance, Incarnation: incarnation}, deadline, err
+	return &api.Renew{Service: service, Instance: instance, Incarnation: incarnation, Revision: clientcore.StatedRevision(ctx)}, deadline, err
 }

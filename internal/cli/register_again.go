@@ -39,8 +39,8 @@ func (g regainer) run(ctx context.Context) (*client.Lease, error) {
 		switch found, _ := errors.AsType[*client.ConflictError](err); {
 		case lease != nil, errors.Is(err, client.ErrDenied):
 			return lease, err
-		case found != nil && found.Incarnation < g.instance.Incarnation:
-			abandoned = found.Incarnation // A successor's is higher. This is a predecessor that a recovery has brought back.
+		case found != nil && found.Incarnation <= g.instance.Incarnation:
+			abandoned = found.Incarnation // A successor's is higher. This is a predecessor, or an earlier state of our own, that a recovery has brought back.
 		case errors.Is(err, client.ErrConflict):
 			if firstConflict.IsZero() {
 				firstConflict = time.Now()

@@ -117,6 +117,13 @@ func (l *Lease) nextTurn(sent time.Duration) time.Duration {
 // Status returns what was last notified, or the state that the lease began with.
 func (l *Lease) Status() LeaseStatus { return l.status }
 
+// NoteUpdate has later renewals name the revision of an acknowledged update, so that the lease ends if that is lost.
+func (l *Lease) NoteUpdate(revision uint64) {
+	if r := l.config.Renew; revision > r.Revision { // A renewal that is under way still has r.
+		l.config.Renew = &api.Renew{Service: r.Service, Instance: r.Instance, Incarnation: r.Incarnation, TtlMs: r.TtlMs, Revision: revision}
+	}
+}
+
 // Stop ends the renewing, with ErrClosed. It does not deregister.
 func (l *Lease) Stop() { l.end(ErrClosed) }
 

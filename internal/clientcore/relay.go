@@ -38,3 +38,19 @@ func StatedTTL(ctx context.Context) (ms uint32) {
 	ms, _ = ctx.Value(ttlKey{}).(uint32)
 	return ms
 }
+
+type revisionKey struct{}
+
+// WithRevision is for a gateway whose caller names the revision of its last update in a renewal, unless that is 0.
+func WithRevision(ctx context.Context, revision uint64) context.Context {
+	if revision == 0 {
+		return ctx
+	}
+	return context.WithValue(ctx, revisionKey{}, revision)
+}
+
+// StatedRevision returns that of WithRevision, or 0.
+func StatedRevision(ctx context.Context) (revision uint64) {
+	revision, _ = ctx.Value(revisionKey{}).(uint64)
+	return revision
+}

@@ -200,6 +200,19 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await self.drain(False)
         self.assertTrue((await self.stored()).draining)
 
+    async def test_a_renewal_names_the_last_update(self):
+        unary, named = Connection.unary, asyncio.Queue()
+
+        async def noting(node, method, request, *rest):
+            if method == "Renew":
+                named.put_nowait(request.revision)
+            return await unary(node, method, request, *rest)
+
+        lease = await self.client.register(self.name, "a", ttl=3, linger=600)
+        await update(lease, draining=True)
+        with mock.patch.object(Connection, "unary", noting):
+            self.assertGreater(await named.get(), lease.incarnation)
+
     async def test_an_update_builds_on_what_is_stored_whether_or_not_a_conflict_has_room_for_that(self):
         for size in 1, 10_000:
             lease = await self.client.register(self.name, "a", meta={"a": "x" * size}, ttl=600)

@@ -112,9 +112,10 @@ export class Lease implements AsyncDisposable {
   }
 
   async #keep(): Promise<never> {
-    const renewal = prepare("renew", this.#registration);
     for (;;) {
       await new Condition().wait(this.#renewed + this.#registration.ttlMs / 3 - now(), this.signal);
+      // It names the last update's revision, so that the lease ends if a recovery undoes that.
+      const renewal = prepare("renew", this.#registration);
       if (await this.#renew(renewal, 0, false, this.signal)) continue;
       // The client's node may only look well, and a spare may reach a frozen one. So neither way waits for the other.
       const race = new AbortController();

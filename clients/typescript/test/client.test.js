@@ -252,6 +252,21 @@ test("an update takes its arguments at the call, and is stored beside an operato
   assert.equal((await stored(service)).draining, true);
 });
 
+test("a renewal names the last update", async (t) => {
+  const { LeaseRequest } = await import(new URL("generated/tideline.js", import.meta.resolve("@harborline/tideline")));
+  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  const lease = await client.register(unique(), "a", { ttlMs: 3000, lingerMs: 600_000 });
+  await update(lease, { draining: true });
+  const { mock } = t.mock.method(Connection.prototype, "unary");
+  const namesIt = ({ arguments: [call] }) => {
+    const renewal = call.path.endsWith("/Renew") && LeaseRequest.decode(call.body);
+    return renewal.incarnation === lease.incarnation && renewal.revision > lease.incarnation;
+  };
+  const signal = AbortSignal.timeout(60_000);
+  while (!mock.calls.some(namesIt)) await setTimeout(100, undefined, { signal });
+  lease.abandon();
+});
+
 test("an update builds on what is stored, whether or not a conflict has room for that", async () => {
   for (const size of [1, 10_000]) {
     const service = unique();

@@ -55,7 +55,7 @@ func (s *shard) tryRenewal(r renewal) {
 	code := api.Code_NO_LEASE
 	if s.registry.Leases.HasOtherTTL(r.key(), m) {
 		code = api.Code_CONFLICT
-	} else if !s.mayHaveLostItsTurn(r.key(), m.Incarnation) {
+	} else if !s.mayHaveLostItsTurn(r.key(), m.Incarnation) && !s.hasLostUpdate(r.key(), m) {
 		code = s.registry.Leases.Renew(r.key(), m.Incarnation, r.arrived, s.node.host.Now())
 	}
 	if code == api.Code_RETRY && s.registry.Leases.AwaitsRevival(r.key(), m.Incarnation) {

@@ -97,6 +97,20 @@ func (s *shard) mayHaveLostItsTurn(key registry.Key, incarnation uint64) bool {
 	return reg != nil && (api.IsQueue(key.Service) || s.doubtsGroup(key.Service) || s.doubtsLocks() && (reg.Lock || api.TakesTurns(key.Service)))
 }
 
+// hasLostUpdate reports whether the state has gone on without the update that a renewal names. The lease is not
+// renewed, or what its holder has taken back, such as that it is well, would be offered for good.
+func (s *shard) hasLostUpdate(key registry.Key, r *api.Renew) bool {
+	if r.Revision <= r.Incarnation {
+		return false
+	}
+	update, info := record.Offset(r.Revision-1), s.Info()
+	if !info.Lost.Has(update) {
+		return false
+	}
+	reg := s.registry.Table.Get(key) // An operator's drain may have given it a later revision since.
+	return registry.Check(reg, r.Incarnation) == api.Code_OK && (reg.Revision < r.Revision || info.Fork.Skips(update))
+}
+
 // leaveFork appends a record that does nothing, if the log ends where the state forked. A watcher that has seen
 // the lost changes can have that cursor, so one that got it with its resync would be told to resync again.
 func (s *shard) leaveFork() {

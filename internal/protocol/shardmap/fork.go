@@ -20,6 +20,9 @@ type Fork struct {
 
 func (f Fork) passed() record.Range { return record.Range{From: f.At - f.Span, To: f.At} }
 
+// Skips reports whether the state went on without a lost record.
+func (f Fork) Skips(lost record.Offset) bool { return f.At-f.Span <= lost && lost < f.At }
+
 // Overrules reports whether a state at next, whose own latest fork was in the given epoch, is void.
 func (f Fork) Overrules(next record.Offset, forkedIn record.Epoch) bool {
 	return next >= f.At && forkedIn < f.Epoch

@@ -325,7 +325,7 @@ func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
 	}
 	if p.tenant.renewals.Add(1) > maxRenewals {
 		done(errTooManyRenewals)
-	} else if err := p.client.RenewAsync(ctx, r.Service, r.Instance, r.Incarnation, done); err != nil {
+	} else if err := p.client.RenewAsync(clientcore.WithRevision(ctx, r.Revision), r.Service, r.Instance, r.Incarnation, done); err != nil {
 		done(err)
 	}
 }

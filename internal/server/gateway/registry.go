@@ -37,7 +37,7 @@ func holderOf(r *api.Registration) string { return r.GetService() + " " + r.GetI
 // Renew implements api.TidelineServer.
 func (g *Gateway) Renew(ctx context.Context, r *api.LeaseRequest) (*api.RenewResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RenewResponse, error) {
-		return &api.RenewResponse{}, c.Renew(ctx, r.Service, r.Instance, r.Incarnation)
+		return &api.RenewResponse{}, c.Renew(clientcore.WithRevision(ctx, r.Revision), r.Service, r.Instance, r.Incarnation)
 	})
 }
 

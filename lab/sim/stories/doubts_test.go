@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -315,4 +316,25 @@ func TestNoLossIsAcceptedUntilTheUpgradeIsFinished(t *testing.T) {
 	s.acceptLoss()
 	s.Settle()
 	s.expectError(s.getValue("changed"), clientcore.ErrLost)
+}
+
+func TestALeaseWhoseUpdateWasLostIsNotRenewed(t *testing.T) {
+	eachLoss(t, sim.Config{}, func(s *story, lose func(func())) {
+		update := func(r *api.Renew, drained *bool) uint64 {
+			in := &api.Instance{Service: r.Service, Instance: r.Instance, Incarnation: r.Incarnation, Draining: true, Drained: drained}
+			return s.client.Write(clientcore.Replacing(&api.Write{Name: r.Service, Update: in})).Must().Response.Offset + 1
+		}
+		renew := func(r *api.Renew, want api.Code) { s.expectCode(s.Dial(s.Writer(0)).Send(&api.Request{Renew: r}), want) }
+		kept, undone := s.client.Register(billing, "kept", time.Hour).Must().Renewal(), s.client.Register(billing, "undone", time.Hour).Must().Renewal()
+		kept.Revision = update(kept, nil)
+		s.Run(timing.CheckpointAfter + 5*time.Second)
+		lose(func() { undone.Revision = update(undone, nil) })
+		renew(kept, api.Code_OK)
+		renew(undone, api.Code_NO_LEASE)
+
+		update(kept, new(false)) // An operator's drain or its end gives a later revision.
+		update(undone, new(false))
+		renew(kept, api.Code_OK)
+		renew(undone, api.Code_NO_LEASE)
+	})
 }

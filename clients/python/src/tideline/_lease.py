@@ -150,6 +150,7 @@ class Lease:
             self._asked = new
             raise
         self._registration = self._asked = new
+        self._name.revision = new.revision  # The lease then ends if a recovery undoes the update.
 
     async def _stored(self, found: api.Conflict, deadline: float) -> api.Registration:
         """Returns what an update must build on after a conflict."""
