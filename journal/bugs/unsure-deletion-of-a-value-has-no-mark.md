@@ -1,9 +1,13 @@
-# An unsure deletion of a value has no mark
+# An unsure deletion of a value was obeyed, and had no mark
 
-**Open.** Rank 162: After a confirmed recovery, a key whose deletion may never have been committed is absent, with no mark. Check for missing keys before you confirm.
+**Found by** a review of [doubts](../doubt-after-a-loss.md).
 
-**How it shows.** A review of [doubts](../doubt-after-a-loss.md) found it. A deposed writer numbers a deletion, and is the only survivor. `confirm-recovery` does not list the key.
+**How it showed.** A deposed writer numbered a deletion, and was the only survivor. After the recovery the key was absent, and `confirm-recovery` did not list it.
 
-**What could be done.** Leave such a deletion out, as for a stream, and mark the value. That has not been tried.
+**Cause.** Only a value that exists can carry the mark.
 
-**Test.** `TestARefusedDeletionNeverPassesForASureOne` is expected to fail.
+**Fix.** The deletion is left out, as a stream's is. The value is marked and listed.
+
+**Test.** `TestARefusedDeletionNeverPassesForASureOne`.
+
+**Cost.** A deletion that was acknowledged but is unsure must be repeated.

@@ -211,6 +211,22 @@ func (m *Machine) Apply(e record.Entry) {
 	m.pending.Applied(name, e.Offset)
 }
 
+// Spare takes an unsure record in Apply's place if that would delete a value, and reports whether it did.
+// The value stays, as if the record had saved it, and so is marked and listed as unsure.
+func (m *Machine) Spare(e record.Entry) bool {
+	if e.Record.Kind() != record.CursorSaved || len(e.Record.Data()) > 0 {
+		return false
+	}
+	name := string(e.Record.Name())
+	c, exists := m.saved[name]
+	if exists {
+		c.revision = machine.Revision(e.Offset)
+		m.saved[name] = c
+		m.pending.Applied(name, e.Offset)
+	}
+	return exists
+}
+
 // Renumber gives each value that an unsure record saved the last revision of the loss around it, which no write has had.
 // Otherwise a caller whose lost write had the same offset could replace a value that it has never seen.
 func (m *Machine) Renumber(unsure, losses record.Ranges) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -283,9 +282,6 @@ func TestAGroupInDoubtHasNoMembers(t *testing.T) {
 }
 
 func TestARefusedDeletionNeverPassesForASureOne(t *testing.T) {
-	if knownbug.Expect(t, "unsure-deletion-of-a-value-has-no-mark", `the absence is not marked`) {
-		return
-	}
 	t.Run("recover", func(t *testing.T) {
 		s := begin(t, sim.Config{})
 		put := s.client.Write(putValue("owner", "acknowledged")).Must().Response
@@ -293,7 +289,10 @@ func TestARefusedDeletionNeverPassesForASureOne(t *testing.T) {
 		s.rebuildFrom(survivor)
 		s.confirmRecovery()
 		got := s.getValue("owner").Must().Response
-		s.expect(got.Revision != 0 || got.Unsure, "the absence is not marked")
+		s.expect(string(got.Cursor) == "acknowledged" && got.Unsure, "the value is %v", got)
+		s.client.Write(&api.Write{Name: "owner", Cursor: []byte{}, Revision: &got.Revision}).Must()
+		got = s.getValue("owner").Must().Response
+		s.expect(got.Revision == 0 && !got.Unsure, "after another deletion, the value is %v", got)
 	})
 }
 
