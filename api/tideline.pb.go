@@ -3300,7 +3300,9 @@ type LoadCursorResponse struct {
 	// Empty if none is saved.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// 0 if none is saved.
-	Revision      uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
+	// A recovery has kept it though its save may have been refused.
+	Unsure        bool `protobuf:"varint,21,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3347,6 +3349,13 @@ func (x *LoadCursorResponse) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *LoadCursorResponse) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 type StatusRequest struct {
@@ -7577,10 +7586,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\t_revisionB\a\n" +
 	"\x05_seen\"'\n" +
 	"\x11LoadCursorRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"H\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"`\n" +
 	"\x12LoadCursorResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1a\n" +
-	"\brevision\x18\x14 \x01(\x04R\brevision\"'\n" +
+	"\brevision\x18\x14 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06unsure\x18\x15 \x01(\bR\x06unsure\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xbb\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +

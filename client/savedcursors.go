@@ -72,11 +72,16 @@ func (c *Client) LoadCursor(ctx context.Context, name string) (Cursor, error) {
 
 // LoadCursorRevision is LoadCursor, and also returns the revision for SaveOptions.IfRevision.
 func (c *Client) LoadCursorRevision(ctx context.Context, name string) (Cursor, uint64, error) {
-	if err := checkName("cursor", name); err != nil {
-		return "", 0, err
-	}
-	v, err := c.load(ctx, name)
+	v, err := c.LoadCursorValue(ctx, name)
 	return Cursor(v.Data), v.Revision, err
+}
+
+// LoadCursorValue is LoadCursor, but returns the cursor as a Value, which says if a recovery has left it unsure.
+func (c *Client) LoadCursorValue(ctx context.Context, name string) (Value, error) {
+	if err := checkName("cursor", name); err != nil {
+		return Value{}, err
+	}
+	return c.load(ctx, name)
 }
 
 // SavedCursors returns every saved cursor, and every other value, by name. It asks every shard, and fails

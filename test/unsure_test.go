@@ -47,6 +47,25 @@ func recoverAfter(t *testing.T, write func(context.Context, *client.Client) erro
 	return c, survivor
 }
 
+func TestAnUnsureCursorIsLoadedWithItsMark(t *testing.T) {
+	t.Parallel()
+	c, survivor := recoverAfter(t, func(ctx context.Context, own *client.Client) error {
+		return errOf(own.Put(ctx, "s", []byte("doubtful"), client.PutOptions{}))
+	})
+	check(t, c.WaitRepaired(deadline(t)))
+	eventually(t, "the state is confirmed", func() bool {
+		c.run("confirm-recovery", "--yes")
+		return errOf(c.ownClient().LoadCursor(deadline(t), "s")) == nil
+	})
+	response, err := http.Get("http://" + survivor.Addr + "/v1/load-cursor?name=s")
+	check(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || !strings.Contains(strings.ReplaceAll(string(body), " ", ""), `"unsure":true`) {
+		t.Errorf("the cursor was loaded as %s: %v", body, err)
+	}
+}
+
 func TestARestoreDoesNotPassAnUnsureValueForSure(t *testing.T) {
 	t.Parallel()
 	c, _ := recoverAfter(t, func(ctx context.Context, own *client.Client) error {

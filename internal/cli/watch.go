@@ -141,8 +141,12 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	}
 	var saved client.Cursor
 	if w.name != "" {
-		if saved, err = in.client.LoadCursor(ctx, w.name); err != nil {
+		v, err := in.client.LoadCursorValue(ctx, w.name)
+		if err != nil {
 			return fmt.Errorf("loading the cursor %q: %w", w.name, err)
+		}
+		if saved = client.Cursor(v.Data); v.Unsure {
+			in.out.note("the saved cursor is unsure: a recovery has kept it though its save may have been refused")
 		}
 	}
 	after := cmp.Or(saved, client.Cursor(w.after))

@@ -1,9 +1,13 @@
-# `LoadCursor` does not mark an unsure cursor
+# `LoadCursor` did not mark an unsure cursor
 
-**Open.** Rank 163: After a confirmed recovery, `LoadCursor` gives a cursor whose save may have been refused, with no mark. `confirm-recovery` lists it, and `Get` marks it.
+**Found by** a review of [doubts](../doubt-after-a-loss.md).
 
-**How it shows.** A review of [doubts](../doubt-after-a-loss.md) found it. The node sends the mark, and the answer of `LoadCursor` has no place for it.
+**How it showed.** After a confirmed recovery, `Get` marked a cursor whose save may have been refused, and `LoadCursor` did not.
 
-**What could be done.** Add a field, or refuse until the cursor is saved again. Neither has been tried.
+**Cause.** The node sent the mark, and that answer had no place for it.
 
-**Test.** `test/open/testdata/record/load-cursor-has-no-unsure-mark.py` is expected to fail.
+**Fix.** It has `unsure`, Go has `LoadCursorValue`, and `watch --name` says so. To refuse instead would stop consumers after the operator has seen those cursors listed, and confirmed them.
+
+**Test.** `TestAnUnsureCursorIsLoadedWithItsMark`. The script passes unchanged.
+
+**Cost.** None. Go's `LoadCursor` keeps its signature, and so has no mark.

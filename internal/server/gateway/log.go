@@ -169,10 +169,10 @@ func (g *Gateway) SaveCursor(ctx context.Context, r *api.SaveCursorRequest) (*ap
 // LoadCursor implements api.TidelineServer.
 func (g *Gateway) LoadCursor(ctx context.Context, r *api.LoadCursorRequest) (*api.LoadCursorResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LoadCursorResponse, error) {
-		cursor, revision, err := c.LoadCursorRevision(ctx, r.Name)
-		if !utf8.ValidString(string(cursor)) { // The answer could not be encoded.
+		v, err := c.LoadCursorValue(ctx, r.Name)
+		if !utf8.Valid(v.Data) { // The answer could not be encoded.
 			return nil, badRequest("the value under that name is not a cursor: use Get")
 		}
-		return &api.LoadCursorResponse{Cursor: string(cursor), Revision: revision}, err
+		return &api.LoadCursorResponse{Cursor: string(v.Data), Revision: v.Revision, Unsure: v.Unsure}, err
 	})
 }
