@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -32,10 +33,10 @@ func (r Removed) List() (floors []*api.BackupPart_Floor) {
 	return floors
 }
 
-// Risen returns the floors that are above 0, for a page's Removed.
+// Risen returns the floors that are above 0, and those nested in them, for a page's Removed.
 func Risen(floors record.Floors) (risen []*api.BackupPart_Floor) {
 	for _, f := range floors {
-		if f.Offset > 0 {
+		if f.Offset > 0 || slices.ContainsFunc(risen, func(outer *api.BackupPart_Floor) bool { return strings.HasPrefix(f.Prefix, outer.Name) }) {
 			risen = append(risen, &api.BackupPart_Floor{Name: f.Prefix, IsPrefix: true, Offset: uint64(f.Offset)})
 		}
 	}

@@ -219,10 +219,8 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 			return err
 		}
 		// No trim or floor may come after an event that it would remove.
-		for _, b := range []*headBatch{r.heads.ofFloor[r.homeOf(events[0].Stream)], r.heads.ofStream[events[0].Stream]} {
-			if err := r.restoreLaterHeads(ctx, page.Shard, b, inFlight); err != nil {
-				return err
-			}
+		if err := r.restoreLaterHeads(ctx, page.Shard, r.heads.only(events[0].Stream, r.homeOf(events[0].Stream)), inFlight); err != nil {
+			return err
 		}
 		n, weight := firstBatch(events)
 		if err := r.appendBatch(ctx, page.Shard, events[:n], weight, inFlight, fail); err != nil {

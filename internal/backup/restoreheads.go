@@ -19,10 +19,8 @@ import (
 
 // A headBatch has what is removed at one place: before all events, or after a loss.
 type headBatch struct {
-	// trimmed has the streams that get a trim, and expired those that one of the floors passes.
-	trimmed, expired []string
-	floors           []prefixInShard
-	written          bool
+	trimmed []string
+	floors  []prefixInShard
 }
 
 // A lossEnd is where a loss ends in an old shard. Zero is before all events.
@@ -31,11 +29,13 @@ type lossEnd struct {
 	offset uint64
 }
 
-// headBatches has each by its place, and by its streams and floors.
+// headBatches has each by its place, and by those of its streams and floors that are not yet written.
 type headBatches struct {
 	after    map[lossEnd]*headBatch
 	ofStream map[string]*headBatch
 	ofFloor  map[prefixInShard]*headBatch
+	// expired has the streams that each floor passes.
+	expired map[prefixInShard][]string
 }
 
 func (h headBatches) at(place lossEnd) *headBatch {
@@ -43,6 +43,28 @@ func (h headBatches) at(place lossEnd) *headBatch {
 		h.after[place] = new(headBatch)
 	}
 	return h.after[place]
+}
+
+// only returns a batch of a stream's own trim and floor, or nil if neither is to come.
+func (h headBatches) only(stream string, home prefixInShard) *headBatch {
+	if h.ofStream[stream] == nil && h.ofFloor[home] == nil {
+		return nil
+	}
+	return &headBatch{[]string{stream}, []prefixInShard{home}}
+}
+
+// take empties a batch, and returns what no other has written of it.
+func (h headBatches) take(b *headBatch) (left headBatch) {
+	left.trimmed = slices.DeleteFunc(b.trimmed, func(stream string) bool { return h.ofStream[stream] == nil })
+	left.floors = slices.DeleteFunc(b.floors, func(home prefixInShard) bool { return h.ofFloor[home] == nil })
+	for _, stream := range left.trimmed {
+		delete(h.ofStream, stream)
+	}
+	for _, home := range left.floors {
+		delete(h.ofFloor, home)
+	}
+	*b = headBatch{}
+	return left
 }
 
 func (r *restoring) homeOf(stream string) prefixInShard {
@@ -60,18 +82,27 @@ func (c *Contents) lossBefore(shard uint32, offset uint64) (last lossEnd) {
 }
 
 // floorsToRaise returns those of the new shards that had risen in an old one.
+// A removed namespace shares the floor of the one around it. The lowest counts, or it would hide a loss from the other's readers.
 func (r *restoring) floorsToRaise() map[prefixInShard]lossEnd {
-	raised := map[prefixInShard]lossEnd{}
+	lowest, risen := map[prefixInShard]uint64{}, map[prefixInShard]bool{}
 	for old, offset := range r.contents.risen {
+		old.prefix = namespaceOf(r.namespaces, old.prefix)
+		if _, known := lowest[old]; !known {
+			lowest[old] = r.contents.risen[old]
+		}
+		lowest[old], risen[old] = min(lowest[old], offset), risen[old] || offset > 0
+	}
+	raised := map[prefixInShard]lossEnd{}
+	for old, offset := range lowest {
+		if !risen[old] {
+			continue
+		}
 		var place lossEnd
 		if r.cluster.Shards%int(r.contents.Shards) == 0 { // Otherwise it would pass other old shards' events.
 			place = r.contents.lossBefore(old.shard, offset)
 		}
 		for _, shard := range heirsOf(old.shard, int(r.contents.Shards), r.cluster.Shards) {
-			home := prefixInShard{namespaceOf(r.namespaces, old.prefix), shard}
-			if other, known := raised[home]; !known || place.offset < other.offset {
-				raised[home] = place
-			}
+			raised[prefixInShard{old.prefix, shard}] = place
 		}
 	}
 	return raised
@@ -96,15 +127,14 @@ func (r *restoring) planHeads() headBatches {
 			}
 		}
 	}
-	h := headBatches{map[lossEnd]*headBatch{}, map[string]*headBatch{}, map[prefixInShard]*headBatch{}}
+	h := headBatches{map[lossEnd]*headBatch{}, map[string]*headBatch{}, map[prefixInShard]*headBatch{}, map[prefixInShard][]string{}}
 	for home, place := range raised {
 		b := h.at(place)
 		b.floors, h.ofFloor[home] = append(b.floors, home), b
 	}
 	for _, stream := range streams {
-		if expires(stream) {
-			b := h.ofFloor[r.homeOf(stream)]
-			b.expired = append(b.expired, stream)
+		if home := r.homeOf(stream); expires(stream) {
+			h.expired[home] = append(h.expired[home], stream)
 		} else {
 			b := h.at(placeOf(stream))
 			b.trimmed, h.ofStream[stream] = append(b.trimmed, stream), b
@@ -121,14 +151,15 @@ func (r *restoring) restoreHeads(ctx context.Context) (starts []uint64, err erro
 		}
 	}
 	r.heads, starts = r.planHeads(), slices.Repeat([]uint64{r.result.Floor}, r.cluster.Shards)
-	return starts, r.writeHeads(ctx, r.heads.at(lossEnd{}), starts)
+	return starts, r.writeHeads(ctx, r.heads.take(r.heads.at(lossEnd{})), starts)
 }
 
 // restoreLaterHeads writes a batch that follows an old shard's loss, unless it is nil or written.
-func (r *restoring) restoreLaterHeads(ctx context.Context, old uint32, b *headBatch, inFlight *sync.WaitGroup) error {
-	if b == nil || b.written {
+func (r *restoring) restoreLaterHeads(ctx context.Context, old uint32, batch *headBatch, inFlight *sync.WaitGroup) error {
+	if batch == nil || len(batch.trimmed)+len(batch.floors) == 0 {
 		return nil
 	}
+	b := r.heads.take(batch)
 	inFlight.Wait()
 	var ends []uint64
 	for _, end := range r.ends {
@@ -147,13 +178,17 @@ func (r *restoring) restoreLaterHeads(ctx context.Context, old uint32, b *headBa
 }
 
 // writeHeads takes where each new shard ends, and moves that on.
-func (r *restoring) writeHeads(ctx context.Context, b *headBatch, ends []uint64) error {
+func (r *restoring) writeHeads(ctx context.Context, b headBatch, ends []uint64) error {
 	const headsInFlight = 1024
-	b.written = true
+	streams := slices.Clone(b.trimmed)
+	for _, home := range b.floors {
+		streams = append(streams, r.heads.expired[home]...)
+	}
+	slices.Sort(streams[len(b.trimmed):]) // That spreads those in flight over the shards.
 	var mu sync.Mutex
 	writing, writes := errgroup.WithContext(ctx)
 	writing.SetLimit(headsInFlight)
-	for i, stream := range slices.Concat(b.trimmed, b.expired) {
+	for i, stream := range streams {
 		writing.Go(func() (err error) {
 			var ack client.Ack
 			if deleted := r.contents.removed[stream].Deleted; i < len(b.trimmed) {
