@@ -12,4 +12,6 @@ The rest is not traced. In the four cells with stalls, the cluster changed epoch
 
 With [detection by the stream](../detecting-by-the-stream.md#what-it-costs-elsewhere), 3 cells failed. [One is left](../short-of-cpu.md#the-reaction-against-the-fault): when a second node stalls while one is frozen, the stand-in for both is swamped. On [a starved host](../short-of-cpu.md), calm waits are longer than at b18acb5, and false alarms more frequent.
 
+Since [heartbeats go at least every 100 ms](late-timers-pass-with-a-long-suspicion.md), the control plays differently, and 3 cells fail: `3n-0z-load70-calm-nofault`, `5n-3z-load50-stall10s-nofault` and `5n-3z-load50-stall60s-frozen`. The default's own figures in them are exactly those of f050fa20, where the second failed already.
+
 **Test.** `TestReactingToStallsMakesNoWaitMuchLonger`, a slow test that is expected to fail. It plays one cell of the sweep, on one set of seeds after another until one fails. Two of the first four sets do. The crash needs a simulated hour, so only `make sim-noisy` shows it.

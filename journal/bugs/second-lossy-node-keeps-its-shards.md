@@ -11,6 +11,8 @@ The bench then showed such waits on a nearly idle cluster: five nodes, 300 appen
 | before | 1.3 | 6.4, 7.5, 7.5, 6.2, 7.9 |
 | after | 0.5 | 0.4, 0.7, 0.8, 0.7, 1.2 |
 
+An independent test of faults then showed it on idle cores. On its schedule, keyed appends waited up to 9.2 s without the fix, and a live lease of 1 s was lost. With it they waited 0.8 s, and every promise held.
+
 **Cause.** Lost packets delay a node's pings, which it takes for a full link. It said so for 15 s after they had ended. While it counted as slow, nobody heeded that. Once it was well again, its word meant that the cluster had no room, so the next slow node was not relieved.
 
 **Fix.** While the others find a node slow, its link counts as full only for as long as the delay lasts (`health/load.go`). Links that are all full single out no node, and are remembered as before.

@@ -12,6 +12,16 @@ A shard that had changed a slow follower also waited out that probation before i
 
 A verdict that lapses for a moment [no longer brings replicas back](../failing-over-at-peak.md#harm-that-we-found-on-the-way), which nearly halves the changes. The 15 s for which a link counts as full remain.
 
+Two changes to the verdicts were then tried on the test's cluster. Neither was kept, since each leaves the bug on some seeds.
+
+| epochs that ended after 15 s | seed 0 | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- | --- |
+| unchanged | 8 | 1 | 15 | 8 | 28 |
+| A link doesn't count as full while most partners are busy or slow. | 1 | 1 | 15 | 0 | 28 |
+| A node stays slow until its delay is below the limit at which it became so, however late the others are. | 0 | 0 | 7 | 0 | 8 |
+
+The second passed the other stories of busy and slow nodes, and is where to go on. But it would keep a node relieved through a surge that makes all nodes late, and `make sweep` was not run on it.
+
 At f918ee69, `TestOnlyTheSlowestOfTwoSlowNodesIsRelieved` fails with `-seed 1` and `-seed 2`. In the second, both slow nodes passed for well after 4 s, and the slowest had its shards back when the story ended.
 
 **Test.** `TestABusyClusterSoonSettlesWithTwoSlowNodes`, a slow story, is expected to fail. It wants no change after 15 s, which is what the stories of an idle cluster allow.

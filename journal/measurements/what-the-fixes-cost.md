@@ -33,3 +33,20 @@ The same method, with the fixes to leaps, doubts, budgets and pings. Every run a
 | server cores | 10.1, 11.2, 10.8 | 11.3, 11.1, 11.5 |
 
 The silent node and SIGTERM were worse in all three pairs. d12b1ac1's first run had a wait of 7.3 s, and a2e46cfa's third one of 4.7 s. None of that was traced.
+
+## Was that a regression?
+
+We found none. The rules of detection, sealing, handover and pushing routes that these faults use have not changed, and the simulator took the same CPU for both versions. These are the medians and the largest of the longest append waits, in ms. The later side is f050fa20 in the saturated runs, and has some fixes after it in the others.
+
+| | faults on each side | a2e46cfa | later |
+| --- | --- | --- | --- |
+| simulator, 20% busy: silent node | 30 | 231, 408 | 228, 421 |
+| SIGTERM | 30 | 216, 361 | 197, 356 |
+| simulator, 50% busy: silent node | 30 | 46, 1,172 | 48, 1,338 |
+| SIGTERM | 30 | 786, 1,444 | 812, 1,291 |
+| real nodes, scale 0.05 on five cores: silent node | 9 | 45, 61 | 50, 71 |
+| SIGTERM | 9 | 24, 60 | 23, 90 |
+| real nodes, scale 0.08 on three cores, saturated: silent node | 12 | 152, 304 | 154, 231 |
+| SIGTERM | 12 | 224, 323 | 313, 728 |
+
+The real runs had failover.json's load, with each fault three times a run, and their logs in memory. The last row is the only clear difference. There the nodes and the generator shared full cores, and in the run that we read most of the wait was in the generator. The later nodes took 1 to 4% more CPU in the three pairs in which they were worse, which may be enough where none is spare. They also took 8 to 20% more memory at scale 0.05. Neither was traced, and the full scale was not run again.
