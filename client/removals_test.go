@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 	"github.com/harborline/tideline/client"
 )
 
-// A racedStream's events are the numbers from 1.
+// A racedStream's events are the numbers from 1, padded so that an answer takes several pages.
 type racedStream struct {
 	name string
 	// Both are set once the write has been acknowledged.
@@ -30,7 +31,7 @@ func checkRun(t *testing.T, reader string, events []client.Event, removedBelow u
 		if e.Type != client.Appended {
 			continue
 		}
-		number := must(strconv.ParseUint(string(e.Data), 10, 64))
+		number := must(strconv.ParseUint(string(bytes.TrimSpace(e.Data)), 10, 64))
 		if last != 0 && number != last+1 || e.Offset < removedBelow {
 			t.Errorf("%s of %s gave %d after %d, at offset %d. All below %d was removed before it began", reader, e.Name, number, last, e.Offset, removedBelow)
 		}
@@ -68,7 +69,7 @@ func TestReadersThatRaceTrimsAndDeletionsGetStatesThatExisted(t *testing.T) {
 
 	trimmed, deleted := &racedStream{name: "trimmed"}, &racedStream{name: "deleted"}
 	repeat(func() {
-		if events := must(c.ReadLast(ctx, trimmed.name, 3, 0)).Events; len(events) > 1 {
+		if events := must(c.ReadLast(ctx, trimmed.name, 2, 0)).Events; len(events) > 1 {
 			must(c.TrimStream(ctx, trimmed.name, events[0].Cursor()))
 			trimmed.removedBelow.Store(events[0].Offset + 1)
 		}
@@ -85,7 +86,7 @@ func TestReadersThatRaceTrimsAndDeletionsGetStatesThatExisted(t *testing.T) {
 	})
 	for _, s := range []*racedStream{trimmed, deleted} {
 		repeat(func() {
-			must(c.Append(ctx, s.name, fmt.Append(nil, s.last.Load()+1)))
+			must(c.Append(ctx, s.name, fmt.Appendf(nil, "%100000d", s.last.Load()+1)))
 			s.last.Add(1)
 		})
 		for reader, read := range map[string]func() (client.Page, error){

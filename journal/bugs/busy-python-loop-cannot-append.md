@@ -13,6 +13,6 @@
 | Have the node wait until its pulses are acknowledged | Reasoned. Acknowledgements wait behind a large append on a slow link, so a healthy node would seem silent. |
 | Ask for slower pulses while the loop is busy | Reasoned. It guesses at the load, and the pulses from before the request remain. |
 
-**Cost.** Three threads for a client, and one for each of its first 32 watches. Further ones use grpc.aio, on another connection. In one run of each on three shared cores, appends fell from 47,700 to 39,300 a second, and a watch from 11,100 to 6,700 events a second. Fifty concurrent `get`s took twice as long. A lone call took as long as before.
+**Cost.** Three threads for a client, and one for each of its first 32 watches. Further ones use grpc.aio, on another connection. In one run of each on three shared cores, appends fell from 47,700 to 39,300 a second, and a watch from 11,100 to 6,700 events a second. Fifty concurrent `get`s took twice as long. A lone call took as long as before. An idle client takes 0.46% of a core, where it took 0.22%.
 
 **Test.** `test_appends_succeed_while_each_turn_of_the_loop_is_long`, in the package's own tests.
