@@ -1,4 +1,5 @@
 import { isIP, type Socket } from "node:net";
+import { Duplex } from "node:stream";
 import { connect, type SecureContext } from "node:tls";
 
 import { CallCredentials, ChannelCredentials, type experimental } from "@grpc/grpc-js";
@@ -35,7 +36,7 @@ export class Sockets extends ChannelCredentials {
 
   _createSecureConnector(): experimental.SecureConnector {
     return {
-      connect: async (tcp) => ({ socket: await this.#adopt(tcp), secure: this._isSecure() }),
+      connect: async (tcp) => ({ socket: alwaysReading(await this.#adopt(tcp)), secure: this._isSecure() }),
       waitForReady: () => Promise.resolve(),
       getCallCredentials: () => CallCredentials.createEmpty(),
       destroy: () => undefined,
@@ -57,4 +58,29 @@ export class Sockets extends ChannelCredentials {
       else if (!tls) resolve(socket);
     });
   }
+}
+
+/**
+ * Node's HTTP/2 reads nothing while a write is unfinished, so on a slow link a large append would silence the pulse.
+ * Here every write finishes at once. HTTP/2's flow control bounds what then waits in the socket.
+ */
+function alwaysReading(socket: Socket): Socket {
+  const stream = new Duplex({
+    read: () => void socket.resume(),
+    writev(chunks, done) {
+      socket.cork();
+      for (const { chunk } of chunks) socket.write(chunk as Buffer);
+      socket.uncork();
+      done();
+    },
+    final: (done) => void socket.end(done),
+    destroy(error, done) {
+      socket.destroy();
+      done(error);
+    },
+  });
+  socket.on("data", (chunk) => stream.push(chunk) || socket.pause());
+  socket.on("error", (error) => stream.destroy(error)).on("close", () => stream.destroy());
+  socket.setNoDelay().unref(); // HTTP/2 can't reach it to do these. The client's timers keep the process running.
+  return stream.on("error", () => undefined) as Socket;
 }
