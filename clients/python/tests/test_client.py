@@ -303,10 +303,12 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     async def test_no_call_holds_up_the_cancellation_of_a_lost_locks_body(self):
         unary, stuck, healed = Connection.unary, asyncio.Event(), asyncio.Event()
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        self.addCleanup(healed.set)
 
         async def cut_off(node, method, request, *rest):
-            renewing = method == "Acknowledge" and not request.leave
-            if renewing or (method == "Register" and "inner" in request.registration.service):
+            # An earlier case's calls may still be going on in the background.
+            is_inner = method == "Register" and "inner" in request.registration.service
+            if (name == "consume" and method == "Acknowledge") or (name == "lock" and is_inner):
                 stuck.set()
                 await healed.wait()
             return await unary(node, method, request, *rest)
@@ -338,7 +340,6 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                     await asyncio.sleep(0)
                 stopped = leader.done()
                 healed.set()
-                await asyncio.sleep(0)
                 self.assertTrue(stopped)
                 self.assertIsInstance(leader.exception(), LeaseLostError)
 
