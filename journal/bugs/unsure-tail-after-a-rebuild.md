@@ -16,7 +16,7 @@ An independent review found two more ways in.
 - A survivor's checkpoint could be from an epoch that its saved map lacked, and its offset was taken for the old epoch's commit, so a watcher got a dropped record with no resync.
   A restarted replica now reads its checkpoint's epoch before it answers the seal of a rebuilt epoch, and says whether its commit is sure (`shardlog/seal.go`). If none is, the whole epoch is unsure.
 
-**Tests.** `TestAConditionTakesNoUnsureEventForTheOneThatItNames`, `TestACheckpointOfAForgottenEpochMakesNoRecordSure`, `TestASurvivorThatRestartsIsSureOfWhatItsCheckpointHas`,
+**Tests.** `TestAConditionTakesNoUnsureEventForTheOneThatItNames`, `TestACheckpointOfAForgottenEpochMakesNoDroppedRecordSure`, `TestASurvivorThatRestartsIsSureOfWhatItsCheckpointHas`,
 `TestARebuildGivesNoFencingTokenTwice`, `TestARebuildAcknowledgesNoRepeatOfAnUnsureWrite` and `TestAWatcherGetsAResyncInPlaceOfUnsureRecords`.
 
 **Cost.** Acknowledged writes can be unsure too: the last few if a survivor ran on, and those since its checkpoint, up to 30 s, if all restarted.

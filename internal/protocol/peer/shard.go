@@ -91,6 +91,8 @@ type Sealed struct {
 	// Sure means that Commit is known not to be from a later epoch, which a rebuild has
 	// forgotten. Otherwise the records that this epoch has below it may have been dropped.
 	Sure bool `cbor:"66,keyasint,omitempty"`
+	// Checkpointed then has the records of this epoch and later ones that the sender's checkpoint has applied, in order.
+	Checkpointed []record.Stretch `cbor:"212,keyasint,omitempty"`
 }
 
 // A Copy asks a node to get and sync a range of a sealed epoch. It comes back

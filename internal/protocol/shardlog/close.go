@@ -3,6 +3,7 @@ package shardlog
 import (
 	"slices"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -27,6 +28,7 @@ func (s *Shard) proposeClose() {
 	s.log.closes = append(s.log.closes, shardmap.Close{
 		Shard: s.ID, Epoch: s.segment.Epoch, End: r.tail.To, Replicas: replicas, Reason: r.reason,
 		Confirmed: r.confirmed, Sure: s.knownCommit(), LeapTo: s.leapTo(), WriterSealed: s.hasSealedWriter(),
+		Checkpointed: s.checkpointed(),
 	})
 }
 
@@ -49,6 +51,20 @@ func (s *Shard) knownCommit() record.Offset {
 		}
 	}
 	return commit
+}
+
+// checkpointed returns the most that any replica's checkpoint has of forgotten epochs.
+func (s *Shard) checkpointed() (most []record.Stretch) {
+	if s.log.Map.ClusterVersion() < api.ClusterVersionCertain {
+		return nil
+	}
+	var end record.Offset
+	for _, reply := range s.recovery.answers {
+		if n := len(reply.Checkpointed); n > 0 && reply.Checkpointed[n-1].Range.To > end {
+			most, end = reply.Checkpointed, reply.Checkpointed[n-1].Range.To
+		}
+	}
+	return most
 }
 
 // proposeCloses waits a little for the recoveries that are nearly done. The first

@@ -1,6 +1,8 @@
 package shardlog
 
 import (
+	"slices"
+
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -61,6 +63,9 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 		}
 		sealed.LostRecords = s.log.Disk.LostRecords()
 		sealed.Sure = current || s.foundEpoch != 0 && s.foundEpoch <= at.Epoch
+		if !sealed.Sure && at.Epoch == s.Info().RebuiltIn {
+			sealed.Checkpointed = s.foundApplied
+		}
 		if s.isReplica && at == s.at() {
 			sealed.Tail, sealed.Commit = s.tail, max(sealed.Commit, s.commit)
 		}
@@ -105,11 +110,27 @@ func (s *Shard) findEpoch(done func()) {
 		s.decodeCheckpoint(data, func(c *decodedCheckpoint, _ error) {
 			s.foundEpoch = rebuiltIn + 1 // One that can't be read proves nothing.
 			if c != nil {
-				s.foundEpoch = max(c.Epoch, rebuiltIn)
+				s.foundEpoch, s.foundApplied = max(c.Epoch, rebuiltIn), c.appliedFrom(rebuiltIn)
 			}
 			done()
 		})
 	})
+}
+
+// appliedFrom returns the records that the state has applied from an epoch on, or nil if it has since skipped any.
+func (c *checkpoint) appliedFrom(epoch record.Epoch) (applied []record.Stretch) {
+	if c.ForkedIn > epoch {
+		return nil
+	}
+	for segment, span := range c.Index.Epochs.Backward(c.Next) {
+		if span.To = min(span.To, c.Index.End); segment.Epoch < epoch {
+			break
+		} else if span.From < span.To {
+			applied = append(applied, record.Stretch{Epoch: segment.Epoch, Range: span})
+		}
+	}
+	slices.Reverse(applied)
+	return applied
 }
 
 // HoldsItsOpenEpochs reports whether the disk has all that this node has synced of the

@@ -62,7 +62,9 @@ type Shard struct {
 	// reclaimed counts the sets of checkpoints that have been looked at: see reclaim.go.
 	reclaimed int
 	// foundEpoch is that of the checkpoint which was on the disk at a rebuild, or 0. See seal.go.
-	foundEpoch   record.Epoch
+	foundEpoch record.Epoch
+	// foundApplied is what it had applied, for peer.Sealed.
+	foundApplied []record.Stretch
 	findingEpoch bool
 }
 

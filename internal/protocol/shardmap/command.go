@@ -88,6 +88,9 @@ type Close struct {
 	// WriterSealed says that the writer has answered the seal without having restarted, so Sure is all that it ever committed.
 	// It needs api.ClusterVersionCertain too.
 	WriterSealed bool `cbor:"212,keyasint,omitempty"`
+	// Checkpointed has, in order, the records of Epoch and of forgotten later ones that a survivor's checkpoint shows to be committed.
+	// It needs api.ClusterVersionCertain as well.
+	Checkpointed []record.Stretch `cbor:"213,keyasint,omitempty"`
 }
 
 // So many offsets and epochs are skipped after a guessed end if the Floor is no help, so that no
@@ -234,6 +237,7 @@ func (m *Map) close(c Close) {
 	if m.endsOnAGuess(s) && (!c.Confirmed || s.Planned != nil) {
 		last, end := c.Epoch, c.End
 		if s.RebuiltIn == c.Epoch {
+			c = s.keepCheckpointed(c)
 			last, end = s.keepUnsure(c)
 		}
 		lost := record.Range{From: end, To: m.afterGuess(max(end, c.End))}

@@ -51,6 +51,24 @@ func chain(held []record.Stretch, first record.Epoch) (found []record.Stretch) {
 	return found
 }
 
+// keepCheckpointed adds the forgotten epochs that a checkpoint has, with their true ends. It returns the close for the last of them.
+func (s *Shard) keepCheckpointed(c Close) Close {
+	known := c.Checkpointed
+	if len(known) == 0 || known[0].Range.From > max(c.Sure, s.Open().Start) {
+		return c
+	}
+	for _, k := range known {
+		if k.Epoch > c.Epoch {
+			s.Add(Segment{Epoch: k.Epoch, Start: k.Range.From}, s.Base())
+		}
+	}
+	last := known[len(known)-1]
+	if c.Sure = max(c.Sure, last.Range.To); last.Epoch > c.Epoch {
+		c.Epoch, c.End = last.Epoch, c.Sure // Found has the rest.
+	}
+	return c
+}
+
 // keepUnsure ends the epoch that was open at a rebuild on a guess, and adds those that were found after it.
 // It returns the last epoch that has records, and where they end. What lies between them is lost.
 func (s *Shard) keepUnsure(c Close) (record.Epoch, record.Offset) {

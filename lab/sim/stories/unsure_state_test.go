@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -95,9 +94,6 @@ func TestATrimThatTheSurvivorsCheckpointHasObeyedIsNotCalledUnsure(t *testing.T)
 }
 
 func TestATrimInACheckpointOfAForgottenEpochIsEitherSureOrVoid(t *testing.T) {
-	if knownbug.Expect(t, "committed-trim-of-a-forgotten-epoch-is-obeyed", "D2: a reader of 0 to 2 was not told that it lacks") {
-		return
-	}
 	s := begin(t, sim.Config{})
 	s.save("first", "second")
 	s.Run(timing.CheckpointAfter + 5*time.Second)

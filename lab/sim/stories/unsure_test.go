@@ -108,17 +108,18 @@ func TestAWatcherGetsAResyncInPlaceOfUnsureRecords(t *testing.T) {
 }
 
 // The survivor hears of the next epoch only from a peer, saves a checkpoint in it, and then forgets it.
-func TestACheckpointOfAForgottenEpochMakesNoRecordSure(t *testing.T) {
+func TestACheckpointOfAForgottenEpochMakesNoDroppedRecordSure(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.save("everywhere")
-	survivor, _ := s.deposeWith(appendOnce("stranded"))
-	s.NewGatewayOf(s.Writer(0)).Append(orders, "at the same offset").Must()
+	survivor, stranded := s.deposeWith(appendOnce("stranded"))
+	taken := s.NewGatewayOf(s.Writer(0)).Append(orders, "at the same offset").Must().Response
 	s.Heal()
 	s.Drop(all(to(survivor), func(m sim.Message) bool {
 		m.Raft = nil
 		return false
 	}))
 	s.Run(timing.CheckpointAfter + 5*time.Second)
+	retried := stranded.Must().Response
 	survivor.Crash()
 	s.WaiveLost()
 	replaceDisks(s.Others(survivor)...)
@@ -129,10 +130,9 @@ func TestACheckpointOfAForgottenEpochMakesNoRecordSure(t *testing.T) {
 
 	s.save("after")
 	slow := s.resume(sim.Stream(orders), 0)
-	s.until(func() bool {
-		s.expect(!slices.Contains(slow.Events(), "stranded"), "the watcher got %q", slow.Events())
-		return slices.Contains(slow.Events(), "after")
-	})
+	s.until(func() bool { return slices.Contains(slow.Events(), "after") })
+	s.expectList(slow.Events(), "everywhere", "at the same offset", "stranded", "after") // Its retry was committed.
+	s.expect(retried.Offset == taken.Offset+1, "the retry was acknowledged at %d, after %d", retried.Offset, taken.Offset)
 }
 
 func TestASurvivorThatRestartsIsSureOfWhatItsCheckpointHas(t *testing.T) {
