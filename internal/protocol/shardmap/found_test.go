@@ -19,7 +19,7 @@ func TestAFoundEpochEndsAtTheFirstRecordOfALaterOne(t *testing.T) {
 	}
 	m := stale.Recover(Recovery{}).WithFound([][]record.Stretch{{
 		stretch(9, 30, 33), stretch(9, 35, 40), // Damage has left a gap.
-		stretch(8, 31, 36),                  // A close dropped all of these.
+		stretch(8, 31, 36),                     // A close dropped all of these.
 		stretch(6, 15, 20), stretch(6, 18, 25), // Nothing is left from there to epoch 9.
 		stretch(5, 10, 17), stretch(4, 0, 12),
 	}})

@@ -323,7 +323,9 @@ func TestALeaseWhoseUpdateWasLostIsNotRenewed(t *testing.T) {
 			in := &api.Instance{Service: r.Service, Instance: r.Instance, Incarnation: r.Incarnation, Draining: true, Drained: drained}
 			return s.client.Write(clientcore.Replacing(&api.Write{Name: r.Service, Update: in})).Must().Response.Offset + 1
 		}
-		renew := func(r *api.Renew, want api.Code) { s.expectCode(s.Dial(s.Writer(0)).Send(&api.Request{Renew: r}), want) }
+		renew := func(r *api.Renew, want api.Code) {
+			s.expectCode(s.Dial(s.Writer(0)).Send(&api.Request{Renew: r}), want)
+		}
 		kept, undone := s.client.Register(billing, "kept", time.Hour).Must().Renewal(), s.client.Register(billing, "undone", time.Hour).Must().Renewal()
 		kept.Revision = update(kept, nil)
 		s.Run(timing.CheckpointAfter + 5*time.Second)

@@ -49,7 +49,9 @@ func TestAMistakenVouchGivesNothingTwiceAndIsReported(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer := s.vouchForAnOldDisk(func(*sim.Node) {})
 	writer.Start()
-	s.until(func() bool { return strings.Contains(fmt.Sprint(writer.Status().Problems), "may have been acknowledged") })
+	s.until(func() bool {
+		return strings.Contains(fmt.Sprint(writer.Status().Problems), "may have been acknowledged")
+	})
 	s.expect(s.repeat(s.Leader(), &api.Admin{ConfirmLeftOut: s.Map().Version}).Code == api.Code_OK, "the confirmation was refused")
 	s.until(func() bool { return len(writer.Status().Problems) == 0 })
 	s.expect(strings.Contains(fmt.Sprint(writer.Status().Advice), "may have been acknowledged"), "no advice is left")
