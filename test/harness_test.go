@@ -85,6 +85,7 @@ type line struct {
 	Problems                                                  []string
 	Findings                                                  []struct{ Kind, Text string }
 	Nodes                                                     []struct{ Address, State string }
+	ShardList                                                 []shardLine `json:"shard_list"`
 }
 
 // A process is a running command.

@@ -1,15 +1,18 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -24,7 +27,7 @@ var ofStalls = []api.ProblemKind{
 // expectCheckToPass wants `status --check` to pass at once, unless a stall or a shard's move home explains all that it lists.
 func (c cluster) expectCheckToPass() {
 	c.t.Helper()
-	asked, first := time.Now(), c.start("status", "--check")
+	asked, first := time.Now(), c.start("status", "--check", "--shards")
 	if first.wait() == 0 {
 		return
 	}
@@ -34,24 +37,71 @@ func (c cluster) expectCheckToPass() {
 			c.t.Fatalf("no stall explains %+v", found)
 		}
 	}
-	if len(status.Findings) != 1 || status.Findings[0].Kind != api.ProblemShortOfReplicas.Name || !c.movedHomeAround(asked) {
+	if !onlyShortOfReplicas(status, c.movedHomeAround(asked)) {
 		c.expectStall(asked, status.Problems)
 	}
 	eventually(c.t, fmt.Sprint("status passes, after ", status.Problems), func() bool { return c.start("status", "--check").wait() == 0 })
 }
 
-var loggedMoveHome = regexp.MustCompile(`time=(\S+) .*reason="\w+ moving home"`)
+// A shardLine is what `status --shards` says of one.
+type shardLine struct {
+	Shard           uint32
+	Serving, Moving bool
+	InSync          []string `json:"in_sync"`
+}
 
-// movedHomeAround reports whether a shard got new replicas between a time and now, give or take a second. Until they take records, it is truly short.
-func (c cluster) movedHomeAround(asked time.Time) bool {
+// onlyShortOfReplicas reports whether a status lists no problem but that some of these shards are short of replicas.
+func onlyShortOfReplicas(status line, excused []string) bool {
+	short := 0
+	for _, s := range status.ShardList {
+		// One that serves in an epoch that has just begun is not yet counted, nor one whose new writer has yet to hear.
+		if len(s.InSync) >= shardmap.Copies || s.Moving && (s.Serving || len(s.InSync) == 0) {
+			continue
+		}
+		if short++; !slices.Contains(excused, fmt.Sprint(s.Shard)) {
+			return false
+		}
+	}
+	return len(status.Findings) == 1 && status.Findings[0].Kind == api.ProblemShortOfReplicas.Name &&
+		strings.HasPrefix(status.Findings[0].Text, fmt.Sprint(short, " of "))
+}
+
+// movedHomeAround returns the shards that got new replicas between a time and now, give or take a second. Until those take records, a shard is truly short.
+func (c cluster) movedHomeAround(asked time.Time) (shards []string) {
 	time.Sleep(time.Second)
-	return slices.ContainsFunc(c.Nodes(), func(n *localcluster.Node) bool {
+	for _, n := range c.Nodes() {
 		log, _ := os.ReadFile(n.Log) // One that never started has none.
-		return slices.ContainsFunc(loggedMoveHome.FindAllStringSubmatch(string(log), -1), func(move []string) bool {
-			at, _ := time.Parse(time.RFC3339, move[1])
-			return asked.Sub(at) < time.Second
-		})
-	})
+		shards = append(shards, movedHomeSince(string(log), asked.Add(-time.Second))...)
+	}
+	return shards
+}
+
+var loggedMoveHome = regexp.MustCompile(`time=(\S+) .*reason="\w+ moving home".* shards="?\[([\d ]+)\]`)
+
+func movedHomeSince(log string, since time.Time) (shards []string) {
+	for _, move := range loggedMoveHome.FindAllStringSubmatch(log, -1) {
+		if at, _ := time.Parse(time.RFC3339, move[1]); at.After(since) {
+			shards = append(shards, strings.Fields(move[2])...)
+		}
+	}
+	return shards
+}
+
+func TestAMoveHomeExcusesOnlyItsOwnShard(t *testing.T) {
+	var status line
+	check(t, json.Unmarshal([]byte(`{"findings": [{"kind": "`+api.ProblemShortOfReplicas.Name+`", "text": "1 of 2 shards"}], "shard_list": [
+		{"shard": 0, "serving": true, "in_sync": ["a", "b", "c"]}, {"shard": 1, "serving": true, "in_sync": ["a", "b"]}]}`), &status))
+	for _, moved := range [][]int{{0}, {1}, {0, 1}, {0, 11}} {
+		var log strings.Builder
+		before := time.Now().Add(-time.Hour)
+		slog.New(slog.NewTextHandler(&log, nil)).Info("ended epochs", "reason", shardmap.ReplicaMovingHome.String(), "shards", moved)
+		if got := onlyShortOfReplicas(status, movedHomeSince(log.String(), before)); got != slices.Contains(moved, 1) {
+			t.Errorf("a move of %v excuses shard 1: %v", moved, got)
+		}
+		if onlyShortOfReplicas(status, movedHomeSince(log.String(), time.Now().Add(time.Hour))) {
+			t.Errorf("an old move of %v excuses shard 1", moved)
+		}
+	}
 }
 
 var loggedStall = regexp.MustCompile(`time=(\S+) .*msg=stalled .*\bfor=(\S+)`)
