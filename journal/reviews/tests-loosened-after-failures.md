@@ -11,6 +11,7 @@ Each was read against its old form. This is their author's account, and not an i
 | The tests of locks that look at the mark | A lock that is marked and never expires. For the command's end they were stricter, since the mark comes first. | `TestALockThatHasLapsedExpires` |
 | The dead holder behind waiting handshakes | Each pause began its count again, for up to a minute. | Under one writer, all pauses together also earn only their length and one grace. |
 | `readShrinking` | A read that failed though it had missed nothing, or that gave events which the last had called removed. | Both fail it. |
+| The count of spans that a search visits | A search that walked every pack in memory, since only reads were counted. | `TestASearchThatTheDirectoryRulesOutPassesAllPacksInOneStep` |
 | The fixture of format 1 | Wrong counts of records and bytes. | Every stream's are compared. |
 | The simulator's L2 | It covered half as many leases. | `TestFixedSeedsWithoutLingers` plays 300 seeds in which it covers all. |
 | The conformance suite | A reader that was slow but not stuck, since the load waited for it. | The load waits for no reader. So the suite needs more than a fifth of a core. |
@@ -28,7 +29,6 @@ Each was read against its old form. This is their author's account, and not an i
 
 ## Not made stricter
 
-- **The count of spans that a repeated search visits.** It counted a structure that no longer exists. Nothing bounds a search's work in memory, only its reads.
 - **The outside checker** is no part of this tree. A lock that is taken from a live holder in a fault is [a bug of its own](../bugs/holder-cut-off-with-a-node-loses-its-lock.md), and the simulator counts a group's repeats.
 
-The stricter `expectCheckToPass` then failed once on busy cores, in `TestALoneSurvivorGoesOnWithNewMachines`. Status called one shard short of replicas, and the logs show shards moving to their new homes, with no stall. It now also allows that one problem within a second of such a move. That the move caused it is an inference, and nobody else has checked the change.
+The stricter `expectCheckToPass` then failed once on busy cores, in `TestALoneSurvivorGoesOnWithNewMachines`. Status called one shard short of replicas, and the logs show shards moving to their new homes, with no stall. It was changed to allow that one problem within a second of such a move. An independent review found that too loose, since any shard's move excused any other. Now the same status lists its shards, and each that is short must itself have moved (`TestAMoveHomeExcusesOnlyItsOwnShard`). That a move caused the first failure is still an inference.

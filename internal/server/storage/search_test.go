@@ -88,6 +88,18 @@ func TestASearchForARareNameSkipsMostFiles(t *testing.T) {
 	}
 }
 
+func TestASearchThatTheDirectoryRulesOutPassesAllPacksInOneStep(t *testing.T) {
+	m := withHistory(t, func() {})
+	m.packHistory()
+	for _, backward := range []bool{false, true} {
+		q := searchFor(record.Stream, "new", backward)
+		page := record.Page{Next: q.Start()}
+		if bad := m.store.records.packs.read(q, &page, &search{bounds: q.Range}); bad != nil || !page.RulesOut(q) {
+			t.Errorf("one step of %+v got to %d: %v", q, page.Next, bad)
+		}
+	}
+}
+
 // A search must stop at a record that is no longer held, so that a peer is asked for it.
 func TestTheDirectoryDoesNotSpeakForALostPack(t *testing.T) {
 	m := withHistory(t, func() {})
