@@ -149,6 +149,7 @@ func (s *story) forgetHandover(event string) (heir, standIn *sim.Node) {
 	s.untilPlanned()
 	planned := s.Map().Shards[0].Planned.Replicas
 	heir, standIn = s.NodeOf(planned[0].Node), s.NodeOf(planned[2].Node)
+	s.expect(standIn != s.Leader(), "this seed can't tell the story: the stand-in has become the leader, from which the handover is kept")
 	s.until(func() bool { return heir.Map().IsAhead(0) })
 	s.expectCode(s.offer(heir, event), api.Code_OK)
 	for _, n := range []*sim.Node{old[0], heir, standIn} {
