@@ -13,3 +13,5 @@ To take back every newer one would have been wrong. The disk may come from a mis
 **Test.** `TestADiskWithoutItsIdentityGivesBackTheLastCheckpoint`, `TestOnlyACheckpointOfTheShardsOwnHistoryIsTakenBack` and `TestADiskOffersItsOldCheckpointsOnlyToItsOwnCluster`. The tester's script now needs `confirm-recovery --yes` after `accept-loss`, since [values are refused until then](../doubt-after-a-loss.md). With that step it finds all 100.
 
 **Cost.** Each start reads those files, until an operator deletes them.
+
+**An independent check of the adapted script** finds it as strict. It adds that one command, and its verdict is unchanged. On a2e46cfa it still shows the bug, with 82 values and 88 events. Here it finds 100 of each, and its control passes on both.

@@ -13,3 +13,5 @@
 **The tester's script** makes its group straight after `recover`, which is now refused until `confirm-recovery`. With that one command added, it passes, and so does its control.
 
 **Tests.** `TestASearchByTimeAgreesWithAWholeRead`, `TestASearchByTimePassesOnlyALossThatIsOlder` and `TestALossSaysHowLateItsEventsCanHaveBeen`.
+
+**An independent check of the adapted script** finds it as strict. It adds that one command, and its verdict is unchanged. It passes here. On a2e46cfa it breaks, for lack of the command. With that step allowed to fail, it shows the bug there, and its control passes on both. It no longer reads or watches before the confirmation, but passes too with that put off until just before the group.
