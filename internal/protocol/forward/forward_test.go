@@ -3,11 +3,13 @@ package forward
 import (
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -198,6 +200,39 @@ func TestARenewalDoesNotWaitBehindAnotherTenantsFlood(t *testing.T) {
 	p.conns[1].Send(&api.Response{Id: 1})
 	if p.exchange(); len(holder.answers) != 1 {
 		t.Errorf("the holder got %v", holder.answers)
+	}
+}
+
+func TestAnotherTenantsFloodCostsACallNoRoundTrip(t *testing.T) {
+	if knownbug.Expect(t, "one-tenants-flood-slows-others-calls", `waits for the target to take another tenant's flood`) {
+		return
+	}
+	for kind, request := range map[string]func(id uint64) *api.Request{
+		"renewal": func(id uint64) *api.Request { return &api.Request{Id: id, Renew: new(api.Renew)} },
+		"write": func(id uint64) *api.Request {
+			return &api.Request{Id: id, Write: &api.Write{Events: [][]byte{megabyte[:1<<10]}}}
+		},
+	} {
+		leavesAtOnce := func(flood uint64) bool {
+			p := newPair()
+			quiet, flooder := p.connect(1), p.connect(2)
+			flooder.ask(request(1))
+			p.exchange()
+			for id := range flood {
+				flooder.ask(request(2 + id))
+			}
+			flush(p.forwarder) // These are still on their way.
+			quiet.ask(request(1))
+			return slices.ContainsFunc(flush(p.forwarder), func(b peer.Batch) bool {
+				return slices.ContainsFunc(b.Messages, func(m peer.Forwarded) bool { return m.Tenant == 1 && m.Request != nil })
+			})
+		}
+		if !leavesAtOnce(0) {
+			t.Fatalf("a %s waits on an idle channel", kind)
+		}
+		if !leavesAtOnce(20_000) {
+			t.Errorf("a %s waits for the target to take another tenant's flood", kind)
+		}
 	}
 }
 
