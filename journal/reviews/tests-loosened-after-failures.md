@@ -10,6 +10,7 @@ Each was read against its old form. This is their author's account, and not an i
 | `TestOneCommandEndsTheWaitAfterAPowerCut` | A false report of a cut-off node, which it waited out. | It doesn't wait, and each refusal needs such a stall. `TestNoRunningNodeIsCalledCutOffWhileStatusAdvisesVouching` has no excuse. |
 | The tests of locks that look at the mark | A lock that is marked and never expires. For the command's end they were stricter, since the mark comes first. | `TestALockThatHasLapsedExpires` |
 | The dead holder behind waiting handshakes | Each pause began its count again, for up to a minute. | Under one writer, all pauses together also earn only their length and one grace. |
+| Four of the tests of late expiry that came to want a mark | A lease that is marked and never expires. | Three also want the expiry within a hold and its grace. The fourth has its old demand back, as [an open bug](../bugs/missed-stop-delays-an-expiry.md). |
 | `readShrinking` | A read that failed though it had missed nothing, or that gave events which the last had called removed. | Both fail it. |
 | The count of spans that a search visits | A search that walked every pack in memory, since only reads were counted. | `TestASearchThatTheDirectoryRulesOutPassesAllPacksInOneStep` |
 | The fixture of format 1 | Wrong counts of records and bytes. | Every stream's are compared. |
@@ -29,6 +30,7 @@ Each was read against its old form. This is their author's account, and not an i
 
 ## Not made stricter
 
+- **The other tests of late expiry that want a mark, and the six that want a lease lost without a linger.** Their old demands need another guess about who is cut off. Running two of the former on to the end of a hold passed, but took 13 and 17 s on busy cores.
 - **The outside checker** is no part of this tree. A lock that is taken from a live holder in a fault is [a bug of its own](../bugs/holder-cut-off-with-a-node-loses-its-lock.md), and the simulator counts a group's repeats.
 
 The stricter `expectCheckToPass` then failed once on busy cores, in `TestALoneSurvivorGoesOnWithNewMachines`. Status called one shard short of replicas, and the logs show shards moving to their new homes, with no stall. It was changed to allow that one problem within a second of such a move. An independent review found that too loose, since any shard's move excused any other. Now the same status lists its shards, and each that is short must itself have moved (`TestAMoveHomeExcusesOnlyItsOwnShard`). That a move caused the first failure is still an inference.

@@ -55,6 +55,16 @@ func expectKeptOnlyByALinger(t *testing.T, outage func(linger *uint32) (lost int
 	}
 }
 
+// expectExpiriesWithinAHold runs on, and wants no abandoned lease to outlive its TTL by more than a hold, its one grace and 2 s.
+func (c *newCluster) expectExpiriesWithinAHold(t *testing.T) {
+	t.Helper()
+	const ttl = 10 * sec
+	allowed := c.shards[0].doubt.limit + ttl + 2*sec
+	if c.run(allowed + 2*ttl); c.latest > allowed {
+		t.Errorf("a lease outlived its TTL by %v, and %v is allowed", c.latest, allowed)
+	}
+}
+
 func startCluster(seed uint64, holders int, abandoned float64) *newCluster {
 	c := &newCluster{now: time.Hour, random: rand.New(rand.NewPCG(seed, 1)), abandoned: abandoned, leases: map[string]*holder{}}
 	for i := range c.shards {
@@ -205,6 +215,7 @@ func TestANewTenantsAbandonedLeasesAreMarkedOnTimeWhenItsWorkEnds(t *testing.T) 
 	if c.run(60 * sec); c.latestMark > sec {
 		t.Errorf("a lease was marked %v late", c.latestMark)
 	}
+	c.expectExpiriesWithinAHold(t)
 }
 
 func TestAHeldLeaseIsMarkedWithinASecondOfTheTTL(t *testing.T) {
@@ -461,6 +472,7 @@ func TestADeadLeaseAmongLongOnesIsMarkedOnTime(t *testing.T) {
 	if c.run(20 * sec); c.latestMark > 2*sec {
 		t.Errorf("a lease was marked %v late", c.latestMark)
 	}
+	c.expectExpiriesWithinAHold(t)
 }
 
 func TestAShortLeaseAmongLongOnesSurvivesALongOutageOfAllClients(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -142,9 +143,12 @@ func TestANodeThatWasPausedWhileAnotherDiedMarksALaterLeaseOnTime(t *testing.T) 
 	s.client.Register(billing, "dead", ttl).Must()
 	s.Run(ttl + 2*time.Second)
 	s.expectUnheard(api.HoldAbsentNode, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
+	s.Run(timing.AwayAfter + ttl)
+	s.expect(s.countExpiries() == 1, "the lease outlived a hold and its grace")
 }
 
-func TestANodeThatWasCutOffWhileAnotherStoppedMarksALaterLeaseOnTime(t *testing.T) {
+// lapseAfterAMissedStop ends 2 s after the TTL of a dead lease, whose writer was cut off while another node stopped.
+func lapseAfterAMissedStop(t *testing.T) *story {
 	s := newStory(t, sim.Config{Nodes: 5})
 	first, gone := s.Writer(0), s.Others(s.Replicas(0)...)[0]
 	s.Isolate(first)
@@ -155,7 +159,20 @@ func TestANodeThatWasCutOffWhileAnotherStoppedMarksALaterLeaseOnTime(t *testing.
 	s.until(func() bool { return s.Writer(0) == first })
 	s.client.Register(billing, "dead", ttl).Must()
 	s.Run(ttl + 2*time.Second)
+	return s
+}
+
+func TestANodeThatWasCutOffWhileAnotherStoppedMarksALaterLeaseOnTime(t *testing.T) {
+	s := lapseAfterAMissedStop(t)
 	s.expectUnheard(api.HoldAbsentNode, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
+}
+
+func TestANodeThatWasCutOffWhileAnotherStoppedExpiresALaterLeaseOnTime(t *testing.T) {
+	if knownbug.Expect(t, "missed-stop-delays-an-expiry", `the dead lease has not expired`) {
+		return
+	}
+	s := lapseAfterAMissedStop(t)
+	s.expect(s.countExpiries() == 1, "the dead lease has not expired")
 }
 
 func TestAHolderKeepsItsLeaseWithANodeThatStartedAgainBehindABrokenLink(t *testing.T) {
