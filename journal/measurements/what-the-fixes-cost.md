@@ -50,3 +50,22 @@ We found none. The rules of detection, sealing, handover and pushing routes that
 | SIGTERM | 12 | 224, 323 | 313, 728 |
 
 The real runs had failover.json's load, with each fault three times a run, and their logs in memory. The last row is the only clear difference. There the nodes and the generator shared full cores, and in the run that we read most of the wait was in the generator. The later nodes took 1 to 4% more CPU in the three pairs in which they were worse, which may be enough where none is spare. They also took 8 to 20% more memory at scale 0.05. Neither was traced, and the full scale was not run again.
+
+## 70c76e6a against a2e46cfa
+
+The whole of `workloads/failover.json`, three runs each in turn, on 32 cores that ran nothing else. Each commit ran its own bench. The host starved a2e46cfa's first run, so only the second and third pairs are sound. Waits are in ms.
+
+| | a2e46cfa | 70c76e6a |
+| --- | --- | --- |
+| CPU that the host withheld, s | 93, 4, 5 | 12, 3, 2 |
+| Longest append wait: silent node | 147, 104, 102 | 95, 107, 85 |
+| Leader frozen | 214, 96, 105 | 142, 100, 100 |
+| SIGKILL | 183, 93, 196 | 115, 104, 100 |
+| SIGTERM | 88, 98, 77 | 88, 81, 73 |
+| Whole run | 328, 162, 241 | 196, 251, 163 |
+| Calm median | 18.3, 12.4, 12.8 | 13.8, 12.6, 12.3 |
+| Calm p99 | 74, 39, 50 | 51, 64, 40 |
+| Server cores | 11.8, 11.7, 11.6 | 11.6, 11.5, 11.6 |
+| Changes of epoch when calm | 204, 292, 265 | 265, 283, 293 |
+
+No run lost an append or a live lease, or had a violation. Three pairs can't tell these differences from noise, and the earlier timing's longer failovers did not recur. Each run's longest wait fell outside its faults. A whole run of 70c76e6a took 6 to 7 s longer in both sound pairs, outside the load. Neither is traced.
