@@ -67,3 +67,14 @@ func TestAnEventBeforeALossBringsOnlyItsOwnRemovalForward(t *testing.T) {
 		})
 	}
 }
+
+func TestReadLastMeetsALossAfterARestoredRemoval(t *testing.T) {
+	t.Parallel()
+	streams := []*api.BackupPart_Floor{{Name: "deleted", Offset: 1, Deleted: true}, {Name: "emptied", Offset: 2}}
+	c := restorePages(t, 1, &api.BackupPart_Page{LostUntil: 10, Removed: streams})
+	for _, stream := range streams {
+		if _, err := c.ReadLast(t.Context(), stream.Name, 1, 0); !errors.Is(err, client.ErrLost) {
+			t.Errorf("%s may have lost events, and gives %v", stream.Name, err)
+		}
+	}
+}

@@ -157,7 +157,7 @@ func (s *shard) markUnsure(entries []*api.Entry) []*api.Entry {
 }
 
 // readToStart is Read, except that a backward read ends at an accepted loss if nothing that it wants
-// comes before that. The loss's end is then the start of its history, as the horizon would be. Without
+// came before that. The loss's end is then the start of its history, as the horizon would be. Without
 // this, every new stream would seem damaged until retention had passed the loss.
 func (s *shard) readToStart(session *Session, q record.Query, done func(page record.Page, start record.Offset, err error)) {
 	now := s.node.host.Now
@@ -174,6 +174,14 @@ func (s *shard) readToStart(session *Session, q record.Query, done func(page rec
 		}
 		lost, _ := errors.AsType[*history.LostError](err)
 		if !q.Backward || lost == nil || !lost.Accepted {
+			done(page, 0, err)
+			return
+		}
+		if s.History.Start(q.Filter) >= lost.Range.To {
+			done(page, lost.Range.To, nil)
+			return
+		}
+		if q.Filter.Class == record.Stream && s.History.Trims.Of(q.Filter.Name).Before > 0 { // It is no new one, though it may have no record left.
 			done(page, 0, err)
 			return
 		}

@@ -213,6 +213,18 @@ func TestABackwardReadEndsAtAnAcceptedLossUnlessItWouldHaveAHole(t *testing.T) {
 	s.expect(end.Horizon == lost+1 && end.Next == end.Horizon, "a new stream's history ends with %v", end)
 }
 
+func TestABackwardReadDoesNotTakeAnEmptiedStreamForANewOne(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Trim(orders, s.client.Append(orders, "trimmed").Must().Response.Offset+1).Must()
+	s.Run(time.Second)
+	lost := s.client.Append(orders, "lost").Must().Response.Offset
+	s.loseOffset(lost)
+	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), To: new(lost + 1), Backward: true}), clientcore.ErrLost)
+	s.client.Trim(orders, s.client.Append(orders, "after").Must().Response.Offset).Must()
+	end := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), Backward: true}).Must().Response
+	s.expect(len(end.Entries) == 1 && end.Next == end.Horizon, "after a trim past the loss, the stream ends with %v", end)
+}
+
 func TestAReadMeetsALossInPlaceOfUnsureRecords(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.save("everywhere")
