@@ -215,7 +215,7 @@ func TestARestoredHeadIsNoEventBeforeItsFloorRises(t *testing.T) {
 	check(t, err)
 	listed, err := c.ListStreams(ctx, "", "", 0)
 	check(t, err)
-	contents, err := Verify(bytes.NewReader(salvage(t, nodes, "")), quiet)
+	contents, err := Verify(bytes.NewReader(salvageAs(t, nodes, "", ".incomplete")), quiet)
 	if check(t, err); len(page.Events) > 0 || len(listed.Streams) > 0 || contents.Events > 0 || contents.removed["order"] == nil {
 		t.Errorf("a read has %d events, the list %d streams, and the disks %d events and the heads %v", len(page.Events), len(listed.Streams), contents.Events, contents.removed)
 	}

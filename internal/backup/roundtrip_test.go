@@ -144,6 +144,11 @@ func holdingOf(t *testing.T, c *client.Client, prefix string) holding {
 
 // salvage kills a cluster, and backs up what is left of it.
 func salvage(t *testing.T, cluster *localcluster.Cluster, archive string) []byte {
+	return salvageAs(t, cluster, archive, "")
+}
+
+// salvageAs wants the backup to fail if its file is to have a suffix.
+func salvageAs(t *testing.T, cluster *localcluster.Cluster, archive, suffix string) []byte {
 	path := filepath.Join(t.TempDir(), "backup")
 	args := []string{"backup", path}
 	if archive == "" {
@@ -155,10 +160,10 @@ func salvage(t *testing.T, cluster *localcluster.Cluster, archive string) []byte
 		untilArchived(t, cluster)
 	}
 	localcluster.Kill(cluster.Nodes()...)
-	if output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), args...).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), args...).CombinedOutput(); (err != nil) != (suffix != "") {
 		t.Fatalf("the backup gave %v: %s", err, output)
 	}
-	file, err := os.ReadFile(path)
+	file, err := os.ReadFile(path + suffix)
 	check(t, err)
 	return file
 }

@@ -123,6 +123,9 @@ func (r *restoreCommand) restore(ctx context.Context, in invocation, name string
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
+	if r.archive.url != "" && contents.HalfRestored {
+		return errors.New("nothing was restored, since that cluster's own restore had not ended: restore what it was given, or else the file that `tideline backup --from-archive` leaves")
+	}
 	if r.archive.url != "" && contents.Unaccepted > 0 {
 		return fmt.Errorf("nothing was restored, since %d stretches of the archive are missing or damaged: to go on without them, restore the file that `tideline backup --from-archive` leaves", contents.Unaccepted)
 	}

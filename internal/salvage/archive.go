@@ -33,6 +33,7 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.Er
 		return nil, errNoSnapshot
 	}
 	r.known.Histories, r.namespaces, r.unconfirmed = newest.Histories, newest.Namespaces, newest.Unconfirmed
+	r.halfRestored = newest.HalfRestored
 	for id := range r.shards {
 		s := &r.shards[id]
 		if *s, err = archived[id].remains(newest.Ends[id]); err != nil {

@@ -76,6 +76,7 @@ func await[T any](start func(done func(T))) T {
 // Remains returns all that the disks have together.
 func (d *Disks) Remains() *Remains {
 	r := &Remains{known: d.newest, unconfirmed: true}
+	r.halfRestored = d.newest.IsBeingRestored() && !slices.ContainsFunc(d.stores, func(s *storage.Store) bool { return epochstore.HasEndOfRestore(s) })
 	if d.newest.TableRevision > 0 {
 		r.namespaces = d.newest.Namespaces()
 	}

@@ -25,9 +25,17 @@ func (r *Remains) AddEvicted(a *archive.Archive) error {
 		for _, p := range s.pieces {
 			accounted = accounted.Add(p.Range)
 		}
-		s.evicted = accounted.Gaps(record.Range{From: info.Base(), To: s.unsureFrom})
-		for _, gap := range s.evicted {
-			for _, p := range piecesOf(a, of, folder.PacksOf(of), gap.From) {
+		packs, unknown := folder.PacksOf(of), info.Archive.NextChange
+		if info.Archive.Staged != nil {
+			unknown++
+		}
+		for _, gap := range accounted.Gaps(record.Range{From: info.Base(), To: s.unsureFrom}) {
+			for _, o := range packs {
+				if part := o.Range.Within(gap); part.From < part.To && o.Change >= unknown {
+					s.uploadedSince = s.uploadedSince.Add(part)
+				}
+			}
+			for _, p := range piecesOf(a, of, slices.Clone(packs), gap.From) {
 				if p.Range = p.Within(gap); p.From < p.To {
 					s.pieces = append(s.pieces, p)
 				}

@@ -28,7 +28,9 @@ type Remains struct {
 	namespaces []shardmap.Namespace
 	// unconfirmed says that the cluster may have changed those since.
 	unconfirmed bool
-	shards      []shardRemains
+	// halfRestored says that a restore into it had not ended.
+	halfRestored bool
+	shards       []shardRemains
 
 	// Spared is set by each iteration of Parts. It counts, by stream, the first events that an unsure trim or deletion would have removed.
 	Spared map[string]int
@@ -46,8 +48,8 @@ type shardRemains struct {
 	// unreached lies between the last piece and the checkpoint, if that is ahead. Its trims and deletions
 	// are not obeyed, since the events that made them safe are missing.
 	unreached record.Range
-	// evicted has the offsets that come from an archive, if the rest come from disks.
-	evicted record.Ranges
+	// uploadedSince has the offsets that come from an archive's packs which are newer than the disks' map.
+	uploadedSince record.Ranges
 	// mayHaveForgotten says that the base may have risen since, unrecorded, and taken the first pieces with it.
 	mayHaveForgotten bool
 }
@@ -111,7 +113,7 @@ func (c *copying) run() error {
 		}
 	}
 	end := &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed, StateInDoubt: c.known.Doubts().State != 0}
-	end.UnsureState = c.unsureState
+	end.UnsureState, end.HalfRestored = c.unsureState, c.halfRestored
 	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: end}})
 }
 
@@ -245,7 +247,7 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 		// Only a stub may tell of a later floor. That took the stream's earlier events too, and a hole would follow them.
 		if below := st.removedBelow(e); below > 0 && below > startOf(e.Record.Name()) {
 			page.Floors, size = append(page.Floors, &api.BackupPart_Floor{Name: string(e.Record.Name()), Offset: uint64(below)}), size+len(e.Record)
-			if c.shards[id].evicted.Has(e.Offset) { // The cluster outlived these disks, so they may lack what made that removal safe.
+			if c.shards[id].uploadedSince.Has(e.Offset) { // The cluster outlived these disks, so they may lack what made that removal safe.
 				st.purgedSince = record.Range{From: min(e.Offset, cmp.Or(st.purgedSince, within).From), To: e.Offset + 1}
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/place"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -86,7 +87,7 @@ func TestWhatAnArchiveHasRemovedSinceADiskStoppedIsLacking(t *testing.T) {
 		r := eventThen(record.Event, nil, 2)
 		stub := record.Entry{Epoch: 1, Record: record.Parts{Kind: record.Event, Name: "orders"}.Encode().Stub()}
 		pack := piece{record.Range{To: 1}, func(take func([]record.Entry) error) error { return take([]record.Entry{stub}) }}
-		r.shards[0] = shardRemains{floors: record.Floors{{Offset: record.Offset(floor)}}, pieces: []piece{pack}, evicted: record.Ranges{pack.Range}, end: 1, unsureFrom: 1}
+		r.shards[0] = shardRemains{floors: record.Floors{{Offset: record.Offset(floor)}}, pieces: []piece{pack}, uploadedSince: record.Ranges{pack.Range}, end: 1, unsureFrom: 1}
 		r.shards[0].saved.Next = 1
 		if contents, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {}); err != nil || (contents.Unaccepted > 0) != lacks {
 			t.Errorf("with the floor %d, the backup lacks %v, and gives %v", floor, r.Lacks, err)
@@ -159,5 +160,27 @@ func TestAValueThatMayNeverHaveBeenCommittedIsNamed(t *testing.T) {
 		if contents, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {}); err != nil || !slices.Equal(contents.UnsureState, c.want) {
 			t.Errorf("%s: the backup has %+v, and gives %v", name, contents, err)
 		}
+	}
+}
+
+func TestAnArchiveFromBeforeTheUpgradeWithoutItsFirstPackLacksHeads(t *testing.T) {
+	if knownbug.Expect(t, "old-archive-without-its-first-pack-forgets-heads", `the backup passes for complete`) {
+		return
+	}
+	snapshot := firstSnapshot()
+	snapshot.Shard.Horizon, snapshot.Shard.Remembered, snapshot.State.Next = 4, new(shardmap.Remembered), 4
+	r := &Remains{known: &shardmap.Map{Shards: []*shardmap.Shard{snapshot.Shard}}}
+	s := archivedShard{known: r.known}
+	s.Snapshot, s.Snapshots = snapshot, []shardmap.Object{{Range: record.Range{To: 4}}}
+	left, err := s.remains(4)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.shards = []shardRemains{left}
+	if _, err := backup.VerifyParts(r.Parts(), func(*backup.Contents) {}); err != nil {
+		t.Fatal(err)
+	}
+	if len(r.Lacks) == 0 {
+		t.Error("the backup passes for complete")
 	}
 }

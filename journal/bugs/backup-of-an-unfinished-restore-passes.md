@@ -6,8 +6,8 @@
 
 **Cause.** Only the status knew that a restore had not ended.
 
-**Fix.** A cut says so, and the backup's end. The command then fails, and leaves `FILE.incomplete`. A backup from directories or an archive doesn't look, since their maps may be from just before the end.
+**Fix.** A cut says so, and the backup's end. The command then fails, and leaves `FILE.incomplete`. A backup of directories goes by their map, unless a Raft log has the restore's end beyond it. An archive's snapshots say so too, and are saved anew at the end. `restore --from-archive` refuses such a one.
 
 **Cost.** None.
 
-**Test.** `TestABackupOfAnUnfinishedRestoreReplacesNoCompleteOne`.
+**Tests.** `TestABackupOfAnUnfinishedRestoreReplacesNoCompleteOne`, `TestABackupOfDirectoriesIsCompleteOnlyIfTheirRestoreHadEnded` and `TestTheArchiveOfAHalfRestoredClusterSaysSo`.

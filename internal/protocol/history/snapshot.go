@@ -20,14 +20,16 @@ type Snapshot struct {
 	Namespaces []shardmap.Namespace `cbor:"3,keyasint,omitempty"`
 	Shard      *shardmap.Shard      `cbor:"4,keyasint"`
 	Floors     record.Floors        `cbor:"5,keyasint"`
-	// Ends has where every shard's archived records end: 0 if it never had any, and 1 if all have expired.
-	// That tells an empty shard from one whose objects are gone.
+	// Ends has where every shard's archived records end, or should: 0 if it never had any, and 1 if all have expired.
+	// That tells an empty shard from one whose objects are gone, or were never uploaded.
 	Ends []record.Offset `cbor:"6,keyasint"`
 	Eras shardmap.Eras   `cbor:"7,keyasint"`
 	// Unconfirmed says that an operator had yet to confirm the namespaces.
 	Unconfirmed bool `cbor:"8,keyasint,omitempty"`
 	// KeepsBase says that no pack above Shard's base is deleted before a newer snapshot is saved. It needs api.ClusterVersionCertain.
 	KeepsBase bool `cbor:"9,keyasint,omitempty"`
+	// HalfRestored says that a restore into the cluster had not ended.
+	HalfRestored bool `cbor:"10,keyasint,omitempty"`
 }
 
 // ErrNoState refuses a snapshot that would lack the effects of removed records, and displace one that has them.
@@ -38,10 +40,11 @@ type snapshotBasis struct {
 	history, namespaces, hold uint64
 	era                       shardmap.EraID
 	lostEnd                   record.Offset
+	halfRestored              bool
 }
 
 func (s *Shard) snapshotBasis() snapshotBasis {
-	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End()}
+	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End(), s.all.Map.IsBeingRestored()}
 }
 
 func (s *Shard) snapshotIsStale(now time.Duration) bool {
@@ -60,6 +63,15 @@ func (s *Shard) removalPassedSnapshot() bool {
 // snapshotIsAhead reports whether a restore can't use the last one yet, and so needs the packs as they were at an earlier one.
 func (s *Shard) snapshotIsAhead() bool { return s.archiver.snapshotNext > s.archivedEnd() }
 
+// endToRestore returns how far a shard's archive must go to pass for complete. That takes its first record at least.
+func endToRestore(s *shardmap.Shard) record.Offset {
+	end := s.Archived().To
+	if first := s.Lost.Reach(0); end == 0 && s.Committed() > first {
+		return first + 1
+	}
+	return end
+}
+
 // afterSnapshot saves one, and then starts a job. It stops if the era ends meanwhile.
 func (s *Shard) afterSnapshot(job func()) {
 	s.beginArchiveJob()
@@ -71,12 +83,13 @@ func (s *Shard) afterSnapshot(job func()) {
 		m, basis := s.all.Map, s.snapshotBasis()
 		snapshot := Snapshot{MapVersion: m.Version, Histories: m.Histories, Shard: s.Info(), Floors: s.Info().Floors(), Eras: m.Eras, Unconfirmed: m.UnconfirmedRecovery() != 0}
 		snapshot.KeepsBase = m.ClusterVersion() >= api.ClusterVersionCertain
+		snapshot.HalfRestored = basis.halfRestored
 		if m.TableRevision > 0 {
 			snapshot.Namespaces = m.Namespaces()
 		}
 		snapshot.Ends = make([]record.Offset, len(m.Shards))
 		for id, other := range m.Shards {
-			if end := other.Archived().To; end > other.Horizon {
+			if end := endToRestore(other); end > other.Horizon {
 				snapshot.Ends[id] = end
 			} else {
 				snapshot.Ends[id] = min(end, 1)

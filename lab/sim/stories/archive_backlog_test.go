@@ -1,0 +1,72 @@
+package stories
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+func TestARestoreTakesNoShardThatHasYetToUploadForEmpty(t *testing.T) {
+	config := archiving(0)
+	config.Shards, config.Retention = 32, 1000*time.Hour // No mark grows old.
+	s := begin(t, config)
+	s.Run(2 * time.Second)
+	s.Bucket.Down = true
+	for shard := range record.ShardID(config.Shards) {
+		s.client.Append(s.NameIn(shard), s.client.Unique()).Must()
+	}
+	s.Run(3 * time.Second)
+	s.untilOneMorePack()
+	_, contents := s.salvageArchive()
+	s.expect(contents.Unaccepted > 0 && contents.Unaccepted+int(contents.Events) == config.Shards, "a restore would have %d events, and %d losses", contents.Events, contents.Unaccepted)
+	s.until(func() bool {
+		return !slices.ContainsFunc(s.Map().Shards, func(shard *shardmap.Shard) bool { return shard.Archived().To == 0 })
+	})
+	_, contents = s.salvageArchive()
+	s.expect(int(contents.Events) == config.Shards && contents.Losses == 0, "in the end, a restore would have %d events, and %d losses", contents.Events, contents.Losses)
+}
+
+// untilOneMorePack brings the bucket back.
+func (s *story) untilOneMorePack() {
+	s.Bucket.Down = false
+	packs := len(s.Bucket.Names(".pack"))
+	s.until(func() bool { return len(s.Bucket.Names(".pack")) > packs })
+}
+
+func TestARestoreNoticesThatAnOldBacklogIsHalfUploaded(t *testing.T) {
+	if knownbug.Expect(t, "restore-is-silent-about-an-archives-backlog", `a restore would have \d+ events, and 0 losses`) {
+		return
+	}
+	config := archiving(0)
+	config.Retention = 5 * time.Minute
+	s := begin(t, config)
+	s.archiveMany(1)
+	s.Bucket.Down = true
+	for range 7 {
+		s.client.Append("large", slices.Repeat([]string{strings.Repeat("x", 60_000)}, 53)...).Must()
+	}
+	s.Run(time.Minute)
+	s.untilOneMorePack()
+	_, contents := s.salvageArchive()
+	s.expect(contents.Events < 7*53 && contents.Unaccepted == 1, "a restore would have %d events, and %d losses", contents.Events, contents.Unaccepted)
+}
+
+func TestTheArchiveOfAHalfRestoredClusterSaysSo(t *testing.T) {
+	s := begin(t, archiving(0))
+	s.WaivePromises() // The checkers know only of logs without gaps.
+	s.client.Admin(s.Nodes[0], &api.Admin{Restore: 7, RaiseFloorAbove: new(uint64(100))}).Must()
+	s.saveMany(10)
+	s.Run(5 * time.Second)
+	_, contents := s.salvageArchive()
+	s.expect(contents.HalfRestored, "the backup passes for complete")
+	s.client.Admin(s.Nodes[0], &api.Admin{Restore: 7}).Must()
+	s.Run(time.Second)
+	_, contents = s.salvageArchive()
+	s.expect(!contents.HalfRestored && contents.Losses == 0, "after the restore's end, the backup is incomplete")
+}
