@@ -10,4 +10,4 @@
 
 **Cost.** A small Raft entry for each sixteenth. While such a shard is down, a namespace may be refused up to an eighth early. It needs a finished upgrade.
 
-**Tests.** `TestAFullNamespaceTakesNoMoreThoughItsShardStaysDownAfterARestart` stored 51 more events, and now stores none. It now waits a second before the crash, since no quota counts the last second's appends. `TestAHalfFullNamespaceHasRoomThoughItsShardStaysDownAfterARestart` guards the other side.
+**Tests.** `TestAFullNamespaceTakesNoMoreThoughItsShardStaysDownAfterARestart` stored 51 more events, and now stores none. It now waits a second before the crash. [Without that wait it still fails](down-shard-hides-the-last-second-from-a-quota.md). `TestAHalfFullNamespaceHasRoomThoughItsShardStaysDownAfterARestart` guards the other side.

@@ -82,6 +82,10 @@ func TestOneCheckpointIsEnoughToReadForgottenEpochs(t *testing.T) {
 func (s *story) loseLastForgottenRecord() {
 	s.keepLong("other/") // Without a later change, a node could start from a map that still has them.
 	s.Run(time.Second)
+	s.crashWithoutLastForgottenRecord()
+}
+
+func (s *story) crashWithoutLastForgottenRecord() {
 	last := s.Map().Shards[0].Start() - 1
 	for _, n := range s.Nodes {
 		n.Crash()
@@ -144,6 +148,39 @@ func TestAnOldCheckpointSavesItsRecordsWhenTheNewerOnesAreLost(t *testing.T) {
 	s.Settle()
 	entries, _ := s.surviving(orders)
 	s.expectList(payloads(entries), kept...)
+}
+
+// The nodes crash before they have saved that the change which forgot the epochs is committed.
+func TestAMapThatStillHasTheEpochsSavesTheirRecordsWhenCheckpointsAreLost(t *testing.T) {
+	for name, keepsOld := range map[string]bool{"all": false, "all but an old one": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			var events []string
+			damaged := s.Nodes
+			if _, _, absent := s.cast(); keepsOld {
+				events, damaged = s.saveMany(1), s.Others(absent)
+				s.until(func() bool { return absent.Disk.IntactCheckpoint(0) == 1 })
+				absent.Crash()
+			}
+			events = append(events, s.closeEpochs(8)...)
+			s.untilEpochsForgotten()
+			start := s.Map().Shards[0].Start()
+			s.WaiveLost()
+			s.crashWithoutLastForgottenRecord()
+			for _, n := range damaged {
+				n.Disk.DamageCheckpoint(0)
+			}
+			for _, n := range s.Nodes {
+				n.Start()
+			}
+			s.untilSaid("too many disks")
+			s.acceptLoss()
+			s.Settle()
+			entries, _ := s.surviving(orders)
+			s.expectList(payloads(entries), slices.Concat(events[:start-1], events[start:])...)
+			s.expect(s.Map().Shards[0].Lost.Has(start-1), "no loss stands for the damaged record")
+		})
+	}
 }
 
 // Without one, the node's records are no copy of the shard.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -69,17 +70,25 @@ func TestAppendsWithinTheirLimitsOutlastAnyOneMachine(t *testing.T) {
 }
 
 func TestAFullNamespaceTakesNoMoreThoughItsShardStaysDownAfterARestart(t *testing.T) {
-	s, p := pressBesideADownShard(t, quotaEvents+10)
+	s, p := pressBesideADownShard(t, quotaEvents+10, time.Second)
+	s.expect(p.stored == 0, "%d more were stored", p.stored)
+}
+
+func TestANamespaceThatFilledJustBeforeARestartTakesNoMoreThoughItsShardStaysDown(t *testing.T) {
+	if knownbug.Expect(t, "down-shard-hides-the-last-second-from-a-quota", `\d+ more were stored`) {
+		return
+	}
+	s, p := pressBesideADownShard(t, quotaEvents+10, 0)
 	s.expect(p.stored == 0, "%d more were stored", p.stored)
 }
 
 func TestAHalfFullNamespaceHasRoomThoughItsShardStaysDownAfterARestart(t *testing.T) {
-	s, p := pressBesideADownShard(t, quotaEvents/2)
+	s, p := pressBesideADownShard(t, quotaEvents/2, time.Second)
 	s.expect(p.stored >= quotaEvents/8 && p.stored <= quotaEvents/2, "%d more were stored", p.stored)
 }
 
 // pressBesideADownShard stores some events in a shard, and restarts the cluster without that.
-func pressBesideADownShard(t *testing.T, events int) (*story, *press) {
+func pressBesideADownShard(t *testing.T, events int, pause time.Duration) (*story, *press) {
 	s := begin(t, sim.Config{Nodes: 7, Shards: 16})
 	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: quotaBytes})
 	var stream string
@@ -91,7 +100,9 @@ func pressBesideADownShard(t *testing.T, events int) (*story, *press) {
 	for range events {
 		s.appendKilobyte(stream).Wait()
 	}
-	s.Run(time.Second) // What was appended in the last second may pass any quota.
+	if pause > 0 {
+		s.Run(pause)
+	}
 	s.crashEveryNode()
 	for _, n := range s.Others(absent[:2]...) {
 		n.Start()
