@@ -485,7 +485,7 @@ func TestAListFromBeforeAPauseIsNotFreshAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		z, query := testZone(), new(dns.Msg).SetQuestion("api.app.tideline.", dns.TypeA)
 		z.registry = new(pausedOnce)
-		go z.reply(t.Context(), query, asker{})
+		go z.reply(t.Context(), query.Copy(), asker{})
 		time.Sleep(10*time.Second + time.Millisecond)
 		if answer := z.reply(t.Context(), query, asker{}).Answer; len(answer) != 1 {
 			t.Errorf("the answer has %d records, want the one from after the pause", len(answer))
