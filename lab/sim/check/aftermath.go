@@ -29,6 +29,8 @@ type aftermath struct {
 	epochs []map[record.Epoch]record.Offset
 	// revisions has each value's acknowledged writes.
 	revisions map[string][]acknowledged
+	// before is the last map from before the disaster, whose floors a recovery may have forgotten.
+	before *shardmap.Map
 	// confirmed is set once an operator has asked to confirm the state.
 	confirmed bool
 	// agedAt has each shard's Aged as each recovery found it.
@@ -57,7 +59,7 @@ func (c *Checker) WaiveLost() {
 	}
 	a := &aftermath{
 		ledger: c.ledger, told: make([][]*entry, c.ledger.Shards), removals: map[string][]record.Entry{},
-		revisions: map[string][]acknowledged{}, agedAt: map[uint64][]record.Offset{},
+		revisions: map[string][]acknowledged{}, agedAt: map[uint64][]record.Offset{}, before: c.ledger.newest,
 	}
 	for id, s := range c.ledger.shards {
 		a.told[id] = slices.Clone(s.log)
@@ -120,7 +122,7 @@ func (a *aftermath) answered(x *Exchange, r *api.Response, m *shardmap.Map) {
 		if request.Scan.Backward {
 			covered = record.Range{From: record.Offset(max(r.Next, r.Horizon)), To: record.Offset(r.End)}
 		}
-		a.shown(x.shard, m.Shards[x.shard], request.Scan.Filter, covered, r.Entries)
+		a.shown(x.shard, m.Shards[x.shard], request.Scan.Filter, covered, r)
 	}
 }
 
@@ -162,9 +164,9 @@ func (a *aftermath) tell(shard record.ShardID, e *api.Entry) {
 }
 
 // shown checks the entries that are said to be all that a filter picks in a range.
-func (a *aftermath) shown(shard record.ShardID, s *shardmap.Shard, f *api.Filter, covered record.Range, entries []*api.Entry) {
+func (a *aftermath) shown(shard record.ShardID, s *shardmap.Shard, f *api.Filter, covered record.Range, r *api.Response) {
 	got := map[record.Offset]bool{}
-	for _, e := range entries {
+	for _, e := range r.Entries {
 		if got[record.Offset(e.Offset)] = true; e.Kind == api.Entry_EVENT && !e.Unsure {
 			a.tell(shard, &api.Entry{Name: cmp.Or(e.Name, f.GetName()), Epoch: e.Epoch, Offset: e.Offset, Data: e.Data})
 		}
@@ -173,6 +175,9 @@ func (a *aftermath) shown(shard record.ShardID, s *shardmap.Shard, f *api.Filter
 	for _, e := range a.told[shard][first:] {
 		if e.Offset >= covered.To {
 			break
+		}
+		if e.Offset < record.Offset(r.ThinnedBelow) && a.before != nil && e.Offset < a.before.Floors(shard).Of(e.Record.Name()) {
+			continue // It was gone before the disaster, and the reader is told so.
 		}
 		// Only a reader that has asked for unsure records gets into their range.
 		if e.Record.Kind() == record.Event && e.matches(f) && !got[e.Offset] && !s.Unsure.Has(e.Offset) && !a.mayBeRemoved(e, s) {
