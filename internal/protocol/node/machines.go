@@ -67,13 +67,8 @@ func (s *shard) Apply(e record.Entry) {
 	if kind == record.Event || kind == record.Deleted {
 		s.followHead(e)
 	}
-	unsure := info.Unsure.Has(e.Offset)
-	if unsure && s.values.Spare(e) {
-		s.fences.Apply(e)
-	} else {
-		s.applier.Apply(e, info)
-	}
-	if unsure {
+	s.applier.Apply(e, info)
+	if info.Unsure.Has(e.Offset) {
 		s.hub.Jumped() // Reading from here, its watchers meet the loss.
 	} else {
 		s.hub.Publish(e)

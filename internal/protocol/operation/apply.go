@@ -1,6 +1,7 @@
 package operation
 
 import (
+	"github.com/harborline/tideline/internal/protocol/cursors"
 	"github.com/harborline/tideline/internal/protocol/fences"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -10,6 +11,7 @@ import (
 // An Applier gives a shard's records to its machines. A node and a salvage both use one, so they reach the same state.
 type Applier struct {
 	fences machine.Machine
+	values *cursors.Machine
 	others []namedMachine
 }
 
@@ -18,8 +20,11 @@ type namedMachine struct {
 	name string
 }
 
-// Add takes one of the shard's machines. That of the fences must be among them.
+// Add takes one of the shard's machines. Those of the fences and the values must be among them.
 func (a *Applier) Add(kind *machine.Definition, m machine.Machine) {
+	if values, ok := m.(*cursors.Machine); ok {
+		a.values = values
+	}
 	if kind == fences.Definition {
 		a.fences = m
 	} else {
@@ -31,7 +36,7 @@ func (a *Applier) Add(kind *machine.Definition, m machine.Machine) {
 func (a *Applier) Apply(e record.Entry, info *shardmap.Shard) {
 	a.fences.Apply(e) // A record of any kind may raise a fence.
 	kind := e.Record.Kind()
-	if kind == record.Event || info.IsVoid(e) {
+	if kind == record.Event || info.IsVoid(e) || info.Unsure.Has(e.Offset) && a.values.Spare(e) {
 		return
 	}
 	for _, m := range a.others {
