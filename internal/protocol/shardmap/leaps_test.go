@@ -94,3 +94,15 @@ func TestARecoveryLandsAboveALeapThatItHasForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryJustAfterARestoredLossStaysWithTheClock(t *testing.T) {
+	if knownbug.Expect(t, "recovery-just-after-a-restore-jumps-ahead", `ahead of the clock`) {
+		return
+	}
+	m := cluster(3, 1, 1)
+	m = m.Apply(m.Version+1, m.Term, Command{Closes: []Close{{Epoch: m.Shards[0].Open().Epoch, End: FloorAbove(someSecond+4, 0), Replicas: []Replica{{Node: 1}, {Node: 2}}}}})
+	next := guess(m.Recover(Recovery{History: 1, UnixSeconds: someSecond}), someSecond).Shards[0].Open().Start
+	if isAhead(next, FloorAbove(someSecond, 0)) {
+		t.Errorf("offset %d is ahead of the clock", next)
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -338,4 +339,23 @@ func TestALeaseWhoseUpdateWasLostIsNotRenewed(t *testing.T) {
 		renew(kept, api.Code_OK)
 		renew(undone, api.Code_NO_LEASE)
 	})
+}
+
+func TestADrainAndASecondRecoveryHideNoLostUpdate(t *testing.T) {
+	if knownbug.Expect(t, "drain-hides-a-lost-update", `want NO_LEASE`) {
+		return
+	}
+	s := begin(t, sim.Config{})
+	r := s.client.Register(billing, "undone", time.Hour).Must().Renewal()
+	update := func(drained *bool) uint64 {
+		in := &api.Instance{Service: r.Service, Instance: r.Instance, Incarnation: r.Incarnation, Draining: true, Drained: drained}
+		return s.NewGatewayOf(s.Writer(0)).Write(clientcore.Replacing(&api.Write{Name: r.Service, Update: in})).Must().Response.Offset + 1
+	}
+	survivor, _ := s.deposeWith()
+	r.Revision = update(nil)
+	s.rebuildFrom(survivor)
+	update(new(false))
+	s.Run(2 * time.Second)
+	s.rebuildFrom(survivor)
+	s.expectCode(s.Dial(s.Writer(0)).Send(&api.Request{Renew: r}), api.Code_NO_LEASE)
 }
