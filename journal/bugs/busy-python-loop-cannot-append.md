@@ -1,10 +1,21 @@
-# A Python client couldn't append while its event loop was busy for over about 30 ms a turn
+# A Python client can't append while its event loop is busy for over about 30 ms a turn
 
-**Fixed.** The package calls through gRPC's blocking API, and a thread reads each stream ahead. A turn of the loop takes all the outcomes that have come.
+**Open.** Rank 321: A Python client can't append while its event loop is busy for over about 30 ms a turn. Its appends time out as unknown.
 
-**How it showed.** An independent test of the three clients kept a loop busy through a rolling restart. Its appends then timed out as unknown.
+**How it showed.** An independent test of the three clients showed it on real nodes, with [this script](../../test/open/testdata/clients/busy-python-loop-cannot-append.py).
 
-**Cause.** grpc.aio yields one message in about 2.5 turns, and an idle node sends 13 pulses a second, so outcomes queued behind pulses.
+**Cause.** grpc.aio yields one message of the pipeline in about 2.5 turns, and an idle node sends 13 pulses a second, so outcomes queue behind pulses.
+
+**A fix that was undone.** The package called through gRPC's blocking API, and a daemon thread read each stream ahead. Appends then succeeded at 300 ms a turn. But CI saw the program of `TestPackages/others/python/new_authority` print its answer, and abort as it exited with "double free or corruption (fasttop)". That program then ran with each package in turn, 24 at a time on eight busy cores, against one cluster with TLS (grpcio 1.78.1, Python 3.12):
+
+| package | runs | aborted | segmentation fault | reported a double free, but exited with 0 | hung |
+| --- | --- | --- | --- | --- | --- |
+| with threads | 814 | 8 | 2 | 1 | 0 |
+| with grpc.aio alone | 814 | 0 | 0 | 0 | 0 |
+
+A crash of a plain program that closes its client is worse than a timeout on a busy loop. What is freed twice was not traced. The guess is that daemon threads are still inside gRPC when the process exits, so another attempt should join them all on closing, gRPC's own too, and cope with a client that is never closed.
+
+With threads, the package's tests also hung once in about 100 runs, and 100 clients on overloaded cores lost 1 and 9 locks in two runs, against 1 in one run without. Neither was shown to come from the threads. In one run of each, appends fell from 47,700 to 39,300 a second, and a watch from 11,100 to 6,700 events a second. Fifty concurrent `get`s took twice as long, and an idle client took 0.46% of a core, against 0.22%.
 
 | other way | why not |
 | --- | --- |
@@ -13,6 +24,4 @@
 | Have the node wait until its pulses are acknowledged | Reasoned. Acknowledgements wait behind a large append on a slow link, so a healthy node would seem silent. |
 | Ask for slower pulses while the loop is busy | Reasoned. It guesses at the load, and the pulses from before the request remain. |
 
-**Cost.** Three threads for a client, and one for each of its first 32 watches. Further ones use grpc.aio, on another connection. In one run of each on three shared cores, appends fell from 47,700 to 39,300 a second, and a watch from 11,100 to 6,700 events a second. Fifty concurrent `get`s took twice as long. A lone call took as long as before. An idle client takes 0.46% of a core, where it took 0.22%.
-
-**Test.** `test_appends_succeed_while_each_turn_of_the_loop_is_long`, in the package's own tests.
+**Test.** `make test-open BUGS=busy-python-loop-cannot-append` expects the script to fail.

@@ -79,20 +79,6 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 with self.assertRaisesRegex(RefusedError, f"^INVALID_ARGUMENT: {option} must be"):
                     await call(**{option: value})
 
-    async def test_appends_succeed_while_each_turn_of_the_loop_is_long(self):
-        async def compute():
-            while True:
-                time.sleep(0.3)  # noqa: ASYNC251
-                await asyncio.sleep(0)
-
-        await self.client.append(self.name, "idle")
-        computing = asyncio.create_task(compute())
-        try:
-            await asyncio.sleep(6)  # At two turns for each, so many pulses would outlast the timeout.
-            await self.client.append(self.name, "busy")
-        finally:
-            computing.cancel()
-
     async def test_a_watch_that_is_asked_for_in_a_new_task_misses_no_append(self):
         for i, since in enumerate(["", "now"] * 100):
             async with contextlib.aclosing(self.client.watch(f"{self.name}/{i}", since=since)) as events:

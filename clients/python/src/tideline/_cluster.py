@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from time import monotonic
 from typing import Any, Literal, TypeVar
 
+import grpc
 from google.protobuf.message import Message
 
 from ._config import Config
@@ -180,10 +181,11 @@ class Cluster:
 
     async def _send(self, call: Any) -> None:
         began = monotonic()
-        while True:
-            message = await self.producer.next_message()
-            message.sent_ms = int((monotonic() - began) * 1000)
-            await call.write(message)
+        with contextlib.suppress(grpc.RpcError, grpc.aio.BaseError, asyncio.InvalidStateError):  # _receive learns why.
+            while True:
+                message = await self.producer.next_message()
+                message.sent_ms = int((monotonic() - began) * 1000)
+                await call.write(message)
 
     async def _receive(self, node: Connection, call: Any, watchdog: Watchdog) -> None:
         settled = monotonic() + SETTLED_AFTER

@@ -12,15 +12,12 @@ from google.protobuf.message_factory import GetMessageClass
 from . import tideline_pb2
 from ._config import Config
 from ._errors import TidelineError, from_status
-from ._threaded import ThreadedChannel
 from ._waiting import Watchdog
 
 SERVICE = tideline_pb2.DESCRIPTOR.services_by_name["Tideline"]
 
 # A node takes 4,096 calls on a connection, and further ones wait. Calls that have no end must leave room for the rest.
 CROWDED_AT = 2048
-# On the first channel each of those takes a thread.
-THREADED_STREAMS = 32
 
 _OPTIONS = {
     # A shared socket could be the very one that has gone silent.
@@ -54,32 +51,29 @@ class Connection:
     def __init__(self, addr: str, config: Config, on_close: Callable[["Connection"], None]) -> None:
         self.addr = addr
         self._tls = config.tls
-        self.channel = ThreadedChannel(self._dial(grpc))
+        self.channel = self._dial()
         # Each channel, with the number of its calls that have no end. More are dialled only for those.
-        self.channels: dict[Any, int] = {self.channel: 0}
+        self.channels = {self.channel: 0}
         self._metadata = config.metadata
         self._on_close = on_close
         self._calls: set[grpc.aio.Call] = set()
         self._closed = ""
 
-    def _dial(self, api: Any) -> Any:
+    def _dial(self) -> grpc.aio.Channel:
         target, options = f"dns:///{self.addr}", list(_OPTIONS.items())
         if self._tls:
-            return api.secure_channel(target, self._tls.credentials(), options)
-        return api.insecure_channel(target, options)
+            return grpc.aio.secure_channel(target, self._tls.credentials(), options)
+        return grpc.aio.insecure_channel(target, options)
 
     @contextlib.contextmanager
     def _uncrowded_channel(self) -> Iterator[grpc.aio.Channel]:
         self._check_open()
-        channel = next(filter(self._has_room, self.channels), None) or self._dial(grpc.aio)
+        channel = next((one for one, calls in self.channels.items() if calls < CROWDED_AT), None) or self._dial()
         self.channels[channel] = self.channels.get(channel, 0) + 1
         try:
             yield channel
         finally:
             self.channels[channel] -= 1
-
-    def _has_room(self, channel: Any) -> bool:
-        return self.channels[channel] < (THREADED_STREAMS if channel is self.channel else CROWDED_AT)
 
     def _check_open(self) -> None:
         if self._closed:
@@ -107,7 +101,7 @@ class Connection:
         cancellations = task.cancelling()
         try:
             return await step
-        except grpc.RpcError as status:
+        except grpc.aio.AioRpcError as status:
             raise from_status(status) from None
         except asyncio.CancelledError:
             if task.cancelling() > cancellations:
@@ -140,7 +134,6 @@ class Connection:
                 answer = await self.read(call, watchdog)
                 watchdog.suspend()
                 yield answer
-                await asyncio.sleep(0)  # A reader that never waits must not keep renewals from going out.
                 watchdog.heard()
 
     def pipeline(self) -> contextlib.AbstractContextManager[Any]:
