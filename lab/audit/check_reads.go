@@ -168,7 +168,7 @@ func (c *checker) checkMark(w *follower, o *op) {
 		if w.filter.isRegistry() {
 			horizon = next + 1
 		}
-		if begun || !w.filter.isRegistry() { // Otherwise it is the late snapshot of a shard.
+		if begun || len(w.next) == 0 || !w.filter.isRegistry() { // Otherwise it is the late snapshot of a shard.
 			c.checkHorizon("L3", o, s.Shard, horizon)
 		}
 	}

@@ -99,7 +99,7 @@ func (c *Checker) onReader(w *reader, r *history.Record) {
 		c.queueRead(r, w.topic, false)
 		return
 	case history.Resync:
-		if w.topic.IsGroup() && w.places[r.Shard] == nil { // It is the late snapshot of a shard.
+		if w.topic.IsGroup() && len(w.places) > 0 && w.places[r.Shard] == nil { // It is the late snapshot of a shard.
 			c.place(w, r)
 			c.queueRead(r, w.topic, true)
 			return
