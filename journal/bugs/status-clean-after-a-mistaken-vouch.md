@@ -9,3 +9,5 @@
 **Test.** `TestWritesThatAMistakenVouchLostAreAProblemInStatus` and `TestAMistakenVouchGivesNothingTwiceAndIsReported`. The script passes unchanged.
 
 **Cost.** After a true `vouch`, a writer that returns with records that it never sent fails the check too, until that command.
+
+The simulator's seed 942004377 then never became whole: a true `vouch` had left this problem, and the scenario's operator lacked the new step. It now confirms, as the runbook says.

@@ -17,3 +17,5 @@ Independent testers read each changed test against its old form, and ran none. T
 | 95e33584: a leap's lead went from 60 s to 600 s. | Yes. Another test now wants the case of 60 s to pass. |
 | e67fb0f5: the tests of a loss in the middle of an upgrade. | Stricter for this release. None shows that the older command can still have an older node accept a loss. The downgrade is now tested only in the simulator, and no test wants locks refused after a `recover` at version 2. Those two held by hand on real nodes. |
 | b5447211: two checkers take a resync for a shard's late snapshot. | They also excused a watch's very first event, which they now don't. The listing is checked as before. |
+
+One change was read only by a second developer. The simulator's seed 940011804 failed D2 at f050fa20: a quota had removed an event before a disaster, and the recovered map had forgotten that floor. The reader was told, by `thinned_below`. D2 now excuses an event only if both hold: it was below the earlier floor, and the answer says so. That is looser than before.

@@ -41,6 +41,9 @@ func (s *story) catastrophe() {
 			if recovery := s.Map().UnconfirmedRecovery(); recovery != 0 {
 				s.users[0].Admin(n, &api.Admin{ConfirmRecovery: recovery})
 			}
+			if n.Running() && slices.ContainsFunc(n.Status().Findings, func(p *api.Problem) bool { return p.Kind == api.ProblemRecordsLeftOut.Name }) {
+				s.users[0].Admin(n, &api.Admin{ConfirmLeftOut: n.Status().MapVersion})
+			}
 		}
 	})
 	// The nodes must refuse this unless the quorum is lost.
