@@ -3624,6 +3624,8 @@ type Instance struct {
 	Drained *bool `protobuf:"varint,21,opt,name=drained,proto3,oneof" json:"drained,omitempty"`
 	// Set by the shard, with drained: what the holder last said of draining.
 	HolderDraining bool `protobuf:"varint,22,opt,name=holder_draining,json=holderDraining,proto3" json:"holder_draining,omitempty"`
+	// Set by the shard after an update that has drained: the revision of the last that had not, or else the incarnation.
+	HolderRevision uint64 `protobuf:"varint,23,opt,name=holder_revision,json=holderRevision,proto3" json:"holder_revision,omitempty"`
 	// Set by a proxy that registers for others: any number that tells them apart. A writer
 	// holds expiry when many holders fall silent together. 0 stands for the write's producer.
 	Holder uint64 `protobuf:"fixed64,55,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -3735,6 +3737,13 @@ func (x *Instance) GetHolderDraining() bool {
 		return x.HolderDraining
 	}
 	return false
+}
+
+func (x *Instance) GetHolderRevision() uint64 {
+	if x != nil {
+		return x.HolderRevision
+	}
+	return 0
 }
 
 func (x *Instance) GetHolder() uint64 {
@@ -5450,7 +5459,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\tVALUE_PUT\x10n\x12\x11\n" +
 	"\rVALUE_DELETED\x10o\x12\v\n" +
 	"\aDELETED\x10\n" +
-	"\"\xc3\x04\n" +
+	"\"\xec\x04\n" +
 	"\bInstance\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -5461,7 +5470,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\x12\x1d\n" +
 	"\adrained\x18\x15 \x01(\bH\x00R\adrained\x88\x01\x01\x12'\n" +
-	"\x0fholder_draining\x18\x16 \x01(\bR\x0eholderDraining\x12\x16\n" +
+	"\x0fholder_draining\x18\x16 \x01(\bR\x0eholderDraining\x12'\n" +
+	"\x0fholder_revision\x18\x17 \x01(\x04R\x0eholderRevision\x12\x16\n" +
 	"\x06holder\x187 \x01(\x06R\x06holder\x12 \n" +
 	"\tlinger_ms\x18< \x01(\rH\x01R\blingerMs\x88\x01\x01\x12\x18\n" +
 	"\aunheard\x18= \x01(\bR\aunheard\x12\x12\n" +

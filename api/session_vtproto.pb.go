@@ -3093,6 +3093,13 @@ func (m *Instance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb9
 	}
+	if m.HolderRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HolderRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.HolderDraining {
 		i--
 		if m.HolderDraining {
@@ -5519,6 +5526,9 @@ func (m *Instance) SizeVT() (n int) {
 	}
 	if m.HolderDraining {
 		n += 3
+	}
+	if m.HolderRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HolderRevision))
 	}
 	if m.Holder != 0 {
 		n += 10
@@ -13889,6 +13899,25 @@ func (m *Instance) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HolderDraining = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderRevision", wireType)
+			}
+			m.HolderRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HolderRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 55:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
@@ -24913,6 +24942,25 @@ func (m *Instance) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HolderDraining = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderRevision", wireType)
+			}
+			m.HolderRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HolderRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 55:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)

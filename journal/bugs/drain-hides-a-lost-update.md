@@ -1,11 +1,13 @@
-# An operator's drain can hide that a lease's update was lost
-
-**Open.** Rank 163: A lease whose last update was lost is still renewed if, before its holder next renews, an operator drains it and a second loss follows. After a mistaken `vouch` the drain alone is enough. Restart the holder.
+# An operator's drain hid that a lease's update was lost
 
 **Found by** an independent test of [the fix for lost updates](recovery-undoes-a-failed-check.md).
 
-**Cause.** The drain raises the revision past the lost one, and the map has only the latest fork.
+**How it showed.** A lease whose last update was lost was still renewed, with its old endpoint, if an operator drained it and a second loss followed before the holder next renewed. After a mistaken `vouch` the drain alone was enough.
 
-**What could be done.** Keep the revision of the holder's own last update apart from an operator's. That changes the stored registration, and has not been tried.
+**Cause.** The drain raised the revision past the lost one, and the map has only the latest fork, and none for a leap.
 
-**Test.** `TestADrainAndASecondRecoveryHideNoLostUpdate` is expected to fail.
+**Fix.** A drain's record keeps the revision of the holder's own last update, and a renewal is compared with that. An older writer leaves the field out, so the fork is still asked.
+
+**Test.** `TestADrainAndASecondRecoveryHideNoLostUpdate` and `TestADrainEndsNoLeaseWhoseLostUpdateTheStateHasApplied`.
+
+**Cost.** A few bytes in a registration after a drain.

@@ -107,8 +107,12 @@ func (s *shard) hasLostUpdate(key registry.Key, r *api.Renew) bool {
 	if !info.Lost.Has(update) {
 		return false
 	}
-	reg := s.registry.Table.Get(key) // An operator's drain may have given it a later revision since.
-	return registry.Check(reg, r.Incarnation) == api.Code_OK && (reg.Revision < r.Revision || info.Fork.Skips(update))
+	reg := s.registry.Table.Get(key)
+	if registry.Check(reg, r.Incarnation) != api.Code_OK {
+		return false
+	}
+	// An operator's drain may have given it a later revision since. A writer of an older release keeps no other.
+	return reg.Revision != r.Revision && reg.HolderRevision() < r.Revision || info.Fork.Skips(update)
 }
 
 // leaveFork appends a record that does nothing, if the log ends where the state forked. A watcher that has seen

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -89,9 +90,9 @@ func (r *Registration) updatedBy(update *api.Instance) *api.Instance {
 	_ = in.UnmarshalVT(r.Data) // set encoded it.
 	drained, holderDraining := in.GetDrained(), in.HolderDraining || in.Draining && !in.GetDrained()
 	if update.Drained != nil {
-		drained = *update.Drained
+		drained, in.HolderRevision = *update.Drained, cmp.Or(in.HolderRevision, r.Revision)
 	} else {
-		in.Endpoint, in.Meta, holderDraining = update.Endpoint, update.Meta, update.Draining
+		in.Endpoint, in.Meta, holderDraining, in.HolderRevision = update.Endpoint, update.Meta, update.Draining, 0
 	}
 	in.Draining, in.Drained, in.HolderDraining = drained || holderDraining, nil, drained && holderDraining
 	if drained {
@@ -129,6 +130,7 @@ func (l *Leases) set(kind record.Kind, in *api.Instance, base Registration, toke
 	}
 	if kind == record.Updated {
 		stored.Revision, stored.Drained, stored.HolderDraining = machine.Revision(offset), in.Drained, in.HolderDraining
+		stored.HolderRevision = in.HolderRevision
 	}
 	base.stamp(&stored)
 	data, _ := stored.MarshalVT()             // It can't fail.

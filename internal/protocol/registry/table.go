@@ -7,6 +7,7 @@
 package registry
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -58,6 +59,13 @@ func (r *Registration) Meta() map[string]string {
 	var in api.Instance
 	_ = in.UnmarshalVT(r.Data) // A writer encoded it.
 	return in.Meta
+}
+
+// HolderRevision is Revision, but for any drains by an operator since the holder's last update.
+func (r *Registration) HolderRevision() uint64 {
+	var in api.Instance
+	_ = in.UnmarshalVT(r.Data) // A writer encoded it.
+	return cmp.Or(in.HolderRevision, r.Revision)
 }
 
 // parse reads what the table needs of an encoded api.Instance. It skips the metadata,

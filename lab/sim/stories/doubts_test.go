@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -342,9 +341,6 @@ func TestALeaseWhoseUpdateWasLostIsNotRenewed(t *testing.T) {
 }
 
 func TestADrainAndASecondRecoveryHideNoLostUpdate(t *testing.T) {
-	if knownbug.Expect(t, "drain-hides-a-lost-update", `want NO_LEASE`) {
-		return
-	}
 	s := begin(t, sim.Config{})
 	r := s.client.Register(billing, "undone", time.Hour).Must().Renewal()
 	update := func(drained *bool) uint64 {
@@ -354,8 +350,24 @@ func TestADrainAndASecondRecoveryHideNoLostUpdate(t *testing.T) {
 	survivor, _ := s.deposeWith()
 	r.Revision = update(nil)
 	s.rebuildFrom(survivor)
+	update(new(true))
 	update(new(false))
 	s.Run(2 * time.Second)
 	s.rebuildFrom(survivor)
 	s.expectCode(s.Dial(s.Writer(0)).Send(&api.Request{Renew: r}), api.Code_NO_LEASE)
+}
+
+func TestADrainEndsNoLeaseWhoseLostUpdateTheStateHasApplied(t *testing.T) {
+	s := begin(t, sim.Config{})
+	r := s.client.Register(billing, "kept", time.Hour).Must().Renewal()
+	update := func(drained *bool) uint64 {
+		in := &api.Instance{Service: r.Service, Instance: r.Instance, Incarnation: r.Incarnation, Endpoint: "new", Drained: drained}
+		return s.client.Write(clientcore.Replacing(&api.Write{Name: r.Service, Update: in})).Must().Response.Offset + 1
+	}
+	update(nil)
+	update(new(true))
+	r.Revision = update(nil)
+	s.loseOffset(r.Revision - 1)
+	update(new(false))
+	s.expectCode(s.Dial(s.Writer(0)).Send(&api.Request{Renew: r}), api.Code_OK)
 }
