@@ -2276,6 +2276,8 @@ type Admin struct {
 	RestoreInDoubt bool `protobuf:"varint,221,opt,name=restore_in_doubt,json=restoreInDoubt,proto3" json:"restore_in_doubt,omitempty"`
 	// With restore: raises the namespace_floors of each page's shard. The answer is RETRY until reads obey them.
 	RestoreFloors []*BackupPart_Page `protobuf:"bytes,159,rep,name=restore_floors,json=restoreFloors,proto3" json:"restore_floors,omitempty"`
+	// With restore: the values that were put at these offsets, one range for a shard, are unsure. The answer is RETRY until they are.
+	RestoreUnsure []*Loss `protobuf:"bytes,222,rep,name=restore_unsure,json=restoreUnsure,proto3" json:"restore_unsure,omitempty"`
 	// Proposes to move the cluster to the newest version that any member knows, and at least to this one. The
 	// answer is RETRY until the node's map has that, and CONFLICT while a member doesn't answer or doesn't know it.
 	// OK has a status with only cluster_version.
@@ -2480,6 +2482,13 @@ func (x *Admin) GetRestoreInDoubt() bool {
 func (x *Admin) GetRestoreFloors() []*BackupPart_Page {
 	if x != nil {
 		return x.RestoreFloors
+	}
+	return nil
+}
+
+func (x *Admin) GetRestoreUnsure() []*Loss {
+	if x != nil {
+		return x.RestoreUnsure
 	}
 	return nil
 }
@@ -3065,6 +3074,8 @@ type Response struct {
 	StateInDoubt bool `protobuf:"varint,221,opt,name=state_in_doubt,json=stateInDoubt,proto3" json:"state_in_doubt,omitempty"`
 	// Of a cut: a restore had claimed the cluster, and not ended.
 	HalfRestored bool `protobuf:"varint,137,opt,name=half_restored,json=halfRestored,proto3" json:"half_restored,omitempty"`
+	// Of a cut: a value is unsure for good if the offset before its revision is in one of these.
+	UnsureValues []*Loss `protobuf:"bytes,222,rep,name=unsure_values,json=unsureValues,proto3" json:"unsure_values,omitempty"`
 	// Where the retained log begins, of the shard or of the scan's streams.
 	Horizon uint64 `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// A scan of several streams may have passed records that were removed, all of them below this offset.
@@ -3276,6 +3287,13 @@ func (x *Response) GetHalfRestored() bool {
 		return x.HalfRestored
 	}
 	return false
+}
+
+func (x *Response) GetUnsureValues() []*Loss {
+	if x != nil {
+		return x.UnsureValues
+	}
+	return nil
 }
 
 func (x *Response) GetHorizon() uint64 {
@@ -5280,7 +5298,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\x8c\t\n" +
+	"\b_history\"\xc7\t\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -5306,7 +5324,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\arestore\x18\x9d\x01 \x01(\x06R\arestore\x120\n" +
 	"\x13restore_unconfirmed\x18\x9e\x01 \x01(\bR\x12restoreUnconfirmed\x12)\n" +
 	"\x10restore_in_doubt\x18\xdd\x01 \x01(\bR\x0erestoreInDoubt\x12D\n" +
-	"\x0erestore_floors\x18\x9f\x01 \x03(\v2\x1c.tideline.v1.BackupPart.PageR\rrestoreFloors\x12&\n" +
+	"\x0erestore_floors\x18\x9f\x01 \x03(\v2\x1c.tideline.v1.BackupPart.PageR\rrestoreFloors\x129\n" +
+	"\x0erestore_unsure\x18\xde\x01 \x03(\v2\x11.tideline.v1.LossR\rrestoreUnsure\x12&\n" +
 	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgrade\x12-\n" +
 	"\x0flist_namespaces\x18\x82\x01 \x01(\tH\x01R\x0elistNamespaces\x88\x01\x01\x12B\n" +
 	"\rset_namespace\x18\x83\x01 \x01(\v2\x1c.tideline.v1.NamespaceChangeR\fsetNamespace\x128\n" +
@@ -5372,7 +5391,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xa1\x0e\n" +
+	"\x06_maker\"\xda\x0e\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5392,7 +5411,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\aapplied\x18\x9d\x01 \x01(\x04R\aapplied\x12!\n" +
 	"\vunconfirmed\x18\x9e\x01 \x01(\bR\vunconfirmed\x12%\n" +
 	"\x0estate_in_doubt\x18\xdd\x01 \x01(\bR\fstateInDoubt\x12$\n" +
-	"\rhalf_restored\x18\x89\x01 \x01(\bR\fhalfRestored\x12\x18\n" +
+	"\rhalf_restored\x18\x89\x01 \x01(\bR\fhalfRestored\x127\n" +
+	"\runsure_values\x18\xde\x01 \x03(\v2\x11.tideline.v1.LossR\funsureValues\x12\x18\n" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12#\n" +
 	"\rthinned_below\x18- \x01(\x04R\fthinnedBelow\x126\n" +
 	"\x06floors\x18\x83\x01 \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x06floors\x12\x16\n" +
@@ -5759,47 +5779,49 @@ var file_api_session_proto_depIdxs = []int32{
 	26, // 29: tideline.v1.Admin.found:type_name -> tideline.v1.Order
 	26, // 30: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
 	49, // 31: tideline.v1.Admin.restore_floors:type_name -> tideline.v1.BackupPart.Page
-	24, // 32: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
-	39, // 33: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
-	50, // 34: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
-	51, // 35: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
-	43, // 36: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	29, // 37: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	3,  // 38: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	29, // 39: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 40: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	31, // 41: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 42: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	52, // 43: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
-	44, // 44: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	13, // 45: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	0,  // 46: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	53, // 47: tideline.v1.Response.run:type_name -> tideline.v1.Run
-	34, // 48: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	37, // 49: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	28, // 50: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 51: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
-	25, // 52: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
-	5,  // 53: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	45, // 54: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	32, // 55: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	36, // 56: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	35, // 57: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	38, // 58: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	39, // 59: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	41, // 60: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	46, // 61: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	54, // 62: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
-	25, // 63: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	55, // 64: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
-	56, // 65: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
-	57, // 66: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
-	40, // 67: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	41, // 32: tideline.v1.Admin.restore_unsure:type_name -> tideline.v1.Loss
+	24, // 33: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
+	39, // 34: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
+	50, // 35: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
+	51, // 36: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
+	43, // 37: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	29, // 38: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	3,  // 39: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
+	29, // 40: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 41: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	31, // 42: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 43: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	41, // 44: tideline.v1.Response.unsure_values:type_name -> tideline.v1.Loss
+	52, // 45: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
+	44, // 46: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	13, // 47: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	0,  // 48: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
+	53, // 49: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	34, // 50: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	37, // 51: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	28, // 52: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 53: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
+	25, // 54: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
+	5,  // 55: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	45, // 56: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	32, // 57: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	36, // 58: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	35, // 59: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	38, // 60: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	39, // 61: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	41, // 62: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	46, // 63: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	54, // 64: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	25, // 65: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	55, // 66: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	56, // 67: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	57, // 68: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	40, // 69: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }

@@ -1674,6 +1674,20 @@ func (m *Admin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if len(m.RestoreUnsure) > 0 {
+		for iNdEx := len(m.RestoreUnsure) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RestoreUnsure[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.RestoreInDoubt {
 		i--
 		if m.RestoreInDoubt {
@@ -2466,6 +2480,20 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xa8
+	}
+	if len(m.UnsureValues) > 0 {
+		for iNdEx := len(m.UnsureValues) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnsureValues[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.StateInDoubt {
 		i--
@@ -5040,6 +5068,12 @@ func (m *Admin) SizeVT() (n int) {
 	if m.RestoreInDoubt {
 		n += 3
 	}
+	if len(m.RestoreUnsure) > 0 {
+		for _, e := range m.RestoreUnsure {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.ClaimArchive != 0 {
 		n += 10
 	}
@@ -5438,6 +5472,12 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.StateInDoubt {
 		n += 3
+	}
+	if len(m.UnsureValues) > 0 {
+		for _, e := range m.UnsureValues {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.LostBeforeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostBeforeMs))
@@ -10625,6 +10665,40 @@ func (m *Admin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RestoreInDoubt = bool(v != 0)
+		case 222:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreUnsure", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreUnsure = append(m.RestoreUnsure, &Loss{})
+			if err := m.RestoreUnsure[len(m.RestoreUnsure)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 230:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClaimArchive", wireType)
@@ -13241,6 +13315,40 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StateInDoubt = bool(v != 0)
+		case 222:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsureValues", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnsureValues = append(m.UnsureValues, &Loss{})
+			if err := m.UnsureValues[len(m.UnsureValues)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 261:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostBeforeMs", wireType)
@@ -21616,6 +21724,40 @@ func (m *Admin) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RestoreInDoubt = bool(v != 0)
+		case 222:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreUnsure", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreUnsure = append(m.RestoreUnsure, &Loss{})
+			if err := m.RestoreUnsure[len(m.RestoreUnsure)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 230:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClaimArchive", wireType)
@@ -24266,6 +24408,40 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StateInDoubt = bool(v != 0)
+		case 222:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsureValues", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnsureValues = append(m.UnsureValues, &Loss{})
+			if err := m.UnsureValues[len(m.UnsureValues)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 261:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostBeforeMs", wireType)

@@ -90,6 +90,14 @@ func (c *Client) RestoreFloors(ctx context.Context, id uint64, floors []*api.Bac
 	return c.tellOfRestore(ctx, &api.Admin{Restore: id, RestoreFloors: floors})
 }
 
+// RestoreUnsure marks the values that were put at some offsets, until each is written again. It takes one range for a shard.
+func (c *Client) RestoreUnsure(ctx context.Context, id uint64, puts []*api.Loss) error {
+	if len(puts) == 0 {
+		return nil
+	}
+	return c.tellOfRestore(ctx, &api.Admin{Restore: id, RestoreUnsure: puts})
+}
+
 // EndRestore says that the restore which has claimed the cluster has written everything.
 // If its state is in doubt, the cluster serves none of it until ConfirmRecovery.
 func (c *Client) EndRestore(ctx context.Context, id uint64, inDoubt bool) error {

@@ -69,20 +69,3 @@ func TestAFloorStaysAfterALossInFewerShards(t *testing.T) {
 		t.Errorf("the loss had expired, and the stream gives %v", err)
 	}
 }
-
-func TestAKeptUnsureValueKeepsItsMark(t *testing.T) {
-	if knownbug.Expect(t, "restored-unsure-value-has-no-mark", `the value passes for sure`) {
-		return
-	}
-	c, _ := start(t, 1)
-	_, err := restoreInto(t, c, fileOf(t, []*api.BackupPart{
-		{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}},
-		{Part: &api.BackupPart_Cursor{Cursor: &api.BackupPart_SavedCursor{Name: "owner", Value: []byte("a")}}},
-		{Part: &api.BackupPart_End_{End: &api.BackupPart_End{UnsureState: []string{"owner"}}}},
-	}), quiet)
-	check(t, err)
-	value, err := c.Get(t.Context(), "owner")
-	if check(t, err); !value.Unsure {
-		t.Error("the value passes for sure")
-	}
-}

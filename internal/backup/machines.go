@@ -84,6 +84,17 @@ func (m Machines) Parts(cluster client.Cluster, shard uint32, followFork func(p 
 	return parts, nil
 }
 
+// ValuesPutAt names the values among the machines' parts that were last put at one of some offsets.
+func (m Machines) ValuesPutAt(offsets record.Ranges, parts []*api.BackupPart) (names []string) {
+	values := m[cursors.Definition.Name].(*cursors.Machine)
+	for _, part := range parts {
+		if v := part.GetCursor(); v != nil && offsets.Has(record.Offset(values.ChangedAt(v.Name)-1)) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
 // locateCursor says where a cursor goes on, if it is of one shard, or of the streams of all. Any other value is kept as it is.
 // The two results share their offsets.
 func locateCursor(cluster client.Cluster, name string, cursor client.Cursor) (*api.BackupPart_SavedCursor, place.Place) {

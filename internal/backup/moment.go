@@ -22,6 +22,8 @@ type moment struct {
 	trimOf       func(stream string) record.Trim
 	// state has its values, fences and groups.
 	state []*api.BackupPart
+	// unsure names those of its values that are marked so.
+	unsure []string
 }
 
 // retains reports whether a stream still had an event at an offset.
@@ -75,6 +77,11 @@ func (t *taking) momentOf(ctx context.Context, shard uint32, cut client.ShardCut
 		return t.followFork(ctx, p, i, saved)
 	})
 	t.groups.Add(m.state)
+	var unsure record.Ranges
+	for _, r := range cut.UnsureValues {
+		unsure = unsure.Add(record.Range{From: record.Offset(r.From), To: record.Offset(r.To)})
+	}
+	m.unsure = machines.ValuesPutAt(unsure, m.state)
 	return m, err
 }
 
@@ -109,18 +116,4 @@ func (t *taking) move(s *takingShard, to *moment, newGroups GroupPrefixes) *api.
 	s.voided, _ = splitFloors(page.NamespaceFloors)
 	s.voidBelow = max(s.voidBelow, page.ThinnedBelow)
 	return page
-}
-
-// unsureValues names those that a recovery has marked. Only a new write ends a mark, so any later moment has no others.
-func (t *taking) unsureValues(ctx context.Context) (keys []string, _ error) {
-	if t.cluster.History == 0 {
-		return nil, nil
-	}
-	values, err := outwaitStall(func() ([]client.Value, error) { return t.client.ValuesWithUnsure(ctx, "") })
-	for _, v := range values {
-		if v.Unsure {
-			keys = append(keys, v.Key)
-		}
-	}
-	return keys, err
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,13 +12,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/place"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -272,60 +269,6 @@ func (r *restoring) appendBatch(ctx context.Context, shard uint32, events []*api
 	r.result.Events += uint64(len(events))
 	r.writes[namespaceOf(r.contents.Namespaces, first.Stream)]++
 	return nil
-}
-
-// cursorsInFlight lets saves share a sync. Each has a name of its own, so their order doesn't matter.
-const cursorsInFlight = 32
-
-func (r *restoring) saveCursors(ctx context.Context) error {
-	saving, ctx := errgroup.WithContext(ctx)
-	saving.SetLimit(cursorsInFlight)
-	byOffset := func(a, b *api.BackupPart_SavedCursor) int { return cmp.Compare(a.GetNext(), b.GetNext()) }
-	for _, old := range slices.SortedStableFunc(slices.Values(r.contents.Cursors), byOffset) {
-		moved, placeless := r.moveCursor(old), old.Next == nil && old.Nexts == nil
-		if moved.overtaken && !placeless {
-			r.result.OvertakenCursors = append(r.result.OvertakenCursors, old.Name)
-		}
-		if moved.repeats {
-			r.result.Repeating = append(r.result.Repeating, old.Name)
-		}
-		cursor, _ := place.Parse(string(r.cluster.RestoredCursorOf(moved.first, moved.nexts, moved.overtaken || moved.repeats || placeless))) // It is well formed.
-		cursor.NotBefore = old.NotBeforeMs
-		saving.Go(func() error {
-			value := old.Value
-			if value == nil {
-				value = []byte(cursor.String())
-			}
-			_, err := r.client.Put(ctx, old.Name, value, client.PutOptions{IfRevision: new(uint64(0))})
-			return err
-		})
-		r.result.Cursors++
-	}
-	err := saving.Wait()
-	if errors.Is(err, client.ErrConflict) {
-		return errors.New("another client has put one of the backup's values meanwhile")
-	}
-	if errors.Is(err, client.ErrStateFull) {
-		return errors.New("the saved cursors need more than this token's share of a shard: restore with an admin's token over all names, or with --certs")
-	}
-	return err
-}
-
-func (r *restoring) raiseFences(ctx context.Context) error {
-	raising, ctx := errgroup.WithContext(ctx)
-	raising.SetLimit(cursorsInFlight)
-	for _, f := range r.contents.Fences {
-		raising.Go(func() error {
-			_, err := r.client.RaiseFence(ctx, f)
-			return err
-		})
-	}
-	r.result.Fences = len(r.contents.Fences)
-	err := raising.Wait()
-	if errors.Is(err, client.ErrStateFull) {
-		return errors.New("the fences need more than this token's share of a shard: restore with an admin's token over all names, or with --certs")
-	}
-	return err
 }
 
 // checkKept fails if the cluster's limits have removed any shard's newest event.

@@ -57,10 +57,6 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if err := t.eachShard(func(s *takingShard) error { return t.sendPage(s, new(api.BackupPart_Page)) }); err != nil {
 		return err
 	}
-	unsure, err := t.unsureValues(ctx)
-	if err != nil {
-		return fmt.Errorf("listing the unsure values: %w", err)
-	}
 	if err := t.copyEvents(ctx); err != nil {
 		return err
 	}
@@ -71,9 +67,11 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 		return err
 	}
 	end := &api.BackupPart_End{Events: t.events, Namespaces: t.namespaces, Apart: !t.together, Unconfirmed: t.unconfirmed, StateInDoubt: t.inDoubt}
-	if end.HalfRestored = t.halfRestored; !t.inDoubt { // Otherwise that goes for all of them.
-		end.UnsureState = unsure
+	end.HalfRestored = t.halfRestored
+	for _, s := range t.shards {
+		end.UnsureState = append(end.UnsureState, s.moment.unsure...)
 	}
+	slices.Sort(end.UnsureState)
 	return send(&api.BackupPart{Part: &api.BackupPart_End_{End: end}})
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/harborline/tideline/api"
@@ -61,5 +62,35 @@ func TestAnUnsureValueIsServedOnlyIfTheOperatorSaysSo(t *testing.T) {
 				t.Errorf("the value gives %v, want %v", err, want)
 			}
 		})
+	}
+}
+
+func TestAKeptUnsureValueKeepsItsMark(t *testing.T) {
+	t.Parallel()
+	parts := []*api.BackupPart{{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}}}
+	var unsure []string
+	for i, key := range strings.Split("abcdefghijklmnop", "") {
+		parts = append(parts, &api.BackupPart{Part: &api.BackupPart_Cursor{Cursor: &api.BackupPart_SavedCursor{Name: key, Value: []byte("old")}}})
+		if i%2 == 0 {
+			unsure = append(unsure, key)
+		}
+	}
+	file := fileOf(t, append(parts, &api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{UnsureState: unsure}}}))
+	for _, shards := range []int{2, 1} { // The second restores a backup of the first.
+		c, cluster := start(t, shards)
+		_, err := restoreInto(t, c, file, quiet)
+		check(t, err)
+		check(t, cluster.WaitRepaired(t.Context()))
+		_, err = c.Put(t.Context(), unsure[0], []byte("new"), client.PutOptions{})
+		check(t, err)
+		unsure = unsure[1:]
+		values, err := c.Values(t.Context(), "")
+		check(t, err)
+		for _, v := range values {
+			if v.Unsure != slices.Contains(unsure, v.Key) {
+				t.Errorf("in %d shards, the value is %+v", shards, v)
+			}
+		}
+		file = take(t, c, func(*api.BackupPart) {})
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/backup"
 	"github.com/harborline/tideline/internal/place"
-	"github.com/harborline/tideline/internal/protocol/cursors"
 	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/operation"
@@ -88,12 +87,7 @@ func (st *state) apply(e record.Entry) {
 
 // unsureState returns the shard's part of api.BackupPart_End.UnsureState. It takes the parts of its state.
 func (st *state) unsureState(parts []*api.BackupPart) (names []string) {
-	values := st.machines[cursors.Definition.Name].(*cursors.Machine)
-	for _, part := range parts {
-		if v := part.GetCursor(); v != nil && st.info.IsUnsureRevision(record.Offset(values.ChangedAt(v.Name))) {
-			names = append(names, v.Name)
-		}
-	}
+	names = st.machines.ValuesPutAt(st.info.UnsureValues(), parts)
 	for s, unsure := range st.changed {
 		if unsure {
 			names = append(names, s.name)

@@ -8,8 +8,8 @@
 
 **Fix.** Its end names each value, fence and group whose last change is unsure, and both commands print those. Unless the restore has `--unsure keep`, the new cluster's state is in doubt: none is served until `confirm-recovery`.
 
-The change itself is kept even under `--unsure drop`, since most such changes were acknowledged, and a recovered cluster has no earlier value. The new cluster can't mark a single value, as it can't mark an event. So after the confirmation it is an ordinary one. The tester's script confirms without looking, and its last check still wants the mark.
+The change itself is kept even under `--unsure drop`, since most such changes were acknowledged, and a recovered cluster has no earlier value. It [keeps its mark](restored-unsure-value-has-no-mark.md).
 
-**Cost.** After a restore from a lone directory that had recent puts, values wait for the operator. A backup of a recovered cluster lists the values once more.
+**Cost.** After a restore from a lone directory that had recent puts, values wait for the operator.
 
 **Tests.** `TestAValueThatMayNeverHaveBeenCommittedIsNamed`, `TestAnUnsureValueIsServedOnlyIfTheOperatorSaysSo` and `TestARestoreDoesNotPassAnUnsureValueForSure`.

@@ -10,7 +10,7 @@ import (
 
 const restoreProblem = "a restore has not ended, so data may be missing: keep clients away, and if it has stopped, wipe the cluster and start again"
 
-// restore claims the cluster for a restore and raises its floor, or gives a shard a loss, or notes that the restore has ended.
+// restore claims the cluster for a restore and raises its floor, or gives a shard a loss or unsure values, or notes that the restore has ended.
 func (s *Session) restore(r *api.Request) {
 	m, claim := s.node.host.Map, &shardmap.Restore{ID: r.Admin.Restore, Ended: r.Admin.RaiseFloorAbove == nil, Unconfirmed: r.Admin.RestoreUnconfirmed}
 	claim.InDoubt = r.Admin.RestoreInDoubt
@@ -23,6 +23,8 @@ func (s *Session) restore(r *api.Request) {
 		s.inheritLoss(r, r.Admin.Losses[0])
 	case len(r.Admin.RestoreFloors) > 0:
 		s.inheritFloors(r)
+	case len(r.Admin.RestoreUnsure) > 0:
+		s.inheritUnsure(r)
 	case s.refusesAbove(r, r.Admin.GetRaiseFloorAbove(), 2*api.MaxAbove):
 	case m.Restore == nil || claim.Ended && !m.Restore.Ended:
 		s.propose(shardmap.Command{Restore: claim})
@@ -46,4 +48,25 @@ func (s *Session) inheritLoss(r *api.Request, given *api.Loss) {
 		s.propose(shardmap.Command{Inherit: &loss})
 		s.fail(r, api.Code_RETRY, "the shard has yet to go on after the loss")
 	}
+}
+
+func (s *Session) inheritUnsure(r *api.Request) {
+	m := s.node.host.Map
+	var left []shardmap.Loss
+	for _, given := range r.Admin.RestoreUnsure {
+		shard, puts := record.ShardID(given.GetShard()), record.Range{From: record.Offset(given.GetFrom()), To: record.Offset(given.GetTo())}
+		if !m.HasShard(shard) || len(r.Admin.RestoreUnsure) > len(m.Shards) {
+			s.fail(r, api.Code_INVALID, "each range of unsure values must be of another shard")
+			return
+		}
+		if m.Shards[shard].RestoredUnsure != puts {
+			left = append(left, shardmap.Loss{Shard: shard, Range: puts})
+		}
+	}
+	if len(left) == 0 {
+		s.Send(&api.Response{Id: r.Id})
+		return
+	}
+	s.propose(shardmap.Command{InheritUnsure: left})
+	s.fail(r, api.Code_RETRY, "the map does not have the unsure values yet")
 }

@@ -32,9 +32,10 @@ type Command struct {
 	LeapSince uint64 `cbor:"218,keyasint,omitempty"`
 	// ConfirmLeaps raises the map's LeapsConfirmed. It needs api.ClusterVersionCertain.
 	ConfirmLeaps uint64 `cbor:"217,keyasint,omitempty"`
-	// Restore and Inherit need api.ClusterVersionCertain.
-	Inherit *Loss    `cbor:"158,keyasint,omitempty"`
-	Restore *Restore `cbor:"157,keyasint,omitempty"`
+	// Restore, Inherit and InheritUnsure need api.ClusterVersionCertain.
+	InheritUnsure []Loss   `cbor:"222,keyasint,omitempty"`
+	Inherit       *Loss    `cbor:"158,keyasint,omitempty"`
+	Restore       *Restore `cbor:"157,keyasint,omitempty"`
 	// Recall needs api.ClusterVersionCertain.
 	Recall *Recall `cbor:"113,keyasint,omitempty"`
 	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
@@ -164,6 +165,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	if c.Inherit != nil {
 		next.inheritLoss(*c.Inherit)
+	}
+	for _, l := range c.InheritUnsure {
+		next.inheritUnsure(l)
 	}
 	if c.Floor != 0 {
 		next.raiseFloor(c.Floor)

@@ -40,6 +40,13 @@ func (m *Map) inheritLoss(l Loss) {
 	}
 }
 
+// inheritUnsure marks the values that a restore has put in a range.
+func (m *Map) inheritUnsure(l Loss) {
+	if m.IsBeingRestored() && m.HasShard(l.Shard) {
+		m.edit(l.Shard).RestoredUnsure = l.Range
+	}
+}
+
 // PastUnused returns the first offset from one on that may have had a record.
 func (s *Shard) PastUnused(offset record.Offset) record.Offset {
 	for {

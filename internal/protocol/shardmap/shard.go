@@ -100,6 +100,8 @@ type Shard struct {
 	// Unsure is the records of such epochs that were not known to be committed. They may have been
 	// acknowledged, so they are kept. Or a forgotten close dropped them, and other writes had their offsets.
 	Unsure record.Ranges `cbor:"32,keyasint,omitempty"`
+	// RestoredUnsure is where a restore has put the values that its backup called unsure. It needs api.ClusterVersionCertain.
+	RestoredUnsure record.Range `cbor:"222,keyasint,omitzero"`
 	// Branches has a range for each of the map's Histories, once the epoch that was open when that began has
 	// closed. The offsets below From are as in the parent, and the history's own begin at To.
 	Branches []record.Range `cbor:"200,keyasint,omitempty"`
@@ -128,12 +130,22 @@ func (s *Shard) LostOrUnsure() record.Ranges {
 	return both
 }
 
-// IsUnsureRevision reports whether a value with a revision was written by an unsure record.
-// Such a one is where that loss ended, before any later one adjoined it.
+// UnsureValues has the offset before the revision of each value that an unsure record wrote, here or before a restore.
+// Such a revision is where that loss ended, before any later one adjoined it.
+func (s *Shard) UnsureValues() record.Ranges {
+	offsets, both := record.Ranges{}.Add(s.RestoredUnsure), s.LostOrUnsure()
+	for _, r := range s.Unsure {
+		after := record.Range{From: r.To, To: both.Reach(r.From)}
+		for _, lost := range s.Lost {
+			offsets = offsets.Add(lost.Within(after))
+		}
+	}
+	return offsets
+}
+
+// IsUnsureRevision reports whether a value with a revision is one of those.
 func (s *Shard) IsUnsureRevision(revision record.Offset) bool {
-	return s.Lost.Has(revision-1) && slices.ContainsFunc(s.Unsure, func(r record.Range) bool {
-		return r.To < revision && revision <= s.LostOrUnsure().Reach(r.From)
-	})
+	return (record.Ranges{s.RestoredUnsure}.Has(revision-1) || s.Lost.Has(revision-1)) && s.UnsureValues().Has(revision-1)
 }
 
 // usualHomes returns the homes that the shard has when no member is away.
