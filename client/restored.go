@@ -13,7 +13,7 @@ func concerns(m place.Missed, filter *api.Filter) bool {
 	return m >= place.MissedEvents || m == place.MissedRegistry && filter.Kind != api.Filter_STREAM && filter.Kind != api.Filter_STREAMS
 }
 
-var errMissed = fmt.Errorf("%w: the cursor comes from a backup, which lacks some records after it", ErrTrimmed)
+var errMissed = fmt.Errorf("%w: the cursor comes from a backup, which lacks some records after it, or a recovery has left it unsure", ErrTrimmed)
 
 // RestoredCursor is CursorAt for a cursor that a restore has moved from another cluster, whose
 // registrations are gone. A watch from it begins with a Resync and a read fails with a GapError,

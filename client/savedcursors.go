@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/place"
 )
 
 // SaveCursor keeps a cursor in the cluster under a name, so that a consumer can go
@@ -63,8 +64,8 @@ func (c *Client) store(ctx context.Context, what, name string, data []byte, pres
 	return c.replaceAck(c.replace(ctx, w, c.now(), deadline), present)
 }
 
-// LoadCursor returns the cursor last saved under a name, or the empty cursor. It is
-// linearizable.
+// LoadCursor returns the cursor last saved under a name, or the empty cursor. It is linearizable.
+// If a recovery has left it unsure, a watch from it begins with a Resync, and a read fails with a GapError. Both go on at the saved place.
 func (c *Client) LoadCursor(ctx context.Context, name string) (Cursor, error) {
 	cursor, _, err := c.LoadCursorRevision(ctx, name)
 	return cursor, err
@@ -73,10 +74,14 @@ func (c *Client) LoadCursor(ctx context.Context, name string) (Cursor, error) {
 // LoadCursorRevision is LoadCursor, and also returns the revision for SaveOptions.IfRevision.
 func (c *Client) LoadCursorRevision(ctx context.Context, name string) (Cursor, uint64, error) {
 	v, err := c.LoadCursorValue(ctx, name)
+	if p, bad := place.Parse(string(v.Data)); v.Unsure && bad == nil {
+		p.Source, p.Missed = place.AnySource, place.MissedEvents // As a RestoredCursor has them.
+		return Cursor(p.String()), v.Revision, nil
+	}
 	return Cursor(v.Data), v.Revision, err
 }
 
-// LoadCursorValue is LoadCursor, but returns the cursor as a Value, which says if a recovery has left it unsure.
+// LoadCursorValue is LoadCursor, but returns the cursor exactly as it was saved, in a Value that says if it is unsure.
 func (c *Client) LoadCursorValue(ctx context.Context, name string) (Value, error) {
 	if err := checkName("cursor", name); err != nil {
 		return Value{}, err
@@ -85,7 +90,7 @@ func (c *Client) LoadCursorValue(ctx context.Context, name string) (Value, error
 }
 
 // SavedCursors returns every saved cursor, and every other value, by name. It asks every shard, and fails
-// if one doesn't answer.
+// if one doesn't answer. It doesn't say which are unsure: Values does.
 func (c *Client) SavedCursors(ctx context.Context) (map[string]Cursor, error) {
 	answers, err := c.lookUpEverywhere(ctx, &api.Filter{Kind: api.Filter_CURSORS})
 	if err != nil {

@@ -94,3 +94,43 @@ func TestAKeptUnsureValueKeepsItsMark(t *testing.T) {
 		file = take(t, c, func(*api.BackupPart) {})
 	}
 }
+
+func TestAnUnsureCursorSaysResyncFirst(t *testing.T) {
+	t.Parallel()
+	c, _ := start(t, 1)
+	_, err := restoreInto(t, c, fileOf(t, []*api.BackupPart{
+		{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}},
+		{Part: &api.BackupPart_Cursor{Cursor: &api.BackupPart_SavedCursor{Name: "sure", Next: new(uint64(1))}}},
+		{Part: &api.BackupPart_Cursor{Cursor: &api.BackupPart_SavedCursor{Name: "unsure", Next: new(uint64(1))}}},
+		{Part: &api.BackupPart_Page_{Page: &api.BackupPart_Page{Events: []*api.Event{{Stream: "s", Data: []byte("a")}, {Stream: "s", Offset: 1, Data: []byte("b")}}}}},
+		{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: 2, UnsureState: []string{"unsure"}}}},
+	}), quiet)
+	check(t, err)
+	for name, want := range map[string][]client.EventType{"sure": {client.Appended}, "unsure": {client.Resync, client.Appended}} {
+		cursor, revision, err := c.LoadCursorRevision(t.Context(), name)
+		check(t, err)
+		_, err = c.Read(t.Context(), "s", client.ReadOptions{After: cursor})
+		if _, gap := errors.AsType[*client.GapError](err); gap != (name == "unsure") {
+			t.Errorf("a read from the %s cursor gives %v", name, err)
+		}
+		w, err := c.WatchStream(t.Context(), "s", client.WatchOptions{After: cursor})
+		check(t, err)
+		defer w.Close()
+		var got []client.EventType
+		e := client.Event{Type: client.Progress}
+		for e.Type != client.Appended {
+			e, err = w.Next(t.Context())
+			if check(t, err); e.Type != client.Progress {
+				got = append(got, e.Type)
+			}
+		}
+		if !slices.Equal(got, want) || string(e.Data) != "b" {
+			t.Errorf("a watch from the %s cursor gives %v, and then %q", name, got, e.Data)
+		}
+		_, err = c.SaveCursorWith(t.Context(), name, w.Cursor(), client.SaveOptions{IfRevision: &revision})
+		check(t, err)
+		if cursor, err = c.LoadCursor(t.Context(), name); cursor != w.Cursor() {
+			t.Errorf("%q is saved, and %q loaded: %v", w.Cursor(), cursor, err)
+		}
+	}
+}

@@ -6,8 +6,8 @@
 
 **Cause.** The node sent the mark, and that answer had no place for it.
 
-**Fix.** It has `unsure`, Go has `LoadCursorValue`, and `watch --name` says so. To refuse instead would stop consumers after the operator has seen those cursors listed, and confirmed them.
+**Fix.** It has `unsure`, Go has `LoadCursorValue`, and `watch --name` says so. To refuse instead would stop consumers after the operator has seen those cursors listed, and confirmed them. Go's `LoadCursor` has no place for a mark but the cursor, so that asks for a resync, as a restored one can.
 
-**Test.** `TestAnUnsureCursorIsLoadedWithItsMark`. The script passes unchanged.
+**Test.** `TestAnUnsureCursorIsLoadedWithItsMark` and `TestAnUnsureCursorSaysResyncFirst`. The script passes unchanged.
 
-**Cost.** None. Go's `LoadCursor` keeps its signature, and so has no mark.
+**Cost.** A Go consumer whose cursor is unsure gets a resync at each start, until it has saved again.
