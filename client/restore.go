@@ -47,7 +47,7 @@ func (c *Client) BeginRestore(ctx context.Context, id, above uint64, unconfirmed
 
 // RestoreLoss has readers of a shard meet an accepted loss where its log now ends. It returns the offset after that.
 func (c *Client) RestoreLoss(ctx context.Context, id uint64, shard uint32) (next uint64, _ error) {
-	const lostOffsets = 1 << 24 // More than registrations can take meanwhile.
+	const lostOffsets = 1 << 20 // More than registrations can take meanwhile, and a quarter of a second of the clock.
 	end := c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Lookup(shard, &api.Lookup{Filter: &api.Filter{Kind: api.Filter_FENCES}}, deadline, done)
 	})

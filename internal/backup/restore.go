@@ -90,7 +90,7 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 			return Restored{}, err
 		}
 	}
-	r.id = rand.Uint64() | 1
+	r.id, r.claimed = rand.Uint64()|1, time.Now()
 	floor, err := claimTarget(ctx, c, cluster, contents, r.id, o.Above)
 	if err != nil {
 		return Restored{}, err
@@ -117,6 +117,9 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 	}
 	if err == nil {
 		err = r.checkKept(ctx)
+	}
+	if err == nil {
+		err = r.outwaitSkips(ctx)
 	}
 	if err == nil {
 		err = r.restoreLimits(ctx)
@@ -149,8 +152,9 @@ type restoring struct {
 	heads            headBatches
 	// namespaces has the new cluster's, which may be more than the backup's. limits has them as they are to be in the end.
 	namespaces, limits []*api.Namespace
-	// id is that of its claim. lastLoss has, for each new shard, the offset after the last loss that it was given.
+	// id and claimed are those of its claim. lastLoss has, for each new shard, the offset after the last loss that it was given.
 	id       uint64
+	claimed  time.Time
 	lastLoss []*uint64
 	// upcoming has the offset of each old shard's next event. See mergedByTime.
 	upcoming map[uint32]uint64

@@ -40,6 +40,22 @@ func claimTarget(ctx context.Context, c *client.Client, cluster client.Cluster, 
 	return floor, nil
 }
 
+// outwaitSkips returns once the time of day has caught up with the offsets that the restore has skipped. A recovery before
+// then would put them hours ahead of it, and so above those of the next restore.
+func (r *restoring) outwaitSkips(ctx context.Context) error {
+	end := r.result.Floor
+	for _, next := range r.ends {
+		end = max(end, *next)
+	}
+	at := shardmap.ClockPasses(record.Offset(r.result.Floor), record.Offset(end), r.claimed.Unix())
+	select {
+	case <-time.After(time.Until(r.claimed.Add(time.Unix(at, 0).Sub(r.claimed)))): // Setting the clock back prolongs nothing.
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // findData names a kind of clients' data that a cluster has, or returns "". Registrations don't count, since a restore leaves them alone.
 func findData(ctx context.Context, c *client.Client, cluster client.Cluster) (string, error) {
 	for shard := range uint32(cluster.Shards) {

@@ -44,6 +44,15 @@ func FloorAfterBackup(last record.Offset, taken, now int64) record.Offset {
 	return max(last, then) + clock - then + margin
 }
 
+// ClockPasses returns the Unix second from which a recovery goes on from the clock, and skips no fixed distance, if a restore
+// has taken a shard from a floor to an end. It returns 0 if that floor is ahead of the clock, so that no wait would help.
+func ClockPasses(floor, end record.Offset, now int64) int64 {
+	if isAhead(floor, FloorAbove(now, 0)) {
+		return 0
+	}
+	return floorOrigin + int64((end+floorPerSecond/2)/floorPerSecond) + 1
+}
+
 func floorAt(unixSeconds int64) uint64 {
 	return uint64(min(max(unixSeconds, floorOrigin)-floorOrigin, math.MaxUint32)) * floorPerSecond
 }

@@ -96,13 +96,18 @@ func TestARecoveryLandsAboveALeapThatItHasForgotten(t *testing.T) {
 }
 
 func TestARecoveryJustAfterARestoredLossStaysWithTheClock(t *testing.T) {
-	if knownbug.Expect(t, "recovery-just-after-a-restore-jumps-ahead", `ahead of the clock`) {
-		return
+	floor := FloorAbove(someSecond+2, 0)
+	for _, skipped := range []record.Offset{0, floorPerSecond / 4, floorPerSecond - 1, 4 * floorPerSecond, 2 * clockSlack} {
+		m := cluster(3, 1, 1)
+		m = m.Apply(m.Version+1, m.Term, Command{Floor: floor})
+		m = m.Apply(m.Version+1, m.Term, Command{Closes: []Close{{Epoch: m.Shards[0].Open().Epoch, End: floor + skipped + 1000, Replicas: []Replica{{Node: 1}, {Node: 2}}}}})
+		ended := ClockPasses(floor, floor+skipped, someSecond)
+		next := guess(m.Recover(Recovery{History: 1, UnixSeconds: ended}), ended).Shards[0].Open().Start
+		if isAhead(next, FloorAbove(ended, 0)) || ended > someSecond+4+int64(skipped/floorPerSecond) {
+			t.Errorf("after a restore that skips %d and takes %d s, a recovery goes on at %d", skipped, ended-someSecond, next)
+		}
 	}
-	m := cluster(3, 1, 1)
-	m = m.Apply(m.Version+1, m.Term, Command{Closes: []Close{{Epoch: m.Shards[0].Open().Epoch, End: FloorAbove(someSecond+4, 0), Replicas: []Replica{{Node: 1}, {Node: 2}}}}})
-	next := guess(m.Recover(Recovery{History: 1, UnixSeconds: someSecond}), someSecond).Shards[0].Open().Start
-	if isAhead(next, FloorAbove(someSecond, 0)) {
-		t.Errorf("offset %d is ahead of the clock", next)
+	if ahead := FloorAbove(someSecond+3600, 0); ClockPasses(ahead, ahead, someSecond) > someSecond {
+		t.Error("a restore waits for a clock that is an hour behind")
 	}
 }
