@@ -60,7 +60,7 @@ func confirmRecovery(ctx context.Context, in invocation, yes bool, lockTTL time.
 	if down != nil {
 		down = fmt.Errorf("repeat this once every shard serves, since it doesn't cover the others: %w", down)
 	}
-	status, err := in.client.Status(ctx)
+	status, err := statusAfterElection(ctx, in.client)
 	if err != nil {
 		return err
 	}
