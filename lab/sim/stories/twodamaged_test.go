@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim"
@@ -60,13 +61,26 @@ func TestVotersThatHaveLostTheirRaftLogsDoNotGoOnFromAnOldMap(t *testing.T) {
 }
 
 func TestARebuildKeepsAnEpochThatBeganJustBeforeThePowerFailed(t *testing.T) {
+	rebuildAfterANewEpoch(t, 100*time.Millisecond)
+}
+
+func TestARebuildKeepsAnEpochThatBeganAsThePowerFailed(t *testing.T) {
+	if knownbug.Expect(t, "recovery-forgets-a-close-of-the-last-tick", `"new" was acknowledged, and is unsure`) {
+		return
+	}
+	rebuildAfterANewEpoch(t, 0)
+}
+
+// rebuildAfterANewEpoch cuts the power some time after an epoch's first writes, and leaves one Raft log.
+func rebuildAfterANewEpoch(t *testing.T, wait time.Duration) {
 	s := begin(t, sim.Config{})
 	s.save("old")
 	epoch := s.Epoch(0)
 	s.Seal(0)
 	s.untilClosed(epoch)
 	s.save("new")
-	s.Run(100 * time.Millisecond)
+	s.save("last")
+	s.Run(wait)
 	s.WaiveLost()
 	for i, n := range s.Nodes {
 		if n.Crash(); i > 0 {
@@ -80,7 +94,8 @@ func TestARebuildKeepsAnEpochThatBeganJustBeforeThePowerFailed(t *testing.T) {
 	s.recover()
 	s.Settle()
 	entries, _ := s.readPastLosses(orders, true)
-	s.expectList(payloads(entries), "old", "new")
+	s.expectList(payloads(entries), "old", "new", "last")
+	s.expect(!entries[1].Unsure, `"new" was acknowledged, and is unsure`)
 }
 
 func TestARebuildKeepsTheEventsOfAnEpochThatItsMapLacks(t *testing.T) {
