@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -315,6 +316,46 @@ func TestNoLossIsAcceptedUntilTheUpgradeIsFinished(t *testing.T) {
 	s.acceptLoss()
 	s.Settle()
 	s.expectError(s.getValue("changed"), clientcore.ErrLost)
+}
+
+func TestNoLossIsAcceptedBesideAnOlderNode(t *testing.T) {
+	s := beginApart(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}})
+	s.client.Write(putValue("changed", "old")).Must()
+	older := s.Voters()[0]
+	s.upgrade(slices.DeleteFunc(slices.Clone(s.Nodes), func(n *sim.Node) bool { return n == older })...)
+	s.Run(time.Minute)
+	writer, a, b := s.cast()
+	lag := s.Drop(all(to(b), records))
+	s.client.Write(putValue("changed", "new")).Must()
+	s.WaiveLost()
+	replaceDisks(writer, a)
+	lag.Release()
+	s.untilSaid("shard 0", "accept-loss")
+
+	s.expect(s.finishUpgrade(b).Code != api.Code_OK, "the upgrade was finished beside an older node")
+	answer := s.repeat(b, &api.Admin{AcceptLoss: true, Losses: s.Losses()})
+	s.expect(strings.Contains(answer.Message, "upgrade finish"), "the order gave %v", answer)
+	older.Stop()
+	older.Start()
+	s.Run(10 * time.Second)
+	s.expect(s.finishUpgrade(b).Code == api.Code_OK, "the upgrade can't be finished")
+	s.acceptLoss()
+	s.Settle()
+	s.expectError(s.getValue("changed"), clientcore.ErrLost)
+}
+
+func TestNoLockIsGrantedAfterARecoveryInMidUpgrade(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}})
+	s.upgrade(s.Nodes...)
+	s.Settle()
+	survivor, _ := s.deposeWith()
+	s.NewGatewayOf(s.Writer(0)).Write(contend("first")).Must()
+	s.expect(s.Map().ClusterVersion() == api.ClusterVersionHeaders, "the upgrade is finished")
+	s.rebuildFrom(survivor)
+	s.client = s.NewClient()
+	s.expectError(s.client.Write(contend("second")), clientcore.ErrRefused, clientcore.ErrLost)
+	s.confirmLocks()
+	s.client.Write(contend("second")).Must()
 }
 
 func TestALeaseWhoseUpdateWasLostIsNotRenewed(t *testing.T) {
