@@ -205,9 +205,14 @@ func (s *stream) fail(text string) {
 	s.d.noteChange(s)
 	s.d.unsaved = true
 	if !s.mayPark(*failures) || !s.park(failed, isReplay, text) {
-		const mostDoublings = 16
-		s.rest(min(timing.FirstRetry<<min(*failures-1, mostDoublings), timing.LongestRetry))
+		s.rest(pauseAfter(*failures))
 	}
+}
+
+// pauseAfter returns how long an event waits for its next try, once it has failed at least once.
+func pauseAfter(failures uint32) time.Duration {
+	const mostDoublings = 16
+	return min(timing.FirstRetry<<min(failures-1, mostDoublings), timing.LongestRetry)
 }
 
 func (s *stream) rest(d time.Duration) {

@@ -15,7 +15,7 @@ import (
 
 // Ledgers is the kind of machine that has the progress.
 var Ledgers = &machine.Definition{Name: "progress", New: func(s machine.Shard) machine.Machine {
-	l := &Ledger{shard: s.ID, room: s.Room}
+	l := &Ledger{shard: s.ID, room: s.Room, now: s.Now}
 	s.Room.Share(l.used)
 	return l
 }}
@@ -27,6 +27,7 @@ type Ledger struct {
 
 	shard     record.ShardID
 	room      *machine.Room
+	now       func() time.Duration
 	committed map[string]*Progress
 	// log is nil unless this node leads. proposed then has the groups that it has
 	// proposed anything for, as they will be. A nil one has been dropped.
@@ -180,6 +181,7 @@ func (l *Ledger) Apply(e record.Entry) {
 	if l.committed == nil {
 		l.committed = map[string]*Progress{}
 	}
+	l.committed[group].dateFailures(c, l.now())
 	if l.committed[group] = l.committed[group].apply(c); l.committed[group] == nil {
 		delete(l.committed, group)
 	}

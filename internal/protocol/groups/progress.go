@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/machine"
@@ -57,6 +58,8 @@ type Backlog struct {
 	TimeMs int64
 	// Failures is how often the first has failed.
 	Failures uint32
+	// FailedAt is when this node applied the last of those failures, by its own clock. It is no part of the replicated state.
+	FailedAt time.Duration `cbor:"-"`
 }
 
 // A ParkedKey names a parked event. With NoticeStream it is the notice of a gap, which is delivered like one.
@@ -124,6 +127,15 @@ func (p *Progress) apply(c *Change) *Progress {
 		delete(p.Parked, key)
 	}
 	return p
+}
+
+// dateFailures sets FailedAt in the backlogs of a change that is about to be applied to p.
+func (p *Progress) dateFailures(c *Change, now time.Duration) {
+	for i, b := range c.Backlogs {
+		if c.Backlogs[i].FailedAt = now; p != nil && p.Backlogs[b.Stream].Failures == b.Failures {
+			c.Backlogs[i].FailedAt = p.Backlogs[b.Stream].FailedAt
+		}
+	}
 }
 
 func (p *Progress) bytesAfter(c *Change) int {
