@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -28,8 +29,8 @@ func TestANewWriterLoadsItsGroupsBacklogsOverSeveralTurns(t *testing.T) {
 }
 
 func TestAWriterThatTakesOverKeepsItsGroupsWithinTheirBound(t *testing.T) {
-	const window, bound = 16, 384 * 16
-	s := beginGroup(t, sim.Config{Shards: 3, Tuning: node.Tuning{GroupWindow: window}}, 0, 0)
+	const shards, window, bound = 3, 16, 384 * 16
+	s := beginGroup(t, sim.Config{Shards: shards, Tuning: node.Tuning{GroupWindow: window}}, 0, 0)
 	s.fallBehind(400, 100)
 	old := s.Writer(0)
 	for _, n := range s.Others(old) {
@@ -38,6 +39,15 @@ func TestAWriterThatTakesOverKeepsItsGroupsWithinTheirBound(t *testing.T) {
 	before := streamsInMemory(s.Others(old)...)
 	old.Crash()
 	s.Run(5 * time.Second)
+	for _, n := range s.Others(old) {
+		most := uint64(bound)
+		for shard := range record.ShardID(shards) {
+			if s.Writer(shard) == n {
+				most += 4 * 400
+			}
+		}
+		s.expect(streamsInMemory(n) <= most, "%v keeps %d streams in memory, and may keep %d", n, streamsInMemory(n), most)
+	}
 	added := streamsInMemory(s.Others(old)...) - before
 	s.expect(added == 4*400, "the new writer has taken %d streams into memory, not the four that each group has in any case", added)
 }
