@@ -45,6 +45,8 @@ type dispatcher struct {
 	dormant []string
 	// recapped is stream.recapped, for events that the feed has yet to bring.
 	recapped map[string]record.Offset
+	// furthestRecap is the highest offset that it has had.
+	furthestRecap record.Offset
 	// resting has those that wait for a time.
 	resting []*stream
 	// horizon and floors are the shard's, when the streams were last held against them.
@@ -171,7 +173,15 @@ func (d *dispatcher) digest() {
 	}
 }
 
-func (d *dispatcher) full() bool { return len(d.list)+len(d.dormant) >= d.groups.Window }
+// full reports whether the window has no room. That is twice as wide on the way to a recap, which can't be committed before the
+// feed has reached it. An earlier writer got so far by acknowledgements that are lost, and their member may be dead.
+func (d *dispatcher) full() bool {
+	window := d.groups.Window
+	if d.scanned < d.furthestRecap {
+		window *= 2 // The backlogs of many more would not fit one record.
+	}
+	return len(d.list)+len(d.dormant) >= window
+}
 
 // stream returns the stream with a name, which it adds if need be.
 func (d *dispatcher) stream(name string) *stream {

@@ -37,6 +37,8 @@ func (d *dispatcher) recap(from *member, ack *api.RunAck) (committed bool) {
 	}
 	if next > d.scanned && len(d.recapped) < maxRecapped {
 		d.recapped[strings.Clone(ack.Stream)] = max(d.recapped[ack.Stream], next)
+		d.furthestRecap = max(d.furthestRecap, next)
+		d.schedule()
 	}
 	b, behind := p.Backlogs[ack.Stream]
 	committed = next <= p.Next && (!behind || next <= b.From)

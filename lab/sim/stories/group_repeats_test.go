@@ -6,6 +6,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -102,4 +104,45 @@ func TestALeaveBesideARetryRepeatsNothingAfterTwoFailovers(t *testing.T) {
 	s.round("b", 2*time.Second)
 	_, times := s.handlers("a")
 	s.expect(times == 1, "it was handled %d times", times)
+}
+
+// leaveBesideADeath has a writer die together with one of two members, when both have just handled many streams. The dead
+// member's streams fill the next writer's window while the other leaves. Then the writer changes again.
+func leaveBesideADeath(t *testing.T, window int) {
+	const streams = 48
+	s := beginGroup(t, sim.Config{Tuning: node.Tuning{GroupWindow: window}}, 0, 0)
+	for range 2 {
+		k := s.NewClient().NewConsumer(s.group)
+		k.TTL, k.Window = 20*time.Second, 300 // It acknowledges each event at once.
+		s.members = append(s.members, k)
+		k.Start()
+	}
+	s.Run(time.Second)
+	leaver, dead, first := s.members[0], s.members[1], s.Writer(0)
+	for i := range streams {
+		s.producer.Append(job(i), "a")
+	}
+	s.untilHandled(time.Second, "a", streams)
+	dead.Kill()
+	first.Kill()
+	leaver.Leave()
+	first.Start()
+	s.Run(8 * time.Second)
+	s.Writer(0).Kill()
+	next := s.join()
+	s.Run(dead.TTL)
+	s.AwaitConsumed(s.group)
+	s.expect(len(next.Handled) >= len(dead.Handled) && len(dead.Handled) > window, "the dead member's streams did not fill the window")
+	s.expect(len(next.Handled) == len(dead.Handled), "%d of the leaver's events came again", len(next.Handled)-len(dead.Handled))
+}
+
+func TestALeaveRepeatsNothingThoughADeadMembersStreamsFillTheWindow(t *testing.T) {
+	leaveBesideADeath(t, 16)
+}
+
+func TestALeaveRepeatsNothingThoughADeadMembersStreamsFillTwoWindows(t *testing.T) {
+	if knownbug.Expect(t, "leave-beside-a-busy-members-death-repeats-events", `\d+ of the leaver's events came again`) {
+		return
+	}
+	leaveBesideADeath(t, 4)
 }
