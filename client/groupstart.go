@@ -32,7 +32,7 @@ func ParseStartAsOf(text string, now time.Time) (Start, error) {
 	case "now":
 		return StartNow(), nil
 	}
-	at, err := input.Moment(text, now)
+	at, err := input.Moment(text, now.In(present))
 	if err != nil {
 		return Start{}, invalid("a group starts at oldest, now or a time: %v", err)
 	}

@@ -15,7 +15,7 @@ import (
 // Oldest is a time before every event. A watch since then begins with the oldest that is retained.
 var Oldest = time.UnixMilli(0)
 
-// present marks the time "now". A reader that starts then wants all that is appended later, whatever the clocks say.
+// present marks the time "now", and those counted back from it. A reader that starts then wants all that is appended later, whatever the clocks say.
 var present = time.FixedZone("now", 0)
 
 // ParseTime reads "oldest", "now", a time in RFC 3339, or a duration ago. Empty text gives the zero time.
@@ -31,7 +31,7 @@ func ParseTimeAsOf(text string, now time.Time) (time.Time, error) {
 	case "now":
 		return now.In(present), nil
 	}
-	at, err := input.Moment(text, now)
+	at, err := input.Moment(text, now.In(present))
 	if err != nil {
 		return at, invalid("%v", err)
 	}

@@ -122,3 +122,29 @@ func TestAReadSinceATimeOutlastsTheTrimsThatRaceIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartAtADurationMissesNoLaterAppendThoughItsClockIsAhead(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name, clock := newName(), time.Now().Add(time.Hour)
+	since := must(client.ParseTimeAsOf("2s", clock))
+	watcher := must(c.WatchStreams(ctx, name, client.WatchOptions{Since: since}))
+	defer watcher.Close()
+	resumed := must(c.WatchStreams(ctx, name, client.WatchOptions{After: watcher.Cursor()}))
+	defer resumed.Close()
+	page := must(c.Read(ctx, name, client.ReadOptions{Since: since}))
+	must(0, c.CreateGroup(ctx, client.Group{Name: name, Streams: name}, must(client.ParseStartAsOf("2s", clock))))
+
+	must(c.Append(ctx, name, []byte("later")))
+	if got := must(c.Read(ctx, name, client.ReadOptions{After: page.Cursor()})).Events; len(got) != 1 {
+		t.Fatalf("the read's next page has %v", got)
+	}
+	for reader, got := range map[string]client.Event{"the watch": next(ctx, watcher), "a watch from its cursor": next(ctx, resumed)} {
+		if string(got.Data) != "later" {
+			t.Errorf("%s got %v", reader, got)
+		}
+	}
+	if got := drain(ctx, c, name); got != "later end" {
+		t.Errorf("the group got %q", got)
+	}
+}

@@ -2,7 +2,7 @@
 
 **Fixed.** When retention cuts into a backlog of more than a page, the writer counts the rest in the background.
 
-**How it showed.** The fix of [the lag](groups-give-wrong-answers.md) left it. With 20 events of 10 KiB left of 30, the lag was 30.
+**How it showed.** An independent check of every promise found [the wrong lag](groups-give-wrong-answers.md), and the developer who fixed that saw that this was left. With 20 events of 10 KiB left of 30, the lag was 30.
 
 **Cause.** Events have no number within their stream, so only reading counts them, and the writer read one page.
 

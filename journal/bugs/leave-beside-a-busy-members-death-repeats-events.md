@@ -1,6 +1,6 @@
 # A clean leave can repeat events, if a very busy member has died together with the writer
 
-**Open.** Rank 340: If a member and a shard's writer die together, with over 8,192 of that member's streams waiting or just handled, another member's clean leave takes 6 s. If the writer changes again within the dead member's TTL, the leaver's last events are repeated. Nothing is lost.
+**Open.** Rank 165: If a member and a shard's writer die together, with over 8,192 of that member's streams waiting or just handled, another member's clean leave takes 6 s. If the writer changes again within the dead member's TTL, the leaver's last events are repeated. Nothing is lost.
 
 **How it shows.** In the simulator, with a small window. It is what [the wider window](leave-behind-a-full-window-repeats-events.md) leaves.
 
