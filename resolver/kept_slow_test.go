@@ -3,6 +3,7 @@
 package resolver_test
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
@@ -54,5 +56,10 @@ func TestAConnectionHasItsLastListHoweverManyOthersWentIdle(t *testing.T) {
 	}
 
 	localcluster.Kill(cluster.Nodes()...)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if _, err := healthpb.NewHealthClient(first).Check(ctx, &healthpb.HealthCheckRequest{}, grpc.WaitForReady(true)); err != nil {
+		t.Fatalf("the first connection woke in an outage with no list: %v", err)
+	}
 	awaitCallsTo(t, first, addr)
 }
