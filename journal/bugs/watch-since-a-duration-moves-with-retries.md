@@ -8,4 +8,4 @@
 
 **Cost.** One field in three requests. A node of the last release ignores it. The start is still late by the time that the last try takes to reach its node.
 
-**Tests.** `TestPackages`, each package's "a duration counts from the call through an outage", and its test of a watch since `now`.
+**Tests.** `TestPackages`, each package's "a duration counts from the call through an outage", and its tests of a watch since `now`. The one whose call is slow to arrive fails every time without the wait.

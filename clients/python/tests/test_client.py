@@ -88,6 +88,25 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 await self.client.append(f"{self.name}/{i}", "late")
                 self.assertEqual((await until(events, lambda event: event.type == Event.APPENDED)).data, b"early")
 
+    async def test_a_watch_since_now_misses_no_append_though_its_call_is_slow_to_arrive(self):
+        stream = Connection.stream
+
+        async def slow(*arguments):
+            await asyncio.wait([early], timeout=1)  # It ends sooner only if the append overtakes the watch.
+            await asyncio.sleep(0.05)
+            async with contextlib.aclosing(stream(*arguments)) as answers:
+                async for answer in answers:
+                    yield answer
+
+        await self.client.append(f"{self.name}/other", "connected")
+        with mock.patch.object(Connection, "stream", slow):
+            async with contextlib.aclosing(self.client.watch(self.name, since="now")) as events:
+                first = asyncio.ensure_future(anext(events))
+                early = self.client.append(self.name, "early")
+                await asyncio.gather(first, early)
+                await self.client.append(self.name, "late")
+                self.assertEqual((await until(events, lambda event: event.type == Event.APPENDED)).data, b"early")
+
     async def test_a_duration_counts_from_the_call_through_an_outage(self):
         client, current, stream, handled = self.client, Cluster.current, f"{self.name}/s", asyncio.Queue()
         began = time.monotonic()

@@ -107,6 +107,23 @@ test("a watch since now misses no append that follows it", async () => {
   }
 });
 
+test("a watch since now misses no append, though its call is slow to arrive", async (t) => {
+  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  const [{ stream }, name] = [Connection.prototype, unique()];
+  await client.append(unique(), "connected");
+  t.mock.method(Connection.prototype, "stream", async function* (...rest) {
+    await Promise.race([early, setTimeout(1000)]); // It ends sooner only if the append overtakes the watch.
+    await setTimeout(50);
+    yield* stream.apply(this, rest);
+  });
+  const events = client.watch({ stream: name }, { since: "now" });
+  const first = events.next();
+  const early = client.append(name, "early");
+  await Promise.all([first, early]);
+  await client.append(name, "late");
+  assert.equal((await until(events, ({ type }) => type === "APPENDED")).data.toString(), "early");
+});
+
 test("a duration counts from the call through an outage", async (t) => {
   const { Cluster } = await import(new URL("cluster.js", import.meta.resolve("@harborline/tideline")));
   const [{ current }, group, stop, began] = [Cluster.prototype, unique(), new AbortController(), performance.now()];
