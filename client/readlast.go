@@ -11,7 +11,7 @@ import (
 
 // ReadLast returns a stream's last n retained events, the oldest first.
 // maxStaleness is as in ReadOptions. If some of them may be lost, the error is a *GapError,
-// from which Read gets those after the loss. But a stream with no event or trim before an accepted loss
+// from which Read gets those after the loss. But a stream with no head or trim before an accepted loss
 // is taken to begin after it, as after the horizon: see Page.StartMayBeTrimmed.
 func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStaleness time.Duration) (Page, error) {
 	if err := checkName("stream", stream); err != nil {

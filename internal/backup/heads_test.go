@@ -160,6 +160,13 @@ func TestRestoredHeadsOutlastARestoredLoss(t *testing.T) {
 		if _, err := c.AppendIf(ctx, "order", "", nil); !errors.Is(err, client.ErrConflict) {
 			t.Errorf("after %d restores, beginning the stream again gave %v", i+1, err)
 		}
+		_, err := c.ReadLast(ctx, "order", 1, 0)
+		gap, isGap := errors.AsType[*client.GapError](err)
+		if !isGap || !errors.Is(err, client.ErrLost) {
+			t.Fatalf("after %d restores, the stream may have lost its last events, and gives %v", i+1, err)
+		}
+		_, err = c.TrimStream(ctx, "order", gap.Resume)
+		check(t, err)
 		page, err := c.ReadLast(ctx, "order", 1, 0)
 		check(t, err)
 		_, err = c.AppendIf(ctx, "order", page.Last, nil)

@@ -6,7 +6,7 @@
 
 **Cause.** A backward read ends quietly at a loss if the stream has nothing before it. A stub counted as nothing, and a restored deletion has only a trim.
 
-**Fix.** A trim counts, unless the stream's start has passed the loss. A stream of which the shard knows nothing before the loss still counts as new, as documented. So does one whose records have all expired, and it keeps its head: to count every stub was tried, and `TestRestoredHeadsOutlastARestoredLoss` forbids it.
+**Fix.** A trim counts, unless the stream's start has passed the loss. A stream of which the shard knows nothing before the loss still counts as new, as documented. [One whose events have all expired](read-last-takes-an-expired-stream-for-new.md) was fixed later.
 
 **Cost.** Such streams meet the loss until a trim or retention passes it, as their forward readers do.
 

@@ -206,8 +206,9 @@ type searchBeforeLoss struct {
 	filter record.Filter
 }
 
-// newestBefore finds the offset after the last retained record before a loss, or 0. No page can say how far this search has got.
-// So a long one pauses, its read is told to retry, and whoever next wants it goes on from there.
+// newestBefore finds the offset after the last retained record before a loss, or after a stream's head there, or 0.
+// No page can say how far this search has got. So a long one pauses, its read is told to retry,
+// and whoever next wants it goes on from there.
 func (s *shard) newestBefore(from record.Offset, filter record.Filter, wanted func() bool, done func(record.Offset, error)) {
 	search := searchBeforeLoss{s.Epoch(), from, filter}
 	to, paused := s.unsearched[search]
@@ -217,7 +218,8 @@ func (s *shard) newestBefore(from record.Offset, filter record.Filter, wanted fu
 	s.History.Last(filter, to, wanted, func(last record.Entry, err error) {
 		next := last.Offset
 		if last.Record != nil {
-			if next++; history.IsRemoved(last) {
+			isHead := filter.Class == record.Stream && !last.Record.EndsStream()
+			if next++; history.IsRemoved(last) && !isHead {
 				next = 0
 			}
 		}

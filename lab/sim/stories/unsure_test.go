@@ -225,6 +225,19 @@ func TestABackwardReadDoesNotTakeAnEmptiedStreamForANewOne(t *testing.T) {
 	s.expect(len(end.Entries) == 1 && end.Next == end.Horizon, "after a trim past the loss, the stream ends with %v", end)
 }
 
+func TestABackwardReadDoesNotTakeAnExpiredStreamForANewOne(t *testing.T) {
+	s := begin(t, sim.Config{Retention: 5 * time.Second})
+	expired := s.client.Append(orders, "expired").Must().Response.Offset
+	s.RunUntil(time.Minute, func() bool { return s.Map().Shards[0].Horizon > record.Offset(expired) })
+	s.keepLong("")
+	s.client.Append("other", "kept").Must()
+	s.Run(time.Second)
+	lost := s.client.Append(orders, "lost").Must().Response.Offset
+	s.loseOffset(lost)
+	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), To: new(lost + 1), Backward: true}), clientcore.ErrLost)
+	s.client.Scan(0, &api.Scan{Filter: sim.Stream("new"), To: new(lost + 1), Backward: true}).Must()
+}
+
 func TestAReadMeetsALossInPlaceOfUnsureRecords(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.save("everywhere")
