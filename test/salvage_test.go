@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -186,7 +187,10 @@ func TestALostClusterIsRestoredFromItsArchive(t *testing.T) {
 	objects, _ := filepath.Glob(filepath.Join(dir, "*/*/*"))
 
 	target := startCluster(t, config)
-	target.run("restore", "--from-archive", "file://"+dir)
+	restore := target.start("restore", "--from-archive", "file://"+dir)
+	if restore.finish(0); strings.Count(restore.stderr.String(), "last archived events are from between") != 1 {
+		t.Errorf("the restore should say once where the archive ends:\n%s", &restore.stderr)
+	}
 	expectRestored(target)
 	untilArchived(target)
 	target.start("restore", "--check", "--from-archive", "file://"+dir).fails("name one with --cluster")

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -81,13 +83,36 @@ func (s *archiveSource) parts(ctx context.Context, out *output, except uint64) (
 			if era == 0 {
 				s.doubt, s.guessed = remains.Doubt(), remains.Era()
 			}
-			return salvagedParts(ctx, out, remains), nil
+			return archivedParts(ctx, out, remains), nil
 		}
 	}
 	if len(names) == 0 {
 		return nil, errors.New("no other cluster has archived anything at that URL")
 	}
 	return nil, fmt.Errorf("the archive has the clusters %s: name one with --cluster", strings.Join(names, ", "))
+}
+
+// archivedParts is salvagedParts, but also says where the archive ends, once it has first been read through.
+func archivedParts(ctx context.Context, out *output, remains *salvage.Remains) backup.Parts {
+	sayEnd := sync.OnceFunc(func() {
+		if earliest, latest := remains.LastEvents(); !latest.IsZero() {
+			out.note("The shards' last archived events are from between %s and %s. Whatever each shard took after its own is missing.",
+				earliest.UTC().Format(time.RFC3339), latest.UTC().Format(time.RFC3339))
+		}
+		if b := remains.Backlog; b.Shards > 0 {
+			out.note("Warning: the uploads of %d shards were behind, so the archive lacks at least %d committed records.", b.Shards, b.Records)
+		}
+	})
+	return func(yield func(*api.BackupPart, error) bool) {
+		for part, err := range salvagedParts(ctx, out, remains) {
+			if part.GetEnd() != nil {
+				sayEnd()
+			}
+			if !yield(part, err) {
+				return
+			}
+		}
+	}
 }
 
 // salvagedParts stops when its context ends, and says afterwards which records were lacking.

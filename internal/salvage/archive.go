@@ -39,6 +39,7 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.Er
 		if *s, err = archived[id].remains(newest.Ends[id]); err != nil {
 			return nil, fmt.Errorf("shard %d: %w", id, err)
 		}
+		r.Backlog.add(archived[id], s.end)
 		if err := l.folders[id].CheckSnapshot(r.known.Eras, l.begunBy(record.ShardID(id))); err != nil {
 			// Without its newest snapshot, nothing says that this is all of the shard. So a loss follows all that is known.
 			s.end = max(s.end, r.known.Shards[id].Horizon, r.known.Shards[id].Lost.End()) + 1

@@ -23,6 +23,8 @@ import (
 type Remains struct {
 	// Unread says which shards of an archive lack their newest snapshot. Each also counts as a loss.
 	Unread []error
+	// Backlog is what an archive shows that it had yet to get.
+	Backlog Backlog
 	// known has only the cluster's id, histories and shards for sure.
 	known      *shardmap.Map
 	namespaces []shardmap.Namespace
@@ -52,6 +54,8 @@ type shardRemains struct {
 	uploadedSince record.Ranges
 	// mayHaveForgotten says that the base may have risen since, unrecorded, and taken the first pieces with it.
 	mayHaveForgotten bool
+	// lastEventMs is the time of the newest event that has been copied.
+	lastEventMs int64
 }
 
 // A piece is some consecutive records. read gives them a page at a time, perhaps with others, and fails with errGone if it never can.
@@ -270,6 +274,7 @@ func (c *copying) sendEvents(id record.ShardID, within record.Range, entries []r
 		}
 		fields := e.Record.Fields()
 		headers, _ := fields.Get(record.TagHeaders)
+		c.shards[id].lastEventMs = max(c.shards[id].lastEventMs, fields.Time())
 		page.Events = append(page.Events, &api.Event{
 			Stream: string(e.Record.Name()), Data: e.Record.Data(), Epoch: uint64(e.Epoch), Offset: uint64(e.Offset), TimeMs: fields.Time(), Headers: api.DecodeHeaders(headers),
 			Unsure: st.info.Unsure.Has(e.Offset),

@@ -1,11 +1,15 @@
-# A restore doesn't say that the archive was far behind
-
-**Open.** Rank 161: If a cluster is lost while its uploads are far behind, as after an outage of the bucket, `--from-archive` restores each shard up to its last upload, and doesn't say that much more than `--pack-after` is missing. Watch the archive's backlog.
+# A restore didn't say that the archive was far behind
 
 **Found by** the fix for [shards with no upload](restore-takes-unarchived-shards-for-empty.md).
 
-**Cause.** A snapshot says how far each shard is archived, and not how far it is committed.
+**How it showed.** A cluster was lost while it uploaded the backlog of a bucket's outage. `--from-archive` restored each shard up to its last upload, and gave the present as the backup's time.
 
-**Tried.** The restore refused if the map's marks showed unarchived records older than three times `--pack-after`. That passed the test, but always refused the sound archive of a slow bucket (`TestAnUploadTakesNothingThatExpiredSinceItsSnapshot`). Nothing can show a backlog that began after the last snapshot.
+**Cause.** Nothing said where the shards ended, though a snapshot often shows that more was committed.
 
-**Test.** `TestARestoreNoticesThatAnOldBacklogIsHalfUploaded` is expected to fail.
+**Tried.** The restore refused if the map's marks showed unarchived records older than three times `--pack-after`. That always refused the sound archive of a slow bucket (`TestAnUploadTakesNothingThatExpiredSinceItsSnapshot`). And an outage that lasts until the loss leaves no trace in the bucket: it looks like a cluster that was lost earlier.
+
+**Fix.** `restore` and `backup` say of an archive how old the shards' last events are, which the operator can compare with the time of the loss. They also count the committed records that a snapshot shows to be missing. They still succeed, since every archive lacks its shards' ends, and no other copy is to be had.
+
+**Cost.** None. The earliest time may be that of a shard which was only idle. A file that was saved from an archive doesn't repeat this.
+
+**Tests.** `TestARestoreNoticesThatAnOldBacklogIsHalfUploaded`, which had wanted a refusal, wants the exact count of the missing records, and none once all are uploaded. The test of the command wants the times.

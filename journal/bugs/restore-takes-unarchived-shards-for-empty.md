@@ -8,7 +8,7 @@
 
 **Fix.** It now says how far each should have been: past its first record. The restore refuses, and `backup --from-archive` saves the rest, with a loss at the end of those shards.
 
-[A later backlog](restore-is-silent-about-an-archives-backlog.md) still passes.
+[A later backlog](restore-is-silent-about-an-archives-backlog.md) is reported, and not refused.
 
 **Cost.** If a cluster is lost between a shard's first record and its upload, the restore may take that second command.
 

@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/salvage"
+	"github.com/harborline/tideline/internal/server/archive"
 )
 
 func TestARestoreTakesNoShardThatHasYetToUploadForEmpty(t *testing.T) {
@@ -40,9 +41,6 @@ func (s *story) untilOneMorePack() {
 }
 
 func TestARestoreNoticesThatAnOldBacklogIsHalfUploaded(t *testing.T) {
-	if knownbug.Expect(t, "restore-is-silent-about-an-archives-backlog", `a restore would have \d+ events, and 0 losses`) {
-		return
-	}
 	config := archiving(0)
 	config.Retention = 5 * time.Minute
 	s := begin(t, config)
@@ -53,8 +51,23 @@ func TestARestoreNoticesThatAnOldBacklogIsHalfUploaded(t *testing.T) {
 	}
 	s.Run(time.Minute)
 	s.untilOneMorePack()
-	_, contents := s.salvageArchive()
-	s.expect(contents.Events < 7*53 && contents.Unaccepted == 1, "a restore would have %d events, and %d losses", contents.Events, contents.Unaccepted)
+	look := func() (large uint64, _ salvage.Backlog) {
+		remains, err := salvage.FromArchive(archive.New(s.Bucket, nil, nil), s.Map().Cluster, 1, 0)
+		s.expect(err == nil, "listing the archive: %v", err)
+		for part := range remains.Parts() {
+			for _, e := range part.GetPage().GetEvents() {
+				if e.Stream == "large" {
+					large++
+				}
+			}
+		}
+		return large, remains.Backlog
+	}
+	large, backlog := look()
+	s.expect(large < 7*53 && backlog == salvage.Backlog{Shards: 1, Records: 7*53 - large}, "a restore would have %d events, and a backlog of %v", large, backlog)
+	s.untilAllArchived()
+	large, backlog = look()
+	s.expect(large == 7*53 && backlog == salvage.Backlog{}, "in the end, a restore would have %d events, and a backlog of %v", large, backlog)
 }
 
 func TestTheArchiveOfAHalfRestoredClusterSaysSo(t *testing.T) {
