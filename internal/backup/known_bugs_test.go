@@ -55,16 +55,15 @@ func reshard(events []*api.Event, cursors []*api.BackupPart_SavedCursor, from, t
 	}
 }
 
-func TestAFloorStaysAfterALossInFewerShards(t *testing.T) {
+func TestAFloorStaysAfterALossThoughAnotherShardKeptOlderEvents(t *testing.T) {
 	if knownbug.Expect(t, "merged-shards-put-floors-before-a-loss", `the loss had expired, and the stream gives every copy`) {
 		return
 	}
-	stream := "short/new"
-	for api.ShardOf(stream, 2) != 0 {
-		stream += "+"
-	}
-	c := restorePages(t, 2, &api.BackupPart_Page{LostUntil: 10},
-		&api.BackupPart_Page{Events: []*api.Event{{Stream: stream, Offset: 20}}, Removed: Risen(record.Floors{{}, {Prefix: "short/", Offset: 15}})})
+	stream := nameIn(0, "short/new")
+	c := restorePages(t, 2, &api.BackupPart_Page{
+		LostUntil: 10, Removed: Risen(record.Floors{{}, {Prefix: "short/", Offset: 15}}),
+		Events: []*api.Event{{Stream: nameIn(0, "long"), Offset: 1, TimeMs: 2}, {Stream: stream, Offset: 20, TimeMs: 3}},
+	}, &api.BackupPart_Page{Shard: 1, Events: []*api.Event{{Stream: nameIn(1, "short/old"), TimeMs: 1}}})
 	if err := readThrough(t, c, stream); err != nil {
 		t.Errorf("the loss had expired, and the stream gives %v", err)
 	}

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/harborline/tideline/api"
 )
 
 // Where the old cluster had lost records, the new one gets a loss too. Otherwise a stream with a hole would read as whole.
@@ -25,11 +27,12 @@ func (c Contents) withOwnLosses(unsure Unsure) *Contents {
 	return &c
 }
 
-// restoreDueLosses comes before an old shard's event at an offset, and looks at all the old shards that have the same heirs.
+// restoreDueLosses comes before an old shard's event, and looks at all the old shards that have the same heirs.
 // A loss is due once its own shard's earlier events are in, or it would lie among the others' later ones. But it waits for
 // the others to reach theirs, as long as its own shard's next event allows, so that the losses of one recovery become one.
-func (r *restoring) restoreDueLosses(ctx context.Context, old uint32, offset uint64, inFlight *sync.WaitGroup) error {
-	r.upcoming[old] = offset
+// Nor does it wait if the event's floor is yet to come, which may have to follow it.
+func (r *restoring) restoreDueLosses(ctx context.Context, old uint32, e *api.Event, inFlight *sync.WaitGroup) error {
+	r.upcoming[old] = e.Offset
 	var due []uint32
 	waits, step := false, commonDivisor(len(r.shards), len(r.ends))
 	for id := old % step; id < uint32(len(r.shards)); id += step {
@@ -41,7 +44,7 @@ func (r *restoring) restoreDueLosses(ctx context.Context, old uint32, offset uin
 			waits = true
 		}
 	}
-	if waits && !slices.Contains(due, old) {
+	if len(due) == 0 || waits && !slices.Contains(due, old) && r.heads.ofFloor[r.homeOf(e.Stream)] == nil {
 		return nil
 	}
 	for _, id := range due {
@@ -54,7 +57,7 @@ func (r *restoring) restoreDueLosses(ctx context.Context, old uint32, offset uin
 			return err
 		}
 	}
-	return nil
+	return r.restoreReadyFloors(ctx, inFlight)
 }
 
 func (r *restoring) nextEventOf(old uint32) uint64 {
@@ -69,6 +72,9 @@ func (r *restoring) restoreLosses(ctx context.Context, old uint32, before uint64
 	s := &r.shards[old]
 	for ; len(s.losses) > 0 && s.losses[0] <= before; s.losses = s.losses[1:] {
 		if err := r.restoreLaterHeads(ctx, old, s.heads, inFlight); err != nil {
+			return err
+		}
+		if err := r.restoreFloorsBefore(ctx, old, inFlight); err != nil {
 			return err
 		}
 		s.heads = r.heads.after[lossEnd{old, s.losses[0]}]

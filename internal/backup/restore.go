@@ -204,6 +204,11 @@ func (r *restoring) appendEvents(ctx context.Context, file Parts, progress func(
 			fail(err)
 		}
 	}
+	if ctx.Err() == nil {
+		if err := r.restoreReadyFloors(ctx, &inFlight); err != nil {
+			fail(err)
+		}
+	}
 	inFlight.Wait()
 	return context.Cause(ctx)
 }
@@ -216,7 +221,7 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 		return r.contents.isVoid(page.Shard, e) || e.Unsure && r.unsure == DropUnsure
 	})
 	for len(events) > 0 {
-		if err := r.restoreDueLosses(ctx, page.Shard, events[0].Offset, inFlight); err != nil {
+		if err := r.restoreDueLosses(ctx, page.Shard, events[0], inFlight); err != nil {
 			return err
 		}
 		// No trim or floor may come after an event that it would remove.

@@ -6,7 +6,7 @@
 
 **Cause.** The restore wrote [all heads, trims and floors](../restoring-heads.md) first, and so before every loss.
 
-**Fix.** Each is written just after the last loss that it followed (`backup/restoreheads.go`), or sooner if an event that it would remove comes first. A backup of a shard with a loss now says where its trims lie. Unless the new number of shards is a multiple of the old, floors still come first, since they would pass other shards' events.
+**Fix.** Each is written just after the last loss that it followed (`backup/restoreheads.go`), or sooner if an event that it would remove comes first. A backup of a shard with a loss now says where its trims lie. Unless the new number of shards is a multiple of the old, floors need [more care](merged-shards-put-floors-before-a-loss.md), since they could pass other shards' events.
 
 **Cost.** None without a loss.
 
