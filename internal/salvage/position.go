@@ -38,7 +38,7 @@ func (s archivedShard) remains(end record.Offset) (shardRemains, error) {
 	if err != nil {
 		return shardRemains{}, err
 	}
-	left := shardRemains{floors: s.Snapshot.Floors, saved: start.State, pieces: s.piecesFrom(min(info.Base(), start.State.Next)), end: end, unsureFrom: shardmap.NoEnd, mayHaveForgotten: !s.Snapshot.KeepsBase}
+	left := shardRemains{floors: s.Snapshot.Floors, saved: start.State, pieces: s.piecesFrom(min(info.Base(), start.State.Next)), end: end, unsureFrom: shardmap.NoEnd}
 	if s.Snapshot.State.Next > position {
 		left.floors = start.Floors
 	}

@@ -52,8 +52,6 @@ type shardRemains struct {
 	unreached record.Range
 	// uploadedSince has the offsets that come from an archive's packs which are newer than the disks' map.
 	uploadedSince record.Ranges
-	// mayHaveForgotten says that the base may have risen since, unrecorded, and taken the first pieces with it.
-	mayHaveForgotten bool
 	// lastEventMs is the time of the newest event that has been copied.
 	lastEventMs int64
 }
@@ -157,9 +155,7 @@ func (c *copying) begin(id record.ShardID) error {
 		pages = append(pages, c.lack(id, gap, "are missing"))
 	}
 	for _, gap := range accounted.Gaps(c.onlyHeads(id)) {
-		if gap.From > info.Base() || !s.mayHaveForgotten {
-			pages = append(pages, c.lackHeads(id, gap, "are missing"))
-		}
+		pages = append(pages, c.lackHeads(id, gap, "are missing"))
 	}
 	if st.thinned.To > 0 {
 		pages = append(pages, c.lack(id, st.thinned, "were thinned out after the last saved state, so values, fences, groups and trims may lack changes"))

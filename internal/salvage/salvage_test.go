@@ -6,7 +6,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/backup"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/place"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -164,9 +163,6 @@ func TestAValueThatMayNeverHaveBeenCommittedIsNamed(t *testing.T) {
 }
 
 func TestAnArchiveFromBeforeTheUpgradeWithoutItsFirstPackLacksHeads(t *testing.T) {
-	if knownbug.Expect(t, "old-archive-without-its-first-pack-forgets-heads", `the backup passes for complete`) {
-		return
-	}
 	snapshot := firstSnapshot()
 	snapshot.Shard.Horizon, snapshot.Shard.Remembered, snapshot.State.Next = 4, new(shardmap.Remembered), 4
 	r := &Remains{known: &shardmap.Map{Shards: []*shardmap.Shard{snapshot.Shard}}}

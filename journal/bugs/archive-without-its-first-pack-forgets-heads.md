@@ -6,7 +6,7 @@
 
 **Cause.** The cluster deletes those packs itself when the base rises, and the newest snapshot could have an older base. So the archive looked the same either way.
 
-**Fix.** A collection goes by the map of the snapshot that it follows, and an upload after a rise of the base follows a snapshot too. Such snapshots say so (`Snapshot.KeepsBase`), and a restore then reports any gap above their base. Those from before cluster version 3 promise nothing, and [are read as before](old-archive-without-its-first-pack-forgets-heads.md).
+**Fix.** A collection goes by the map of the snapshot that it follows, and an upload after a rise of the base follows a snapshot too. A restore reports any gap above the snapshot's base, [also in older archives](old-archive-without-its-first-pack-forgets-heads.md).
 
 **Cost.** Expired packs may wait for one more collection.
 

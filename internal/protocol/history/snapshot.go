@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -26,8 +25,6 @@ type Snapshot struct {
 	Eras shardmap.Eras   `cbor:"7,keyasint"`
 	// Unconfirmed says that an operator had yet to confirm the namespaces.
 	Unconfirmed bool `cbor:"8,keyasint,omitempty"`
-	// KeepsBase says that no pack above Shard's base is deleted before a newer snapshot is saved. It needs api.ClusterVersionCertain.
-	KeepsBase bool `cbor:"9,keyasint,omitempty"`
 	// HalfRestored says that a restore into the cluster had not ended.
 	HalfRestored bool `cbor:"10,keyasint,omitempty"`
 }
@@ -82,7 +79,6 @@ func (s *Shard) afterSnapshot(job func()) {
 		}
 		m, basis := s.all.Map, s.snapshotBasis()
 		snapshot := Snapshot{MapVersion: m.Version, Histories: m.Histories, Shard: s.Info(), Floors: s.Info().Floors(), Eras: m.Eras, Unconfirmed: m.UnconfirmedRecovery() != 0}
-		snapshot.KeepsBase = m.ClusterVersion() >= api.ClusterVersionCertain
 		snapshot.HalfRestored = basis.halfRestored
 		if m.TableRevision > 0 {
 			snapshot.Namespaces = m.Namespaces()
