@@ -79,9 +79,9 @@ type writersWord struct {
 	only peer.Services
 }
 
-// concerns reports whether it is a warning about some service that a filter picks.
-func (w writersWord) concerns(f record.Filter) bool {
-	return w.reason != "" && (len(w.only) == 0 || w.only.Meet(f))
+// warns reports whether w is a warning about some service that a filter picks.
+func (s *shard) warns(w writersWord, f record.Filter) bool {
+	return w.reason != "" && (len(w.only) == 0 || s.registry.Table.Meets(f, w.only))
 }
 
 // stillCounts reports whether the expiries that ended a warning may have yet to be applied here.
@@ -146,10 +146,10 @@ func (s *shard) ExpiryHeldFor(f record.Filter) api.HoldReason {
 	switch {
 	case reason == "":
 	case s.registry.Leases == nil && !s.IsWriter():
-		if s.lastWarning.concerns(f) || s.stillCounts(s.olderWarnings) && s.olderWarnings.concerns(f) {
+		if s.warns(s.lastWarning, f) || s.stillCounts(s.olderWarnings) && s.warns(s.olderWarnings, f) {
 			return reason
 		}
-	case writersWord{reason: reason, only: s.heldOnly()}.concerns(f):
+	case s.warns(writersWord{reason: reason, only: s.heldOnly()}, f):
 		return reason
 	}
 	return ""

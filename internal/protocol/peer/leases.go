@@ -89,7 +89,7 @@ type ExpiryPause struct {
 	At     At     `cbor:"1,keyasint"`
 	Reason string `cbor:"2,keyasint"`
 	// Only has the services that it is about, or none if it is about all. An older node takes it to be about all.
-	Only Services `cbor:"3,keyasint,omitempty"`
+	Only Services `cbor:"4,keyasint,omitempty"`
 }
 
 // A Lost is a member that has had no way to the sender For so long, not even by a detour.

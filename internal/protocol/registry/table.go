@@ -100,8 +100,9 @@ func parse(data []byte, holder uint64, token access.Tenant) (*Registration, erro
 type Table struct {
 	services map[string]*service
 	// names has the keys of services in order, so that a prefix finds its own without a walk over the rest.
-	names []string
-	byAge ageList
+	names    []string
+	byTenant tenantServices
+	byAge    ageList
 	// unheard counts the registrations that are marked.
 	unheard int
 	// used is the room that they take. See room.go.
@@ -168,7 +169,10 @@ func (t *Table) End(reg *Registration) {
 }
 
 func (t *Table) put(reg *Registration) {
-	replaced := t.Get(reg.Key).charge()
+	old := t.Get(reg.Key)
+	t.byTenant.count(reg, +1)
+	t.byTenant.count(old, -1)
+	replaced := old.charge()
 	reg.token = machine.Payer(replaced, reg.charge())
 	machine.Exchange(&t.used, replaced, reg.charge())
 	s := t.services[reg.Service]
@@ -184,7 +188,9 @@ func (t *Table) put(reg *Registration) {
 }
 
 func (t *Table) remove(key Key) {
-	machine.Exchange(&t.used, t.Get(key).charge(), machine.Charge{})
+	old := t.Get(key)
+	t.byTenant.count(old, -1)
+	machine.Exchange(&t.used, old.charge(), machine.Charge{})
 	s := t.services[key.Service]
 	if s == nil {
 		return

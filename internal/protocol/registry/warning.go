@@ -45,7 +45,7 @@ func noWarning() warnings {
 
 func (ws *warnings) note(t *lease) {
 	if ws.all.note(t); t.flooded {
-		ws.flooded = ws.flooded.Add(peer.Span{First: t.Service, Last: t.Service})
+		ws.flooded = ws.flooded.Add(peer.Span{Tenant: t.tenant, First: t.Service, Last: t.Service})
 	} else {
 		ws.unflooded.note(t)
 	}

@@ -50,6 +50,33 @@ func TestOneTenantsFloodOfRenewalsPutsNoWarningOnAnothersService(t *testing.T) {
 	}
 }
 
+func TestAFloodPutsNoWarningOnAnothersServicesThatSortAmongItsOwn(t *testing.T) {
+	s := beginWithTenants(t, sim.Config{})
+	s.Run(10 * time.Second)
+	register := func(tenant access.Tenant, service, instance string, ttlMs uint32) {
+		r := write(s.Rand.Uint64()|1, "")
+		r.Write.Name, r.Write.Events, r.Write.Register = service, nil, &api.Instance{Service: service, Instance: instance, TtlMs: ttlMs}
+		s.expectCode(s.DialWithToken(s.Writer(0), access.TokenID(tenant), tenant).Send(r), api.Code_OK)
+	}
+	warned := map[string]bool{"app/a": true, "app/m": false, "app/shared": true, "app/z": true, "h/quiet": false}
+	for _, service := range []string{"app/m", "app/shared", "h/quiet"} {
+		register(quietTenant, service, "live", 600_000)
+	}
+	for _, service := range []string{"app/a", "app/shared", "app/z", "b/", "c/", "d/", "e/", "f/", "g/", "h/busy", "i/"} {
+		register(busyTenant, service, "dead", 2000)
+	}
+	s.Writer(0).TenantLags = map[access.Tenant]time.Duration{busyTenant: time.Second}
+	s.Run(10 * time.Second)
+	for _, n := range s.Nodes {
+		for name, want := range warned {
+			for _, filter := range []*api.Filter{sim.Service(name), {Kind: api.Filter_PREFIX, Name: name}} {
+				answer := s.Dial(n).Send(&api.Request{Lookup: &api.Lookup{Filter: filter, MaxStalenessUs: api.Micros(time.Second)}}).Wait()
+				s.expect(answer.Code == api.Code_OK && answer.ExpiryHeld == want, "a look-up of %v got %v", filter, answer)
+			}
+		}
+	}
+}
+
 func TestEveryWriteCountsTowardsItsNamespacesQuota(t *testing.T) {
 	name := "busy/" + strings.Repeat("n", 200)
 	for kind, send := range map[string]func(*sim.Client) *sim.Op{
