@@ -11,7 +11,7 @@ import (
 )
 
 func (s *shard) renew(session *Session, r *api.Request, arrived time.Duration) {
-	if v := s.checkMember(session, registry.Key{Service: r.Renew.Service, Instance: r.Renew.Instance}, nil); v.code != api.Code_OK {
+	if v := s.checkMembersRenewal(session, r.Renew); v.code != api.Code_OK {
 		session.fail(r, v.code, v.message)
 		return
 	}

@@ -14,19 +14,27 @@ import (
 // checkMembership judges a write to the registry.
 func (s *shard) checkMembership(w *write) verdict {
 	stated := cmp.Or(w.Register, w.Update)
-	return s.checkMember(w.session, registry.Key{Service: w.Name, Instance: cmp.Or(stated.GetInstance(), w.Deregister.GetInstance())}, stated.GetMeta())
+	key := registry.Key{Service: w.Name, Instance: cmp.Or(stated.GetInstance(), w.Deregister.GetInstance())}
+	// A producer is private to its token, so this is the token that had the right when it joined.
+	return s.checkMember(w.session, key, stated.GetMeta(), func(present *registry.Registration) bool { return present.Holder == w.Producer })
+}
+
+// checkMembersRenewal judges a renewal. That names no producer, so any token of the member's tenant may be its holder's.
+func (s *shard) checkMembersRenewal(session *Session, r *api.Renew) verdict {
+	key := registry.Key{Service: r.Service, Instance: r.Instance}
+	return s.checkMember(session, key, nil, func(present *registry.Registration) bool { return present.Tenant() == session.tenant })
 }
 
 // checkMember judges a request about an instance, which gives it meta unless that is nil.
-func (s *shard) checkMember(session *Session, key registry.Key, meta map[string]string) verdict {
+func (s *shard) checkMember(session *Session, key registry.Key, meta map[string]string, isHolder func(*registry.Registration) bool) verdict {
 	group, ok := api.GroupOfMembers(key.Service)
 	if !ok || session.mayRead("") {
 		return admitted
 	}
 	if present := s.registry.Table.Get(key); present != nil {
 		v := session.checkGeneration(group, api.GenerationOf(present.Meta()))
-		// A member's own tenant never waits, or it could lose the lease to an outage of the definition's shard.
-		if v.code == api.Code_DENIED || v != admitted && present.Tenant() != session.tenant {
+		// A member's holder never waits, or it could lose the lease to an outage of the definition's shard.
+		if v.code == api.Code_DENIED || v != admitted && !isHolder(present) {
 			return v
 		}
 	}

@@ -11,60 +11,98 @@ import (
 	"github.com/harborline/tideline/lab/sim"
 )
 
-func TestANewWriterLetsNoTokenTouchAMemberWithoutTheRightToItsStreams(t *testing.T) {
-	const tenant, auditor, writer = 1, 1, 2
-	change := func(producer uint64, w *api.Write) *api.Request {
-		w.Producer, w.Sequence, w.Floor = producer, 1, 1
-		return &api.Request{Write: w}
+// These tokens have one tenant. Both may write a group's name, and only the first may read its streams.
+const auditorsToken, siblingToken, auditorsTenant = 1, 2, 1
+
+// A memberStory has a group with one member, which auditorsToken has made with producer 1.
+type memberStory struct {
+	*story
+	member *api.Instance
+}
+
+func beginWithMember(t *testing.T) memberStory {
+	s := memberStory{story: begin(t, sim.Config{Shards: 8})}
+	s.WaivePromises() // The checkers know nothing of tokens.
+	name := "app/auditors"
+	for s.Writer(s.ShardOf(name)) == s.Writer(s.ShardOf(api.MembersOf(name))) { // It would have the definition at hand.
+		name += "2"
 	}
-	for way, touch := range map[string]func(*api.Instance) *api.Request{
-		"renewal": func(in *api.Instance) *api.Request {
-			return &api.Request{Renew: &api.Renew{Service: in.Service, Instance: in.Instance, Incarnation: in.Incarnation}}
+	group := s.client.DefineGroup(api.OpCreateGroup, &api.GroupDefinition{Name: name, Streams: "secret/"})
+	app := []string{"app/"}
+	s.ChangeTokens(access.Change{Create: &access.Token{Serial: auditorsToken, Name: "auditor", Rights: access.Rights{Read: []string{"app/", "secret/"}, Write: app}}})
+	s.ChangeTokens(access.Change{Create: &access.Token{Serial: siblingToken, Name: "writer", Sponsor: auditorsTenant, Rights: access.Rights{Read: app, Write: app}}})
+	s.member = &api.Instance{Service: api.MembersOf(group.Name), Instance: "a"}
+	in := &api.Instance{Service: s.member.Service, Instance: "a", TtlMs: 600_000, Meta: map[string]string{api.GenerationKey: fmt.Sprint(group.Generation)}}
+	joined := s.ask(auditorsToken, s.change(1, &api.Write{Register: in}))
+	s.expect(joined.Code == api.Code_OK, "the join got %v", joined)
+	s.member.Incarnation = joined.Offset + 1
+	return s
+}
+
+// change returns a write of producer 1, whichever token sends it.
+func (s memberStory) change(sequence uint64, w *api.Write) *api.Request {
+	w.Name, w.Producer, w.Sequence, w.Floor = s.member.Service, 1, sequence, sequence
+	return &api.Request{Write: w}
+}
+
+func (s memberStory) renewal() *api.Request {
+	return &api.Request{Renew: &api.Renew{Service: s.member.Service, Instance: s.member.Instance, Incarnation: s.member.Incarnation}}
+}
+
+func (s memberStory) ask(token access.TokenID, r *api.Request) (answer *api.Response) {
+	shard := s.ShardOf(s.member.Service)
+	s.until(func() bool {
+		r.Shard = uint32(shard)
+		answer = s.DialWithToken(s.Writer(shard), token, auditorsTenant).Send(r).Wait()
+		return answer.Code != api.Code_RETRY
+	})
+	return answer
+}
+
+// restartWithoutTheDefinition restarts the members' writer, and keeps the definition from it until deliver is called.
+func (s memberStory) restartWithoutTheDefinition() (deliver func()) {
+	shard := s.ShardOf(s.member.Service)
+	home := s.Writer(shard)
+	definitions := s.Drop(func(m sim.Message) bool {
+		if m.To == home {
+			m.Batches = nil
+		}
+		return false
+	})
+	home.Restart()
+	s.Run(time.Second)
+	s.until(func() bool { return s.Writer(shard) == home })
+	return definitions.Discard
+}
+
+func TestANewWriterLetsNoTokenTouchAMemberWithoutTheRightToItsStreams(t *testing.T) {
+	for way, touch := range map[string]func(memberStory) *api.Request{
+		"renewal":        memberStory.renewal,
+		"deregistration": func(s memberStory) *api.Request { return s.change(1, &api.Write{Deregister: s.member}) },
+		"update":         func(s memberStory) *api.Request { return s.change(1, &api.Write{Update: s.member}) },
+		"replacement": func(s memberStory) *api.Request {
+			return s.change(1, &api.Write{Register: &api.Instance{Service: s.member.Service, Instance: s.member.Instance, TtlMs: 1000}})
 		},
-		"deregistration": func(in *api.Instance) *api.Request { return change(2, &api.Write{Name: in.Service, Deregister: in}) },
 	} {
 		t.Run(way, func(t *testing.T) {
-			if knownbug.Expect(t, "new-writer-lets-a-sibling-token-touch-a-member", `the new writer answered OK`) {
+			if way == "renewal" && knownbug.Expect(t, "new-writer-lets-a-sibling-token-touch-a-member", `the new writer answered OK`) {
 				return
 			}
-			s := begin(t, sim.Config{Shards: 8})
-			s.WaivePromises() // The checkers know nothing of tokens.
-			name := "app/auditors"
-			for s.Writer(s.ShardOf(name)) == s.Writer(s.ShardOf(api.MembersOf(name))) { // It would have the definition at hand.
-				name += "2"
-			}
-			group := s.client.DefineGroup(api.OpCreateGroup, &api.GroupDefinition{Name: name, Streams: "secret/"})
-			app, shard := []string{"app/"}, s.ShardOf(api.MembersOf(group.Name))
-			s.ChangeTokens(access.Change{Create: &access.Token{Serial: auditor, Name: "auditor", Rights: access.Rights{Read: []string{"app/", "secret/"}, Write: app}}})
-			s.ChangeTokens(access.Change{Create: &access.Token{Serial: writer, Name: "writer", Sponsor: tenant, Rights: access.Rights{Read: app, Write: app}}})
-			ask := func(token access.TokenID, r *api.Request) (answer *api.Response) {
-				s.until(func() bool {
-					r.Shard = uint32(shard)
-					answer = s.DialWithToken(s.Writer(shard), token, tenant).Send(r).Wait()
-					return answer.Code != api.Code_RETRY
-				})
-				return answer
-			}
-			in := &api.Instance{Service: api.MembersOf(group.Name), Instance: "a", TtlMs: 600_000, Meta: map[string]string{api.GenerationKey: fmt.Sprint(group.Generation)}}
-			joined := ask(auditor, change(1, &api.Write{Name: in.Service, Register: in}))
-			s.expect(joined.Code == api.Code_OK, "the join got %v", joined)
-			member := &api.Instance{Service: in.Service, Instance: in.Instance, Incarnation: joined.Offset + 1}
-			code := ask(writer, touch(member)).Code
+			s := beginWithMember(t)
+			code := s.ask(siblingToken, touch(s)).Code
 			s.expect(code == api.Code_DENIED, "the writer that has the definition answered %v", code)
-
-			home := s.Writer(shard)
-			definitions := s.Drop(func(m sim.Message) bool {
-				if m.To == home {
-					m.Batches = nil
-				}
-				return false
-			})
-			home.Restart()
-			s.Run(time.Second)
-			s.until(func() bool { return s.Writer(shard) == home })
-			s.After(time.Second, definitions.Discard) // So a writer that waits for the definition passes.
-			code = ask(writer, touch(member)).Code
+			s.After(time.Second, s.restartWithoutTheDefinition()) // So a writer that waits for the definition passes.
+			code = s.ask(siblingToken, touch(s)).Code
 			s.expect(code == api.Code_DENIED, "the new writer answered %v", code)
 		})
+	}
+}
+
+func TestAMemberRenewsAndLeavesAtAWriterThatLacksTheDefinition(t *testing.T) {
+	s := beginWithMember(t)
+	s.restartWithoutTheDefinition()
+	for _, r := range []*api.Request{s.renewal(), s.change(2, &api.Write{Deregister: s.member})} {
+		code := s.ask(auditorsToken, r).Code
+		s.expect(code == api.Code_OK, "%v got %v", r, code)
 	}
 }
