@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"regexp"
+	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,15 +40,28 @@ func (c secureCluster) session(addr, token string) net.Conn {
 // afterSilence matches what a forwarder says when the writer has stalled, or it has itself.
 var afterSilence = regexp.MustCompile("it is silent|it has closed the channel|is cut off from|is trying another way")
 
+// raced reports whether the race detector is on.
+func raced() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 // subscribe has a session watch a stream so many times at its writer, with ids from 2. It returns
 // the codes of the first answers. The rest are left unread. Like a client, it asks again when it
 // is told to, which a change of epoch does to the subscriptions that wait to be confirmed.
 // It does so too for those that a forwarder has ended because a node was silent, as on a busy machine.
+//
+// Under the race detector a token's subscriptions take the nodes several seconds of CPU, which a crowded
+// machine may not have in a minute. So there, and only there, the patience begins again with each gain.
 func (c secureCluster) subscribe(conn net.Conn, writer string, count int) map[api.Code]int {
 	c.t.Helper()
 	got, answered := map[api.Code]int{}, map[uint64]api.Code{}
-	giveUp := time.Now().Add(patience)
+	giveUp, most := time.Now().Add(patience), 0
 	for sent := 0; sent < count; {
+		if got[api.Code_OK] > most && raced() {
+			giveUp, most = time.Now().Add(patience), got[api.Code_OK]
+			check(c.t, conn.SetDeadline(giveUp))
+		}
 		var burst []byte
 		for range min(count-sent, 1000) {
 			burst = frame.AppendMessage(burst, forwardedWatch(uint64(2+sent), writer))
