@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -147,6 +148,32 @@ func TestATokenThatIsMadeIsReturnedThoughANodeThatIsBehindRefusesIt(t *testing.T
 	wantError(t, createBesideALaggard(t, time.Minute, func(made *api.Token) *api.Response {
 		return &api.Response{Tokens: &api.TokenList{Issued: made.Serial, Tokens: []*api.Token{made}}}
 	}), nil)
+}
+
+func TestANewTokenIsReturnedOnlyOnceEveryNodeThatAnswersHasIt(t *testing.T) {
+	const lateRounds = 4
+	listeners := []net.Listener{must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))}
+	addrs := []string{listeners[0].Addr().String(), listeners[1].Addr().String()}
+	var askedLate atomic.Int32
+	for i, listener := range listeners {
+		defer listener.Close()
+		go serve(listener, func(r *api.Request) *api.Response {
+			switch made := r.Tokens.GetCreate(); {
+			case r.Tokens == nil:
+				return &api.Response{Routes: &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, Nodes: addrs}}
+			case made == nil || i == 1 && askedLate.Add(1) <= lateRounds:
+				return &api.Response{Tokens: &api.TokenList{Issued: 1}}
+			default:
+				return &api.Response{Tokens: &api.TokenList{Issued: made.Serial, Tokens: []*api.Token{made}}}
+			}
+		})
+	}
+	c := must(client.New(client.Config{Addrs: addrs, Timeout: time.Minute}))
+	defer c.Close()
+	_, err := c.CreateToken(t.Context(), "new", client.Rights{Read: []string{""}})
+	if wantError(t, err, nil); askedLate.Load() <= lateRounds {
+		t.Errorf("it returned after %d rounds, while a node lacked the token", askedLate.Load())
+	}
 }
 
 func TestATokenThatASilentNodeMayHaveMadeIsNotSaidToBeRefused(t *testing.T) {

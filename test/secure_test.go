@@ -132,12 +132,17 @@ func ask(conn net.Conn, r *api.Request) *api.Response {
 // greet begins a session on conn, and reports whether the node took the token.
 func greet(conn net.Conn, token string) bool {
 	io.WriteString(conn, api.SessionPreamble)
-	for { // Like a client, it asks again while the node can't judge the token. The node hangs up if that lasts.
+	return hello(conn, token, guard.ErrBehind, access.ErrTooNew).GetRoutes() != nil
+}
+
+// hello presents a token. Like a client, it asks again while the node says to, but only for
+// one of these reasons. The node hangs up if that lasts. new_token_test.go says when each is right.
+func hello(conn net.Conn, token string, passing ...error) *api.Response {
+	for ; ; time.Sleep(20 * time.Millisecond) {
 		answer := ask(conn, &api.Request{Id: 1, Hello: &api.Hello{Version: api.Version, Token: token}})
-		if why := answer.GetMessage(); why != guard.ErrBehind.Error() && why != access.ErrTooNew.Error() {
-			return answer.GetRoutes() != nil
+		if answer.GetCode() != api.Code_RETRY || !slices.ContainsFunc(passing, func(why error) bool { return why.Error() == answer.Message }) {
+			return answer
 		}
-		time.Sleep(20 * time.Millisecond)
 	}
 }
 
