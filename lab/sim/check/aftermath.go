@@ -122,8 +122,19 @@ func (a *aftermath) answered(x *Exchange, r *api.Response, m *shardmap.Map) {
 		if request.Scan.Backward {
 			covered = record.Range{From: record.Offset(max(r.Next, r.Horizon)), To: record.Offset(r.End)}
 		}
-		a.shown(x.shard, m.Shards[x.shard], request.Scan.Filter, covered, r)
+		a.shown(x.shard, m.Shards[x.shard], request.Scan.Filter, covered, r.Entries, saidRemovedBelow(request.Scan, r))
 	}
+}
+
+// saidRemovedBelow returns the offset below which an answer tells its reader that events may be gone.
+func saidRemovedBelow(scan *api.Scan, r *api.Response) record.Offset {
+	switch {
+	case scan.Filter.GetKind() != api.Filter_STREAM:
+		return record.Offset(r.ThinnedBelow)
+	case scan.From == nil:
+		return record.Offset(r.Horizon)
+	}
+	return 0 // A read of one stream from a cursor must fail instead.
 }
 
 func (a *aftermath) written(x *Exchange, w *api.Write, r *api.Response) {
@@ -164,9 +175,9 @@ func (a *aftermath) tell(shard record.ShardID, e *api.Entry) {
 }
 
 // shown checks the entries that are said to be all that a filter picks in a range.
-func (a *aftermath) shown(shard record.ShardID, s *shardmap.Shard, f *api.Filter, covered record.Range, r *api.Response) {
+func (a *aftermath) shown(shard record.ShardID, s *shardmap.Shard, f *api.Filter, covered record.Range, entries []*api.Entry, saidRemovedBelow record.Offset) {
 	got := map[record.Offset]bool{}
-	for _, e := range r.Entries {
+	for _, e := range entries {
 		if got[record.Offset(e.Offset)] = true; e.Kind == api.Entry_EVENT && !e.Unsure {
 			a.tell(shard, &api.Entry{Name: cmp.Or(e.Name, f.GetName()), Epoch: e.Epoch, Offset: e.Offset, Data: e.Data})
 		}
@@ -176,7 +187,7 @@ func (a *aftermath) shown(shard record.ShardID, s *shardmap.Shard, f *api.Filter
 		if e.Offset >= covered.To {
 			break
 		}
-		if e.Offset < record.Offset(r.ThinnedBelow) && a.before != nil && e.Offset < a.before.Floors(shard).Of(e.Record.Name()) {
+		if e.Offset < saidRemovedBelow && a.before != nil && e.Offset < a.before.Floors(shard).Of(e.Record.Name()) {
 			continue // It was gone before the disaster, and the reader is told so.
 		}
 		// Only a reader that has asked for unsure records gets into their range.

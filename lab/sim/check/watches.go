@@ -48,7 +48,7 @@ func (w *Watch) Cursor() uint64 { return w.cursor }
 func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 	if w.waived {
 		if a := w.aftermath; a != nil && w.started && r.Restart == api.Restart_RESTART_NONE {
-			a.shown(w.shard, w.newest.Shards[w.shard], w.filter, record.Range{From: record.Offset(w.cursor), To: record.Offset(r.Next)}, r)
+			a.shown(w.shard, w.newest.Shards[w.shard], w.filter, record.Range{From: record.Offset(w.cursor), To: record.Offset(r.Next)}, r.Entries, 0)
 		}
 		w.cursor = r.Next
 		return
