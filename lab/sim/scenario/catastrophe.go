@@ -41,7 +41,7 @@ func (s *story) catastrophe() {
 			if recovery := s.Map().UnconfirmedRecovery(); recovery != 0 {
 				s.users[0].Admin(n, &api.Admin{ConfirmRecovery: recovery})
 			}
-			if n.Running() && slices.ContainsFunc(n.Status().Findings, func(p *api.Problem) bool { return p.Kind == api.ProblemRecordsLeftOut.Name }) {
+			if s.vouched && n.Running() && slices.ContainsFunc(n.Status().Findings, func(p *api.Problem) bool { return p.Kind == api.ProblemRecordsLeftOut.Name }) {
 				s.users[0].Admin(n, &api.Admin{ConfirmLeftOut: n.Status().MapVersion})
 			}
 		}

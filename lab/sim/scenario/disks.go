@@ -22,6 +22,8 @@ type disks struct {
 	retired []*sim.Node
 	// requests counts what the operator has asked for and not yet seen done.
 	requests int
+	// vouched is set once the operator has run `tideline vouch`.
+	vouched bool
 }
 
 func (s *story) backUp(n *sim.Node) {
@@ -125,6 +127,7 @@ func (s *story) scrubSoon(n *sim.Node) {
 
 func (s *story) vouchForRunningNodes() {
 	s.Tracef("the operator vouches for every running node")
+	s.vouched = true
 	clear(s.leftBehind) // Nobody may vouch for a copy whose original could return.
 	for _, n := range s.Others(s.retired...) {
 		if n.Running() {
