@@ -12,7 +12,7 @@ import (
 func TestAnAdminsCursorsLeaveRoomForAnotherToken(t *testing.T) {
 	const admin, tenant = 1, 2
 	s := begin(t, sim.Config{})
-	s.WaivePromises() // The checkers know nothing of tokens.
+	s.WaiveLost() // The checkers know nothing of tokens.
 	s.ChangeTokens(access.Change{Create: &access.Token{Serial: admin, Name: "admin", Rights: access.All()}})
 	s.ChangeTokens(access.Change{Create: &access.Token{Serial: tenant, Name: "tenant"}})
 	var producer uint64

@@ -72,7 +72,7 @@ func TestARestoreNoticesThatAnOldBacklogIsHalfUploaded(t *testing.T) {
 
 func TestTheArchiveOfAHalfRestoredClusterSaysSo(t *testing.T) {
 	s := begin(t, archiving(0))
-	s.WaivePromises() // The checkers know only of logs without gaps.
+	s.WaiveLost() // The checkers know only of logs without gaps.
 	s.client.Admin(s.Nodes[0], &api.Admin{Restore: 7, RaiseFloorAbove: new(uint64(100))}).Must()
 	s.saveMany(10)
 	s.Run(5 * time.Second)

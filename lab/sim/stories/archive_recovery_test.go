@@ -117,7 +117,7 @@ func TestAClaimFreesNothingWhileAShardMayYetLoseItsState(t *testing.T) {
 	s.Run(time.Minute)
 	era := s.Map().Eras.Present()
 	survivor := slices.IndexFunc(s.Nodes, func(n *sim.Node) bool { return !slices.Contains(s.Map().Shards[s.ShardOf("job")].Homes, n.ID()) })
-	s.WaivePromises()
+	s.WaiveLost()
 	replaceDisks(s.Others(s.Nodes[survivor])...)
 	s.untilSaid(noQuorum)
 	s.recover()

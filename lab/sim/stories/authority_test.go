@@ -72,7 +72,6 @@ func TestARevocationIsEnforcedAtOnceIfEveryNodeAnswers(t *testing.T) {
 
 func TestARevocationWaitsOutTheLeaseOfReplicasThatAreCutOff(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
-	s.WaivePromises() // The checker knows no token's producers.
 	writer, follower, _ := s.cast()
 	s.Run(time.Second)
 	thief := s.DialWithToken(writer, liveAdmin, liveAdmin)
@@ -161,7 +160,7 @@ func TestAVoterOnAnOldDiskRenewsNoLease(t *testing.T) {
 // The shard's replicas can all talk, but they refuse the holder's renewals.
 func TestANodeThatAcceptsNoTokenSendsCallersAwayAndKeepsTheirLeases(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
-	s.WaivePromises() // The checker knows no token's producers.
+	s.WaiveLost() // The checker knows no token's producers.
 	s.Run(10 * time.Second)
 	writer, _, _ := s.cast()
 	holder := s.DialWithToken(writer, liveAdmin, liveAdmin)

@@ -89,7 +89,6 @@ func beginBusy(t *testing.T, seed uint64, percent int, tuning node.Tuning) *busy
 	const nodes, shards = 5, 20
 	gap := sim.AppendCost * 100 / time.Duration(nodes*percent)
 	s := &busyStory{story: newStory(t, sim.Config{Seed: seed, Nodes: nodes, Shards: shards, FiniteCPU: true, Tuning: tuning})}
-	s.WaivePromises()
 	var streams []string
 	for shard := range record.ShardID(shards) {
 		streams = append(streams, s.NameIn(shard))

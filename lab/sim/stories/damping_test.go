@@ -138,7 +138,6 @@ func TestNoiseInAnEvenLoadMovesFewWriters(t *testing.T) {
 	t.Parallel()
 	for next := range uint64(2) {
 		s := newStory(t, sim.Config{Shards: 90, Seed: *seed + next})
-		s.WaivePromises()
 		s.Every(25*time.Millisecond, func() { s.burst(record.ShardID(s.Rand.IntN(90))) })
 		atMost(s, "epochs", s.epochsIn(time.Minute), 0)
 	}
@@ -146,7 +145,6 @@ func TestNoiseInAnEvenLoadMovesFewWriters(t *testing.T) {
 
 func TestWritersDoNotChaseALoadThatKeepsShifting(t *testing.T) {
 	s := begin(t, sim.Config{Shards: 12})
-	s.WaivePromises()
 	hot := s.Rand.Perm(12)
 	s.Every(10*time.Second, func() { hot = s.Rand.Perm(12) })
 	s.Every(100*time.Millisecond, func() { s.burst(record.ShardID(hot[s.Rand.IntN(3)])) })

@@ -14,7 +14,7 @@ import (
 const floor = 1 << 50
 
 func (s *story) raiseFloor() *sim.Call {
-	s.WaivePromises() // The checkers know only of logs without gaps.
+	s.WaiveLost() // The checkers know only of logs without gaps.
 	return s.Repeat(s.Leader(), &api.Admin{RaiseFloorAbove: new(uint64(floor - 1))}, sim.Patience)
 }
 

@@ -106,7 +106,6 @@ func TestALateCopyOfInitFoundsNothing(t *testing.T) {
 	}
 	s.expectRefused(s.Nodes[0], &api.Admin{Found: s.OrderFor(s.Nodes...)}, "belongs to cluster")
 
-	s.WaivePromises()
 	replaceDisks(s.Nodes...)
 	s.expectRefused(s.Nodes[0], init, "has restarted")
 	init.Found.Nodes[0].Boot = s.Nodes[0].Status().Boot
@@ -223,7 +222,6 @@ func (s *story) wipeFoundersWithoutAZone() []*sim.Node {
 func TestFoundersThatAreWipedAndCutOffFoundNoSecondCluster(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 9, Zones: 3})
 	zone := s.wipeTheFounders()
-	s.WaivePromises()
 	s.Isolate(zone...)
 	for _, n := range zone {
 		n.Start()
@@ -239,7 +237,6 @@ func TestFoundersWithoutAZoneThatAreWipedAndCutOffFoundNoSecondCluster(t *testin
 		n.Start() // They join again, and are now members without a zone.
 	}
 	s.Settle()
-	s.WaivePromises()
 	s.Isolate(zone...)
 	replaceDisks(zone...)
 	s.expect(!s.Try(5*time.Second, func() bool { return zone[0].Map() != nil }), "a second cluster was founded")

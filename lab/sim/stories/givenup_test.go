@@ -12,7 +12,6 @@ import (
 func TestCrashedVotersThatWereGivenUpDoNotReviveTheirHistory(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.save("before")
-	s.WaivePromises()
 	survivor, lost := s.Nodes[0], s.Nodes[1:]
 	for _, n := range lost {
 		n.Kill()
@@ -38,7 +37,6 @@ func TestCrashedVotersFromBeyondTheForkDoNotReviveTheirHistory(t *testing.T) {
 			s.closeWithout(survivor)
 			caller := s.NewClientOf(lost[0])
 			s.Run(time.Second)
-			s.WaivePromises()
 			for _, n := range lost {
 				n.Kill()
 			}
@@ -68,7 +66,6 @@ func TestNodesThatAMistakenRecoveryGaveUpCanRestartInTurnOnceTheyAreChosen(t *te
 			lone := s.Replicas(0)[2]
 			working := s.Others(lone)
 			s.closeWithout(lone)
-			s.WaivePromises()
 			s.Run(5 * time.Second)
 			s.recover(working...)
 			s.Heal()
@@ -104,7 +101,6 @@ func TestVotersThatWereGivenUpInAnOutageDoNotReviveTheirHistory(t *testing.T) {
 			s.closeWithout(survivor)
 			caller := s.NewClientOf(lost[0])
 			s.Run(5 * time.Second)
-			s.WaivePromises()
 			s.Heal()
 			for _, n := range lost {
 				outage.begin(s, n)

@@ -55,7 +55,7 @@ func (s *story) addNodesTo(member *sim.Node) (added []*sim.Node) {
 // keepOnly crashes the other two of three nodes for good, and returns them.
 func (s *story) keepOnly(survivor *sim.Node) (lost []*sim.Node) {
 	s.Run(2 * time.Second)
-	s.WaivePromises()
+	s.WaiveLost()
 	lost = s.Others(survivor)
 	for _, n := range lost {
 		n.Crash()
@@ -157,7 +157,7 @@ func TestASurvivorOnADiskFromBeforeTheRecoveryFollowsItAndIsChecked(t *testing.T
 func TestSeveralSurvivorsGoOnWithoutNewNodes(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 6, Zones: 3, Shards: 8})
 	s.Run(2 * time.Second)
-	s.WaivePromises()
+	s.WaiveLost()
 	lost := s.Voters()[:2]
 	for _, n := range lost {
 		n.Crash()
@@ -215,7 +215,7 @@ func TestARecoveryPutsEveryShardAboveTheOperatorsNumber(t *testing.T) {
 	const above = 1 << 55
 	s := beginApart(t, sim.Config{})
 	s.save("before")
-	s.WaivePromises()
+	s.WaiveLost()
 	replaceDisks(s.Voters()[:2]...)
 	s.Run(2 * time.Second)
 	n, recovery := s.Recovery()
@@ -300,7 +300,6 @@ func TestNodesWithAQuorumStopBesideALoneSurvivorAndLoseNothing(t *testing.T) {
 	s := begin(t, sim.Config{})
 	a, b, survivor := s.cast()
 	s.Run(time.Second)
-	s.WaivePromises()
 	s.closeWithout(survivor)
 	s.save("while cut off")
 	s.Heal()
@@ -317,7 +316,6 @@ func TestNodesWithAQuorumStopBesideALoneSurvivorAndLoseNothing(t *testing.T) {
 func TestNodesWithAQuorumNeverFollowARecovery(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 5})
 	s.Run(5 * time.Second)
-	s.WaivePromises()
 	working := s.Others(slices.DeleteFunc(s.Others(s.Voters()...), func(n *sim.Node) bool { return slices.Contains(s.Replicas(0), n) })[0])
 	survivor := s.Others(working...)[0]
 	s.Isolate(survivor)

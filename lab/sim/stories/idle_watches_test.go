@@ -16,7 +16,6 @@ func TestOneTokensIdleSubscriptionsCostANodeWithLittleCPUNoShard(t *testing.T) {
 		return
 	}
 	s := begin(t, sim.Config{FiniteCPU: true})
-	s.WaivePromises()
 	epoch, writer := s.Epoch(0), s.Writer(0)
 	for sessions := 0; sessions < 1000 && s.Epoch(0) == epoch; sessions++ {
 		conn := s.DialWithToken(writer, 0, 1)

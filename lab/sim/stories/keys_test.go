@@ -295,7 +295,7 @@ func TestAFullTableRefusesNewKeysUntilOldOnesExpire(t *testing.T) {
 
 func TestKeysArePrivateToATokenAndSharedFairlyByTenant(t *testing.T) {
 	s := begin(t, sim.Config{Tuning: node.Tuning{MaxKeys: 4}})
-	s.WaivePromises() // The checkers know nothing of tokens.
+	s.WaiveLost() // The checkers know nothing of tokens.
 	as := func(token access.TokenID, tenant access.Tenant, event string, want api.Code) {
 		w := keyedAppend("k", event)
 		w.Producer, w.Sequence = uint64(token), 1
@@ -322,7 +322,7 @@ func TestARepeatIsAnsweredWhileTheDisksAreFull(t *testing.T) {
 
 func TestAnAcceptedLossTakesOnlyTheKeysOfTheLostWrites(t *testing.T) {
 	s := begin(t, sim.Config{})
-	s.WaivePromises()
+	s.WaiveLost()
 	var stored []*sim.Op
 	for _, key := range []string{"before", "lost", "after"} {
 		stored = append(stored, s.client.Write(keyedAppend(key, key)).Must())

@@ -16,7 +16,6 @@ import (
 // beginNearTheLimit has lasting events take just over seven eighths, beside a namespace whose events soon go.
 func beginNearTheLimit(t *testing.T) *story {
 	s := begin(t, sim.Config{MaxBytes: tenantsLimit})
-	s.WaivePromises() // The checkers know nothing of tenants' sessions.
 	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "logs/", Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 5000}, Confirm: true})
 	for !s.Nodes[0].Status().RefusingAtLimit {
 		s.appendAs(access.NoTenant, orders, strings.Repeat(".", 1000))

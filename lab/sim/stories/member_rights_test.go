@@ -22,7 +22,7 @@ type memberStory struct {
 
 func beginWithMember(t *testing.T) memberStory {
 	s := memberStory{story: begin(t, sim.Config{Shards: 8})}
-	s.WaivePromises() // The checkers know nothing of tokens.
+	s.WaiveLost() // The checkers know nothing of tokens.
 	name := "app/auditors"
 	for s.Writer(s.ShardOf(name)) == s.Writer(s.ShardOf(api.MembersOf(name))) { // It would have the definition at hand.
 		name += "2"

@@ -149,7 +149,6 @@ func TestACopyOfARunningNodeStopsAndDisturbsNobody(t *testing.T) {
 // The original is only cut off, and one voter has yet to hear that the copy has taken its place.
 func TestACopyThatTakesANodesPlaceNeverVotesBesideIt(t *testing.T) {
 	s := begin(t, sim.Config{})
-	s.WaivePromises() // The checkers know a member by one machine.
 	s.save("before")
 	leader, original, unaware := s.castVoters()
 	id, copied := original.ID(), s.AddMachine()

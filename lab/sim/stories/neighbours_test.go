@@ -20,7 +20,7 @@ func TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting(t *testing.T) {
 	}
 	const awayAfter = 6 * time.Second
 	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
-	s.WaivePromises() // The checkers know nothing of handshakes.
+	s.WaiveLost() // The checkers know nothing of handshakes.
 	s.client.Register(billing, "dead", time.Second).Must()
 	s.Writer(0).HandshakeLag = time.Second
 	s.Run(20 * awayAfter)

@@ -71,7 +71,6 @@ func TestRecordsThatNoNodeHasMakeNoneUnready(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.saveMany(5)
 	s.leaveEventsOnlyOnDisks()
-	s.WaivePromises()
 	for _, n := range s.Nodes {
 		n.Disk.DamageRuns(s.Rand, 1)
 		n.Disk.Scrub()

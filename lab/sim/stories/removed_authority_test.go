@@ -14,7 +14,6 @@ import (
 
 // removeFromCutOff cuts all but two voters off, removes some of those, and revokes a token. It returns the last that is cut off.
 func (s *story) removeFromCutOff(count int) *sim.Node {
-	s.WaivePromises() // The operator is wrong that the disks are gone.
 	s.Run(time.Second)
 	cutOff := append(s.Others(s.Voters()...), s.Voters()[2])
 	s.Isolate(cutOff...)
@@ -73,7 +72,6 @@ func TestARevocationNamesTheMemberThatItWaitsForAndReturnsOnceThatIsRemoved(t *t
 // The others see the same if the node runs on among those that are cut off, and its name has gone to a new machine.
 func TestARevocationCountsANodeThatWasReplacedWhileOthersAreCutOff(t *testing.T) {
 	s := beginWithAdmins(t, sim.Config{Nodes: 5})
-	s.WaivePromises() // A disk is lost beside two nodes that are cut off.
 	s.Run(time.Second)
 	spare := s.Others(s.Voters()...)
 	s.Isolate(spare[1], s.Voters()[2])

@@ -50,7 +50,7 @@ func TestARevokedTokenChangesNoMember(t *testing.T) {
 
 func TestARevokedTokenGivesUpNoRecords(t *testing.T) {
 	s := beginWithAdmins(t, sim.Config{})
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, event := range []string{"first", "second", "third"} {
 		s.save(event)
 		s.Run(time.Second)
@@ -107,7 +107,6 @@ func TestARevokedTokenAppendsNothingAtAWriterThatWasCutOff(t *testing.T) {
 
 func TestARevokedTokenAppendsNothingAtAWriterThatCouldNotBeReplaced(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
-	s.WaivePromises() // The checker knows no token's producers.
 	writer, _, down := s.cast()
 	down.Crash()
 	answer := s.appendWhileCutOff(writer)
@@ -116,7 +115,6 @@ func TestARevokedTokenAppendsNothingAtAWriterThatCouldNotBeReplaced(t *testing.T
 
 func TestARevokedTokenAppendsNothingAtAWriterThatThaws(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
-	s.WaivePromises() // The checker knows no token's producers.
 	writer, _, down := s.cast()
 	thief := s.DialWithToken(writer, liveAdmin, liveAdmin)
 	down.Crash()
@@ -133,7 +131,7 @@ func TestARevokedTokenAppendsNothingAtAWriterThatThaws(t *testing.T) {
 
 func TestARevokedTokenAppendsNothingAtAConfirmedWriterWithAnOldMap(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
-	s.WaivePromises() // The checker knows no token's producers.
+	s.WaiveLost() // The checker knows no token's producers.
 	writer, _, _ := s.cast()
 	epoch := s.Epoch(0)
 	s.ChangeTokens(access.Change{Create: &access.Token{Serial: 3, Name: "kept"}})

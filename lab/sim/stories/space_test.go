@@ -108,7 +108,7 @@ func TestAQuietShardsRepairedRecordsDoNotOutlastNewerOnes(t *testing.T) {
 func TestRecordsThatWereRepairedBeforeThereWasALimitDoNotOutlastNewerOnes(t *testing.T) {
 	const quiet, busy = 0, 1
 	s := begin(t, sim.Config{Shards: 2, Tuning: node.Tuning{PageRecords: 8}})
-	s.WaivePromises() // The checker knows of no limit.
+	s.WaiveLost() // The checker knows of no limit.
 	write := func(shard record.ShardID, events int) {
 		for range events {
 			s.client.Append(s.NameIn(shard), s.client.Unique()+strings.Repeat(".", 480)).Must()

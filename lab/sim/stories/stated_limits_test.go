@@ -15,7 +15,7 @@ import (
 func TestOneTokenCannotFillTheDisksForAnother(t *testing.T) {
 	const busy, quiet = 1, 2
 	s := begin(t, sim.Config{})
-	s.WaivePromises() // The checkers know nothing of tokens.
+	s.WaiveLost() // The checkers know nothing of tokens.
 	s.ChangeTokens(access.Change{Create: &access.Token{Serial: busy, Name: "busy"}})
 	s.ChangeTokens(access.Change{Create: &access.Token{Serial: quiet, Name: "quiet"}})
 	for _, n := range s.Nodes {

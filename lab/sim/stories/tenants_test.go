@@ -21,7 +21,7 @@ const (
 func beginWithTenants(t *testing.T, config sim.Config) *story {
 	config.MaxBytes = tenantsLimit
 	s := begin(t, config)
-	s.WaivePromises() // The checkers know nothing of tokens.
+	s.WaiveLost() // The checkers know nothing of tokens.
 	for _, id := range []access.TokenID{busyTenant, quietTenant} {
 		s.ChangeTokens(access.Change{Create: &access.Token{Serial: id, Name: fmt.Sprint("tenant-", id), Rights: access.Rights{Write: []string{""}}}})
 	}
@@ -122,7 +122,7 @@ func TestTheLimitIsARingOnlyOnRequestAndWithOneNamespace(t *testing.T) {
 
 func TestALimitThatIsSetLaterSparesWhatWasWrittenBefore(t *testing.T) {
 	s := begin(t, sim.Config{})
-	s.WaivePromises()
+	s.WaiveLost()
 	for _, id := range []access.TokenID{busyTenant, quietTenant} {
 		s.ChangeTokens(access.Change{Create: &access.Token{Serial: id, Name: fmt.Sprint("tenant-", id)}})
 	}

@@ -33,7 +33,6 @@ func (s *story) revokeDuringPause(frozen ...*sim.Node) {
 
 func TestReplicasThatThawTogetherDoNotVouchForEachOthersTokens(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
-	s.WaivePromises() // The checker knows no token's producers.
 	writer, follower, _ := s.cast()
 	thief := s.DialWithToken(writer, liveAdmin, liveAdmin)
 	s.revokeDuringPause(writer, follower)
@@ -107,7 +106,7 @@ func TestANodeThatThawsWithoutVotersShowsGoodTokensAShardThatWorks(t *testing.T)
 
 func TestALeaseOutlivesTheWaitOfAWriterThatThawsWithoutVoters(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
-	s.WaivePromises() // The checker knows no token's producers.
+	s.WaiveLost() // The checker knows no token's producers.
 	writer, _, _ := s.cast()
 	holder := s.DialWithToken(writer, liveAdmin, liveAdmin)
 	for _, n := range s.Voters()[:2] { // With half of the nodes down, expiry would be held anyway.
@@ -129,7 +128,7 @@ func TestALeaseOutlivesTheWaitOfAWriterThatThawsWithoutVoters(t *testing.T) {
 // A lease gets one grace between two renewals, and each pause begins another wait.
 func TestALeaseOutlivesTheWaitsOfAWriterThatIsPausedAgainAndAgain(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
-	s.WaivePromises() // The checker knows no token's producers.
+	s.WaiveLost() // The checker knows no token's producers.
 	writer, _, _ := s.cast()
 	holder := s.DialWithToken(writer, liveAdmin, liveAdmin)
 	for _, n := range s.Voters()[:2] {
