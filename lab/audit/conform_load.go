@@ -73,7 +73,12 @@ func (s *suite) beginAppend(d *driver, stream string, lock reply) func() reply {
 
 // appendSome pipelines a few appends. Half are to the first stream, which is read and watched.
 func (s *suite) appendSome(d *driver, room chan struct{}) {
-	for range 1 + rand.N(3) {
+	count := 1 + rand.N(3)
+	// A watch takes a round trip to the driver for each event. On a starved machine, a load that took none would outrun it for good.
+	for range 2 * count {
+		d.roundTrip()
+	}
+	for range count {
 		room <- struct{}{}
 		finish := s.beginAppend(d, d.stream(rand.N(2)*rand.N(streamsEach)), reply{})
 		s.work.Go(func() {
@@ -202,6 +207,7 @@ func (s *suite) takeTurn(d *driver, meanwhile func()) {
 		s.expect(s.running.Err() != nil || s.now()-queued > callTimeout, d, "L4", "Lock gave up: %s", lock.Error)
 		return
 	}
+	d.lastLock.Store(int64(lock.ID))
 	claim := op{Kind: kindHeld, Client: d.name, Fence: lock.Number, Sent: queued}
 	s.finish(claim, nil)
 	d.noteWork(kindHeld, queued)

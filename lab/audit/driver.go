@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/tideline/client"
@@ -87,6 +88,8 @@ type driver struct {
 	name    string
 	process *exec.Cmd
 	exited  chan struct{}
+	// lastLock is the ID of the last command that took a lock, or 0.
+	lastLock atomic.Int64
 
 	writing sync.Mutex
 	input   io.WriteCloser
@@ -160,6 +163,13 @@ func (d *driver) begin(c command) func(context.Context) reply {
 }
 
 func (d *driver) call(c command) reply { return d.begin(c)(context.Background()) }
+
+// roundTrip waits for a reply that needs no node and no reader. The last release's drivers have no command just for that.
+func (d *driver) roundTrip() {
+	if lock := d.lastLock.Load(); lock != 0 {
+		d.call(command{Do: "held", Of: int(lock)})
+	}
+}
 
 func (d *driver) noteWork(kind string, begun time.Duration) {
 	d.mu.Lock()
