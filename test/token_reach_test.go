@@ -81,7 +81,12 @@ func TestATokenThatMayNotReadAGroupsStreamsCannotTouchItsMembers(t *testing.T) {
 		}
 	}
 	body := fmt.Sprintf(`{"service": %q, "instance": %q, "incarnation": "%d"}`, in.Service, in.Name, in.Incarnation)
-	if answer := c.https(0, token, "/v1/renew", body); answer.StatusCode != http.StatusForbidden {
+	var answer *http.Response
+	eventually(t, "a renewal over HTTP has a known outcome", func() bool { // A node that has sent a slow one twice can't know it.
+		answer = c.https(0, token, "/v1/renew", body)
+		return answer.StatusCode != http.StatusInternalServerError
+	})
+	if answer.StatusCode != http.StatusForbidden {
 		t.Errorf("over HTTP it got %s", answer.Status)
 	}
 	check(t, allowed.Renew(deadline(t), in.Service, in.Name, in.Incarnation))
