@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
 func TestMetricsAndStatusAnswerAtTheLimitOfConnections(t *testing.T) {
@@ -27,7 +28,7 @@ func TestMetricsAndStatusAnswerAtTheLimitOfConnections(t *testing.T) {
 		eventually(t, path+" answers", func() bool { return get(t, c.addrs[0], "localhost", path)() == http.StatusOK })
 	}
 	eventually(t, "gRPC has the status", func() bool {
-		return errOf(stockGRPC(t, c.addrs[0]).Status(t.Context(), new(api.StatusRequest))) == nil
+		return errOf(clustertest.StockGRPC(t, c.addrs[0]).Status(t.Context(), new(api.StatusRequest))) == nil
 	})
 	operator := c.ownClient()
 	eventually(t, "a new client has every node's status", func() bool {

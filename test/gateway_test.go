@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
@@ -16,13 +15,11 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
 func dialGRPC(t *testing.T, n *localcluster.Node) *grpc.ClientConn {
-	conn, err := grpc.NewClient(n.Addr, grpc.WithNoProxy(), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	check(t, err)
-	t.Cleanup(func() { conn.Close() })
-	return conn
+	return clustertest.DialGRPC(t, n.Addr)
 }
 
 func expectCode(t *testing.T, err error, want codes.Code) {

@@ -9,21 +9,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
-
-// stockGRPC returns a client with gRPC's default settings, which takes no message over 4 MiB.
-func stockGRPC(t *testing.T, addr string) api.TidelineClient {
-	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
-	check(t, err)
-	t.Cleanup(func() { conn.Close() })
-	return api.NewTidelineClient(conn)
-}
 
 // registerMany registers instances of the service "web", each with so many bytes of metadata. Every other one is in zone 1.
 func registerMany(t *testing.T, own *client.Client, count, bytes int) {
@@ -40,7 +31,7 @@ func expectStockClientsToListAndWatch(t *testing.T, count, bytes int) {
 	c := startCluster(t, localcluster.Config{})
 	registerMany(t, c.ownClient(), count, bytes)
 	for _, addr := range c.Addrs()[:2] { // One at least is not the writer.
-		stock, ctx, listed, watched := stockGRPC(t, addr), deadline(t), 0, 0
+		stock, ctx, listed, watched := clustertest.StockGRPC(t, addr), deadline(t), 0, 0
 		pages, err := stock.DiscoverPages(ctx, &api.DiscoverRequest{Source: &api.DiscoverRequest_Service{Service: "web"}})
 		check(t, err)
 		for page, err := pages.Recv(); err != io.EOF; page, err = pages.Recv() {
@@ -69,7 +60,7 @@ func TestStockClientsListAndWatchAServiceOfOver4MiB(t *testing.T) {
 func TestSubsetsAndChangesAreTheSameByEveryWayIn(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t, localcluster.Config{}), deadline(t)
-	own, stock := c.ownClient(), stockGRPC(t, c.addrs[0])
+	own, stock := c.ownClient(), clustertest.StockGRPC(t, c.addrs[0])
 	registerMany(t, own, 100, 10)
 	discover := func(o client.DiscoverOptions) client.Listing {
 		l, err := own.Discover(ctx, "web", o)

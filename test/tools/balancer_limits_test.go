@@ -7,22 +7,13 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
-
-// dialGRPC returns a stock client with a connection of its own.
-func dialGRPC(t *testing.T, addr string) api.TidelineClient {
-	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
-	check(t, err)
-	t.Cleanup(func() { conn.Close() })
-	return api.NewTidelineClient(conn)
-}
 
 func TestTheBalancersCarryAsMuchAsANodeDoes(t *testing.T) {
 	t.Parallel()
@@ -31,7 +22,7 @@ func TestTheBalancersCarryAsMuchAsANodeDoes(t *testing.T) {
 	haproxy := c.startHAProxy()
 	nginxGRPC, nginxHTTP := c.startNginx()
 	for name, addrs := range map[string][2]string{"HAProxy": {haproxy, haproxy}, "nginx": {nginxGRPC, nginxHTTP}} {
-		service, probe := dialGRPC(t, addrs[0]), "http://"+addrs[1]+"/healthz"
+		service, probe := clustertest.StockGRPC(t, addrs[0]), "http://"+addrs[1]+"/healthz"
 		await(t, func() string { return attempt(t, "curl", "-si", probe) }, "200 OK")
 
 		t.Run(name+"/a conflict that quotes a large registration", func(t *testing.T) {

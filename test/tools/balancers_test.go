@@ -15,9 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
@@ -94,10 +91,7 @@ func TestAMemberBehindNginxAcknowledgesAtItsOwnNode(t *testing.T) {
 	t.Parallel()
 	grpcAddr, httpAddr := startCluster(t).startNginx()
 	await(t, func() string { return attempt(t, "curl", "-s", "http://"+httpAddr+"/servingz") }, "serving")
-	conn, err := grpc.NewClient(grpcAddr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
-	check(t, err)
-	defer conn.Close()
-	service := api.NewTidelineClient(conn)
+	service := clustertest.StockGRPC(t, grpcAddr)
 	batches, err := service.Consume(t.Context(), &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 120_000})
 	check(t, err)
 	pulse, err := batches.Recv()
@@ -123,7 +117,7 @@ func TestAMemberBehindNginxOutlastsTheReturnOfAnotherNode(t *testing.T) {
 	check(t, c.Node(0).Stop(t.Context()))
 	members := map[string]api.TidelineClient{}
 	for range 30 { // nginx would have sent about a third of them to the stopped node.
-		service := dialGRPC(t, grpcAddr)
+		service := clustertest.StockGRPC(t, grpcAddr)
 		batches, err := service.Consume(t.Context(), &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 120_000})
 		check(t, err)
 		pulse, err := batches.Recv()
@@ -155,10 +149,7 @@ func TestAStoppingNodeFailsItsProbeWhileItStillServes(t *testing.T) {
 
 // expectLongPipeline sends 3 MB in one call, with no retry to hide a proxy that resets it.
 func expectLongPipeline(t *testing.T, addr string) {
-	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
-	check(t, err)
-	defer conn.Close()
-	pipeline, err := api.NewTidelineClient(conn).AppendPipeline(t.Context())
+	pipeline, err := clustertest.StockGRPC(t, addr).AppendPipeline(t.Context())
 	check(t, err)
 	for range 100 {
 		check(t, pipeline.Send(&api.AppendManyRequest{Appends: []*api.AppendRequest{{Stream: "bulk", Events: [][]byte{make([]byte, 30_000)}}}}))
