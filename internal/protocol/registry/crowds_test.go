@@ -347,21 +347,31 @@ func TestTheGraceOfACrowdDelaysNoMark(t *testing.T) {
 	}
 }
 
-func TestANewTenantsAbandonedLeasesAreMarkedSoonAfterABriefPause(t *testing.T) {
+func startAndPauseBriefly() *newCluster {
 	c := startCluster(1, 1000, 0.015)
 	c.run(13 * sec)
 	c.now += 4 * sweep
+	return c
+}
+
+func TestANewTenantsAbandonedLeasesAreMarkedSoonAfterABriefPause(t *testing.T) {
+	c := startAndPauseBriefly()
 	if c.run(85 * sec); c.latestMark > 5*sec {
 		t.Errorf("a lease was marked %v late", c.latestMark)
 	}
 }
 
 // They renew in step, so those that give up fall silent in waves.
-func TestAbandonedLeasesAreMarkedOnTimeIfANewTenantsHoldersStartTogether(t *testing.T) {
+func startTogether() *newCluster {
 	c := startCluster(1, 0, 0.015)
 	for range 1000 {
 		c.add(sec)
 	}
+	return c
+}
+
+func TestAbandonedLeasesAreMarkedOnTimeIfANewTenantsHoldersStartTogether(t *testing.T) {
+	c := startTogether()
 	if c.run(85 * sec); c.latestMark > 2*sec {
 		t.Errorf("a lease was marked %v late", c.latestMark)
 	}
@@ -463,6 +473,7 @@ func TestADeadLeaseAmongLongOnesStaysMarkedWithoutAWarning(t *testing.T) {
 	if reason := short.shard.Held(c.now - sweep); short.shard.Len()-short.shard.Unheard() != 60 || reason != "" {
 		t.Errorf("a TTL after the others were heard, %d leases of %d are marked, with the warning %q", short.shard.Unheard(), short.shard.Len(), reason)
 	}
+	c.expectExpiriesWithinAHold(t)
 }
 
 // Until the others are due, all that reaches the cluster is the same as if every client were cut off.
@@ -628,6 +639,7 @@ func TestLongLeasesDelayNoMarkOfADeadCrowdAfterACrash(t *testing.T) {
 	if c.run(55 * sec); c.latestMark > sec || c.lost > 0 {
 		t.Errorf("a lease was marked %v late, and %d live ones expired", c.latestMark, c.lost)
 	}
+	c.expectExpiriesWithinAHold(t)
 }
 
 func TestARacksShortLeasesAreHeldThroughACrashOfItsLongOnesWriter(t *testing.T) {
