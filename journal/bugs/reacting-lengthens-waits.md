@@ -12,6 +12,14 @@ The rest is not traced. In the four cells with stalls, the cluster changed epoch
 
 With [detection by the stream](../detecting-by-the-stream.md#what-it-costs-elsewhere), 3 cells failed. [One is left](../short-of-cpu.md#the-reaction-against-the-fault): when a second node stalls while one is frozen, the stand-in for both is swamped. On [a starved host](../short-of-cpu.md), calm waits are longer than at b18acb5, and false alarms more frequent.
 
-Since [heartbeats go at least every 100 ms](late-timers-pass-with-a-long-suspicion.md), the control plays differently, and 3 cells fail: `3n-0z-load70-calm-nofault`, `5n-3z-load50-stall10s-nofault` and `5n-3z-load50-stall60s-frozen`. The default's own figures in them are exactly those of f050fa20, where the second failed already.
+Since [heartbeats go at least every 100 ms](late-timers-pass-with-a-long-suspicion.md), the control plays differently, and 3 cells failed where one had. They were played again at 242724a3 and at f050fa20, and show no new harm:
+
+| cell | what it shows |
+| --- | --- |
+| `3n-0z-load70-calm-nofault` | Chance. No epoch ends in either run, so nothing reacts. The default's longest wait is 88 ms at both commits, and the control's went from 110 to 61 ms. |
+| `5n-3z-load50-stall10s-nofault` | It is near the limit. It failed at f050fa20, with 621 ms against 458, and now passes with 536. |
+| `5n-3z-load50-stall60s-frozen` | This bug, as before. On 13 of 15 seeds the default's figures are the same at both commits. Of five sets of three seeds, two failed then and three do now: seed 1's longest wait went from 1.0 to 2.3 s. Seed 10's is 2.2 s at both. |
+
+That last cell also fails for its time short of a zone, which flatters the control. On some seeds, at both commits, the control never replaces the frozen follower, probably because it judges that it has no room. The map then still has three zones, and that is what is counted.
 
 **Test.** `TestReactingToStallsMakesNoWaitMuchLonger`, a slow test that is expected to fail. It plays one cell of the sweep, on one set of seeds after another until one fails. Two of the first four sets do. The crash needs a simulated hour, so only `make sim-noisy` shows it.

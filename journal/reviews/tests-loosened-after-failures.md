@@ -15,7 +15,7 @@ Each was read against its old form. This is their author's account, and not an i
 | The count of spans that a search visits | A search that walked every pack in memory, since only reads were counted. | `TestASearchThatTheDirectoryRulesOutPassesAllPacksInOneStep` |
 | The fixture of format 1 | Wrong counts of records and bytes. | Every stream's are compared. |
 | The simulator's L2 | It covered half as many leases. | `TestFixedSeedsWithoutLingers` plays 300 seeds in which it covers all. |
-| The conformance suite | A reader that was slow but not stuck, since the load waited for it. | The load waits for no reader. So the suite needs more than a fifth of a core. |
+| The conformance suite | A reader that was slow but not stuck, since the load waited for it. | The load waits for no reader, only [for the driver](the-last-changes-to-tests.md#the-conformance-suites-load). |
 | Two tests of the transport | A link that always drops its first envelope. | `TestTheFirstEnvelopeOfALaneWaitsForItsDial` |
 
 ## Where the old test was wrong
@@ -30,7 +30,7 @@ Each was read against its old form. This is their author's account, and not an i
 
 ## Not made stricter
 
-- **The other tests of late expiry that want a mark, and the six that want a lease lost without a linger.** Their old demands need another guess about who is cut off. Running two of the former on to the end of a hold passed, but took 13 and 17 s on busy cores.
+- **The six tests that want a lease lost without a linger.** Their old demands need another guess about who is cut off. The other tests of late expiry [now run on to the end of a hold](the-last-changes-to-tests.md#tests-that-had-been-loosened).
 - **The outside checker** is no part of this tree. A lock that is taken from a live holder in a fault is [a bug of its own](../bugs/holder-cut-off-with-a-node-loses-its-lock.md), and the simulator counts a group's repeats.
 
 The stricter `expectCheckToPass` then failed once on busy cores, in `TestALoneSurvivorGoesOnWithNewMachines`. Status called one shard short of replicas, and the logs show shards moving to their new homes, with no stall. It was changed to allow that one problem within a second of such a move. An independent review found that too loose, since any shard's move excused any other. Now the same status lists its shards, and each that is short must itself have moved (`TestAMoveHomeExcusesOnlyItsOwnShard`). That a move caused the first failure is still an inference.

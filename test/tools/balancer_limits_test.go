@@ -6,12 +6,14 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
@@ -47,5 +49,25 @@ func TestTheBalancersCarryAsMuchAsANodeDoes(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRenewalsBehindNginxGoRoundAFrozenNode(t *testing.T) {
+	if knownbug.Expect(t, "nginx-keeps-calling-a-frozen-node", `a renewal had no answer`) {
+		return
+	}
+	c := startCluster(t)
+	grpcAddr, httpAddr := c.startNginx()
+	await(t, func() string { return attempt(t, "curl", "-s", "http://"+httpAddr+"/servingz") }, "serving")
+	registered, err := c.client.RegisterOnce(t.Context(), client.Instance{Service: "web", Name: "a", TTL: time.Hour}, false)
+	check(t, err)
+	c.Node(0).Pause()
+	service := clustertest.StockGRPC(t, grpcAddr)
+	for range 2 * len(c.Nodes()) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		_, err := service.Renew(ctx, &api.LeaseRequest{Service: "web", Instance: "a", Incarnation: registered.Incarnation()})
+		if cancel(); status.Code(err) == codes.DeadlineExceeded {
+			t.Fatal("a renewal had no answer")
+		}
 	}
 }

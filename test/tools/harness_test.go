@@ -121,7 +121,7 @@ func start(t *testing.T, name string, args ...string) process {
 	check(t, p.cmd.Start())
 	t.Cleanup(func() {
 		if p.kill(); t.Failed() {
-			t.Logf("%s printed:\n%s", name, p.output())
+			fmt.Fprintf(t.Output(), "%s printed:\n%s\n", name, p.output()) // knownbug would take a line of t.Log for a failure.
 		}
 	})
 	return p
