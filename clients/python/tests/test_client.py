@@ -421,4 +421,4 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
 
 if __name__ == "__main__":
-    unittest.main()
+    unittest.main(verbosity=2)  # A run that is killed then shows which test hung.
