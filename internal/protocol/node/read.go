@@ -187,7 +187,8 @@ func (s *shard) readToStart(session *Session, q record.Query, done func(page rec
 			done(page, lost.Range.To, nil)
 			return
 		}
-		if q.Filter.Class == record.Stream && s.History.Trims.Of(q.Filter.Name).Before > 0 { // It is no new one, though it may have no record left.
+		// A stream with a trim of its own is no new one, though it may have no record left.
+		if trims, name := s.History.Trims, q.Filter.Name; q.Filter.Class == record.Stream && trims.Of(name).Before > trims.Forgotten().Of([]byte(name)) {
 			done(page, 0, err)
 			return
 		}

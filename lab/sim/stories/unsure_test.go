@@ -238,6 +238,23 @@ func TestABackwardReadDoesNotTakeAnExpiredStreamForANewOne(t *testing.T) {
 	s.client.Scan(0, &api.Scan{Filter: sim.Stream("new"), To: new(lost + 1), Backward: true}).Must()
 }
 
+func TestAnotherStreamsForgottenTrimMakesNoNewStreamMeetALoss(t *testing.T) {
+	s := begin(t, sim.Config{Retention: 5 * time.Second})
+	trim := s.client.Trim("other", s.client.Append("other", "trimmed").Must().Response.Offset+1).Must().Response.Offset
+	s.RunUntil(time.Minute, func() bool { return s.Map().Shards[0].Horizon > record.Offset(trim) })
+	s.keepLong("")
+	s.Run(time.Second)
+	s.save("kept")
+	s.Run(time.Second)
+	lost := s.client.Append(orders, "lost").Must().Response.Offset
+	s.loseOffset(lost)
+	before := func(stream string) *sim.Op {
+		return s.client.Scan(0, &api.Scan{Filter: sim.Stream(stream), To: new(lost + 1), Backward: true})
+	}
+	s.expectError(before("other"), clientcore.ErrLost)
+	before("new").Must()
+}
+
 func TestAReadMeetsALossInPlaceOfUnsureRecords(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.save("everywhere")
