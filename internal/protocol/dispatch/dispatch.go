@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -29,7 +30,7 @@ const (
 	maxReads       = 32
 	// maxCachedBytes bounds the events that wait in memory, for all of a node's groups.
 	maxCachedBytes = 64 << 20
-	// maxUnknownGroups bounds those that have been asked for, and are not known to exist.
+	// maxUnknownGroups bounds those that have been asked for, and are not known to exist. Tenants share it.
 	maxUnknownGroups = 1024
 )
 
@@ -58,8 +59,8 @@ type Groups struct {
 	all    []*group
 	// leading has the shards that the node writes.
 	leading []*Shard
-	// unknown counts those without a definition.
-	unknown int
+	// unknown charges those without a definition to the tenants that have asked for them.
+	unknown fairshare.Account
 
 	// These have work for the next Flush.
 	news  []*follower
@@ -96,24 +97,30 @@ func (gs *Groups) group(name string) *group {
 	if g == nil {
 		g = newGroup(gs, name)
 		gs.byName[name], gs.all = g, append(gs.all, g)
-		gs.unknown++
 	}
 	g.usedAt = gs.Now()
 	return g
 }
 
-// groupFor is group for a caller, who may name any. It returns nil if there are too many of those.
-func (gs *Groups) groupFor(name string) *group {
-	if gs.byName[name] == nil && gs.unknown >= maxUnknownGroups {
+// groupFor is group for a caller, who may name any. It returns nil if its tenant has too many of those.
+func (gs *Groups) groupFor(tenant access.Tenant, name string) *group {
+	if gs.byName[name] == nil && !gs.unknown.Take(tenant, 1, maxUnknownGroups) {
 		return nil
 	}
-	return gs.group(name)
+	g := gs.group(name)
+	g.askedBy = tenant
+	return g
+}
+
+// Follow must come before a look-up of a group's lag. It reports whether the tenant has room to have the node look for the group.
+func (gs *Groups) Follow(tenant access.Tenant, name string) bool {
+	return gs.groupFor(tenant, name) != nil
 }
 
 // Sweep runs the slow timers, other than those of the shards.
 func (gs *Groups) Sweep(now time.Duration) {
 	gs.sweepTally()
-	gs.unknown = 0
+	gs.unknown = fairshare.Account{}
 	gs.all = slices.DeleteFunc(gs.all, func(g *group) bool {
 		if g.sweep(now); now-g.usedAt >= timing.UnusedGroup {
 			g.close()
@@ -121,7 +128,8 @@ func (gs *Groups) Sweep(now time.Duration) {
 			return true
 		}
 		if g.definition.GetGeneration() == 0 {
-			gs.unknown++
+			// Deletions can take a tenant beyond its share. It then adds no more, and the excess costs the others nothing.
+			gs.unknown.Take(g.askedBy, 1, maxUnknownGroups)
 		}
 		return false
 	})

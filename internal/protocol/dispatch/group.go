@@ -16,6 +16,8 @@ type group struct {
 	groups *Groups
 	name   string
 	usedAt time.Duration
+	// askedBy is the tenant of the last caller that named it.
+	askedBy access.Tenant
 
 	definitions, registry *follower
 	// definition is nil until it is known, and has generation 0 if there is no such group.
@@ -45,8 +47,8 @@ func newGroup(gs *Groups, name string) *group {
 }
 
 // Definition returns a group's, if the node's copy is no older than a generation. If not, ask again.
-func (gs *Groups) Definition(name string, generation uint64) (_ *api.GroupDefinition, known bool) {
-	g := gs.groupFor(name)
+func (gs *Groups) Definition(tenant access.Tenant, name string, generation uint64) (_ *api.GroupDefinition, known bool) {
+	g := gs.groupFor(tenant, name)
 	if g == nil || g.definition.GetGeneration() != generation && !g.definitions.reaches(generation) {
 		return nil, false
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
@@ -34,8 +35,8 @@ type Seat struct {
 }
 
 // Seat starts a member's subscription, in place of any other that it has here. It returns nil if the node is too busy.
-func (gs *Groups) Seat(conn watch.Conn, id uint64, m *api.Subscribe) *Seat {
-	g := gs.groupFor(m.Filter.Name)
+func (gs *Groups) Seat(tenant access.Tenant, conn watch.Conn, id uint64, m *api.Subscribe) *Seat {
+	g := gs.groupFor(tenant, m.Filter.Name)
 	if g == nil {
 		return nil
 	}

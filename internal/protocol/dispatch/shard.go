@@ -79,12 +79,10 @@ func (s *Shard) Replaced(name string) {
 	}
 }
 
-// Lag implements groups.Driver.
+// Lag implements groups.Driver. Groups.Follow has bounded the names that it is given.
 func (s *Shard) Lag(name string, ref *api.GroupRef) (*api.GroupLag, api.Code) {
-	g := s.groups.groupFor(name)
+	g := s.groups.group(name)
 	switch {
-	case g == nil:
-		return nil, api.Code_BUSY
 	case g.definitions.next < ref.Generation || !slices.Contains(s.groups.leading, s):
 		return nil, api.Code_RETRY
 	case g.definition.GetGeneration() != ref.Generation || g.definition.Streams != ref.Streams:

@@ -8,12 +8,14 @@ import (
 
 // This file joins package dispatch to the node's sessions.
 
+const tooManyUnknownGroups = "the node is looking for too many groups"
+
 // seat starts the subscription of a group's member.
 func (s *Session) seat(r *api.Request, sub *subscription) {
-	if seat := s.node.groups.Seat(s.watchConn(), r.Id, r.Subscribe); seat != nil {
+	if seat := s.node.groups.Seat(s.tenant, s.watchConn(), r.Id, r.Subscribe); seat != nil {
 		sub.started = seat
 	} else {
-		s.fail(r, api.Code_BUSY, "the node is looking for too many groups")
+		s.fail(r, api.Code_BUSY, tooManyUnknownGroups)
 	}
 }
 

@@ -30,6 +30,8 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 			s.listUnsureTrims(session, r, answer)
 		case l.Command.GetOperation() == api.OpRemoved:
 			s.listRemoved(session, r, answer)
+		case l.Command.GetOperation() == api.OpGroupLag && !s.node.groups.Follow(session.tenant, l.Filter.Name):
+			session.fail(r, api.Code_BUSY, tooManyUnknownGroups)
 		case op.Machine == nil:
 			s.lookUpStreams(session, r, answer)
 		case op.Machine != registry.Definition || l.Subset != nil:

@@ -45,7 +45,7 @@ func (s *Session) checkGeneration(group string, generation uint64) verdict {
 	if generation == 0 {
 		return admitted
 	}
-	switch definition, known := s.node.groups.Definition(group, generation); {
+	switch definition, known := s.node.groups.Definition(s.tenant, group, generation); {
 	case !known:
 		return turnAway(api.Code_RETRY, "the node has yet to hear of the member's generation of its group")
 	case definition.GetGeneration() != generation || s.mayRead(definition.Streams):
