@@ -1033,7 +1033,9 @@ type Outcomes struct {
 	// bytes for each shard, and works on every node. See PRODUCERS above.
 	Mark []byte `protobuf:"bytes,80,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Set with each mark. See ONE CLUSTER above.
-	Cluster       string `protobuf:"bytes,81,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,81,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The node's time of day, set in an AppendPipeline's messages that have no outcomes. See ReadRequest.asked_unix_ms.
+	UnixMs        int64 `protobuf:"varint,82,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1094,6 +1096,13 @@ func (x *Outcomes) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *Outcomes) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 // An Outcome is how one append or renewal ended.
@@ -1191,7 +1200,10 @@ type ReadRequest struct {
 	// End before the first event that is not before this time. Give it with every page.
 	Until string `protobuf:"bytes,41,opt,name=until,proto3" json:"until,omitempty"`
 	// For a call that is made late, or again: "now" and durations count from so long before it.
-	WaitedMs      uint64 `protobuf:"varint,42,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	WaitedMs uint64 `protobuf:"varint,42,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// For a call that may be slow to arrive: when it was first made, by a node's clock. Work that out from an
+	// Outcomes.unix_ms and when it came. A duration in since counts from no later than this.
+	AskedUnixMs   int64 `protobuf:"varint,43,opt,name=asked_unix_ms,json=askedUnixMs,proto3" json:"asked_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1296,6 +1308,13 @@ func (x *ReadRequest) GetUntil() string {
 func (x *ReadRequest) GetWaitedMs() uint64 {
 	if x != nil {
 		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetAskedUnixMs() int64 {
+	if x != nil {
+		return x.AskedUnixMs
 	}
 	return 0
 }
@@ -1807,6 +1826,8 @@ type WatchRequest struct {
 	Since string `protobuf:"bytes,40,opt,name=since,proto3" json:"since,omitempty"`
 	// As in ReadRequest.
 	WaitedMs uint64 `protobuf:"varint,42,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// As in ReadRequest.
+	AskedUnixMs int64 `protobuf:"varint,43,opt,name=asked_unix_ms,json=askedUnixMs,proto3" json:"asked_unix_ms,omitempty"`
 	// For prefix and streams, whose cursors have an offset for every shard: most events then have a cursor of
 	// about ten bytes, which begins with a dot. Add such a one to the end of the cursor that you hold, and let
 	// any other replace it. It is off because it takes that rule. Set it for a busy watch (journal/prefix-subscriptions.md).
@@ -1930,6 +1951,13 @@ func (x *WatchRequest) GetSince() string {
 func (x *WatchRequest) GetWaitedMs() uint64 {
 	if x != nil {
 		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetAskedUnixMs() int64 {
+	if x != nil {
+		return x.AskedUnixMs
 	}
 	return 0
 }
@@ -4555,7 +4583,9 @@ type ConsumeRequest struct {
 	// For a member that joins again: that of its last Batch. It is refused if the group has been reset or deleted since.
 	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	// For a call that is made late, or again: a duration in from counts from so long before it.
-	WaitedMs      uint64 `protobuf:"varint,42,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	WaitedMs uint64 `protobuf:"varint,42,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// As in ReadRequest, for a duration in from.
+	AskedUnixMs   int64 `protobuf:"varint,43,opt,name=asked_unix_ms,json=askedUnixMs,proto3" json:"asked_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4649,6 +4679,13 @@ func (x *ConsumeRequest) GetGeneration() uint64 {
 func (x *ConsumeRequest) GetWaitedMs() uint64 {
 	if x != nil {
 		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *ConsumeRequest) GetAskedUnixMs() int64 {
+	if x != nil {
+		return x.AskedUnixMs
 	}
 	return 0
 }
@@ -7376,17 +7413,18 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05floor\x18R \x01(\x04R\x05floor\x12\x16\n" +
 	"\x06resent\x18S \x01(\bR\x06resentB\n" +
 	"\n" +
-	"\b_sent_ms\"\x83\x01\n" +
+	"\b_sent_ms\"\x9c\x01\n" +
 	"\bOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.tideline.v1.OutcomeR\boutcomes\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\bR\x06cutOff\x12\x12\n" +
 	"\x04mark\x18P \x01(\fR\x04mark\x12\x18\n" +
-	"\acluster\x18Q \x01(\tR\acluster\"\x7f\n" +
+	"\acluster\x18Q \x01(\tR\acluster\x12\x17\n" +
+	"\aunix_ms\x18R \x01(\x03R\x06unixMs\"\x7f\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
-	"\x05write\x18\x04 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\x8f\x02\n" +
+	"\x05write\x18\x04 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\xb3\x02\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
@@ -7396,7 +7434,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0einclude_unsure\x18\x06 \x01(\bR\rincludeUnsure\x12\x14\n" +
 	"\x05since\x18( \x01(\tR\x05since\x12\x14\n" +
 	"\x05until\x18) \x01(\tR\x05until\x12\x1b\n" +
-	"\twaited_ms\x18* \x01(\x04R\bwaitedMsB\b\n" +
+	"\twaited_ms\x18* \x01(\x04R\bwaitedMs\x12\"\n" +
+	"\rasked_unix_ms\x18+ \x01(\x03R\vaskedUnixMsB\b\n" +
 	"\x06source\"i\n" +
 	"\x0fReadLastRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
@@ -7433,7 +7472,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\n" +
 	"\n" +
 	"\b_if_lastB\a\n" +
-	"\x05_seen\"\xe9\x02\n" +
+	"\x05_seen\"\x8d\x03\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
@@ -7443,7 +7482,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06values\x18\b \x01(\tH\x00R\x06values\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12\x14\n" +
 	"\x05since\x18( \x01(\tR\x05since\x12\x1b\n" +
-	"\twaited_ms\x18* \x01(\x04R\bwaitedMs\x12#\n" +
+	"\twaited_ms\x18* \x01(\x04R\bwaitedMs\x12\"\n" +
+	"\rasked_unix_ms\x18+ \x01(\x03R\vaskedUnixMs\x12#\n" +
 	"\rshort_cursors\x18\a \x01(\bR\fshortCursors\x12\x15\n" +
 	"\x05pages\x18\x8c\x01 \x01(\bR\x05pages\x12,\n" +
 	"\x06subset\x18\x8d\x01 \x01(\v2\x13.tideline.v1.SubsetR\x06subsetB\b\n" +
@@ -7755,7 +7795,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"\b_streamsB\a\n" +
 	"\x05_seen\"\x0e\n" +
-	"\fGroupChanged\"\x98\x02\n" +
+	"\fGroupChanged\"\xbc\x02\n" +
 	"\x0eConsumeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
 	"\astreams\x18\x02 \x01(\tH\x00R\astreams\x88\x01\x01\x12\x12\n" +
@@ -7770,7 +7810,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
-	"\twaited_ms\x18* \x01(\x04R\bwaitedMsB\n" +
+	"\twaited_ms\x18* \x01(\x04R\bwaitedMs\x12\"\n" +
+	"\rasked_unix_ms\x18+ \x01(\x03R\vaskedUnixMsB\n" +
 	"\n" +
 	"\b_streams\"\xca\x01\n" +
 	"\x05Batch\x12\x16\n" +

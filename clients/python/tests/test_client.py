@@ -129,6 +129,33 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             await asyncio.wait([member])
         self.assertEqual([event.data for event in first], [b"inside"] * 3)
 
+    async def test_a_duration_counts_from_the_call_though_that_is_slow_to_arrive(self):
+        client, stream, handled = self.client, f"{self.name}/s", asyncio.Queue()
+        unary, answers, began = Connection.unary, Connection.stream, time.monotonic()
+        await client.append(stream, "inside")
+        window = math.ceil(time.monotonic() - began) + 1
+        since, arrival = f"{window}s", time.monotonic() + window + 0.1
+
+        async def slow_unary(*arguments):
+            await asyncio.sleep(arrival - time.monotonic())
+            return await unary(*arguments)
+
+        async def slow_answers(*arguments):
+            await asyncio.sleep(arrival - time.monotonic())
+            async with contextlib.aclosing(answers(*arguments)) as each:
+                async for answer in each:
+                    yield answer
+
+        with mock.patch.multiple(Connection, unary=slow_unary, stream=slow_answers):
+            watched = asyncio.create_task(until(client.watch(stream, since=since), lambda event: event.data))
+            member = asyncio.create_task(client.consume(self.name, f"{self.name}/", handled.put, start=since))
+            page = await client.read(stream, since=since)
+            await client.append(stream, "later")
+            first = [*page.events[:1], await watched, await handled.get()]
+            member.cancel()
+            await asyncio.wait([member])
+        self.assertEqual([event.data for event in first], [b"inside"] * 3)
+
     async def test_a_watch_that_is_cancelled_before_it_runs_holds_no_append(self):
         events = self.client.watch(self.name)
         asyncio.ensure_future(anext(events)).cancel()

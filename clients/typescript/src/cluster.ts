@@ -48,6 +48,8 @@ export class Cluster {
   /** Why the last node was left, while there is no current one. */
   #trouble?: TidelineError;
   #warnAt = now() + WARN_AFTER;
+  /** The last node's time of day when `now()` was 0, or a little earlier. */
+  #originMs?: number;
 
   constructor(readonly config: Config) {
     setMaxListeners(0, this.closed);
@@ -80,6 +82,12 @@ export class Cluster {
 
   deadline(): number {
     return now() + this.config.timeoutMs;
+  }
+
+  /** The fields that have a request's durations count from when it was first made, however late this try arrives. */
+  date(asked: number): { waitedMs: bigint; askedUnixMs: bigint } {
+    const askedUnixMs = this.#originMs === undefined ? 0 : Math.floor(this.#originMs + asked);
+    return { waitedMs: msSince(asked), askedUnixMs: BigInt(askedUnixMs) };
   }
 
   async #roam(): Promise<void> {
@@ -116,8 +124,11 @@ export class Cluster {
     }, SETTLED_AFTER);
 
     const connection = new Connection(addr, this.config);
+    let originMs = -Infinity;
     const receive = (message: Outcomes) => {
       watchdog.heard();
+      // The quickest message says it best.
+      if (message.unixMs) this.#originMs = originMs = Math.max(originMs, Number(message.unixMs) - now());
       if (message.cluster) this.config.metadata.set("tideline-cluster", message.cluster); // No other will serve it now.
       this.producer.receive(message);
       if (message.cutOff) leave("is cut off from the cluster, or from a shard");
@@ -197,7 +208,7 @@ export class Cluster {
   /** Is `call` for a Read, whose durations count from now in every try. */
   async read(request: Request<"read">, policy: Policy): Promise<Response<"read">> {
     const asked = now();
-    const late = () => prepare("read", { ...request, waitedMs: msSince(asked) });
+    const late = () => prepare("read", { ...request, ...this.date(asked) });
     late(); // A bad argument fails at once, even in an outage.
     return await this.#repeat(policy, (node, timeoutMs) => node.unary(late(), timeoutMs, policy.signal));
   }

@@ -8,7 +8,7 @@ import { hasCode, LeaseLostError, TidelineError } from "./errors.js";
 import type { AcknowledgeRequest_Failure as Failure, Batch, Event } from "./generated/tideline.js";
 import { DEFAULT_TTL } from "./lease.js";
 import { uint32 } from "./numbers.js";
-import { Condition, msSince, now, onAbort, pause, RETRY_PAUSE } from "./waiting.js";
+import { Condition, now, onAbort, pause, RETRY_PAUSE } from "./waiting.js";
 import { mayResume } from "./watch.js";
 
 /** How long a node has to take a new member in, and to let one go. */
@@ -65,7 +65,7 @@ export async function consume(
       // A member that moves leaves its streams waiting for a TTL. So it has a connection of its own, and stays while its lease does.
       const member = new Member(new Connection(addr, cluster.config), handler, options);
       const began = now();
-      const why = await member.run(cluster, prepare("consume", { ...request, generation, waitedMs: msSince(asked) }));
+      const why = await member.run(cluster, prepare("consume", { ...request, generation, ...cluster.date(asked) }));
       joined ||= member.joined;
       // The next member must not make the group anew.
       if (member.joined) generation = member.generation;

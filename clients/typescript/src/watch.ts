@@ -2,7 +2,7 @@ import type { Cluster } from "./cluster.js";
 import { Connection, prepare, type Request } from "./connection.js";
 import { hasCode, isTransient, RefusedError, TidelineError } from "./errors.js";
 import type { Event, Registration } from "./generated/tideline.js";
-import { msSince, now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
+import { now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
 
 /** A watch hears something every 2 s. The limit doubles while no node does better, as behind a crowd of new watches. */
 const SHORTEST_SILENCE = 5000;
@@ -60,7 +60,7 @@ async function* follow(
       const called = now();
       onCall?.(called);
       for await (const event of connection.stream(
-        prepare("watch", { ...request, after, pages: true, waitedMs: msSince(asked) }),
+        prepare("watch", { ...request, after, pages: true, ...cluster.date(asked) }),
         Infinity,
         call.signal,
       )) {

@@ -144,6 +144,30 @@ test("a duration counts from the call through an outage", async (t) => {
   assert.deepEqual([texts(page)[0], ...texts({ events: [watched, handled[0]] })], ["inside", "inside", "inside"]);
 });
 
+test("a duration counts from the call, though that is slow to arrive", async (t) => {
+  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  const [{ unary, stream: answers }, group, stop] = [Connection.prototype, unique(), new AbortController()];
+  const [stream, began] = [`${group}/s`, performance.now()];
+  await client.append(stream, "inside");
+  const window = Math.ceil(performance.now() - began) + 1500;
+  const [since, arrival, handled] = [`${window}ms`, setTimeout(window + 100), []];
+  t.mock.method(Connection.prototype, "unary", function (...rest) {
+    return arrival.then(() => unary.apply(this, rest));
+  });
+  t.mock.method(Connection.prototype, "stream", async function* (...rest) {
+    await arrival;
+    yield* answers.apply(this, rest);
+  });
+  const handle = (event) => (handled.push(event), stop.abort());
+  const [page, watched] = await Promise.all([
+    client.read(stream, { since }),
+    until(client.watch({ stream }, { since }), ({ type }) => type === "APPENDED"),
+    client.consume(group, `${group}/`, handle, { from: since, signal: stop.signal }),
+    arrival.then(() => client.append(stream, "later")),
+  ]);
+  assert.deepEqual([texts(page)[0], ...texts({ events: [watched, handled[0]] })], ["inside", "inside", "inside"]);
+});
+
 test("a resync whose async handler fails is not acknowledged", async (t) => {
   const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
   const [{ stream }, group, stop, told] = [Connection.prototype, unique(), new AbortController(), []];

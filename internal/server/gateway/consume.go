@@ -48,7 +48,7 @@ type member struct {
 
 // Consume implements api.TidelineServer.
 func (g *Gateway) Consume(r *api.ConsumeRequest, stream api.Tideline_ConsumeServer) error {
-	asked := askedAt(time.Now(), r.WaitedMs)
+	asked := countFrom(r.From, askedAt(time.Now(), r.WaitedMs), r.AskedUnixMs)
 	return g.follow(stream.Context(), func(ctx context.Context, t *tenant) error {
 		ctx, end := context.WithCancelCause(ctx)
 		defer end(nil)

@@ -455,6 +455,9 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	if mark != nil { // Marks begin after connect.
 		message.Cluster = api.ClusterName(p.cluster.ID)
 	}
+	if len(results) == 0 {
+		message.UnixMs = time.Now().UnixMilli()
+	}
 	bytes := 0
 	for i, r := range results {
 		message.Outcomes[i] = r.outcome()

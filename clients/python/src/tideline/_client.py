@@ -17,7 +17,6 @@ from ._errors import ConflictError
 from ._lease import Lease, register
 from ._numbers import ms, ttl_ms, whole
 from ._staleness import WatchedList
-from ._waiting import ms_since
 
 Response = TypeVar("Response", bound=Message)
 _READS = re.compile("Read|Get|List|Load|Discover|Groups$|Parked$|Namespaces$|Status$|Mark$")
@@ -101,7 +100,7 @@ class Tideline:
         asked = monotonic()
 
         def attempt(node: Connection, seconds: float) -> Awaitable[api.ReadResponse]:
-            request.waited_ms = ms_since(asked)
+            self._cluster.date(request, asked)
             return node.unary("Read", request, seconds)
 
         return await self._cluster.repeat(attempt)

@@ -17,7 +17,8 @@ from ._connection import Connection
 from ._errors import RefusedError, TidelineError, is_transient, unknown
 from ._leeway import allow
 from ._producer import Producer
-from ._waiting import Watchdog, pause, wait
+from ._waiting import Watchdog, ms_since, pause, wait
+from .tideline_pb2 import ConsumeRequest, ReadRequest, WatchRequest
 
 # The silence that a node is allowed. It doubles after each lap in which no node would do.
 SHORTEST_SILENCE, LONGEST_SILENCE = 0.4, 1.6
@@ -69,6 +70,8 @@ class Cluster:
         # Why the last node was left, while there is no current one.
         self._trouble: TidelineError | None = None
         self._warn_at = monotonic() + WARN_AFTER
+        # The last node's time of day when this process's monotonic clock showed 0, or a little earlier.
+        self._origin_ms: float | None = None
         self._changed = asyncio.Event()
         self._spares: dict[str, Connection] = {}
         self._connections: set[Connection] = set()
@@ -139,6 +142,12 @@ class Cluster:
     def deadline(self) -> float:
         return monotonic() + self.config.timeout
 
+    def date(self, request: ReadRequest | WatchRequest | ConsumeRequest, asked: float) -> None:
+        """Has a request's durations count from when it was first made, however late this try arrives."""
+        request.waited_ms = ms_since(asked)
+        if self._origin_ms is not None:
+            request.asked_unix_ms = int(self._origin_ms + asked * 1000)
+
     async def _sweep(self) -> None:
         while True:
             await asyncio.sleep(0.1)
@@ -188,12 +197,14 @@ class Cluster:
                 await call.write(message)
 
     async def _receive(self, node: Connection, call: Any, watchdog: Watchdog) -> None:
-        settled = monotonic() + SETTLED_AFTER
+        settled, origin_ms = monotonic() + SETTLED_AFTER, -math.inf
         while True:
             message = await node.read(call)
             watchdog.heard()
             if monotonic() > settled:
                 watchdog.limit = SHORTEST_SILENCE
+            if message.unix_ms:  # The quickest message says it best.
+                self._origin_ms = origin_ms = max(origin_ms, message.unix_ms - monotonic() * 1000)
             if message.cluster:
                 self.config.metadata["tideline-cluster"] = message.cluster  # No other will serve it now.
             self.producer.receive(message)

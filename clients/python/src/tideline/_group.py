@@ -9,7 +9,7 @@ from ._cluster import Cluster, log
 from ._connection import Connection
 from ._errors import LeaseLostError, TidelineError, may_resume
 from ._leeway import LEAVING_WAIT, allow, exclusive
-from ._waiting import ms_since, pause, wait
+from ._waiting import pause, wait
 
 # How long a node has to take a new member in, and to let one go.
 JOIN_TIMEOUT, LEAVE_TIMEOUT = 10, 2
@@ -28,7 +28,7 @@ async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handle
     while True:
         # A member that moves leaves its streams waiting for a TTL. So it has its own connection, and stays there.
         node = cluster.dial((await cluster.current(math.inf)).addr)
-        request.waited_ms = ms_since(asked)
+        cluster.date(request, asked)
         member = _Member(node, request, handler, on_resync)
         began = monotonic()
         running = asyncio.create_task(member.run(cluster))

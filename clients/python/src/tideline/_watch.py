@@ -10,7 +10,7 @@ from ._cluster import Cluster
 from ._connection import Connection, SilenceError
 from ._errors import RefusedError, TidelineError, may_resume
 from ._staleness import Freshness, WatchedList
-from ._waiting import ms_since, pause
+from ._waiting import pause
 from .tideline_pb2 import Event
 
 # A watch hears something every 2 s. The limit doubles while no node does better, as behind a crowd of new watches.
@@ -83,7 +83,8 @@ async def _follow(
                 node = stack.enter_context(contextlib.closing(cluster.dial(cluster.addr_after(silences))))
             else:
                 node = await cluster.current(math.inf if begun else cluster.deadline())
-            called, request.waited_ms = time.monotonic(), ms_since(asked)
+            called = time.monotonic()
+            cluster.date(request, asked)
             if on_call:
                 on_call(called)
             events = _whole_events(node, request, min(SHORTEST_SILENCE << silences, LONGEST_SILENCE))
