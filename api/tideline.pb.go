@@ -1627,9 +1627,12 @@ type StreamInfo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// The cursor, offset and time of its last event.
-	Last          string `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
-	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	TimeMs        int64  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Last   string `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	TimeMs int64  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// That event may never have been committed. Then there is no time, and last
+	// and offset are those of the end of the loss, which if_last must name.
+	Unsure        bool `protobuf:"varint,5,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1690,6 +1693,13 @@ func (x *StreamInfo) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *StreamInfo) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 type TrimStreamRequest struct {
@@ -7456,13 +7466,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"\\\n" +
 	"\x13ListStreamsResponse\x121\n" +
 	"\astreams\x18\x01 \x03(\v2\x17.tideline.v1.StreamInfoR\astreams\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"i\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x81\x01\n" +
 	"\n" +
 	"StreamInfo\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\tR\x04last\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"C\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x16\n" +
+	"\x06unsure\x18\x05 \x01(\bR\x06unsure\"C\n" +
 	"\x11TrimStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"y\n" +

@@ -18,6 +18,9 @@ type Stream struct {
 	Last   Cursor
 	Offset uint64
 	Time   time.Time
+	// Unsure says that this event may never have been committed. Then there is no Time,
+	// and Last and Offset are those of the end of the loss, which AppendIf must name.
+	Unsure bool
 }
 
 // A StreamPage is part of a listing.
@@ -65,7 +68,7 @@ func (c *Client) listShard(ctx context.Context, shard uint32, prefix string, req
 	}
 	page := StreamPage{Next: found.Next}
 	for _, s := range found.Streams {
-		stream := Stream{Name: s.Stream, Last: c.logCursor(shard, r.Response.History, s.Offset+1), Offset: s.Offset}
+		stream := Stream{Name: s.Stream, Last: c.logCursor(shard, r.Response.History, s.Offset+1), Offset: s.Offset, Unsure: s.Unsure}
 		if s.TimeMs != 0 {
 			stream.Time = time.UnixMilli(s.TimeMs)
 		}

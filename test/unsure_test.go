@@ -127,3 +127,24 @@ func TestUnsureEventsAreGivenOnlyToThoseWhoAsk(t *testing.T) {
 		}
 	}
 }
+
+func TestAListingMarksAnUnsureLastEvent(t *testing.T) {
+	t.Parallel()
+	stream := "ghost"
+	for api.ShardOf(stream, shards) != api.ShardOf("s", shards) {
+		stream += "x"
+	}
+	c, survivor := recoverAfter(t, func(ctx context.Context, own *client.Client) error {
+		return errOf(own.Append(ctx, stream, []byte("doubtful")))
+	})
+	if got := c.run("streams"); len(got) != 2 || !got[0].Unsure || got[1].Unsure {
+		t.Errorf("the command printed %+v", got)
+	}
+	response, err := http.Get("http://" + survivor.Addr + "/v1/streams?prefix=ghost")
+	check(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if check(t, err); !strings.Contains(strings.ReplaceAll(string(body), " ", ""), `"unsure":true`) {
+		t.Errorf("HTTP gave %s", body)
+	}
+}

@@ -33,7 +33,8 @@ func newStreamsCommand() *cobra.Command {
 				Stream string        `json:"stream"`
 				Last   client.Cursor `json:"last"`
 				Time   *string       `json:"time"`
-			}{Stream: s.Name, Last: s.Last}
+				Unsure bool          `json:"unsure,omitempty"`
+			}{Stream: s.Name, Last: s.Last, Unsure: s.Unsure}
 			if !s.Time.IsZero() {
 				line.Time = new(s.Time.UTC().Format(api.TimeLayout))
 			}

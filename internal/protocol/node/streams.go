@@ -71,11 +71,20 @@ func (s *shard) lookUpStreams(session *Session, r *api.Request, answer *api.Resp
 	s.History.Streams(name, list.After, int(min(max(list.Limit, 1), api.MaxListedStreams)), wanted, func(last []record.Entry, through string, err error) {
 		page := &api.ListStreamsResponse{Next: through}
 		for _, e := range last {
-			page.Streams = append(page.Streams, &api.StreamInfo{Stream: string(e.Record.Name()), Offset: uint64(e.Offset), TimeMs: e.Record.Fields().Time()})
+			page.Streams = append(page.Streams, s.listed(e))
 		}
 		answer.Result, _ = page.MarshalVT() // It can't fail.
 		finish(err)
 	})
+}
+
+// listed describes a stream by its last event. Of an unsure one it gives only the head that a condition must name.
+func (s *shard) listed(last record.Entry) *api.StreamInfo {
+	name := string(last.Record.Name())
+	if s.Info().Unsure.Has(last.Offset) {
+		return &api.StreamInfo{Stream: name, Offset: uint64(s.headToName(head{next: last.Offset + 1}).next) - 1, Unsure: true}
+	}
+	return &api.StreamInfo{Stream: name, Offset: uint64(last.Offset), TimeMs: last.Record.Fields().Time()}
 }
 
 // leaveOutRemoved takes from a scan's page what its client is not to get. It returns an offset above every record

@@ -14,7 +14,7 @@ func (g *Gateway) ListStreams(ctx context.Context, r *api.ListStreamsRequest) (*
 		page, err := c.ListStreams(ctx, r.Prefix, r.After, int(r.Limit))
 		list := &api.ListStreamsResponse{Next: page.Next}
 		for _, s := range page.Streams {
-			list.Streams = append(list.Streams, &api.StreamInfo{Stream: s.Name, Last: string(s.Last), Offset: s.Offset, TimeMs: client.Event{Time: s.Time}.UnixMs()})
+			list.Streams = append(list.Streams, &api.StreamInfo{Stream: s.Name, Last: string(s.Last), Offset: s.Offset, TimeMs: client.Event{Time: s.Time}.UnixMs(), Unsure: s.Unsure})
 		}
 		return list, err
 	})

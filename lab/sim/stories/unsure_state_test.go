@@ -170,6 +170,25 @@ func TestAStreamWhoseDeletionWasRefusedIsListedAfterARecovery(t *testing.T) {
 	s.expect(err == nil && len(page.Streams) == 1 && page.Streams[0].Stream == orders, "the list is %v, in %v", page.Streams, answer)
 }
 
+func TestAListingPassesOffNoUnsureEventAsAStreamsLast(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("everywhere")
+	sure := s.client.Append("sure", "everywhere").Must().Response.Offset
+	survivor, _ := s.deposeWith(&api.Write{Name: orders, Events: [][]byte{[]byte("doubtful")}}, &api.Write{Name: "ghost", Events: [][]byte{[]byte("doubtful")}})
+	s.rebuildFrom(survivor)
+	s.confirmRecovery()
+	args, _ := (&api.ListStreamsRequest{Limit: 10}).MarshalVT()
+	lookup := &api.Lookup{Filter: &api.Filter{}, Command: &api.Command{Operation: api.OpListStreams, Args: args}}
+	var page api.ListStreamsResponse
+	err := page.UnmarshalVT(s.Dial(s.Writer(0)).Send(&api.Request{Lookup: lookup}).Wait().Result)
+	s.expect(err == nil && len(page.Streams) == 3, "the list is %v", page.Streams)
+	for _, listed := range page.Streams {
+		isSure := listed.Stream == "sure"
+		s.expect(listed.Unsure != isSure && (listed.TimeMs != 0) == isSure && (listed.Offset == sure) == isSure, "the list has %v", listed)
+		s.NewGatewayOf(s.Writer(0)).AppendIf(listed.Stream, listed.Offset+1, "next").Must()
+	}
+}
+
 // A restore leaves out every event that is below such a floor.
 func TestABackupTakesNoFloorFromADeletionThatWasRefused(t *testing.T) {
 	s := begin(t, sim.Config{PackRecords: 3})
