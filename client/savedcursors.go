@@ -74,11 +74,16 @@ func (c *Client) LoadCursor(ctx context.Context, name string) (Cursor, error) {
 // LoadCursorRevision is LoadCursor, and also returns the revision for SaveOptions.IfRevision.
 func (c *Client) LoadCursorRevision(ctx context.Context, name string) (Cursor, uint64, error) {
 	v, err := c.LoadCursorValue(ctx, name)
+	return v.cursor(), v.Revision, err
+}
+
+// cursor returns the value as a cursor, which asks for a resync if it is unsure.
+func (v Value) cursor() Cursor {
 	if p, bad := place.Parse(string(v.Data)); v.Unsure && bad == nil {
 		p.Source, p.Missed = place.AnySource, place.MissedEvents // As a RestoredCursor has them.
-		return Cursor(p.String()), v.Revision, nil
+		return Cursor(p.String())
 	}
-	return Cursor(v.Data), v.Revision, err
+	return Cursor(v.Data)
 }
 
 // LoadCursorValue is LoadCursor, but returns the cursor exactly as it was saved, in a Value that says if it is unsure.
@@ -90,17 +95,15 @@ func (c *Client) LoadCursorValue(ctx context.Context, name string) (Value, error
 }
 
 // SavedCursors returns every saved cursor, and every other value, by name. It asks every shard, and fails
-// if one doesn't answer. It doesn't say which are unsure: Values does.
+// if one doesn't answer. An unsure cursor is as LoadCursor returns it.
 func (c *Client) SavedCursors(ctx context.Context) (map[string]Cursor, error) {
-	answers, err := c.lookUpEverywhere(ctx, &api.Filter{Kind: api.Filter_CURSORS})
+	values, err := c.Values(ctx, "")
 	if err != nil {
 		return nil, err
 	}
-	cursors := make(map[string]Cursor)
-	for _, answer := range answers {
-		for name, cursor := range answer.Cursors {
-			cursors[name] = Cursor(cursor)
-		}
+	cursors := make(map[string]Cursor, len(values))
+	for _, v := range values {
+		cursors[v.Key] = v.cursor()
 	}
 	return cursors, nil
 }

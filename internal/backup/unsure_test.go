@@ -109,6 +109,9 @@ func TestAnUnsureCursorSaysResyncFirst(t *testing.T) {
 	for name, want := range map[string][]client.EventType{"sure": {client.Appended}, "unsure": {client.Resync, client.Appended}} {
 		cursor, revision, err := c.LoadCursorRevision(t.Context(), name)
 		check(t, err)
+		if listed, err := c.SavedCursors(t.Context()); listed[name] != cursor {
+			t.Errorf("the %s cursor is loaded as %q, and listed as %q: %v", name, cursor, listed[name], err)
+		}
 		_, err = c.Read(t.Context(), "s", client.ReadOptions{After: cursor})
 		if _, gap := errors.AsType[*client.GapError](err); gap != (name == "unsure") {
 			t.Errorf("a read from the %s cursor gives %v", name, err)
