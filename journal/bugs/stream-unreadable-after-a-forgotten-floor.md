@@ -8,6 +8,6 @@
 
 **Fix.** If the stubs go beyond the map's floor, the node begins the read again after them, and gives that as the horizon. A read from a cursor still fails, and names where to go on.
 
-**Cost.** None elsewhere. Each such read passes the stubs again.
+**Cost.** None elsewhere. Each such read passed the stubs again, until [a later fix](read-hangs-at-a-lost-trims-purge.md).
 
 **Test.** `TestAStreamCanBeReadFromItsStartAfterARecoveryForgotItsFloor`.

@@ -71,7 +71,7 @@ func (s *shard) scan(session *Session, r *api.Request) {
 				Message: "the cursor is from a history that the cluster has given up",
 			})
 		} else if s.withinLog(session, r, max(r.Scan.GetFrom(), r.Scan.GetTo())) {
-			s.readPage(session, r, 0)
+			s.readPage(session, r)
 		}
 	})
 }
@@ -92,14 +92,17 @@ func (s *shard) withinLog(session *Session, r *api.Request, offset uint64) bool 
 	return ok
 }
 
-// readPage answers a scan. The disks are known to have purged its stream below an offset, whatever the map says.
-func (s *shard) readPage(session *Session, r *api.Request, purged record.Offset) {
+func (s *shard) readPage(session *Session, r *api.Request) {
 	if !session.takeScan() {
 		session.fail(r, api.Code_BUSY, tooManyScans)
 		return
 	}
 	m, now, applied := r.Scan, s.node.host.Now, s.Applied()
-	began, staleness, horizon := now(), s.Staleness(), max(purged, s.History.Start(filterOf(m.Filter)))
+	began, staleness, horizon := now(), s.Staleness(), s.History.Start(filterOf(m.Filter))
+	fromStart := m.From == nil && !m.Backward && m.Filter.GetKind() == api.Filter_STREAM
+	if fromStart {
+		horizon = max(horizon, s.strays[strayKey{s.Epoch(), m.Filter.Name}])
+	}
 	q := record.Query{
 		Range:  record.Range{From: min(horizon, s.Applied()), To: s.Applied()},
 		Filter: filterOf(m.Filter), Backward: m.Backward, OnlySure: !m.IncludeUnsure,
@@ -112,14 +115,13 @@ func (s *shard) readPage(session *Session, r *api.Request, purged record.Offset)
 		q.Range.To = record.Offset(*m.To)
 	}
 	s.readToStart(session, q, func(page record.Page, start record.Offset, err error) {
+		if fromStart && history.ResumeAt(err) > s.History.Start(q.Filter) {
+			s.passStrays(session, r, q, history.ResumeAt(err), now()+timing.LongestScan)
+			return
+		}
 		session.giveScan()
 		if m.SkipTrimmed && s.Applied() < applied { // The node has dropped its state, and knows no trims.
 			page, err = record.Page{}, history.ErrUnavailable
-		}
-		// A recovery may have forgotten a floor that the disks had obeyed, so a retry would begin at the same stub for good.
-		if next := history.ResumeAt(err); m.From == nil && next > max(horizon, s.History.Start(q.Filter)) {
-			s.readPage(session, r, next)
-			return
 		}
 		if err == nil && m.Backward && q.Filter.Class == record.Stream { // It has obeyed no later trim.
 			horizon = max(horizon, start, s.Floors().Of([]byte(q.Filter.Name)))

@@ -62,6 +62,8 @@ type shard struct {
 	// unsearched says how far the searches before accepted losses had got when they paused.
 	unsearched  map[searchBeforeLoss]record.Offset
 	knownLosses knownLosses
+	// strays has where streams begin whose first events are purged, though the state knows of no trim. See strays.go.
+	strays map[strayKey]record.Offset
 
 	// cuts has the states that backups have yet to read. See cuts.go.
 	cuts []*cut

@@ -127,6 +127,7 @@ func (w *Watches) reschedule(s *Subscription) {
 }
 
 func (s *Subscription) deliver(p *page) {
+	stubs := p.stubs
 	p, missed := s.certainPart(p)
 	entries, next, cost, atDeletion := p.from(s)
 	s.next, s.credit.left, s.lastPage = next, s.credit.left-cost, cost
@@ -139,6 +140,7 @@ func (s *Subscription) deliver(p *page) {
 	if atDeletion {
 		s.resync(s.next + 1)
 	} else if missed && s.next == p.To {
+		s.excuseStrays(stubs)
 		s.resyncPast(s.next)
 	} else if s.credit.left > 0 && s.next == s.hub.log.Applied() {
 		s.goLive()

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -30,7 +31,8 @@ func (s *Subscription) spansStreams() bool {
 
 // hasMissed reports whether an entry is the stub of an event that the subscriber has neither had nor been told of.
 func (s *Subscription) hasMissed(e record.Entry) bool {
-	return e.Record.IsStub() && e.Offset >= s.next && (s.excused == nil || e.Offset >= s.excused.StartOf(e.Record.Name()))
+	return e.Record.IsStub() && e.Offset >= max(s.next, s.strays[string(e.Record.Name())]) &&
+		(s.excused == nil || e.Offset >= s.excused.StartOf(e.Record.Name()))
 }
 
 // firstDoubt returns the first offset from which the subscription may have missed records without a stub
@@ -118,7 +120,21 @@ func (s *Subscription) certainPart(p *page) (part *page, missed bool) {
 func (s *Subscription) isExcused(e *api.Entry) bool {
 	due := *s.excused
 	due.Purged = s.purgedAtResync
-	return e.Kind == api.Entry_EVENT && record.Offset(e.Offset) < due.StartOf([]byte(e.Name))
+	return e.Kind == api.Entry_EVENT && record.Offset(e.Offset) < max(due.StartOf([]byte(e.Name)), s.strays[e.Name])
+}
+
+// excuseStrays has the next resync cover those of a page's stubs that no floor or trim explains. A recovery
+// may have given up the trim that a disk had obeyed, and the subscriber would then resync at its stub for ever.
+func (s *Subscription) excuseStrays(stubs []record.Entry) {
+	maps.DeleteFunc(s.strays, func(_ string, end record.Offset) bool { return end <= s.next })
+	for _, e := range stubs {
+		if name := string(e.Record.Name()); e.Offset >= s.hub.log.Start(record.Filter{Class: record.Stream, Name: name}) {
+			if s.strays == nil {
+				s.strays = map[string]record.Offset{}
+			}
+			s.strays[name] = max(s.strays[name], e.Offset+1)
+		}
+	}
 }
 
 func stubsIn(got record.Page) (stubs []record.Entry) {

@@ -57,6 +57,8 @@ type Subscription struct {
 	// purgedAtResync is how far the map then let trims be purged.
 	purgedAtResync record.Offset
 	thinnedBelow   record.Offset
+	// strays has, by stream, the end of the stubs that a resync has covered though the state knows of no trim for them.
+	strays map[string]record.Offset
 	// lookouts is by namespace. See removed.go.
 	lookouts map[string]lookout
 	// generation is its hub's when it began.
@@ -140,7 +142,7 @@ func (s *Subscription) ofEvents() bool {
 
 // goLive is for a subscription whose cursor is where the shard is applied to.
 func (s *Subscription) goLive() {
-	s.excused, s.lookouts = nil, nil
+	s.excused, s.strays, s.lookouts = nil, nil, nil
 	s.audience, s.hub.live.next = s.hub.live.audienceOf(s), s.next
 	s.audience.add(s, &s.inAudience)
 }

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"math"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A stray is a stub that no floor or trim explains. A disk that is put back after a recovery has them, if it had obeyed
+// a trim or a floor that was then given up. The state will never learn of that, so a read from a stream's start must find their end itself.
+
+// maxStrayStreams bounds shard.strays.
+const maxStrayStreams = 1024
+
+// A strayKey has its epoch, since a rebuilt map may give the same offsets to other records.
+type strayKey struct {
+	epoch  record.Epoch
+	stream string
+}
+
+// passStrays ends a scan that has met strays before an offset. It notes how far they go, or how far it has got
+// in its time, and has the client try again. That read begins there, with a state that has any trim which was only late.
+func (s *shard) passStrays(session *Session, r *api.Request, q record.Query, next record.Offset, end time.Duration) {
+	key := strayKey{s.Epoch(), q.Filter.Name}
+	wanted := func() bool { return session.isOpen() && s.node.host.Now() < end && s.Epoch() == key.epoch }
+	q.Range.From, q.MaxRecords = next, math.MaxInt
+	s.History.ReadWhile(q, wanted, func(_ record.Page, err error) {
+		if further := history.ResumeAt(err); further > next && wanted() {
+			s.passStrays(session, r, q, further, end)
+			return
+		}
+		if _, known := s.strays[key]; !known && (s.strays == nil || len(s.strays) >= maxStrayStreams) {
+			s.strays = map[strayKey]record.Offset{}
+		}
+		s.strays[key] = max(s.strays[key], next)
+		session.giveScan()
+		session.fail(r, api.Code_RETRY, "the stream's first events are gone, and the read will begin after them")
+	})
+}
