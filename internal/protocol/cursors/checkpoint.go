@@ -17,6 +17,14 @@ type section struct {
 	// Revisions has those of Cursors, in the same order. Older checkpoints lack it.
 	Revisions    []uint64 `cbor:"48,keyasint,omitempty"`
 	LastDeletion uint64   `cbor:"49,keyasint,omitempty"`
+	// Deletions has the latest, oldest first, while a loss leaves it in doubt whether any other absent value is so.
+	// Doubts need api.ClusterVersionCertain, so no older release meets it.
+	Deletions []savedDeletion `cbor:"222,keyasint,omitempty"`
+}
+
+type savedDeletion struct {
+	_              struct{} `cbor:",toarray"`
+	Name, Revision uint64
 }
 
 type savedCursor struct {
@@ -34,8 +42,12 @@ const unknownRevision = 1
 // Capture implements machine.Machine. Each cursor is charged more than it takes in the result.
 func (m *Machine) Capture() (encode func() []byte) {
 	saved, lastDeletion := maps.Clone(m.saved), m.deleted.newest()
+	var deleted []savedDeletion
+	if m.IsUnsure(0) {
+		deleted = m.deleted.since(m.IsUnsure)
+	}
 	return func() []byte {
-		s := section{make([]savedCursor, 0, len(saved)), make([]uint64, 0, len(saved)), lastDeletion}
+		s := section{make([]savedCursor, 0, len(saved)), make([]uint64, 0, len(saved)), lastDeletion, deleted}
 		for _, name := range slices.Sorted(maps.Keys(saved)) {
 			c := saved[name]
 			s.Cursors, s.Revisions = append(s.Cursors, savedCursor{Name: name, Tenant: c.tenant, Data: c.data}), append(s.Revisions, c.revision)
@@ -59,6 +71,9 @@ func (m *Machine) Decode(data []byte) (restore func(), err error) {
 		return nil, fmt.Errorf("decode saved cursors: %d have %d revisions", len(s.Cursors), len(s.Revisions))
 	}
 	decoded := state{saved: make(map[string]cursor, len(s.Cursors)), deleted: deletions{forgotten: s.LastDeletion}}
+	for _, d := range s.Deletions {
+		decoded.deleted.latest = append(decoded.deleted.latest, deletion{name: d.Name, revision: d.Revision})
+	}
 	for i, c := range s.Cursors {
 		decoded.set(c.Name, cursor{data: c.Data, empty: len(c.Data) == 0, revision: s.Revisions[i], tenant: c.Tenant})
 	}

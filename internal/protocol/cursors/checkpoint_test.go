@@ -77,3 +77,24 @@ func TestDeletingAnEmptyValueTakesARevisionLikeAnyOther(t *testing.T) {
 		t.Errorf("it got %v without a revision, and %v with it", bare, named)
 	}
 }
+
+func TestDeletionsFromACheckpointInDoubtLetNoLateSaveThrough(t *testing.T) {
+	remove := func(m *Machine, at record.Offset) {
+		m.Apply(record.Entry{Offset: at, Record: record.New(record.CursorSaved, fmt.Sprint(at), record.Origin{Producer: 1}, false, nil)})
+	}
+	m := newMachine()
+	m.IsUnsure = func(revision uint64) bool { return revision <= 2 }
+	for at := range record.Offset(5) {
+		remove(m, at)
+	}
+	m = decoded(t, m.Capture()())
+	for next := record.Offset(5); next < deletionsKept+10; next++ {
+		for at := range uint64(5) {
+			late := &api.Write{Name: fmt.Sprint(at), Cursor: []byte("late"), MaxRevision: &at}
+			if code := m.Propose(machine.Write{Write: late, Producer: 2, Offset: next}).Refusal; code != api.Code_OVERTAKEN {
+				t.Fatalf("at %d, a save from before deletion %d got %v", next, at, code)
+			}
+		}
+		remove(m, next)
+	}
+}

@@ -116,10 +116,8 @@ func (m *Machine) ChangedAt(name string) uint64 {
 	if c, ok := m.saved[name]; ok {
 		return c.revision
 	}
-	if revision := m.deleted.find(name).revision; revision != m.deleted.forgotten {
-		return revision
-	}
-	return 0
+	deleted, _ := m.deleted.recall(name)
+	return deleted.revision
 }
 
 // Propose saves a cursor, or deletes it if it is empty.

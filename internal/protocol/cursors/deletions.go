@@ -29,13 +29,31 @@ func (d *deletions) add(name string, c cursor) {
 
 // find returns what stands for an absent cursor.
 func (d *deletions) find(name string) cursor {
+	if c, ok := d.recall(name); ok {
+		return c
+	}
+	return cursor{revision: d.forgotten}
+}
+
+// recall returns a name's last deletion, if that is among the latest.
+func (d *deletions) recall(name string) (cursor, bool) {
 	hash := xxhash.Sum64String(name)
 	for _, deleted := range slices.Backward(d.latest) {
 		if deleted.name == hash {
-			return cursor{revision: deleted.revision, producer: deleted.producer}
+			return cursor{revision: deleted.revision, producer: deleted.producer}, true
 		}
 	}
-	return cursor{revision: d.forgotten}
+	return cursor{}, false
+}
+
+// since returns the latest deletions after the last that is unsure, as a checkpoint has them.
+func (d *deletions) since(isUnsure func(revision uint64) bool) (sure []savedDeletion) {
+	for _, deleted := range d.latest {
+		if sure = append(sure, savedDeletion{Name: deleted.name, Revision: deleted.revision}); isUnsure(deleted.revision) {
+			sure = sure[:0]
+		}
+	}
+	return sure
 }
 
 // newest returns the revision of the last deletion, or 0.

@@ -79,7 +79,7 @@ func (s *shard) checkDoubts(w *write) verdict {
 	switch {
 	case w.Register != nil && s.doubtsLocks() && (w.IfAbsent || api.TakesTurns(w.Name)):
 		return turnAway(api.Code_LOST, locksInDoubt)
-	case w.Fence != nil && w.FenceChange == nil && s.doubtsState(),
+	case w.Fence != nil && (w.FenceChange == nil || w.FenceChange.Remove) && s.doubtsState(),
 		w.Register != nil && s.doubtsGroup(w.Name),
 		w.Cursor != nil && s.doubtsState() && cursors.IsConditional(w.Write) && s.mayHaveGoneBack(s.values.ChangedAt(w.Name)):
 		return turnAway(api.Code_LOST, stateInDoubt)

@@ -161,6 +161,8 @@ func TestStateFromBeforeALossIsRefusedUntilItIsConfirmed(t *testing.T) {
 		s.expectError(s.getValue("created"), clientcore.ErrLost)
 		s.expectError(s.client.Write(&api.Write{Name: "created", Cursor: []byte("again"), Revision: new(uint64)}), clientcore.ErrRefused, clientcore.ErrLost)
 		s.expectError(s.client.Write(fenced(5)), clientcore.ErrRefused, clientcore.ErrLost)
+		removal := &api.Write{Name: orders, Fence: fenced(5).Fence, FenceChange: &api.FenceChange{Remove: true}, MaxRevision: new(uint64(1 << 62))}
+		s.expectError(s.client.Write(removal), clientcore.ErrRefused, clientcore.ErrLost)
 		values := &api.Filter{Kind: api.Filter_STATE_PREFIX, Machine: api.ValuesMachine}
 		for _, r := range []*api.Request{
 			{Lookup: &api.Lookup{Filter: values}},
@@ -181,6 +183,28 @@ func TestStateFromBeforeALossIsRefusedUntilItIsConfirmed(t *testing.T) {
 		s.expect(string(kept.Cursor) == "old" && !kept.Unsure, "a confirmed value is %v", kept)
 		s.expectError(s.client.Write(fenced(5)), clientcore.ErrFenced)
 		s.client.Write(fenced(9)).Must()
+	})
+}
+
+func TestAValueThatIsDeletedAfterALossStaysSureThroughRestarts(t *testing.T) {
+	eachLoss(t, sim.Config{}, func(s *story, lose func(func())) {
+		s.client.Write(putValue("early", "")).Must()
+		s.Run(time.Second)
+		lose(func() { s.client.Write(putValue("early", "lost")).Must() })
+		deleted := []string{"first", "last"}
+		for _, key := range deleted {
+			s.client.Write(putValue(key, "")).Must()
+		}
+		for range 2 {
+			s.save("more")
+			s.Run(40 * time.Second) // Each node saves a checkpoint.
+			s.restartEach()
+			for _, key := range deleted {
+				answer := s.getValue(key).Must().Response
+				s.expect(answer.Revision == 0 && !answer.Unsure, "a deleted value is %v", answer)
+			}
+			s.expectError(s.getValue("early"), clientcore.ErrLost)
+		}
 	})
 }
 
