@@ -1,6 +1,6 @@
 # Reads and watches hung at events that a lost trim had purged
 
-**Found by** an independent test of recovery. The survivor had missed a trim, and the two disks that had purged its events were put back after `recover`. At those, a read of the stream from its start timed out for good, and so did a watch since `oldest`. A review of the cause found that a watch of a prefix or a shard said resync for ever.
+**Found by** an independent test of recovery. The survivor had missed a trim, and the two disks that had purged its events were put back after `recover`. At those, a read of the stream from its start timed out for good, and so did a watch since `oldest`. With an archive no disk need come back, since the lost nodes have purged that, for a trim or for retention. A watch of a prefix or a shard, and a group, then said resync for ever, and got no later event.
 
 **Cause.** Both took a stub that the state doesn't explain for a trim that the node had yet to apply, and waited for it. This trim never comes.
 
