@@ -29,15 +29,23 @@ func claimTarget(ctx context.Context, c *client.Client, cluster client.Cluster, 
 	// The fences' tokens have no say, since any writer may name any number.
 	givenOut := shardmap.FloorAfterBackup(record.Offset(contents.lastOffset), contents.Began.Unix(), time.Now().Unix())
 	floor, err := c.BeginRestore(ctx, id, max(above, uint64(givenOut)), contents.Unconfirmed)
-	switch {
-	case errors.Is(err, client.ErrDenied):
-		return 0, errors.New("nothing was restored, since only an admin can put fencing tokens above the old cluster's: use an admin's token over all names, or --certs")
-	case errors.Is(err, client.ErrConflict):
-		return 0, errors.New("nothing was restored, since another restore has claimed this cluster: restore into a new one")
-	case err != nil:
-		return 0, fmt.Errorf("nothing was restored, since fencing tokens could not be put above the old cluster's: %v", err)
+	if err != nil {
+		return 0, whyUnclaimed(err)
 	}
 	return floor, nil
+}
+
+// whyUnclaimed explains an error of BeginRestore.
+func whyUnclaimed(err error) error {
+	switch {
+	case errors.Is(err, client.ErrDenied):
+		return errors.New("nothing was restored, since only an admin can put fencing tokens above the old cluster's: use an admin's token over all names, or --certs")
+	case errors.Is(err, client.ErrConflict):
+		return errors.New("nothing was restored, since another restore has claimed this cluster: restore into a new one")
+	case errors.Is(err, client.ErrInvalid):
+		return fmt.Errorf("nothing was restored, since fencing tokens could not be put above the old cluster's: %v", err)
+	}
+	return fmt.Errorf("nothing was restored, but the restore may have claimed this cluster: if `tideline status` says so, wipe it and start again: %v", err)
 }
 
 // outwaitSkips returns once the time of day has caught up with the offsets that the restore has skipped. A recovery before

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -79,4 +80,14 @@ func TestAClusterTakesOneRestoreAndSaysSoUntilThatEnds(t *testing.T) {
 		t.Errorf("the stream has %q", got)
 	}
 	await(false)
+}
+
+func TestAnInterruptedClaimSaysThatItMayStand(t *testing.T) {
+	t.Parallel()
+	if err := whyUnclaimed(context.Canceled); !strings.Contains(err.Error(), "wipe it") {
+		t.Errorf("an interrupted claim gave %v", err)
+	}
+	if err := whyUnclaimed(client.ErrInvalid); strings.Contains(err.Error(), "wipe it") {
+		t.Errorf("a refused claim gave %v", err)
+	}
 }
