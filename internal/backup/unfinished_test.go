@@ -34,3 +34,17 @@ func TestABackupOfDirectoriesIsCompleteOnlyIfTheirRestoreHadEnded(t *testing.T) 
 		})
 	}
 }
+
+func TestABackupOfDirectoriesHasTheDoubtWithWhichTheirRestoreJustEnded(t *testing.T) {
+	t.Parallel()
+	c, cluster := start(t, 1)
+	_, err := c.BeginRestore(t.Context(), 7, 100, false)
+	check(t, err)
+	_, err = c.Append(t.Context(), "s", []byte("restored"))
+	check(t, err)
+	check(t, c.EndRestore(t.Context(), 7, true))
+	contents, err := Verify(bytes.NewReader(salvage(t, cluster, "")), quiet)
+	if check(t, err); !contents.InDoubt {
+		t.Error("the backup's state passes for sure")
+	}
+}

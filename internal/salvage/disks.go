@@ -76,7 +76,12 @@ func await[T any](start func(done func(T))) T {
 // Remains returns all that the disks have together.
 func (d *Disks) Remains() *Remains {
 	r := &Remains{known: d.newest, unconfirmed: true}
-	r.halfRestored = d.newest.IsBeingRestored() && !slices.ContainsFunc(d.stores, func(s *storage.Store) bool { return epochstore.HasEndOfRestore(s) })
+	r.halfRestored = d.newest.IsBeingRestored()
+	for i := 0; r.halfRestored && i < len(d.stores); i++ {
+		if end := epochstore.EndOfRestore(d.stores[i]); end != nil {
+			r.halfRestored, r.endedInDoubt = false, end.InDoubt
+		}
+	}
 	if d.newest.TableRevision > 0 {
 		r.namespaces = d.newest.Namespaces()
 	}

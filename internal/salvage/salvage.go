@@ -32,6 +32,8 @@ type Remains struct {
 	unconfirmed bool
 	// halfRestored says that a restore into it had not ended.
 	halfRestored bool
+	// endedInDoubt says that one had just ended, with a doubt that known lacks.
+	endedInDoubt bool
 	shards       []shardRemains
 
 	// Spared is set by each iteration of Parts. It counts, by stream, the first events that an unsure trim or deletion would have removed.
@@ -114,7 +116,7 @@ func (c *copying) run() error {
 			}
 		}
 	}
-	end := &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed, StateInDoubt: c.known.Doubts().State != 0}
+	end := &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed, StateInDoubt: c.known.Doubts().State != 0 || c.endedInDoubt}
 	end.UnsureState, end.HalfRestored = c.unsureState, c.halfRestored
 	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: end}})
 }

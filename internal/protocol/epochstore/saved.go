@@ -17,13 +17,13 @@ func readLog(d disk.Disk) *raftLog {
 	return openLog(h)
 }
 
-// HasEndOfRestore reports whether a disk's log has that beyond its map. A disk notes that an entry is committed only with the next one.
-func HasEndOfRestore(d disk.Disk) bool {
+// EndOfRestore returns the one that a disk's log has beyond its map, or nil. A disk notes that an entry is committed only with the next one.
+func EndOfRestore(d disk.Disk) *shardmap.Restore {
 	l := readLog(d)
 	for index := must(l.LastIndex()); l.applied != nil && index > l.applied.Version; index-- {
 		if c := commandOf(must(l.Entries(index, index+1, math.MaxUint64))[0]); c.Restore != nil && c.Restore.Ended {
-			return true
+			return c.Restore
 		}
 	}
-	return false
+	return nil
 }

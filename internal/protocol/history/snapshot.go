@@ -38,10 +38,11 @@ type snapshotBasis struct {
 	era                       shardmap.EraID
 	lostEnd                   record.Offset
 	halfRestored              bool
+	doubt                     uint64
 }
 
 func (s *Shard) snapshotBasis() snapshotBasis {
-	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End(), s.all.Map.IsBeingRestored()}
+	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End(), s.all.Map.IsBeingRestored(), s.Info().Doubts.State}
 }
 
 func (s *Shard) snapshotIsStale(now time.Duration) bool {

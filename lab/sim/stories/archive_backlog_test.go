@@ -83,3 +83,19 @@ func TestTheArchiveOfAHalfRestoredClusterSaysSo(t *testing.T) {
 	_, contents = s.salvageArchive()
 	s.expect(!contents.HalfRestored && contents.Losses == 0, "after the restore's end, the backup is incomplete")
 }
+
+func TestTheArchiveFollowsTheDoubtAfterARecovery(t *testing.T) {
+	s := begin(t, seldomArchiving())
+	s.putJob("0")
+	s.untilAllArchived()
+	survivor, _ := s.deposeWith(&api.Write{Name: orders, Events: [][]byte{[]byte("doubtful")}})
+	s.rebuildFrom(survivor)
+	for _, want := range []bool{true, false} {
+		s.client.Append(orders, "after").Must()
+		s.untilAllArchived()
+		s.Run(5 * time.Second)
+		_, contents := s.salvageEra(s.Map().Eras.Present())
+		s.expect((s.Map().Doubts().State != 0) == want && contents.InDoubt == want, "the cluster has the doubts %v, and its archive's is %t", s.Map().Doubts(), contents.InDoubt)
+		s.confirmRecovery()
+	}
+}
