@@ -25,7 +25,7 @@ These were trials with a patched suite, once each, and CI doesn't repeat them. E
 | file | clients | result |
 | --- | --- | --- |
 | deploy/haproxy.cfg, with its line for TLS | Go, TypeScript, Python | Every promise was kept, through every fault. The longest wait of a write was 11.4 s. |
-| deploy/nginx.conf, without TLS or tokens | TypeScript, Python | Every promise was kept through kills, cuts from the clients, lost answers and frozen clients. Beside a node that was frozen, or cut off from its peers, no answer was wrong, but the clients didn't get all their work done: [an open bug](../bugs/nginx-keeps-calling-a-frozen-node.md). |
+| deploy/nginx.conf, without TLS or tokens | TypeScript, Python | Every promise was kept through kills, cuts from the clients, lost answers and frozen clients. Beside a node that was frozen, or cut off from its peers, no answer was wrong, but the clients didn't get all their work done. With [a fix](../bugs/packages-behind-nginx-wait-at-a-frozen-node.md), every promise was kept through those faults too. |
 
 ## Tests that had been loosened
 

@@ -121,6 +121,7 @@ func TestPackages(t *testing.T) {
 			t.Run(l.name+"/awkward node", func(t *testing.T) { checkAwkwardNode(t, l, dirs[l.name]) })
 			t.Run(l.name+"/early member", func(t *testing.T) { checkMemberThatStartsInAnOutage(t, l, dirs[l.name]) })
 			t.Run(l.name+"/new cluster", func(t *testing.T) { checkNewClusterIsLeftAlone(t, l, dirs[l.name]) })
+			t.Run(l.name+"/frozen node behind nginx", func(t *testing.T) { checkFrozenNodeBehindNginx(t, l, dirs[l.name]) })
 			t.Run(l.name+"/detours", func(t *testing.T) {
 				t.Parallel()
 				checkDetours(t, l, dirs[l.name])

@@ -22,6 +22,8 @@ CROWDED_AT = 2048
 _OPTIONS = {
     # A shared socket could be the very one that has gone silent.
     "grpc.use_local_subchannel_pool": 1,
+    # deploy/nginx.conf knows the packages by this.
+    "grpc.primary_user_agent": "tideline-python",
     "grpc.enable_http_proxy": 0,
     "grpc.enable_retries": 0,
     "grpc.max_receive_message_length": -1,
