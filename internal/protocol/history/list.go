@@ -77,6 +77,7 @@ func (s *Shard) lastEvents(names []string, to record.Offset, startOf func(string
 }
 
 // lastInEffect is Last for a stream, but looks past deletions that removed nothing, and obeys no trim from beyond to.
+// An event before such a deletion gets its offset, since that is the stream's head.
 func (s *Shard) lastInEffect(name string, to record.Offset, startOf func(string) record.Offset, wanted func() bool, done func(record.Entry, error)) {
 	filter, start := record.Filter{Class: record.Stream, Name: name}, startOf(name)
 	s.lastOf(record.Query{Filter: filter, Unpurged: true}, to, wanted, func(e record.Entry, err error) {
@@ -84,7 +85,10 @@ func (s *Shard) lastInEffect(name string, to record.Offset, startOf func(string)
 		case err != nil:
 			done(e, err)
 		case e.Record != nil && s.Info().IsVoid(e):
-			s.lastInEffect(name, e.Offset, startOf, wanted, done)
+			s.lastInEffect(name, e.Offset, startOf, wanted, func(earlier record.Entry, err error) {
+				earlier.Offset = max(earlier.Offset, e.Offset)
+				done(earlier, err)
+			})
 		case e.Record != nil && e.Offset < start:
 			done(record.Entry{}, nil)
 		case (e.Record == nil || IsRemoved(e)) && s.Start(filter) > start && applied > to:

@@ -168,6 +168,8 @@ func TestAStreamWhoseDeletionWasRefusedIsListedAfterARecovery(t *testing.T) {
 	answer := s.Dial(s.Writer(0)).Send(&api.Request{Lookup: lookup}).Wait()
 	err := page.UnmarshalVT(answer.Result)
 	s.expect(err == nil && len(page.Streams) == 1 && page.Streams[0].Stream == orders, "the list is %v, in %v", page.Streams, answer)
+	s.expect(page.Streams[0].Unsure, "the stream has no mark")
+	s.NewGatewayOf(s.Writer(0)).AppendIf(orders, page.Streams[0].Offset+1, "next").Must()
 }
 
 func TestAListingPassesOffNoUnsureEventAsAStreamsLast(t *testing.T) {
