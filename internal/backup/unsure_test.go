@@ -86,6 +86,10 @@ func TestAKeptUnsureValueKeepsItsMark(t *testing.T) {
 		unsure = unsure[1:]
 		values, err := c.Values(t.Context(), "")
 		check(t, err)
+		got, err := c.Get(t.Context(), unsure[0])
+		if check(t, err); len(values) != 16 || !got.Unsure {
+			t.Errorf("in %d shards there are %d values, and an unsure one is %+v", shards, len(values), got)
+		}
 		for _, v := range values {
 			if v.Unsure != slices.Contains(unsure, v.Key) {
 				t.Errorf("in %d shards, the value is %+v", shards, v)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/salvage"
@@ -40,7 +41,8 @@ func (s *story) untilOneMorePack() {
 	s.until(func() bool { return len(s.Bucket.Names(".pack")) > packs })
 }
 
-func TestARestoreNoticesThatAnOldBacklogIsHalfUploaded(t *testing.T) {
+// beginWithHalfUploadedBacklog has 7*53 events of the stream "large" wait for the bucket for a minute, and uploads one pack of them.
+func beginWithHalfUploadedBacklog(t *testing.T) *story {
 	config := archiving(0)
 	config.Retention = 5 * time.Minute
 	s := begin(t, config)
@@ -51,6 +53,20 @@ func TestARestoreNoticesThatAnOldBacklogIsHalfUploaded(t *testing.T) {
 	}
 	s.Run(time.Minute)
 	s.untilOneMorePack()
+	return s
+}
+
+func TestAHalfUploadedBacklogCountsAsALoss(t *testing.T) {
+	if knownbug.Expect(t, "half-uploaded-archive-restores-with-success", `a restore would have \d+ events, and 0 losses`) {
+		return
+	}
+	s := beginWithHalfUploadedBacklog(t)
+	_, contents := s.salvageArchive()
+	s.expect(contents.Events < 7*53 && contents.Unaccepted == 1, "a restore would have %d events, and %d losses", contents.Events, contents.Unaccepted)
+}
+
+func TestARestoreNoticesThatAnOldBacklogIsHalfUploaded(t *testing.T) {
+	s := beginWithHalfUploadedBacklog(t)
 	look := func() (large uint64, _ salvage.Backlog) {
 		remains, err := salvage.FromArchive(archive.New(s.Bucket, nil, nil), s.Map().Cluster, 1, 0)
 		s.expect(err == nil, "listing the archive: %v", err)
