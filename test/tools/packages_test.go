@@ -115,6 +115,7 @@ func TestPackages(t *testing.T) {
 				run(t, "env", script(dirs[l.name], l.exec(l.tests), addrVariable(startCluster(t).Addrs()...))...)
 			})
 			t.Run(l.name+"/credentials", func(t *testing.T) { checkCredentials(t, l, dirs[l.name]) })
+			t.Run(l.name+"/revoked token", func(t *testing.T) { checkAppendsAfterARevocation(t, l, dirs[l.name]) })
 			t.Run(l.name+"/new authority", func(t *testing.T) { checkNewAuthority(t, l, dirs[l.name]) })
 			t.Run(l.name+"/staleness", func(t *testing.T) { checkWatchedListsStateTheirStaleness(t, l, dirs[l.name]) })
 			t.Run(l.name+"/late and lost writes", func(t *testing.T) { checkLateAndLostWrites(t, l, dirs[l.name]) })

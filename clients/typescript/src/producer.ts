@@ -139,6 +139,8 @@ export class Producer {
     this.#sent.clear();
     this.#nextIndex = 0;
     this.#unsent = again.concat(this.#unsent);
+    // Nothing is sent until a node takes the token again, so later appends are refused.
+    if (why.code === "UNAUTHENTICATED") this.#mark = undefined;
     if (why.code !== "PERMISSION_DENIED") return;
 
     // One forbidden stream ends the whole call. To find it, the suspects are resent one stream at a time.

@@ -125,6 +125,8 @@ class Producer:
         self._unsent.extendleft(reversed(self._sent.values()))
         self._sent.clear()
         self._next_index = 0
+        if why.code == "UNAUTHENTICATED":
+            self._mark = b""  # Nothing is sent until a node takes the token again, so later appends are refused.
         if why.code != "PERMISSION_DENIED":
             return
 
