@@ -6,6 +6,7 @@ import itertools
 import math
 import os
 import socket
+import sys
 import time
 import unittest
 import uuid
@@ -17,6 +18,24 @@ from tideline import ConflictError, Event, LeaseLostError, RefusedError, Tidelin
 from tideline._cluster import Cluster
 from tideline._connection import Connection
 from tideline._errors import from_code
+
+BRIEF_MEMBER = """import asyncio, sys, tideline
+async def main(group, ending):
+    client, stuck = tideline.Tideline(timeout=60), asyncio.Event()
+    async def handle(event):
+        if event.data == b"slow":
+            stuck.set()
+            await asyncio.Future()
+    await client.append(f"{group}/s", "one", "two", "slow")
+    member = asyncio.create_task(client.consume(group, f"{group}/", handle, park_after=1, ttl=600))
+    await stuck.wait()
+    if ending == "close":
+        await client.close()
+        [error] = await asyncio.gather(member, return_exceptions=True)
+        assert error.code == "CANCELLED"
+    elif ending == "cancel":
+        member.cancel()
+asyncio.run(main(*sys.argv[1:]))"""
 
 
 async def until(iterator, wanted):
@@ -414,6 +433,25 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 await asyncio.wait([member])
         parked = await self.client.call("Parked", api.ParkedRequest(group=self.name), api.ParkedResponse)
         self.assertEqual([event.error for event in parked.events], ["ValueError('no such customer')"])
+
+    async def test_a_member_leaves_at_close_and_at_the_end_of_its_loop(self):
+        async def inherited(ending):
+            group, handled = f"{self.name}/{uuid.uuid4()}", asyncio.Queue()
+            program = await asyncio.create_subprocess_exec(sys.executable, "-c", BRIEF_MEMBER, group, ending)
+            self.assertEqual(await program.wait(), 0)
+            heir = asyncio.create_task(self.client.consume(group, f"{group}/", handled.put, park_after=1))
+            try:
+                return (await asyncio.wait_for(handled.get(), 15)).data
+            except TimeoutError:
+                parked = await self.client.call("Parked", api.ParkedRequest(group=group), api.ParkedResponse)
+                self.assertFalse(parked.events)
+            finally:
+                heir.cancel()
+                await asyncio.wait([heir])
+
+        for ending in "close", "cancel", "return":
+            with self.subTest(ending):  # A leave has 2 s, which a slow machine may miss now and then.
+                self.assertEqual(await inherited(ending) or await inherited(ending) or await inherited(ending), b"slow")
 
     async def test_a_member_that_cannot_acknowledge_says_so_and_backs_off(self):
         unary, joined, enough = Connection.unary, {}, asyncio.Event()

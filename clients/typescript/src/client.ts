@@ -227,7 +227,7 @@ export class Tideline implements AsyncDisposable {
     return this.#cluster.call(method, request, { ...options, inDoubt: READS.test(method) ? undefined : "fail" });
   }
 
-  /** Waits for the outcomes of appends, and ends all else. Leases and locks that are still held expire after their TTL. */
+  /** Waits for the outcomes of appends, has members leave, and ends all else. Leases and locks expire after their TTL. */
   async close(): Promise<void> {
     const deadline = this.#cluster.deadline();
     while (!this.#cluster.producer.idle && now() < deadline) await pause(5);

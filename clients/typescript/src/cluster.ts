@@ -18,7 +18,7 @@ const SETTLED_AFTER = 10_000;
 const STRANDED_AFTER = 1000;
 /** A spare connection takes new calls for so long, and is closed after twice that. So a dead one is soon replaced. */
 export const SPARE_LIFE = 5000;
-/** How long closing waits for what is being deregistered in the background. The rest expires. */
+/** How long closing waits for members to leave, and for what is being deregistered. The rest expires. */
 const LONGEST_FAREWELL = 2000;
 /** A lock or a member waits through any outage, even at a wrong address. So the client warns of one that lasts so long. */
 const WARN_AFTER = 5000;
@@ -38,6 +38,7 @@ interface Policy extends CallOptions {
 export class Cluster {
   readonly producer: Producer;
   readonly #life = new AbortController();
+  readonly #closing = new AbortController();
   /** Each client has an order of its own, so those that leave a node spread over all the others. */
   readonly #addrs: string[];
   readonly #spares = new Map<string, Connection>();
@@ -52,7 +53,7 @@ export class Cluster {
   #originMs?: number;
 
   constructor(readonly config: Config) {
-    setMaxListeners(0, this.closed);
+    setMaxListeners(0, this.closed, this.closing);
     this.producer = new Producer(config);
     const ranked = config.addrs.map((addr) => ({ addr, rank: Math.random() }));
     this.#addrs = ranked.sort((a, b) => a.rank - b.rank).map(({ addr }) => addr);
@@ -68,6 +69,11 @@ export class Cluster {
     return this.#life.signal;
   }
 
+  /** Aborts before `closed`, while there is still time for farewells. */
+  get closing(): AbortSignal {
+    return this.#closing.signal;
+  }
+
   /** Lets a deregistration go on without its caller, and ignores a failure. */
   farewell(work: Promise<unknown>): void {
     this.#farewells.add(work);
@@ -76,8 +82,9 @@ export class Cluster {
 
   async close(): Promise<void> {
     const deadline = now() + LONGEST_FAREWELL;
+    this.#closing.abort(new RefusedError("CANCELLED", "the client is closed"));
     while (this.#farewells.size > 0 && this.#current && now() < deadline) await pause(5);
-    this.#life.abort(new RefusedError("CANCELLED", "the client is closed"));
+    this.#life.abort(this.closing.reason);
   }
 
   deadline(): number {

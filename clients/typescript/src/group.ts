@@ -65,7 +65,9 @@ export async function consume(
       // A member that moves leaves its streams waiting for a TTL. So it has a connection of its own, and stays while its lease does.
       const member = new Member(new Connection(addr, cluster.config), handler, options);
       const began = now();
-      const why = await member.run(cluster, prepare("consume", { ...request, generation, ...cluster.date(asked) }));
+      const running = member.run(cluster, prepare("consume", { ...request, generation, ...cluster.date(asked) }));
+      cluster.farewell(running);
+      const why = await running;
       joined ||= member.joined;
       // The next member must not make the group anew.
       if (member.joined) generation = member.generation;
@@ -81,7 +83,7 @@ export async function consume(
       }
     }
   } catch (error) {
-    if (!signal?.aborted && !cluster.closed.aborted) throw error;
+    if (!signal?.aborted && !cluster.closing.aborted) throw error;
   }
 }
 
@@ -113,7 +115,7 @@ class Member {
 
   /** Returns why the member has ended, once no handler runs. */
   async run(cluster: Cluster, call: Call<Batch>): Promise<unknown> {
-    const unhook = onAbort([this.options.signal, cluster.closed], this.#end);
+    const unhook = onAbort([this.options.signal, cluster.closing], this.#end);
     this.#expireIn(JOIN_TIMEOUT);
     this.#receive(call).catch(this.#end);
     while (!this.joined && !this.#work.signal.aborted) {

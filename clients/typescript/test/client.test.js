@@ -1,9 +1,9 @@
 // What the conformance suite doesn't cover. It needs an unused cluster without TLS at TIDELINE_ADDR.
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { createServer } from "node:net";
 import { after, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
+import { setImmediate, setTimeout } from "node:timers/promises";
 import { URL } from "node:url";
 
 import { ConflictError, offered, Tideline } from "@harborline/tideline";
@@ -419,6 +419,18 @@ test("a failing event is parked, and an interrupted one is not", async () => {
     events.map(({ error }) => error),
     ["Error: no such customer"],
   );
+});
+
+test("close returns once a member has left, so that the program may exit", async () => {
+  const leaves = async () => {
+    const [group, other, events] = [unique(), new Tideline({ timeoutMs: 60_000 }), new EventEmitter()];
+    await other.append(`${group}/s`, "x");
+    const member = other.consume(group, `${group}/`, () => events.emit("handled"), { ttlMs: 600_000 });
+    await once(events, "handled");
+    return await Promise.race([member.then(() => true), other.close().then(() => setImmediate(false))]);
+  };
+  // A leave has 2 s, which a slow machine may miss now and then.
+  assert.ok((await leaves()) || (await leaves()) || (await leaves()));
 });
 
 test("a member that can't acknowledge says so, and backs off", { timeout: 120_000 }, async (t) => {

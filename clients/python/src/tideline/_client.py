@@ -314,7 +314,7 @@ class Tideline:
         return await self._cluster.call(method, request, response, None if _READS.match(method) else "fail")
 
     async def close(self) -> None:
-        """Waits for the outcomes of appends, and ends all else. Leases that are still held expire after their TTL."""
+        """Waits for the outcomes of appends, has members leave, and ends all else. Leases expire after their TTL."""
         await self._cluster.close()
 
     async def __aenter__(self) -> Self:

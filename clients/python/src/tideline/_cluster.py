@@ -28,7 +28,7 @@ SETTLED_AFTER = 10
 STRANDED_AFTER = 1
 # A spare connection takes new calls for so long, and is closed after twice that. So a dead one is soon replaced.
 SPARE_LIFE = 5
-# How long closing waits for what is being deregistered in the background. The rest expires.
+# How long closing waits for members to leave, and for what is being deregistered. The rest expires.
 LONGEST_FAREWELL = 2
 # A lock or a member waits through any outage, even at a wrong address. So the client warns of one that lasts so long.
 WARN_AFTER = 5
@@ -61,6 +61,8 @@ class Cluster:
         self.config = config
         self.producer = Producer(config.timeout, config.max_pending_bytes)
         self.closed = False
+        # Each group's member that has yet to leave, and what tells it that the client is closing.
+        self.members: dict[object, Callable[[], None]] = {}
         # Each client has an order of its own, so those that leave a node spread over all the others.
         self._addrs = random.sample(config.addrs, len(config.addrs))
         # How many tries count as one at every node. One address may stand for several.
@@ -122,7 +124,9 @@ class Cluster:
     async def _leave(self) -> None:
         deadline = monotonic() + LONGEST_FAREWELL
         try:
-            while self._farewells and self._current and monotonic() < deadline:
+            while (self._farewells or self.members) and self._current and monotonic() < deadline:
+                for end in self.members.values():
+                    end()
                 await pause(0.005)
         finally:
             await self._end()

@@ -1,11 +1,12 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from time import monotonic
+from typing import Any
 
 from . import tideline_pb2 as api
-from ._cluster import Cluster, log
+from ._cluster import Cluster, closed_error, log
 from ._connection import Connection
 from ._errors import LeaseLostError, TidelineError, may_resume
 from ._leeway import LEAVING_WAIT, allow, exclusive
@@ -55,6 +56,24 @@ async def _await_leave(running: asyncio.Task[TidelineError]) -> None:
     await running
 
 
+class _Receiver(asyncio.Task[None]):
+    """The task that has a member's call. To cancel it only ends the member, which can't leave once the call is gone.
+
+    That is for `asyncio.run`, which ends by cancelling every task at once.
+    """
+
+    def __init__(self, work: Coroutine[Any, Any, None], end: Callable[[], None]) -> None:
+        super().__init__(work)
+        self._end = end
+
+    def cancel(self, msg: object = None) -> bool:
+        self._end()
+        return False
+
+    def hang_up(self) -> None:
+        super().cancel()
+
+
 class _Member:
     """One call of Consume."""
 
@@ -77,7 +96,24 @@ class _Member:
 
     async def run(self, cluster: Cluster) -> TidelineError:
         """Returns why the member has ended, once no handler runs."""
-        receiving = asyncio.create_task(self._receive())
+        receiving = _Receiver(self._receive(), self._stop)
+        cluster.members[self] = lambda: self.end(closed_error())
+        try:
+            await self._serve(cluster)
+            await self._leave()
+        except asyncio.CancelledError:
+            await self.interrupt()
+            await self._leave()
+            raise
+        finally:
+            del cluster.members[self]
+            self._expiry.cancel()
+            self._node.close()
+            receiving.hang_up()
+        assert self._why
+        return self._why
+
+    async def _serve(self, cluster: Cluster) -> None:
         while not self.name and not self._why:
             await wait(self._changed, 1)
             if not self.name and cluster.addr_after(0) != self._node.addr:
@@ -94,14 +130,11 @@ class _Member:
                 if not may_resume(error, True):
                     self.end(error)
                 await pause()
+
+    async def _leave(self) -> None:
         if self.name:
             with contextlib.suppress(TidelineError):  # The lease then expires.
                 await self._acknowledge(LEAVE_TIMEOUT, leave=True)
-        self._expiry.cancel()
-        self._node.close()
-        receiving.cancel()
-        assert self._why
-        return self._why
 
     def _is_over(self) -> bool:
         return self._why is not None and not self._running
@@ -113,9 +146,12 @@ class _Member:
                 task.cancel()
             self._changed.set()
 
+    def _stop(self) -> None:
+        self.end(TidelineError("CANCELLED", "the member is leaving"))
+
     async def interrupt(self) -> None:
         """Ends the member, and returns once no handler runs."""
-        self.end(TidelineError("CANCELLED", "the member is leaving"))
+        self._stop()
         if self._running:
             await asyncio.wait(self._running)
 
