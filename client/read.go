@@ -135,7 +135,7 @@ func (c *Client) readAfter(ctx context.Context, deadline time.Duration, shard ui
 			return Page{}, err
 		}
 		if after, _ = place.Parse(string(o.After)); concerns(after.Missed, filter) {
-			return Page{}, &GapError{shard, from, c.logCursor(shard, historyOf(o.After), from), false, errMissed}
+			return Page{}, &GapError{shard, from, c.logCursor(shard, historyOf(o.After), from).notBefore(after.NotBefore), false, errMissed}
 		}
 		scan.From, scan.History = &from, new(historyOf(o.After))
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/place"
 )
 
 func TestAStartThatIsStillAheadGivesNoEarlierEvent(t *testing.T) {
@@ -92,6 +93,25 @@ func TestAGapKeepsAStartThatIsStillAhead(t *testing.T) {
 	gap, ok := errors.AsType[*client.GapError](err)
 	if !ok {
 		t.Fatalf("the read past a trim gave %v", err)
+	}
+	if got := must(c.Read(ctx, name, client.ReadOptions{After: gap.Resume})).Events; len(got) > 0 {
+		t.Errorf("the read after the gap got %v", got)
+	}
+}
+
+func TestAStartThatIsStillAheadOutlastsTheGapOfARestoredCursor(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name := newName()
+	page := must(c.Read(ctx, name, client.ReadOptions{Since: time.Now().Add(time.Hour)}))
+	must(c.Append(ctx, name, []byte("too early")))
+	restored := must(place.Parse(string(page.Cursor())))
+	restored.Missed = place.MissedEvents
+
+	_, err := c.Read(ctx, name, client.ReadOptions{After: client.Cursor(restored.String())})
+	gap, ok := errors.AsType[*client.GapError](err)
+	if !ok {
+		t.Fatalf("the read gave %v, and no gap", err)
 	}
 	if got := must(c.Read(ctx, name, client.ReadOptions{After: gap.Resume})).Events; len(got) > 0 {
 		t.Errorf("the read after the gap got %v", got)
