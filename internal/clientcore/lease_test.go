@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 )
 
 const ttl = 9 * time.Second
@@ -29,6 +30,19 @@ func TestALeaseCountsFromWhenItsRenewalWasSent(t *testing.T) {
 	equal(t, "the state", lease.Status().State, Held)
 	s.pass(sent + ttl - s.now)
 	equal(t, "the state", lease.Status().State, AtRisk)
+}
+
+func TestARenewalCountsIfItIsAnsweredWithinHalfTheTTL(t *testing.T) {
+	if knownbug.Expect(t, "go-drops-a-slow-renewal", "the time of renewal") {
+		return
+	}
+	s := newStory(t)
+	lease := s.keep()
+	r := s.await("a", ttl/3)
+	sent := s.now
+	s.pass(ttl * 2 / 5)
+	s.say(r, api.Code_OK)
+	equal(t, "the time of renewal", lease.Status().Renewed, sent)
 }
 
 // renewalTimes answers every renewal for a while, and returns how many came at each time.

@@ -127,6 +127,10 @@ func TestPackages(t *testing.T) {
 				t.Parallel()
 				checkDetours(t, l, dirs[l.name])
 			})
+			t.Run(l.name+"/slow renewals", func(t *testing.T) {
+				t.Parallel()
+				checkSlowRenewals(t, l, dirs[l.name])
+			})
 		}
 		t.Run("node/calls that are reset together", func(t *testing.T) { checkResets(t, dirs["node"]) })
 		t.Run("node/slow uplink", func(t *testing.T) { checkSlowUplink(t, dirs["node"]) })

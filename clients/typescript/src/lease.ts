@@ -114,41 +114,71 @@ export class Lease implements AsyncDisposable {
   async #keep(): Promise<never> {
     for (;;) {
       await new Condition().wait(this.#renewed + this.#registration.ttlMs / 3 - now(), this.signal);
-      // It names the last update's revision, so that the lease ends if a recovery undoes that.
-      const renewal = prepare("renew", this.#registration);
-      if (await this.#renew(renewal, 0, false, this.signal)) continue;
-      // The client's node may only look well, and a spare may reach a frozen one. So neither way waits for the other.
-      const race = new AbortController();
-      const unhook = onAbort([this.signal], (why) => race.abort(why));
-      const insist = async (detour: boolean) => {
-        let tries = 0;
-        do await pause(RETRY_PAUSE, race.signal);
-        while (!(await this.#renew(renewal, ++tries, detour, race.signal)));
-      };
-      try {
-        await Promise.race([insist(false), insist(true)]);
-      } finally {
-        unhook();
-        race.abort();
-      }
+      await this.#renew();
+    }
+  }
+
+  /** Makes tries until one settles it. A slow try holds up no other, and its answer still counts. */
+  async #renew(): Promise<void> {
+    // It names the last update's revision, so that the lease ends if a recovery undoes that.
+    const renewal = prepare("renew", this.#registration);
+    const race = new AbortController();
+    setMaxListeners(0, race.signal);
+    const unhook = onAbort([this.signal], (why) => race.abort(why));
+    try {
+      await new Promise<void>((resolve, reject) => {
+        const attempt = (tries: number, detour: boolean) => {
+          const laps = Math.floor(tries / this.#cluster.lap);
+          const patience = Math.min((this.#registration.ttlMs / 6) * Math.min(1 + laps / 2, 3), SPARE_LIFE);
+          const failed = new Condition();
+          this.#try(renewal, tries, detour, patience, race.signal).then(
+            (renewed) => (renewed ? resolve() : failed.notify()),
+            reject,
+          );
+          return failed.wait(patience, race.signal);
+        };
+        const insist = async (detour: boolean) => {
+          for (let tries = 1; ; tries++) {
+            await pause(RETRY_PAUSE, race.signal);
+            await attempt(tries, detour);
+          }
+        };
+        // The client's node may only look well, and a spare may reach a frozen one. So neither way waits for the other.
+        attempt(0, false)
+          .then(() => Promise.all([insist(false), insist(true)]))
+          .catch(reject);
+      });
+    } finally {
+      unhook();
+      race.abort();
     }
   }
 
   /** Makes one try, at the client's node or on a detour to each of the others in turn. */
-  async #renew(renewal: Call<unknown>, tries: number, detour: boolean, signal: AbortSignal): Promise<boolean> {
+  async #try(
+    renewal: Call<unknown>,
+    tries: number,
+    detour: boolean,
+    patience: number,
+    signal: AbortSignal,
+  ): Promise<boolean> {
     const cluster = this.#cluster;
-    const laps = Math.floor(tries / cluster.lap);
     const sent = now();
-    const deadline = sent + Math.min((this.#registration.ttlMs / 6) * Math.min(1 + laps / 2, 3), SPARE_LIFE);
+    // Answers that each take over half the TTL could not keep the lease.
+    const deadline = sent + Math.min(this.#registration.ttlMs / 2, SPARE_LIFE);
     let node: Connection | undefined;
+    let retiring: NodeJS.Timeout | undefined;
     try {
       node = detour ? cluster.spare(cluster.addrAfter(tries)) : await cluster.current(deadline, signal);
+      retiring = setTimeout((slow) => cluster.retire(slow), patience, node);
       await node.unary(renewal, deadline - now(), signal);
     } catch (error) {
       if (node && hasCode(error, "DEADLINE_EXCEEDED")) cluster.retire(node);
       if (!hasCode(error, "NOT_FOUND", "ALREADY_EXISTS", "UNAUTHENTICATED", "PERMISSION_DENIED")) return false;
       const { code, message } = error as TidelineError;
       throw new LeaseLostError(code, message);
+    } finally {
+      clearTimeout(retiring);
     }
     this.#renewed = Math.max(this.#renewed, sent);
     return true;
