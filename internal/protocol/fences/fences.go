@@ -172,14 +172,30 @@ func (m *Machine) Explain(w *api.Write) machine.Explanation {
 
 // Apply implements machine.Machine.
 func (m *Machine) Apply(e record.Entry) {
-	value, ok := e.Record.Fields().Get(record.TagFence)
+	if k, token, ok := changeIn(e.Record); ok {
+		m.set(k, fence{token, e.Record.Origin().Tenant})
+		m.pending.Applied(k, e.Offset)
+	}
+}
+
+// Spare takes an unsure record in Apply's place if that would remove or lower a fence, and reports whether it did.
+func (m *Machine) Spare(e record.Entry) bool {
+	k, token, ok := changeIn(e.Record)
+	if !ok || token >= m.kept[k].token {
+		return false
+	}
+	m.pending.Applied(k, e.Offset)
+	return true
+}
+
+// changeIn returns the fence that a record moves, if any, and its new token.
+func changeIn(r record.Record) (_ key, token uint64, ok bool) {
+	value, ok := r.Fields().Get(record.TagFence)
 	if !ok {
-		return
+		return key{}, 0, false
 	}
 	token, size := binary.Uvarint(value[1:]) // A writer encoded it, and a checksum has covered it since.
-	k := key{string(e.Record.Name()), value[0] != 0, string(value[1+size:])}
-	m.set(k, fence{token, e.Record.Origin().Tenant})
-	m.pending.Applied(k, e.Offset)
+	return key{string(r.Name()), value[0] != 0, string(value[1+size:])}, token, true
 }
 
 // ForgetProposals implements machine.Machine.

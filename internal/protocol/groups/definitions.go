@@ -121,6 +121,18 @@ func (m *definitions) Apply(e record.Entry) {
 	m.pending.Applied(name, e.Offset)
 }
 
+// Spare takes an unsure record in Apply's place if that would delete or reset a group, and reports whether it did.
+// To obey one that was never committed would skip the group's backlog.
+func (m *definitions) Spare(e record.Entry) bool {
+	name := string(e.Record.Name())
+	old, exists := m.saved[name]
+	if e.Record.Kind() != record.Command || !exists || definition(e.Record.Data()).decode().Generation == old.decode().Generation {
+		return false
+	}
+	m.pending.Applied(name, e.Offset)
+	return true
+}
+
 func (m *definitions) Lookup(l *api.Lookup, answer *api.Response) {
 	if l.Command.Operation == api.OpGetGroup {
 		answer.Result = m.saved[l.Filter.GetName()]

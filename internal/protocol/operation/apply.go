@@ -1,7 +1,6 @@
 package operation
 
 import (
-	"github.com/harborline/tideline/internal/protocol/cursors"
 	"github.com/harborline/tideline/internal/protocol/fences"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -10,8 +9,7 @@ import (
 
 // An Applier gives a shard's records to its machines. A node and a salvage both use one, so they reach the same state.
 type Applier struct {
-	fences machine.Machine
-	values *cursors.Machine
+	fences *fences.Machine
 	others []namedMachine
 }
 
@@ -20,13 +18,16 @@ type namedMachine struct {
 	name string
 }
 
-// Add takes one of the shard's machines. Those of the fences and the values must be among them.
+// A sparer is a machine that keeps what an unsure record would remove, since that may never have been committed.
+type sparer interface {
+	// Spare takes an unsure record in Apply's place if it must, and reports whether it did.
+	Spare(record.Entry) bool
+}
+
+// Add takes one of the shard's machines. That of the fences must be among them.
 func (a *Applier) Add(kind *machine.Definition, m machine.Machine) {
-	if values, ok := m.(*cursors.Machine); ok {
-		a.values = values
-	}
 	if kind == fences.Definition {
-		a.fences = m
+		a.fences = m.(*fences.Machine)
 	} else {
 		a.others = append(a.others, namedMachine{m, kind.Name})
 	}
@@ -34,13 +35,19 @@ func (a *Applier) Add(kind *machine.Definition, m machine.Machine) {
 
 // Apply takes the shard's next record.
 func (a *Applier) Apply(e record.Entry, info *shardmap.Shard) {
-	a.fences.Apply(e) // A record of any kind may raise a fence.
+	unsure := info.Unsure.Has(e.Offset)
+	if !unsure || !a.fences.Spare(e) { // A record of any kind may raise a fence.
+		a.fences.Apply(e)
+	}
 	kind := e.Record.Kind()
-	if kind == record.Event || info.IsVoid(e) || info.Unsure.Has(e.Offset) && a.values.Spare(e) {
+	if kind == record.Event || info.IsVoid(e) {
 		return
 	}
 	for _, m := range a.others {
-		if kind != record.Command || e.Record.IsCommandOf(m.name) {
+		if kind == record.Command && !e.Record.IsCommandOf(m.name) {
+			continue
+		}
+		if s, ok := m.Machine.(sparer); !unsure || !ok || !s.Spare(e) {
 			m.Apply(e)
 		}
 	}

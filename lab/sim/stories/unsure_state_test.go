@@ -202,3 +202,57 @@ func TestABackupTakesNoFloorFromADeletionThatWasRefused(t *testing.T) {
 		s.expect(floor.Offset == 0, "the backup is told that events are gone: %v", floor)
 	}
 }
+
+func TestAnUnsureDeletionOrResetLeavesAGroupAsItWas(t *testing.T) {
+	for name, operations := range map[string][]string{
+		"a deletion": {api.OpDeleteGroup}, "a reset": {api.OpResetGroup}, "a deletion and a new start": {api.OpDeleteGroup, api.OpCreateGroup},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			group := s.client.DefineGroup(api.OpCreateGroup, &api.GroupDefinition{Name: "mailers", Streams: orders, Start: []uint64{0}})
+			end := s.client.Append(orders, "backlog").Must().Response.Offset + 1
+			var writes []*api.Write
+			for _, operation := range operations {
+				change := &api.GroupDefinition{Name: group.Name, Streams: orders, Start: []uint64{end}}
+				if operation != api.OpCreateGroup {
+					change.Generation = group.Generation
+				}
+				args, _ := change.MarshalVT()
+				writes = append(writes, &api.Write{Name: group.Name, Command: &api.Command{Operation: operation, Args: args}})
+			}
+			survivor, _ := s.deposeWith(writes...)
+			s.rebuildFrom(survivor)
+			s.confirmRecovery()
+			var got api.GroupDefinition
+			answer := s.client.LookupWith(0, &api.Lookup{Filter: &api.Filter{Name: group.Name}, Command: &api.Command{Operation: api.OpGetGroup}}).Must().Response
+			s.expect(got.UnmarshalVT(answer.Result) == nil && got.Generation == group.Generation && got.Start[0] == 0, "the group is %v", &got)
+			s.client.DefineGroup(api.OpDeleteGroup, group)
+		})
+	}
+}
+
+func TestAnUnsureRemovalLowersNoFence(t *testing.T) {
+	change := func(stream string, token uint64, remove bool) *api.Write {
+		return &api.Write{Name: stream, Fence: &api.Fence{Lock: "job", Token: token}, FenceChange: &api.FenceChange{Remove: remove}}
+	}
+	s := begin(t, sim.Config{})
+	streams := []string{"removed", "lowered", "raised"}
+	for _, stream := range streams {
+		s.client.Write(change(stream, 50, false)).Must()
+	}
+	survivor, epoch := s.Writer(0), s.Epoch(0)
+	caller := s.NewGatewayOf(survivor)
+	s.Run(50 * time.Millisecond)
+	s.Isolate(survivor)
+	for _, w := range []*api.Write{change("removed", 50, true), change("lowered", 50, true), change("lowered", 10, false), change("raised", 70, false)} {
+		caller.WriteAsIs(w) // Otherwise a removal would be overtaken, and need a second attempt.
+	}
+	s.untilClosed(epoch)
+	s.rebuildFrom(survivor)
+	s.confirmRecovery()
+	for i, token := range []uint64{50, 50, 70} {
+		stream := streams[i]
+		s.expectError(s.client.Write(change(stream, token-1, false)), clientcore.ErrFenced)
+		s.client.Write(change(stream, token, true)).Must()
+	}
+}
