@@ -4,8 +4,8 @@
 
 **Cause.** Unsure removals were left out only for streams and values.
 
-**Fix.** An unsure record lowers no fence, and changes the generation of no group that exists. So a reset is left out too, and so is a new start after the deletion: either could skip the same backlog.
+**Fix.** An unsure record lowers no fence, and deletes no group. A reset, or a new start after the deletion, [skips no backlog either](acknowledged-reset-is-undone-unlisted.md).
 
-**Test.** `TestAnUnsureDeletionOrResetLeavesAGroupAsItWas` and `TestAnUnsureRemovalLowersNoFence`.
+**Test.** `TestAnUnsureDeletionLeavesAGroupAsItWas` and `TestAnUnsureRemovalLowersNoFence`.
 
 **Cost.** Such a call that was acknowledged must be repeated, as a lost one must, and the group may repeat events from its earlier start. `confirm-recovery` doesn't list them.

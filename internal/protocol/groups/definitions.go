@@ -121,13 +121,22 @@ func (m *definitions) Apply(e record.Entry) {
 	m.pending.Applied(name, e.Offset)
 }
 
-// Spare takes an unsure record in Apply's place if that would delete or reset a group, and reports whether it did.
-// To obey one that was never committed would skip the group's backlog.
+// Spare takes an unsure record in Apply's place if its group exists, and reports whether it did. The record may
+// have been acknowledged or never committed, and the group must skip no event that is due in either case.
+// So it is not deleted or given other streams, and a reset begins it at the earlier of the two starts.
 func (m *definitions) Spare(e record.Entry) bool {
 	name := string(e.Record.Name())
-	old, exists := m.saved[name]
-	if e.Record.Kind() != record.Command || !exists || definition(e.Record.Data()).decode().Generation == old.decode().Generation {
+	saved, exists := m.saved[name]
+	if e.Record.Kind() != record.Command || !exists {
 		return false
+	}
+	if old, g := saved.decode(), definition(e.Record.Data()).decode(); g.Generation != 0 && g.Streams == old.Streams {
+		g.Start = g.Start[:min(len(g.Start), len(old.Start))] // Empty is the oldest event.
+		for shard := range g.Start {
+			g.Start[shard] = min(g.Start[shard], old.Start[shard])
+		}
+		g.NotBeforeMs, g.Overtaken = min(g.NotBeforeMs, old.NotBeforeMs), old.Overtaken
+		m.saved[name], _ = g.MarshalVT() // It can't fail.
 	}
 	m.pending.Applied(name, e.Offset)
 	return true

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -203,31 +204,52 @@ func TestABackupTakesNoFloorFromADeletionThatWasRefused(t *testing.T) {
 	}
 }
 
-func TestAnUnsureDeletionOrResetLeavesAGroupAsItWas(t *testing.T) {
-	for name, operations := range map[string][]string{
-		"a deletion": {api.OpDeleteGroup}, "a reset": {api.OpResetGroup}, "a deletion and a new start": {api.OpDeleteGroup, api.OpCreateGroup},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := begin(t, sim.Config{})
-			group := s.client.DefineGroup(api.OpCreateGroup, &api.GroupDefinition{Name: "mailers", Streams: orders, Start: []uint64{0}})
-			end := s.client.Append(orders, "backlog").Must().Response.Offset + 1
-			var writes []*api.Write
-			for _, operation := range operations {
-				change := &api.GroupDefinition{Name: group.Name, Streams: orders, Start: []uint64{end}}
-				if operation != api.OpCreateGroup {
-					change.Generation = group.Generation
+// changeGroupUnsurely makes a group, and has only a deposed writer log some operations that start it elsewhere.
+// It returns the group's definitions from before them and from after a recovery.
+func (s *story) changeGroupUnsurely(from, to []uint64, operations ...string) (before, after *api.GroupDefinition) {
+	before = s.client.DefineGroup(api.OpCreateGroup, &api.GroupDefinition{Name: "mailers", Streams: orders, Start: from})
+	var writes []*api.Write
+	for _, operation := range operations {
+		change := &api.GroupDefinition{Name: before.Name, Streams: orders, Start: to}
+		if operation != api.OpCreateGroup {
+			change.Generation = before.Generation
+		}
+		args, _ := change.MarshalVT()
+		writes = append(writes, &api.Write{Name: before.Name, Command: &api.Command{Operation: operation, Args: args}})
+	}
+	survivor, _ := s.deposeWith(writes...)
+	s.rebuildFrom(survivor)
+	s.confirmRecovery()
+	after = new(api.GroupDefinition)
+	answer := s.client.LookupWith(0, &api.Lookup{Filter: &api.Filter{Name: before.Name}, Command: &api.Command{Operation: api.OpGetGroup}}).Must().Response
+	s.expect(after.UnmarshalVT(answer.Result) == nil && after.Generation != 0, "the group is gone")
+	s.client.DefineGroup(api.OpDeleteGroup, after)
+	return before, after
+}
+
+func TestAnUnsureDeletionLeavesAGroupAsItWas(t *testing.T) {
+	s := begin(t, sim.Config{})
+	before, after := s.changeGroupUnsurely([]uint64{0}, nil, api.OpDeleteGroup)
+	s.expect(after.Generation == before.Generation && after.Start[0] == 0, "the group is %v", after)
+}
+
+func TestAnUnsureResetBeginsAGroupAtTheEarlierOfItsStarts(t *testing.T) {
+	for name, operations := range map[string][]string{"a reset": {api.OpResetGroup}, "a new start": {api.OpDeleteGroup, api.OpCreateGroup}} {
+		for _, way := range []string{"forwards", "backwards", "to the oldest"} {
+			t.Run(name+" "+way, func(t *testing.T) {
+				s := begin(t, sim.Config{})
+				early := []uint64{s.client.Append(orders, "backlog").Must().Response.Offset}
+				from, to := []uint64{early[0] + 1}, early
+				switch way {
+				case "forwards":
+					from, to = to, from
+				case "to the oldest":
+					to, early = nil, nil
 				}
-				args, _ := change.MarshalVT()
-				writes = append(writes, &api.Write{Name: group.Name, Command: &api.Command{Operation: operation, Args: args}})
-			}
-			survivor, _ := s.deposeWith(writes...)
-			s.rebuildFrom(survivor)
-			s.confirmRecovery()
-			var got api.GroupDefinition
-			answer := s.client.LookupWith(0, &api.Lookup{Filter: &api.Filter{Name: group.Name}, Command: &api.Command{Operation: api.OpGetGroup}}).Must().Response
-			s.expect(got.UnmarshalVT(answer.Result) == nil && got.Generation == group.Generation && got.Start[0] == 0, "the group is %v", &got)
-			s.client.DefineGroup(api.OpDeleteGroup, group)
-		})
+				before, after := s.changeGroupUnsurely(from, to, operations...)
+				s.expect(after.Generation > before.Generation && slices.Equal(after.Start, early), "the group is %v, and should begin anew at %v", after, early)
+			})
+		}
 	}
 }
 
