@@ -236,5 +236,14 @@ func (l *Ledger) Decode(section []byte) (restore func(), err error) {
 			committed[group] = p
 		}
 	}
-	return func() { l.committed = committed }, err
+	return func() {
+		// A checkpoint doesn't say when an event failed, so its pause counts from now.
+		for _, p := range committed {
+			for stream, b := range p.Backlogs {
+				b.FailedAt = l.now()
+				p.Backlogs[stream] = b
+			}
+		}
+		l.committed = committed
+	}, err
 }

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -28,4 +29,30 @@ func TestAChangeOfWriterNeitherCutsNorLengthensThePauseAfterAFailure(t *testing.
 			s.expect(due*99/100 <= pause && pause <= due+time.Second, "the pause was %v, want %v", pause, due)
 		})
 	}
+}
+
+func TestARestartFromACheckpointKeepsThePauseAfterAFailure(t *testing.T) {
+	const failures = 9
+	s := beginGroup(t, sim.Config{}, 0, 1)
+	var tries []time.Duration
+	s.everyHandler(func(*clientcore.Batch) (time.Duration, int) {
+		tries = append(tries, s.Now())
+		return time.Millisecond, 0
+	})
+	s.producer.Append(job(0), "poison").Must()
+	s.RunUntil(2*time.Minute, func() bool { return len(tries) == failures })
+	s.Run(time.Second)
+	for range 12 { // This brings a checkpoint forward.
+		s.producer.Append("other", strings.Repeat("x", 500_000)).Must()
+	}
+	s.Run(2 * time.Second)
+	for _, n := range s.Nodes {
+		n.Restart()
+		s.Run(time.Second)
+	}
+	restarted := s.Now()
+	s.RunUntil(2*time.Minute, func() bool { return len(tries) > failures })
+	pause, due := tries[failures]-tries[failures-1], timing.FirstRetry<<(failures-1)
+	s.expect(pause >= due*99/100, "the pause was %v, want %v", pause, due)
+	s.expect(tries[failures] <= restarted+due+time.Second, "the try came %v after the restarts", tries[failures]-restarted)
 }
