@@ -128,15 +128,16 @@ func TestAQuotaFailsNoBackupWhicheverFloorItRaises(t *testing.T) {
 				trimTo("ring/", events-1)
 				check(t, c.RemoveNamespace(ctx, "ring/", true))
 			}
-			trimmed := false
+			// A trim may take two steps, and the second may come after the backup.
+			most := 0
 			restored, _, _ := restore(t, take(t, c, func(part *api.BackupPart) {
-				if !trimmed && len(part.GetPage().GetEvents()) > 0 {
-					trimmed = true
+				if most == 0 && len(part.GetPage().GetEvents()) > 0 {
 					trimTo(prefix, events/2)
+					most = len(left(c, "ring/a").Events)
 				}
 			}))
-			if got := left(restored, "ring/a"); len(got.Events) != len(left(c, "ring/a").Events) || !got.StartMayBeTrimmed {
-				t.Errorf("it has %d events for %d, and its start is trimmed: %t", len(got.Events), len(left(c, "ring/a").Events), got.StartMayBeTrimmed)
+			if got, least := left(restored, "ring/a"), len(left(c, "ring/a").Events); len(got.Events) < least || len(got.Events) > most || !got.StartMayBeTrimmed {
+				t.Errorf("it has %d events for %d to %d, and its start is trimmed: %t", len(got.Events), least, most, got.StartMayBeTrimmed)
 			}
 			if got := left(restored, "ring/idle"); len(got.Events) > 0 || got.Last == "" {
 				t.Errorf("the stream that has no event left has %d, and the head %q", len(got.Events), got.Last)
