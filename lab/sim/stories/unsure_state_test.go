@@ -223,7 +223,7 @@ func (s *story) changeGroupUnsurely(from, to []uint64, operations ...string) (be
 	after = new(api.GroupDefinition)
 	answer := s.client.LookupWith(0, &api.Lookup{Filter: &api.Filter{Name: before.Name}, Command: &api.Command{Operation: api.OpGetGroup}}).Must().Response
 	s.expect(after.UnmarshalVT(answer.Result) == nil && after.Generation != 0, "the group is gone")
-	s.client.DefineGroup(api.OpDeleteGroup, after)
+	s.client.DefineGroup(api.OpDeleteGroup, &api.GroupDefinition{Name: after.Name, Streams: orders, Generation: after.Generation})
 	return before, after
 }
 
