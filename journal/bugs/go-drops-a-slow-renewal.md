@@ -1,6 +1,6 @@
 # Go loses a lock when every answer takes over a third of its TTL
 
-**Open.** Rank 314: If every renewal takes over a third of the TTL, and over a second, the Go client and the commands take the lease to be at risk, and give up a lock. Use a TTL of over three times the slowest round trip.
+**Open.** Rank 213: If every renewal takes over a third of the TTL, and over a second, the Go client and the commands take the lease to be at risk, and give up a lock. Use a TTL of over three times the slowest round trip.
 
 **How it shows.** Found while checking [the packages](packages-drop-a-slow-renewal.md) behind a delaying proxy. A lock of 3 s was held with round trips of 0.9 s, and lost with 1.2 s. The holder ends it, so no two hold it.
 
