@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/harborline/tideline/client"
@@ -174,11 +173,7 @@ func (s *suite) injectFaults(ctx context.Context) error {
 		}
 		s.trespass(d)
 		log.Printf("%6.1fs  pause the client in %s", s.now().Seconds(), d.name)
-		s.takeTurn(d, func() {
-			d.process.Process.Signal(syscall.SIGSTOP)
-			outlastLeases(ctx)
-			d.process.Process.Signal(syscall.SIGCONT)
-		})
+		s.takeTurn(d, func() { d.freeze(func() { outlastLeases(ctx) }) })
 	}
 	return s.awaitWork(ctx)
 }

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/harborline/tideline/client"
@@ -99,6 +100,9 @@ type driver struct {
 	waiting map[int]chan reply
 	// worked has, for each kind of work, when the latest that succeeded was begun.
 	worked map[string]time.Duration
+	// awake ends when the process is frozen.
+	awake      context.Context
+	fallAsleep context.CancelFunc
 }
 
 func startDriver(name string, argv, env []string) (_ *driver, err error) {
@@ -106,6 +110,7 @@ func startDriver(name string, argv, env []string) (_ *driver, err error) {
 		name: name, process: exec.Command(argv[0], argv[1:]...), exited: make(chan struct{}),
 		waiting: map[int]chan reply{}, worked: map[string]time.Duration{},
 	}
+	d.awake, d.fallAsleep = context.WithCancel(context.Background())
 	d.process.Env, d.process.Stderr, d.process.SysProcAttr = append(os.Environ(), env...), os.Stderr, nodeAttributes()
 	if d.input, err = d.process.StdinPipe(); err != nil {
 		return nil, err
@@ -165,10 +170,25 @@ func (d *driver) begin(c command) func(context.Context) reply {
 func (d *driver) call(c command) reply { return d.begin(c)(context.Background()) }
 
 // roundTrip waits for a reply that needs no node and no reader. The last release's drivers have no command just for that.
+// It doesn't wait for a frozen driver, so that appends pile up for its thaw.
 func (d *driver) roundTrip() {
-	if lock := d.lastLock.Load(); lock != 0 {
-		d.call(command{Do: "held", Of: int(lock)})
+	d.mu.Lock()
+	awake := d.awake
+	d.mu.Unlock()
+	if lock := d.lastLock.Load(); lock != 0 && awake.Err() == nil {
+		d.begin(command{Do: "held", Of: int(lock)})(awake)
 	}
+}
+
+// freeze stops the process for as long as meanwhile takes.
+func (d *driver) freeze(meanwhile func()) {
+	d.process.Process.Signal(syscall.SIGSTOP)
+	d.fallAsleep()
+	meanwhile()
+	d.process.Process.Signal(syscall.SIGCONT)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.awake, d.fallAsleep = context.WithCancel(context.Background())
 }
 
 func (d *driver) noteWork(kind string, begun time.Duration) {
