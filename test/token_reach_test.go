@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,7 +86,9 @@ func TestATokenThatMayNotReadAGroupsStreamsCannotTouchItsMembers(t *testing.T) {
 	var answer *http.Response
 	eventually(t, "a renewal over HTTP has a known outcome", func() bool { // A node that has sent a slow one twice can't know it.
 		answer = c.https(0, token, "/v1/renew", body)
-		return answer.StatusCode != http.StatusInternalServerError
+		text, err := io.ReadAll(answer.Body)
+		check(t, err)
+		return answer.StatusCode != http.StatusInternalServerError || !strings.Contains(string(text), client.ErrOutcomeUnknown.Error())
 	})
 	if answer.StatusCode != http.StatusForbidden {
 		t.Errorf("over HTTP it got %s", answer.Status)
