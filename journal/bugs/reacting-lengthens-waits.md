@@ -20,6 +20,6 @@ Since [heartbeats go at least every 100 ms](late-timers-pass-with-a-long-suspici
 | `5n-3z-load50-stall10s-nofault` | It is near the limit. It failed at f050fa20, with 621 ms against 458, and now passes with 536. |
 | `5n-3z-load50-stall60s-frozen` | This bug, as before. On 13 of 15 seeds the default's figures are the same at both commits. Of five sets of three seeds, two failed then and three do now: seed 1's longest wait went from 1.0 to 2.3 s. Seed 10's is 2.2 s at both. |
 
-That last cell also fails for its time short of a zone, which flatters the control. On some seeds, at both commits, the control never replaces the frozen follower, probably because it judges that it has no room. The map then still has three zones, and that is what is counted.
+A whole sweep then failed in the first and the last of these, and in no other. That last cell also fails for its time short of a zone, which flatters the control. On some seeds, at both commits, the control never replaces the frozen follower, probably because it judges that it has no room. The map then still has three zones, and that is what is counted.
 
 **Test.** `TestReactingToStallsMakesNoWaitMuchLonger`, a slow test that is expected to fail. It plays one cell of the sweep, on one set of seeds after another until one fails. Two of the first four sets do. The crash needs a simulated hour, so only `make sim-noisy` shows it.

@@ -16,7 +16,7 @@ With these, 400 seeds passed in a build where every one ends in a catastrophe, a
 The rolling upgrade failed with "the client in python has had no entry". The record shows no stuck watch. It took 35 to 100 events a second, of 130, and fell 198 s behind. Once the load stopped it took 580.
 The suite asks a driver for one event at a time, so each costs a round trip through that process's busy event loop.
 
-**New:** each append first waits for two round trips that touch no node and no reader. A starved driver thus slows its own load. A watch that is slow in itself still falls behind and fails, which the first form of the suite let pass.
+**New:** each append first waits for two round trips that touch no node and no reader. A starved driver thus slows its own load. One that the suite has frozen doesn't, as a second review asked. A watch that is slow in itself still falls behind and fails, which the first form of the suite let pass.
 
 ## Through the balancers
 

@@ -326,3 +326,21 @@ func TestAHolderKeepsItsLeaseWhenASplitInHalvesMovesToItsNodeAsTheOtherRestarts(
 	s.cutMachines(machines, 20*time.Second, s.Others(with)...)
 	s.expectNoExpiry()
 }
+
+// Seed 944005999 met two such restarts within a TTL of a second.
+func TestNodesThatReturnFromACleanStopDelayNoExpiry(t *testing.T) {
+	if knownbug.Expect(t, "return-from-a-stop-delays-an-expiry", `L1: .* is live after`) {
+		return
+	}
+	const ttl = time.Minute
+	s := newStory(t, sim.Config{})
+	_, follower, _ := s.cast()
+	s.client.Register(billing, "dead", ttl).Must()
+	for end := s.Now() + ttl + 2*time.Second; s.Now() < end; s.Run(500 * time.Millisecond) {
+		follower.Terminate()
+		s.until(func() bool { return !follower.Running() })
+		s.Run(500 * time.Millisecond)
+		follower.Start()
+	}
+	s.expect(s.countExpiries() == 1, "the dead lease has not expired")
+}
