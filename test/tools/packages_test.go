@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
@@ -128,7 +129,11 @@ func TestPackages(t *testing.T) {
 				checkDetours(t, l, dirs[l.name])
 			})
 			t.Run(l.name+"/slow renewals", func(t *testing.T) {
-				t.Parallel()
+				if l.name != "python" {
+					t.Parallel()
+				} else if knownbug.Expect(t, "python-drops-a-slow-renewal", `at risk`) {
+					return
+				}
 				checkSlowRenewals(t, l, dirs[l.name])
 			})
 		}

@@ -3,10 +3,10 @@ import contextlib
 import hashlib
 import itertools
 import uuid
-from collections.abc import Coroutine, Mapping
+from collections.abc import Mapping
 from copy import deepcopy
 from time import monotonic
-from typing import Any, Self
+from typing import Self
 
 from . import tideline_pb2 as api
 from ._cluster import SPARE_LIFE, Cluster
@@ -86,59 +86,39 @@ class Lease:
     async def _keep(self) -> None:
         while not (self._cluster.closed or self.error):
             await asyncio.sleep(self._renewed + self._ttl / 3 - monotonic())
-            await self._renew()
+            if await self._renew(0, detour=False):
+                continue
+            # The client's node may only look well, and a spare may reach a frozen one. So neither waits for the other.
+            ways = [self._cluster.spawn(self._insist(detour)) for detour in (False, True)]
+            try:
+                done, _ = await asyncio.wait(ways, return_when=asyncio.FIRST_COMPLETED)
+                done.pop().result()
+            finally:
+                for way in ways:
+                    way.cancel()
 
-    async def _renew(self) -> None:
-        """Makes tries until one settles it. A slow try holds up no other, and its answer still counts."""
-        cluster, settled = self._cluster, asyncio.Event()
-        tasks: set[asyncio.Task[None]] = set()
+    async def _insist(self, detour: bool) -> None:
+        for tries in itertools.count(1):
+            await pause()
+            if self._cluster.closed or await self._renew(tries, detour):
+                return
 
-        def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-            task = cluster.spawn(work)
-            tasks.add(task)
-            task.add_done_callback(tasks.remove)
-            return task
-
-        async def attempt(tries: int, detour: bool) -> None:
-            patience = min(self._ttl / 6 * min(1 + tries // cluster.lap / 2, 3), SPARE_LIFE)
-            await asyncio.wait([spawn(self._try(tries, detour, patience, settled))], timeout=patience)
-
-        async def insist(detour: bool) -> None:
-            for tries in itertools.count(1):
-                await pause()
-                await attempt(tries, detour)
-
-        try:
-            await attempt(0, detour=False)
-            if not settled.is_set():
-                # The client's node may only look well, and a spare may reach a frozen one. So neither way waits.
-                spawn(insist(detour=False))
-                spawn(insist(detour=True))
-                await settled.wait()
-        finally:
-            for task in tasks:
-                task.cancel()
-
-    async def _try(self, tries: int, detour: bool, patience: float, settled: asyncio.Event) -> None:
-        """Makes one try, at the client's node or on a detour to each other in turn."""
-        cluster, sent, node, retiring = self._cluster, monotonic(), None, None
-        # Answers that each take over half the TTL could not keep the lease.
-        deadline = sent + min(self._ttl / 2, SPARE_LIFE)
+    async def _renew(self, tries: int, detour: bool) -> bool:
+        """Makes one try, at the client's node or on a detour to each other in turn. Reports whether that settles it."""
+        cluster, sent, node = self._cluster, monotonic(), None
+        laps = tries // cluster.lap
+        deadline = sent + min(self._ttl / 6 * min(1 + laps / 2, 3), SPARE_LIFE)
         try:
             node = cluster.spare(cluster.addr_after(tries)) if detour else await cluster.current(deadline)
-            retiring = asyncio.get_running_loop().call_later(patience, cluster.retire, node)
             await node.unary("Renew", self._name, deadline - monotonic())
             self._renewed = max(self._renewed, sent)
         except TidelineError as error:
             if node and error.code == "DEADLINE_EXCEEDED":
                 cluster.retire(node)
             if error.code not in ("NOT_FOUND", "ALREADY_EXISTS", "UNAUTHENTICATED", "PERMISSION_DENIED"):
-                return
+                return False
             self.error = self.error or LeaseLostError(error.code, error.message)
-        finally:
-            if retiring:
-                retiring.cancel()
-        settled.set()
+        return True
 
     async def update(
         self, *, endpoint: str | None = None, meta: Mapping[str, str] | None = None, draining: bool | None = None
