@@ -27,3 +27,23 @@ Two more runs, one of them under the race detector, were abandoned with failures
 | Many tests ran out of time. | Five suites ran at once, each on about a sixth of its lane's cores. | None. `make race` now runs half as many tests at once, for headroom. |
 
 Under that overload `TestCommands` also lost a lease of 3 s, so a host that is starved as badly would still fail CI. The conformance suite draws its load at random, and can't be replayed.
+
+## A second loop
+
+Two suites at a time ran on five cores for 85 minutes, beside builds and simulations, from 242724a3 through the commits that followed. The aim of 20 runs was missed again, and the race detector was not looped.
+
+| form | runs (failed) |
+| --- | --- |
+| `./test` | 8 (2) |
+| `./test`, slow | 4 (0) |
+| tools | 4 (1) |
+| packages | 5 (0) |
+| `internal/backup`, with the slow tests | 7 (1) |
+| eleven other packages, with their slow tests | at least 7 each (0) |
+
+| failure | cause | fix |
+| --- | --- | --- |
+| The rolling upgrade: a Python watch had no new event. | [The suite's load outran a starved driver.](the-last-changes-to-tests.md#the-conformance-suites-load) | The load waits for the driver. |
+| A denied renewal over HTTP got 500. | That is the code of an unknown outcome. Nodes had just stalled, so the renewal was probably sent twice. | The test repeats it after that outcome, and still wants 403. |
+| A restored stream had 32 events, and its source 30. | A quota's trim can take two steps, and the second came after the backup. One of 215 further runs showed that at the source. | The count must lie between the source's during the backup and at the end. |
+| `TestRegisterStopsItsCommandWhenItCannotRenew` got no line from its command, once. | **Not shown.** Probably the starved command was killed before its trap ran, since it has 450 ms, and `register` then waited for the frozen nodes. The log doesn't prove that it was stopped. With 24 clusters on two cores, all 84 runs that got as far as the freeze passed. 15 others failed before it. | None. |
