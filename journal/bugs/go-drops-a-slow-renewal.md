@@ -6,7 +6,7 @@
 
 **Cause.** A try ends after the lease's interval, or a second if that is more (`clientcore/lease.go`), and its answer is then ignored. Answers within half the TTL would be enough to keep the lease.
 
-**What could be done.** Keep a try that has timed out listening beside the next, as the packages do. A longer timeout alone would put off the new try that replaces a lost one.
+**What could be done.** Keep a try that has timed out listening beside the next, as TypeScript does. In Python that [choked a busy process](python-renewals-choke-after-a-stall.md). A longer timeout alone would put off the new try that replaces a lost one.
 
 **What was tried.** Nothing yet.
 

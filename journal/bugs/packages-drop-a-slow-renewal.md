@@ -1,8 +1,10 @@
 # The packages lost a lock when every answer took over a sixth of its TTL
 
+**Fixed** in TypeScript. Python's fix [did more harm](python-renewals-choke-after-a-stall.md) and was undone, so there it is [open](python-drops-a-slow-renewal.md).
+
 **How it showed.** Found by reading, and shown on three nodes behind a proxy that delayed both ways. Each client held a lock of 3 s for 20 s:
 
-| round trip | TypeScript and Python, before | after | Go, with `OnlyAddrs` |
+| round trip | TypeScript and Python, before | with the fix | Go, with `OnlyAddrs` |
 | --- | --- | --- | --- |
 | 0.3 s | held | held | held |
 | 0.65 and 0.9 s | lost | held | held |
@@ -16,4 +18,4 @@ Registrations and members renew by the same code.
 
 **Cost.** While renewals go unanswered, a lease has up to about six under way instead of two. They are sent no more often.
 
-**Test.** `TestPackages`, "slow renewals".
+**Test.** `TestPackages`, "node/slow renewals".

@@ -15,7 +15,6 @@ import (
 	"testing"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
@@ -128,15 +127,12 @@ func TestPackages(t *testing.T) {
 				t.Parallel()
 				checkDetours(t, l, dirs[l.name])
 			})
-			t.Run(l.name+"/slow renewals", func(t *testing.T) {
-				if l.name != "python" {
-					t.Parallel()
-				} else if knownbug.Expect(t, "python-drops-a-slow-renewal", `at risk`) {
-					return
-				}
-				checkSlowRenewals(t, l, dirs[l.name])
-			})
 		}
+		t.Run("node/slow renewals", func(t *testing.T) {
+			t.Parallel()
+			checkSlowRenewals(t, dirs["node"])
+		})
+		t.Run("python/unanswered renewals", func(t *testing.T) { checkUnansweredRenewals(t, dirs["python"]) })
 		t.Run("node/calls that are reset together", func(t *testing.T) { checkResets(t, dirs["node"]) })
 		t.Run("node/slow uplink", func(t *testing.T) { checkSlowUplink(t, dirs["node"]) })
 		t.Run("workers from git", func(t *testing.T) {
