@@ -6,7 +6,7 @@ import subprocess
 import sys
 import time
 
-from tideline import Tideline, TidelineError
+from tideline import Tideline, TidelineError, api
 
 ADDR, DIRECT, BIN = (os.environ[name] for name in ("ADDR", "DIRECT", "BIN"))
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -68,6 +68,26 @@ async def hold(_):
             return True, f"{lease.error or 'at risk'} after {held:.1f} s"
         await asyncio.sleep(0.01)
     return False, "held"
+
+
+async def close(direct):
+    """A handler closes its own client at the third event of a batch."""
+    client, reached = Tideline(ADDR), asyncio.Event()
+
+    async def handle(event):
+        if event.data == b"last":
+            reached.set()
+            await (asyncio.Future() if CONTROL else client.close())
+
+    await direct.append("jobs/a", "one", "two", "last")
+    member = asyncio.create_task(client.consume("workers", "jobs/", handle, ttl=600))
+    await reached.wait()
+    if CONTROL:
+        await client.close()
+    await asyncio.gather(member, return_exceptions=True)
+    await asyncio.sleep(3)  # A leave has 2 s.
+    [group] = (await direct.call("Groups", api.GroupsRequest(group="workers"), api.GroupsResponse)).groups
+    return bool(group.members), f"{len(group.members)} members, {group.lag.events} events unacknowledged"
 
 
 async def main():
