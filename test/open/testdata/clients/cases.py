@@ -90,6 +90,36 @@ async def close(direct):
     return bool(group.members), f"{len(group.members)} members, {group.lag.events} events unacknowledged"
 
 
+FAREWELL = """import asyncio, os, tideline
+async def main():
+    client, begun = tideline.Tideline(os.environ["ADDR"], timeout=3), asyncio.Event()
+    async def work():
+        try:
+            begun.set()
+            await asyncio.Future()
+        finally:
+            await client.append("audit", "ended")
+    await client.get("key")
+    task = asyncio.create_task(work())
+    await begun.wait()
+    if os.environ.get("CONTROL") == "1":
+        task.cancel()
+        await asyncio.wait([task])
+    print(flush=True)
+asyncio.run(main())"""
+
+
+async def farewell(_):
+    """A program's task appends in its `finally` when `asyncio.run` ends. Its client's timeout is 3 s."""
+    program = await asyncio.create_subprocess_exec(sys.executable, "-B", "-c", FAREWELL, stdout=subprocess.PIPE)
+    assert await program.stdout.readline()
+    try:
+        return False, f"exit status {await asyncio.wait_for(program.wait(), 10)}"
+    except TimeoutError:
+        program.kill()
+        return True, "still running 10 s after its main function returned"
+
+
 async def main():
     bug, text = await globals()[sys.argv[1]](Tideline(DIRECT))
     print("BUG" if bug else "OK", text, flush=True)
