@@ -8,6 +8,11 @@
 
 **What was tried.** Each try ran on for half the TTL beside the later ones, as in TypeScript. That held the lock with round trips of 1.4 s. But a process with thousands of leases then [never recovered from a short stall](python-renewals-choke-after-a-stall.md), which is worse, so it was undone.
 
-**What could be done.** Let only the first try run on, with no task or timer of its own, and bound the tries that a whole client has under way. Measure that with thousands of leases and a stall. A longer deadline alone would put off the detour around a frozen node.
+**What to try next.** The tester's patch, which came too late to be proved, has two parts:
+
+- Only the first try runs on, for half the TTL or 5 s, in the task that keeps the lease. A timer begins the two other ways after a sixth of the TTL.
+- Each client has two semaphores of 128, which bound the repeated tries at its node and on detours.
+
+Each part by itself, the second on top of the undone fix, held a lock of 3 s with round trips of 1.3 s, and recovered from the stall within 20 s with 5,000 leases. Together they did so with 7,000, where today's package doesn't. Those were few runs. The package's own tests were not run, nor was the slow link with both parts. The first part adds a task to a lease whose renewals go unanswered, which "python/unanswered renewals" may count.
 
 **Test.** `make test-open BUGS=python-drops-a-slow-renewal` is expected to fail.

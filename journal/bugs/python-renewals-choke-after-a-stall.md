@@ -8,6 +8,8 @@
 
 **Fix.** A lease has at most two tries under way, as before: one at the client's node, and one on a detour. Side by side, the same case then ended with no lease at risk and 210 MB, against 5,000 and 1,005 MB. A process that lacks the CPU for its renewals still falls behind: one that shared its core with compilers recovered from the stall, and later had all its leases at risk.
 
+**Left.** The overlap brought an older weakness down to 3,000 leases. Without it, the tester's Python process still choked with 7,000. TypeScript choked with 5,000, with or without its overlap, so that stays. Neither has an expected-fail test, since the size depends on the machine. [A bound on each client's tries](python-drops-a-slow-renewal.md) is the next thing to try.
+
 **Cost.** Python [drops a slow renewal](python-drops-a-slow-renewal.md) again.
 
 **Test.** `TestPackages`, "python/unanswered renewals", counts the tasks that each lease keeps while no node answers it. The choking itself depends on the machine's speed, so no test stages it.
