@@ -69,3 +69,24 @@ The whole of `workloads/failover.json`, three runs each in turn, on 32 cores tha
 | Changes of epoch when calm | 204, 292, 265 | 265, 283, 293 |
 
 No run lost an append or a live lease, or had a violation. Three pairs can't tell these differences from noise, and the earlier timing's longer failovers did not recur. Each run's longest wait fell outside its faults. A whole run of 70c76e6a took 6 to 7 s longer in both sound pairs, outside the load. Neither is traced.
+
+## ac492701 against a2e46cfa
+
+The same method. The host withheld more CPU in every run than in the last section's sound pairs, and unevenly, so no pair is as sound as those. Waits are in ms.
+
+| | a2e46cfa | ac492701 |
+| --- | --- | --- |
+| CPU that the host withheld, s | 78, 13, 12 | 33, 30, 21 |
+| Longest append wait: silent node | 167, 100, 102 | 114, 162, 110 |
+| Leader frozen | 357, 553, 106 | 120, 166, 208 |
+| SIGKILL | 207, 129, 151 | 172, 521, 2,994 |
+| SIGTERM | 183, 87, 98 | 130, 79, 69 |
+| Whole run | 656, 553, 205 | 331, 902, 2,994 |
+| Calm median | 16.7, 14.2, 14.9 | 14.7, 15.6, 13.7 |
+| Calm p99 | 321, 64, 74 | 55, 364, 77 |
+| Server cores | 11.7, 11.6, 11.6 | 11.5, 11.5, 11.4 |
+| Changes of epoch when calm | 233, 260, 237 | 250, 241, 254 |
+
+Each run acknowledged all of its 21 million appends, with no violation and no live lease lost.
+
+SIGKILL was worse in two pairs. The node is killed at 70 s and started again at 80 s. In ac492701's third run, each second from 84 to 89 had an append that waited 1.6 to 3.0 s, so those waits followed the restart. That fault had 471 changes of epoch, against 280 to 302 in the other five runs. In its second run, the 521 ms was at 73 s, and the 902 ms at 116 s, when calm. None of this is traced, and three pairs can't tell whether the code or the host caused it.
