@@ -3,7 +3,6 @@ package test
 import (
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/harborline/tideline/internal/localcluster"
 )
@@ -18,30 +17,23 @@ const stubbornJob = `trap "" TERM
 // tidyJob runs until SIGTERM, and says when it gets that.
 const tidyJob = `trap 'echo {\"type\": \"tidied\"}; exit' TERM
 	echo '{"type": "started"}'
-	for i in $(seq 600); do sleep 0.1; done`
+	for i in $(seq 200); do sleep 0.1; done`
 
 func TestRegisterStopsItsCommandWhenItCannotRenew(t *testing.T) {
 	t.Parallel()
-	// SIGKILL follows SIGTERM after 15% of this, whether or not the command has had a CPU for its trap.
-	const ttl = 20 * time.Second
 	c := startCluster(t, localcluster.Config{})
-	began := time.Now()
-	holder := c.start("register", "locks", "nightly", "--endpoint", "here:0", "--ttl", ttl.String(), "--if-absent", "--", "sh", "-c", tidyJob)
+	holder := c.start("register", "locks", "nightly", "--endpoint", "here:0", "--ttl", "3s", "--if-absent", "--", "sh", "-c", tidyJob)
 	holder.next("registered")
 	holder.next("started")
 	for _, n := range c.Nodes() {
 		n.Pause()
 	}
-	select {
-	case text := <-holder.lines:
-		if took := time.Since(began); holder.parse(text).Type != "tidied" || took < ttl*7/10 {
-			t.Errorf("the command printed %s after %v", text, took)
-		}
-	case <-time.After(ttl):
-		t.Error("the command has not tidied up within the TTL")
-	}
+	stopped := holder.parse(<-holder.lines)
 	for _, n := range c.Nodes() {
 		n.Resume()
+	}
+	if stopped.Type != "tidied" {
+		t.Errorf("the command printed %+v", stopped)
 	}
 	holder.fails("the lease was not renewed in time")
 }

@@ -46,7 +46,7 @@ Two suites at a time ran on five cores for 85 minutes, beside builds and simulat
 | The rolling upgrade: a Python watch had no new event. | [The suite's load outran a starved driver.](the-last-changes-to-tests.md#the-conformance-suites-load) | The load waits for the driver. |
 | A denied renewal over HTTP got 500. | That is the code of an unknown outcome. Nodes had just stalled, so the renewal was probably sent twice. | The test repeats it after that outcome, and still wants 403. |
 | A restored stream had 32 events, and its source 30. | A quota's trim can take two steps, and the second came after the backup. One of 215 further runs showed that at the source. | The count must lie between the source's during the backup and at the end. |
-| `TestRegisterStopsItsCommandWhenItCannotRenew` got no line from its command, once. | **Not shown.** Probably the starved command was killed before its trap ran, since it has 450 ms, and `register` then waited for the frozen nodes. The log doesn't prove that it was stopped. With 24 clusters on two cores, all 84 runs that got as far as the freeze passed. 15 others failed before it. | The test has a longer TTL: see below. |
+| `TestRegisterStopsItsCommandWhenItCannotRenew` got no line from its command, once. | **Not shown.** Probably the starved command was killed before its trap ran, since it has 450 ms, and `register` then waited for the frozen nodes. The log doesn't prove that it was stopped. With 24 clusters on two cores, all 84 runs that got as far as the freeze passed. 15 others failed before it. | None: see below. |
 
 ### The command that didn't tidy up
 
@@ -59,4 +59,4 @@ The test wanted a shell to run its trap in the 450 ms between SIGTERM and SIGKIL
 
 With that right, none of 360 holders of 3 s missed its trap, 40 of them beside 150 busy loops. The run that failed probably had the right too, so its cause is still an inference.
 
-The test now has a TTL of 20 s, which gives the trap 3 s, and it resumes the nodes even if no line comes. It no longer notices a SIGTERM that is late by between 450 ms and 3 s. But it now bounds the signal's time on both sides: of four broken programs, it fails all, and the old test passed the two that signalled at half the TTL and after the TTL.
+A form with a TTL of 20 s was tried, which gives the trap 3 s. It also bounded the signal's time on both sides: of four broken programs it failed all, and the test passes the two that signalled at half the TTL and after the TTL. It was not kept. It missed a SIGTERM that is late by between 450 ms and 3 s, and nothing showed the test to be wrong.
