@@ -20,6 +20,8 @@
 
 The process needs a quarter of a core when idle, and got 0.18 and 0.14. A freeze has a third of its clients close their connections and dial at once, which stalls the loop that all their renewals run on. With the shorter stall, each loser had time for only two finished dials, and none was answered while the balancer still used the frozen node. With the longer one, tries timed out for every client, and each failure added dials. The cluster is not the delay: in a run that lost every lock, the shards had moved 130 ms after the freeze. Each holder ended its own lock at its TTL, as it must. Nothing was changed, since the one small idea, the last row, gained nothing. TypeScript was not traced.
 
+**Left.** On busy cores, [5 of 40 later runs](../reviews/the-scripts-at-ac492701.md#locks-behind-haproxy) lost locks, and one of those holders was not starved. It shows too seldom for a test that is expected to fail.
+
 **Cost.** Up to twice the renewals while they fail.
 
 **Test.** `TestPackages`, "awkward node".
