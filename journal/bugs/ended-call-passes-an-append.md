@@ -1,6 +1,6 @@
-# A call that has just ended can drop one append of a producer, and store the next
+# A call that had just ended could drop one append of a producer, and store the next
 
-**Open.** Rank 320: When a producer leaves a node that is slow or paused, an append that it resends can end as unknown at once, and is then not stored though later ones are. Nothing acknowledged is lost. Read the stream to see whether it is there.
+**How it showed.** When a producer left a node that was slow or paused, an append that it resent could end as unknown at once, and was then not stored though later ones were. Nothing acknowledged was lost.
 
 **Found by** `make chaos` on a starved machine, seeds 843692689 and 843692697. A few appends over gRPC were told that "the shard no longer remembers whether an earlier attempt took effect", with no disk full and under 3,000 appends waiting. Three nodes that are paused in turn, for 0.7 s of every 1.5 s, show it too: up to 5 of 90,000 appends, in one run of six at ac492701, and in the one run each at 242724a3 and a2e46cfa.
 
@@ -8,6 +8,8 @@
 
 [The API's third reason](../../docs/api.md#producers) for such an answer covers the case in its words. But nothing had stood in that append's way, and `Producer.Abandon` takes the newest first to prevent just this.
 
-**What was tried.** It was found after the code was frozen. The test passes if `startAll` returns the error of a producer's call that has ended, before it starts a message. That was not proved on real nodes, where the race is too rare for three clean runs to tell.
+**Fix.** A producer's call that has ended starts no further message. That is not proved on real nodes, where the race is too rare for a few clean runs to tell.
 
-**Test.** `TestACallThatHasEndedSendsNoAppendPastOneThatItDropped` is expected to fail.
+**Cost.** One look at the call's context for each message of a producer. It was not timed.
+
+**Test.** `TestACallThatHasEndedSendsNoAppendPastOneThatItDropped`.

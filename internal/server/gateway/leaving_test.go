@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -68,9 +67,6 @@ func (c notingConn) Send(r *api.Request) {
 
 // A shard never takes a sequence below one that it has stored, so the caller would resend the first in vain.
 func TestACallThatHasEndedSendsNoAppendPastOneThatItDropped(t *testing.T) {
-	if knownbug.Expect(t, "ended-call-passes-an-append", `append \d+ was sent, though the call's end had dropped \d+`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		const stalledAt, answersAt = 800 * time.Millisecond, 900 * time.Millisecond
 		var sequences sync.Map

@@ -264,6 +264,10 @@ func startAll[Request any](p *pipeline, requests []Request, price int, timeout t
 	if len(requests) > api.MaxManyRequests {
 		return errTooManyRequests
 	}
+	if p.producer != nil && p.ctx.Err() != nil {
+		// The call's end may have dropped an earlier append, which could never be stored once one of these is.
+		return toStatus(p.ctx.Err())
+	}
 	if err := p.reserveOutcomes(len(requests), price); err != nil {
 		// An earlier call may yet store some of these, so they can't be refused.
 		p.cantStart = status.Error(codes.Unavailable, status.Convert(err).Message())
