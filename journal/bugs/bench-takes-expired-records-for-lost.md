@@ -2,7 +2,7 @@
 
 **Open.** Rank 376: With a retention shorter than its run, `tideline bench` can fail with P1a or P1f, saying that its read-back went past some entries. If those are older than the retention, they had just expired, and nothing is lost.
 
-**Found by** `make chaos` on a starved machine, seeds 843692704 and 843692707, and seed 843692684 at both ac492701 and 242724a3. The entries were 30 to 34 s old, with a retention of 20 s.
+**Found by** `make chaos` on a starved machine, in 843692704 and several later seeds, and in seed 843692684 at both ac492701 and 242724a3. The entries were 30 to 44 s old, with a retention of 20 s.
 
 **Cause.** If a shard's horizon rises during a read of several steps, the page lacks the records that have expired. It states the horizon at which it began, and `thinned_below`, as promised. The read-back ignores that field, and takes the page for complete from its horizon.
 
