@@ -90,3 +90,22 @@ The same method. The host withheld more CPU in every run than in the last sectio
 Each run acknowledged all of its 21 million appends, with no violation and no live lease lost.
 
 SIGKILL was worse in two pairs. The node is killed at 70 s and started again at 80 s. In ac492701's third run, each second from 84 to 89 had an append that waited 1.6 to 3.0 s, so those waits followed the restart. That fault had 471 changes of epoch, against 280 to 302 in the other five runs. In its second run, the 521 ms was at 73 s, and the 902 ms at 116 s, when calm. None of this is traced, and three pairs can't tell whether the code or the host caused it.
+
+Three more pairs followed, by the same method on a fresh machine. The host was noisy again, and withheld 25 s or more in five of the six runs.
+
+| Pairs 4 to 6 | a2e46cfa | ac492701 |
+| --- | --- | --- |
+| CPU that the host withheld, s | 250, 59, 25 | 112, 103, 4 |
+| Longest append wait: silent node | 199, 119, 99 | 115, 100, 105 |
+| Leader frozen | 867, 124, 102 | 149, 124, 85 |
+| SIGKILL | 136, 102, 118 | 216, 218, 114 |
+| SIGTERM | 131, 113, 82 | 107, 135, 77 |
+| Whole run | 867, 230, 190 | 216, 220, 148 |
+| Calm median | 22.9, 15.5, 13.9 | 16.5, 17.0, 12.4 |
+| Calm p99 | 232, 59, 50 | 67, 70, 40 |
+| Server cores | 11.2, 11.4, 11.5 | 11.3, 11.3, 11.6 |
+| Changes of epoch when calm | 336, 260, 254 | 227, 226, 264 |
+
+Each of these runs also acknowledged all of its appends, with no violation and no live lease lost.
+
+Waits as long as 521 and 2,994 ms did not recur on ac492701, but SIGKILL was again worse in two pairs. Both of those waits, 216 and 218 ms, were at 80 s, the second of the restart. The fault had 274 to 315 changes of epoch on ac492701, and 279 to 285 on a2e46cfa. Over all six pairs, SIGKILL was worse on ac492701 in four, with a median of 217 ms against 132. None of this is traced, and these runs neither show a regression nor rule one out.
