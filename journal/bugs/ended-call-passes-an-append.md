@@ -8,7 +8,7 @@
 
 [The API's third reason](../../docs/api.md#producers) for such an answer covers the case in its words. But nothing had stood in that append's way, and `Producer.Abandon` takes the newest first to prevent just this.
 
-**Fix.** A producer's call that has ended starts no further message. That is not proved on real nodes, where the race is too rare for a few clean runs to tell.
+**Fix.** A producer's call that has ended starts no further message. In five runs on real nodes under pauses, a trial build with such a check dropped no append in this way, where the build without it dropped 70. An independent test of the fix found nothing wrong in 7 million appends, but its faults didn't show the bug without the fix either.
 
 **Cost.** One look at the call's context for each message of a producer. It was not timed.
 
