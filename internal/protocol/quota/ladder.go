@@ -70,7 +70,7 @@ type part struct {
 	entry int
 }
 
-// A shardLadder is that of one part. Each rung is at one of its cuts.
+// A shardLadder is that of one part. Each rung is at one of its cuts, of which those that have been given up are dropped.
 type shardLadder struct {
 	ladder
 	part
@@ -80,24 +80,26 @@ type shardLadder struct {
 // countLadders gives a namespace's survey the ladder of each shard that this node writes.
 func (m *Meter) countLadders(a *Account, now time.Duration, sm *shardmap.Map, shards []Shard) {
 	v := &a.survey
-	if v.complete && v.round != 0 {
+	if v.round == 0 {
+		v.ladders, v.sum, v.counted = nil, nil, map[part]bool{}
+	} else if v.complete {
 		return
 	}
-	v.ladders, v.sum, v.complete = nil, nil, true
+	v.sum, v.complete = slices.Clone(v.sum), true // The last report has the old sum.
 	mapAge := sm.Age - sm.AgeStep() // A mark may have been left just before a step.
 	for id, s := range shards {
 		for _, entry := range a.entries {
-			if !s.Serving() {
+			p := part{record.ShardID(id), entry}
+			if !s.Serving() || v.counted[p] {
 				continue
 			}
-			p := part{record.ShardID(id), entry}
 			within := record.Range{From: max(sm.Shards[id].AgedIn(entry), a.decided[p]), To: history.Unbounded}
 			if v.below != nil {
 				within.To = v.below[id]
 			}
 			count := s.CountExactly(sm.Table[entry].Prefix, within)
 			if count.At < v.since {
-				v.complete = v.complete && (count.Failing || v.counted[p])
+				v.complete = v.complete && count.Failing
 				continue
 			}
 			cuts := count.Cuts
@@ -124,15 +126,20 @@ func (m *Meter) countLadders(a *Account, now time.Duration, sm *shardmap.Map, sh
 // decideTrims chooses floors that leave this writer's shards, together, at least what their ladders have up to a place.
 // What one keeps beyond its share the next may give up, but only of the same rung, so that rounding doesn't add up.
 func (a *Account) decideTrims(keep float64, shards []Shard) {
-	var spare int64
+	var spare, excess int64 // An earlier answer of this round may have had some give up more than their share.
 	for _, l := range a.survey.ladders {
+		excess += int64(l.cuts[0].Bytes) - int64(l.at(keep))
+	}
+	for n, l := range a.survey.ladders {
 		if !shards[l.shard].Serving() {
 			continue
 		}
-		share := int64(l.at(keep))
-		least := uint64(max(share-spare, int64(l.at(math.Floor(keep)))))
+		has, share := int64(l.cuts[0].Bytes), int64(l.at(keep))
+		least := uint64(min(has, max(share-spare, has-excess, int64(l.at(math.Floor(keep))))))
 		i := sort.Search(len(l.cuts), func(i int) bool { return l.cuts[i].Bytes < least }) - 1
-		if spare += int64(l.cuts[i].Bytes) - share; i > 0 {
+		kept := int64(l.cuts[i].Bytes)
+		if spare, excess = spare+kept-share, excess-(has-kept); i > 0 {
+			a.survey.ladders[n].cuts = l.cuts[i:]
 			a.decided[l.part] = max(a.decided[l.part], l.cuts[i].Offset)
 		}
 	}

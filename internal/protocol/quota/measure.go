@@ -64,7 +64,7 @@ func (m *Meter) measureSome(sm *shardmap.Map, shards []Shard) {
 	if !slices.Equal(written, m.written) {
 		for _, a := range m.accounts {
 			a.forgetMeasurement()
-			a.survey = survey{} // A shard that has moved would count twice.
+			a.survey.abandon() // A shard that has moved would count twice.
 		}
 	}
 	m.hasServed = m.hasServed || len(written) > 0

@@ -129,7 +129,8 @@ func (a *Account) set(n shardmap.Namespace, writers int, isNew bool, now time.Du
 			a.assumeEmptyAt = now + timing.QuotaWait
 		}
 	}
-	a.Namespace, a.entries, a.survey = n, nil, survey{}
+	a.Namespace, a.entries = n, nil
+	a.survey.abandon()
 	a.decided = map[part]record.Offset{}
 	a.forgetMeasurement()
 	a.findRoom()

@@ -73,12 +73,17 @@ type survey struct {
 	// Only events below these offsets count, and only if they were still there since then.
 	below []record.Offset
 	since time.Duration
-	// The leader's answer is about these very ladders, so they stand once they are complete.
+	// Other writers trim by what these ladders say this one will keep, so each stands for the whole round.
 	ladders  []shardLadder
 	sum      ladder
 	complete bool
-	// counted has the parts that have had a count. One that is being counted yet again holds up no round.
+	// counted has the parts that have had a count.
 	counted map[part]bool
+}
+
+// abandon has the writer count and trim nothing more in this round.
+func (v *survey) abandon() {
+	*v = survey{asked: v.asked, round: v.round, since: v.since, complete: true}
 }
 
 // followSurvey takes up what an answer asks for.
@@ -95,7 +100,7 @@ func (m *Meter) followSurvey(a *Account, now time.Duration, total peer.UseTotal)
 	switch {
 	case total.Round == 0:
 	case i < 0:
-		a.survey.complete = true // It can't tell what it had then, so it counts nothing in this round.
+		a.survey.abandon() // It can't tell what it had then.
 	default:
 		a.survey.below = m.reported[i].applied
 	}
