@@ -1,6 +1,6 @@
 # A test of a full node needed a fast machine under the race detector
 
-**How it showed.** `TestAFullNodeTakesRoomBackFromForwardedWatches` timed out once in `make race`, at a load average of 160, while a token's subscriptions were being answered.
+**How it showed.** A run of CI found it. `TestAFullNodeTakesRoomBackFromForwardedWatches` timed out once in `make race`, at a load average of 160, while a token's subscriptions were being answered.
 
 **Cause.** The test makes 65,536 subscriptions, 16,384 for each token, and gave each token a minute. Under the detector it takes 18 s of CPU on idle cores, and about 45 s on crowded ones, where the standing subscriptions' progress marks add to it. Nothing was lost, refused or asked for twice. Each thousand was answered within a few seconds, only at the pace that the CPU allowed:
 
