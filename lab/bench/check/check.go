@@ -156,7 +156,7 @@ func (c *Checker) Observe(r *history.Record) {
 	case history.Attach:
 		c.onAttach(r)
 	case history.Entry, history.Progress, history.Snapshot, history.Resync,
-		history.Seek, history.Horizon, history.Failure, history.Detach:
+		history.Seek, history.Horizon, history.Thinned, history.Failure, history.Detach:
 		c.onReader(c.readers[r.Reader], r)
 	case history.Outage:
 		c.quorum.outages = append(c.quorum.outages, outage{r.Node, r.Text, period{r.Sent, r.Got}})

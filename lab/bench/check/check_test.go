@@ -20,6 +20,21 @@ var brokenStories = map[string]func(s *story){
 		s.append(0, 1*sec)
 		s.readBack(Record{Op: Seek, Offset: 1}, Record{Op: Horizon, Offset: 1, Got: 30 * sec})
 	},
+	"P1a a thinned page lacks an append from inside the retention": func(s *story) {
+		s.append(0, 1*sec)
+		s.append(1, 50*sec)
+		s.append(2, 51*sec)
+		s.readBack(thinned(2, 62*sec), event(2, 62*sec), mark(3, 62*sec))
+	},
+	"P1a a page is thinned before anything can have expired": func(s *story) {
+		s.append(0, 1*sec)
+		s.readBack(thinned(1, 30*sec), mark(1, 30*sec))
+	},
+	"P1a a thinned page lacks an append from above the thinning": func(s *story) {
+		s.append(0, 1*sec)
+		s.append(1, 1*sec)
+		s.readBack(thinned(1, 62*sec), mark(2, 62*sec))
+	},
 	"P1b a position has two payloads": func(s *story) {
 		s.append(0, 1*sec)
 		s.watch(orders, with(event(0, 2*sec), func(r *Record) { r.Hash = 7 }))
@@ -310,6 +325,16 @@ var legalStories = map[string]func(s *story){
 		s.append(1, 2*sec)
 		s.watch(billing, listing(Resync, 2, 5*time.Minute, 1))
 		s.readBack(Record{Op: Seek, Offset: 2}, Record{Op: Horizon, Offset: 2, Got: 5 * time.Minute})
+	},
+	"retention overtakes the read-back within a page": func(s *story) {
+		s.append(0, 1*sec)
+		s.append(1, 1*sec)
+		s.append(2, 50*sec)
+		s.readBack(thinned(2, 62*sec), event(0, 62*sec), event(2, 62*sec), mark(3, 62*sec))
+	},
+	"a page is thinned of another user's records, after a recent append": func(s *story) {
+		s.append(0, 50*sec)
+		s.readBack(thinned(2, 62*sec), event(0, 62*sec), mark(2, 62*sec))
 	},
 	"a stale look-up says so": func(s *story) {
 		s.register(0, 1*sec)

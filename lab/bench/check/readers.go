@@ -32,6 +32,8 @@ type place struct {
 	index  *topic
 	next   uint64 // It has had everything below.
 	behind bool
+	// thinned is the offset below which it may go past entries that have expired.
+	thinned uint64
 	// hint is where next was last found in the index.
 	hint int
 }
@@ -113,7 +115,12 @@ func (c *Checker) onReader(w *reader, r *history.Record) {
 	case history.Seek:
 		p.next = r.Offset
 		if w.role == history.ReadBack {
-			p.shard.settled.rereadFrom = r.Offset
+			p.shard.settled.rereadFrom = max(r.Offset, p.thinned)
+		}
+	case history.Thinned:
+		if !c.before(r.Got, c.config.Retention) { // Until then, only other users' records can be gone.
+			p.thinned = max(p.thinned, r.Offset)
+			p.shard.settled.rereadFrom = max(p.shard.settled.rereadFrom, p.thinned)
 		}
 	case history.Resync:
 		c.onResync(w, p, r)
@@ -172,6 +179,10 @@ func (c *Checker) onEntry(w *reader, p *place, r *history.Record) {
 // pass moves a reader to next. It has been given nothing below r.Offset on the way.
 func (c *Checker) pass(w *reader, p *place, r *history.Record, next uint64) {
 	s, t := p.shard, p.index
+	if end := min(r.Offset, p.thinned); p.next < end {
+		c.reads = append(c.reads, read{op: history.Horizon, shard: s.id, from: p.next, next: end, got: r.Got})
+		p.next = end
+	}
 	if p.next < r.Offset {
 		if ahead := p.ahead(); len(ahead) > 0 && ahead[0] < r.Offset {
 			skipped := s.at(ahead[0])

@@ -22,6 +22,8 @@ type read struct {
 	sent, got, staleness time.Duration
 	members              []uint64
 	unheard              int // How many at the end of members have that mark.
+	// from is set for a horizon that is only for the entries from there on.
+	from uint64
 }
 
 func (r *read) String() string {
@@ -33,7 +35,7 @@ func (r *read) String() string {
 }
 
 func (c *Checker) queueRead(r *history.Record, topic history.Topic, listing bool) {
-	c.reads = append(c.reads, read{r.Op, listing, r.Shard, topic, r.Offset, r.Hash, r.Sent, r.Got, r.Staleness, r.Members, r.Unheard})
+	c.reads = append(c.reads, read{r.Op, listing, r.Shard, topic, r.Offset, r.Hash, r.Sent, r.Got, r.Staleness, r.Members, r.Unheard, 0})
 }
 
 // checkReads checks the reads that returned before cutoff.
@@ -56,9 +58,9 @@ func (c *Checker) checkReads(cutoff time.Duration) {
 func (c *Checker) checkHorizon(s *shard, r *read) {
 	end := s.all.search(r.next)
 	for _, offset := range slices.Backward(s.all.offsets[max(0, end-maxNeighbours):end]) {
-		if e := s.at(offset); e.claimed() && c.before(r.got, e.sent+c.config.Retention) {
-			c.found("P1a", "shard %d had dropped everything below offset %d at %v, but offset %d was sent at %v and the retention is %v",
-				s.id, r.next, r.got, offset, e.sent, c.config.Retention)
+		if e := s.at(offset); offset >= r.from && e.claimed() && c.before(r.got, e.sent+c.config.Retention) {
+			c.found("P1a", "shard %d had dropped offsets %d to %d at %v, but offset %d was sent at %v and the retention is %v",
+				s.id, r.from, r.next-1, r.got, offset, e.sent, c.config.Retention)
 			return
 		}
 	}

@@ -107,6 +107,10 @@ func flipped(kind Kind, incarnation, offset uint64, got time.Duration) Record {
 // mark states no useful staleness.
 func mark(next uint64, got time.Duration) Record { return Record{Op: Progress, Offset: next, Got: got} }
 
+func thinned(below uint64, got time.Duration) Record {
+	return Record{Op: Thinned, Offset: below, Got: got}
+}
+
 func listing(op Op, next uint64, at time.Duration, incarnations ...uint64) Record {
 	r := Record{Op: op, Offset: next, Sent: at, Got: at + ms, Members: incarnations}
 	for _, incarnation := range incarnations {

@@ -67,6 +67,8 @@ const (
 	Horizon
 	// Failure says in Text why a watcher or a read-back can't go on.
 	Failure
+	// Thinned says that a read-back's next entries may lack some below Offset, which Shard has removed.
+	Thinned
 )
 
 // What the bench itself does and measures.

@@ -72,6 +72,9 @@ func (s scan) add(r history.Record) {
 }
 
 func (s scan) addPage(page *client.Page, took period) {
+	if page.ThinnedBelow > 0 {
+		s.add(history.Record{Op: history.Thinned, Shard: page.Shard, Offset: page.ThinnedBelow, Got: took.to})
+	}
 	for i := range page.Events {
 		r := history.Record{Got: took.to}
 		s.names.describe(&r, &page.Events[i])

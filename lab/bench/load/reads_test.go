@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/bench/history"
 )
 
@@ -39,11 +39,7 @@ func (n overtakenNode) Receive() ([]*api.Response, error) {
 
 func (n overtakenNode) Close() { close(n) }
 
-// The checker wants every record from where a reader starts, and tests the age of those below a horizon.
 func TestAReadBackClaimsNothingThatItsPageSaysIsRemoved(t *testing.T) {
-	if knownbug.Expect(t, "bench-takes-expired-records-for-lost", `starts at 3 with a horizon of 3`) {
-		return
-	}
 	c, err := client.NewLocal(client.Config{Addrs: []string{nodeAddr}}, func() clientcore.LocalConn { return make(overtakenNode, 16) })
 	if err != nil {
 		t.Fatal(err)
@@ -56,14 +52,19 @@ func TestAReadBackClaimsNothingThatItsPageSaysIsRemoved(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	last := map[history.Op]uint64{}
+	type step struct {
+		op     history.Op
+		offset uint64
+	}
+	var got []step
 	err = history.Merge([]io.Reader{&stream}, func(f history.Frame) error {
-		return f.Each(func(r *history.Record) { last[r.Op] = r.Offset })
+		return f.Each(func(r *history.Record) { got = append(got, step{r.Op, r.Offset}) })
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if last[history.Seek] != 5 || last[history.Horizon] != 5 {
-		t.Errorf("the read-back starts at %d with a horizon of %d, and its page was thinned below 5", last[history.Seek], last[history.Horizon])
+	want := []step{{history.Attach, 0}, {history.Seek, 3}, {history.Thinned, 5}, {history.Horizon, 3}, {history.Progress, 5}, {history.Detach, 0}}
+	if !slices.Equal(got, want) {
+		t.Errorf("a page that is thinned below 5 is recorded as %v, want %v", got, want)
 	}
 }
