@@ -9,7 +9,7 @@
 | Trim only once every shard is counted. | Not tried. Namespaces take turns of a second when many are over, so one slow shard could keep a quota from ever trimming. |
 | **A shard's ladder stands for the whole round.** | Chosen. The sum then only grows, so an earlier answer never keeps less than a later one. |
 
-**Fix.** That, in `quota/ladder.go`. A writer whose shards change sits out the rest of the round, and no trim takes a writer's shards together below their share. With the fix, none of 96 such runs left too little. Three left 98%, probably since the namespace was within its quota before every writer had heard, which ends a round as it did before. Under a leader of a2e46cfa, which has no rounds, ladders are made anew as before.
+**Fix.** That, in `quota/ladder.go`. A writer whose shards change sits out the rest of the round, and no trim takes a writer's shards together below their share. With the fix, none of 96 such runs left too little. Three left 98%, which was [another bug](quota-trim-stops-half-way.md). Under a leader of a2e46cfa, which has no rounds, ladders are made anew as before.
 
 **Cost.** After a change of writer, a trim can come one round later, about half a second. The append path is untouched.
 

@@ -87,6 +87,10 @@ func (l *Ledger) add(now time.Duration, m *shardmap.Map, limited shardmap.Namesp
 	}
 	totals := make([]peer.UseTotal, len(limited))
 	var over []int
+	surveyed := l.surveys
+	if l.revision != m.TableRevision {
+		surveyed = nil
+	}
 	heard := l.partHeard(m)
 	for i, n := range limited {
 		total := &totals[i]
@@ -101,13 +105,9 @@ func (l *Ledger) add(now time.Duration, m *shardmap.Map, limited shardmap.Namesp
 		if total.Partial && n.Quota > 0 && !n.Trims() {
 			total.Lacking = lacking(m, current, i)
 		}
-		if n.Trims() && total.Bytes > n.Quota {
+		if n.Trims() && (total.Bytes > n.Quota || surveyed[i].halfDone(current, i)) {
 			over = append(over, i)
 		}
-	}
-	surveyed := l.surveys
-	if l.revision != m.TableRevision {
-		surveyed = nil
 	}
 	l.surveys, l.revision = map[int]*rounds{}, m.TableRevision
 	for _, i := range l.toSurvey(now, over) {

@@ -22,6 +22,8 @@ type round struct {
 	// before has the At of the report that the leader had from each writer when it began.
 	before map[shardmap.NodeID]time.Duration
 	keep   float64
+	// told has the keep that each writer was last sent.
+	told map[shardmap.NodeID]float64
 }
 
 // rounds has a namespace's present round, and the last, whose result some writers have yet to hear.
@@ -58,11 +60,32 @@ func (r *rounds) advance(now time.Duration, m *shardmap.Map, quota uint64, repor
 // answer fills in one writer's total.
 func (r *rounds) answer(total *peer.UseTotal, report *heardReport, index int) {
 	total.Survey, total.Round, total.Before = true, r.present.id, r.present.before[report.from]
-	if total.Keep = r.present.keep; report.Uses[index].Round == r.last.id || !report.InRounds {
-		total.Keep = r.last.keep
-	} else if report.Uses[index].Round != r.present.id {
-		total.Keep = 0
+	if of := r.of(report, index); of != nil && of.keep > 0 {
+		if of.told == nil {
+			of.told = map[shardmap.NodeID]float64{}
+		}
+		total.Keep, of.told[report.from] = of.keep, of.keep
 	}
+}
+
+// of returns the round that a report's ladder is for, or nil.
+func (r *rounds) of(report *heardReport, index int) *round {
+	switch id := report.Uses[index].Round; {
+	case id == r.last.id || !report.InRounds:
+		return &r.last
+	case id == r.present.id:
+		return &r.present
+	}
+	return nil
+}
+
+// halfDone reports whether some writers have been told of a trim, and others have yet to be. The first
+// may have brought the namespace within its quota, but the oldest events are in all the writers' shards.
+func (r *rounds) halfDone(reports []heardReport, index int) bool {
+	return r != nil && slices.ContainsFunc(reports, func(report heardReport) bool {
+		of := r.of(&report, index)
+		return of != nil && of.told != nil && of.keep > 0 && of.told[report.from] != of.keep
+	})
 }
 
 // A survey is a writer's side of a round. The zero survey is none.

@@ -60,7 +60,7 @@ func (v *shardView) Serving() bool { return v.serving }
 // keptByATrim fills a namespace past its quota within a few seconds, and returns what its writers then leave.
 // They sweep out of step, and the last shard of each is empty, or nearly, and slow to count.
 // With blinks, a shard now and then doesn't serve for a sweep, so that its writer begins its survey again.
-func keptByATrim(random *rand.Rand, quota uint64, blinks bool) (kept uint64) {
+func keptByATrim(random *rand.Rand, quota, full uint64, blinks bool) (kept uint64) {
 	const writers, count, tick = 3, 12, 10 * time.Millisecond
 	const ticksPerSweep = int(timing.Sweep / tick)
 	m := shardmap.Found(1, []shardmap.Member{{ID: 1}, {ID: 2}, {ID: 3}}, count, shardmap.Settings{Retention: time.Hour})
@@ -85,7 +85,7 @@ func keptByATrim(random *rand.Rand, quota uint64, blinks bool) (kept uint64) {
 	}
 	var l Ledger
 	meters, phases := make([]Meter, writers), random.Perm(2*ticksPerSweep)
-	held, full := add(count-1)+add(count-2), quota+quota/100*(1+random.Uint64N(10))
+	held := add(count-1) + add(count-2)
 	for i := range 1500 {
 		now += tick
 		if i > phases[writers] && held < full {
@@ -120,7 +120,7 @@ func keptByATrim(random *rand.Rand, quota uint64, blinks bool) (kept uint64) {
 func TestWritersThatCountAtDifferentMomentsLeaveFifteenSixteenths(t *testing.T) {
 	const quota = 4_000_000
 	for seed := range uint64(1000) {
-		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, seed%2 == 1); kept < quota/16*15 || kept > quota {
+		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, quota/100*(101+seed/2%10), seed%2 == 1); kept < quota/16*15 || kept > quota {
 			t.Errorf("with seed %d, a trim left %d bytes of a quota of %d", seed, kept, quota)
 		}
 	}
@@ -153,6 +153,16 @@ func TestRoundingDoesNotAddUpOverTheAnswersOfARound(t *testing.T) {
 		}
 		if want := a.survey.sum.at(keep); kept < want {
 			t.Fatalf("the shards keep %d bytes of %v, and their share is %d", kept, a.survey.sum, want)
+		}
+	}
+}
+
+func TestEveryWriterTakesItsPartOfATrim(t *testing.T) {
+	const quota = 4_000_000
+	for seed := range uint64(200) {
+		// A write has at most 0.75%. Each writer may round up by one, and one more may follow the round's start.
+		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, quota+1, false); kept > quota/16*15+4*quota/400*3 {
+			t.Errorf("with seed %d, a trim left %d bytes of a quota of %d", seed, kept, quota)
 		}
 	}
 }
