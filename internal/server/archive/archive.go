@@ -52,6 +52,13 @@ type Bucket interface {
 	Delete(name string) error
 }
 
+// An uploadKeeper is a Bucket in which a Put that is broken off leaves some of its contents behind.
+type uploadKeeper interface {
+	// DeleteUploads removes what has been written for those names in a folder that are unwanted, and no
+	// object. A Put that is still running then fails.
+	DeleteUploads(folder string, unwanted func(base string) bool) error
+}
+
 // An Archive is one node's way to the bucket.
 type Archive struct {
 	bucket, mirror Bucket

@@ -52,13 +52,15 @@ func (a *Archive) Collect(of history.ArchivedShard, suspects []shardmap.Object) 
 		result.Others, unsurveyed = c.othersElsewhere()
 	}
 	held := of.Eras.Held || of.Unnoticed || unsurveyed != nil || len(result.Others) > 0
-	result.Undeleted = c.deleteGarbage(slices.DeleteFunc(names, func(base string) bool {
+	spared := func(base string) bool {
 		o, k, ours := parseName(base)
 		return !ours || held && mayBeShared(of, o, k)
-	}))
+	}
+	result.Undeleted = c.deleteGarbage(slices.DeleteFunc(names, spared))
 	if c.hasClone { // The map knows a clone by a change that it has yet to reach.
 		return history.Collected{Found: &shardmap.Object{Era: of.Eras.Present(), Change: math.MaxUint64}}, nil
 	}
+	result.Undeleted = cmp.Or(result.Undeleted, c.deleteUploads(spared))
 	if result.Unsettled = errors.Is(unsurveyed, errUnsettled); !result.Unsettled {
 		result.Undeleted = cmp.Or(result.Undeleted, unsurveyed)
 	}
@@ -127,6 +129,19 @@ func (c *collection) deleteGarbage(names []string) error {
 		}
 	}
 	return failure
+}
+
+// deleteUploads removes the unfinished packs and indexes that no change can still name, since they may hold
+// records that have been removed. It doesn't go by their age, or a slow upload might never finish.
+func (c *collection) deleteUploads(spared func(base string) bool) error {
+	keeper, ok := c.bucket.(uploadKeeper)
+	if !ok {
+		return nil
+	}
+	return keeper.DeleteUploads(folderOf(c.of), func(base string) bool {
+		o, k, _ := parseName(base)
+		return !spared(base) && k != snapshotKind && c.of.Eras.InLine(o.Era) && (o.Change < c.of.NextChange || k == packKind && o.Range.To <= c.of.Floor)
+	})
 }
 
 func (c *collection) findGarbage(names []string) (garbage []string, failure error) {

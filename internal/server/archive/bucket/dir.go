@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,7 +17,7 @@ import (
 
 const (
 	tempSuffix = ".tmp"
-	// abandonedAfter is when a temporary file is taken for that of a node which has crashed.
+	// abandonedAfter is when any temporary file is taken for that of a node which has crashed. Most go sooner, by DeleteUploads.
 	abandonedAfter = 10 * time.Minute
 )
 
@@ -95,7 +96,7 @@ func (d *Dir) ReadAt(name string, b []byte, at int64) error {
 	return err
 }
 
-// List implements archive.Bucket. It also removes abandoned temporary files, which may hold records that have been deleted since.
+// List implements archive.Bucket. It also removes abandoned temporary files, which may hold state that has been deleted since.
 func (d *Dir) List(folder string) (map[string]int64, error) {
 	sizes := map[string]int64{}
 	return sizes, d.within(func(root *os.Root) error {
@@ -112,6 +113,20 @@ func (d *Dir) List(folder string) (map[string]int64, error) {
 			}
 		}
 		return ignoreMissing(err)
+	})
+}
+
+// DeleteUploads removes the temporary files in a folder whose objects' names are unwanted.
+func (d *Dir) DeleteUploads(folder string, unwanted func(base string) bool) error {
+	return d.within(func(root *os.Root) error {
+		entries, err := fs.ReadDir(root.FS(), path.Clean(folder))
+		err = ignoreMissing(err)
+		for _, entry := range entries {
+			if name, isTemp := strings.CutSuffix(entry.Name(), tempSuffix); isTemp && unwanted(strings.TrimSuffix(name, path.Ext(name))) {
+				err = cmp.Or(err, ignoreMissing(root.Remove(folder+entry.Name())))
+			}
+		}
+		return err
 	})
 }
 
