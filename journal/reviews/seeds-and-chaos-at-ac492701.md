@@ -8,7 +8,7 @@ Three of 50,000 seeds failed, from 945000001 on.
 | --- | --- |
 | 945006970 | [A late expiry](../bugs/stop-while-joining-delays-an-expiry.md). |
 | 945024982 | [A member got an event before a notice of a gap](../bugs/member-misses-a-streams-deletion.md). |
-| 945030601 | A cluster of seven was not ready 30 s after its founding, in which a node had restarted. Its nodes said that their disks were nearly full, and some that they were slow. It is not traced, and has no test. |
+| 945030601 | A cluster of seven was not ready 30 s after its founding, in which a node had restarted. Its nodes said that their disks were nearly full, and some that they were slow. It was [the scenario's mistake](../bugs/founding-on-disks-too-small-for-the-map.md). |
 
 Before that, 20,000 seeds passed at 242724a3, and one of 8,000 at 13a4de39 showed [another late expiry](../bugs/return-from-a-stop-delays-an-expiry.md).
 

@@ -194,7 +194,16 @@ func (s *story) found(calm bool) {
 		s.anyNode().Restart()
 	}
 	s.Weather = sim.Weather{}
-	s.Await("the founding", s.Exposed)
+	// With many shards and restarts, the epoch store's log alone can fill the smallest disk. The operator then gives it more room.
+	noticed := s.Now() + 10*time.Second
+	s.Await("the founding", func() error {
+		for _, n := range s.Nodes {
+			if n.RanOut > 0 && s.Now() > noticed {
+				n.Volume.Capacity = sim.AmpleCapacity
+			}
+		}
+		return s.Exposed()
+	})
 }
 
 func (s *story) chooseWeather() sim.Weather {

@@ -15,3 +15,10 @@ func BenchmarkSeed(b *testing.B) {
 		Run(seed, nil)
 	}
 }
+
+// Seven nodes with disks of 16 KiB restart ten times in their first second.
+func TestAFoundingThatFillsItsDisksEndsOnceTheyHaveRoom(t *testing.T) {
+	if err := Run(945030601, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
