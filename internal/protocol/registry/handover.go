@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -50,9 +51,13 @@ func (c *countdown) handOver(now time.Duration) peer.Countdown {
 // bound the deadlines, but how long each lease has been silent remains a guess.
 func (l *Leases) Adopt(timers peer.Timers, now time.Duration, fresh bool) {
 	l.delayedBy = cmp.Or(api.HoldReason(timers.DelayedBy), l.delayedBy)
+	overloaded := api.HoldReason(timers.DelayedBy) == api.HoldOverloaded
 	for _, handed := range timers.Leases {
 		if i, ok := l.index[handed.Incarnation]; ok && l.leases[i].silence.Basis == silence.Guessed {
-			l.leases[i].adopt(handed, timers.Age, now, fresh)
+			t := l.leases[i]
+			t.adopt(handed, timers.Age, now, fresh)
+			// The timers don't say whose flood it was. A wrong guess still leaves a warning on each service with a late lease.
+			t.flooded = t.flooded || overloaded && t.tenant != access.NoTenant && handed.Silence.CutOff > timing.LongestGap
 		}
 	}
 	l.warning.forgetTimes()
