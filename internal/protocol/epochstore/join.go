@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // join takes up a member's map if it names this node at its address, and otherwise asks to be added or moved.
@@ -21,11 +22,21 @@ func (s *Store) join(member peer.Sender, standing peer.RaftStatus, m *shardmap.M
 		s.answers[standing.Asked] = a
 	case s.admits(m):
 		s.adopt(m)
-	case s.err == nil && !standing.Moved:
+	case s.err == nil && !standing.Moved && !s.joinsNoMore:
+		if s.log.applied == nil {
+			s.joiningUntil = s.host.Now() + timing.AdmissionWait
+		}
 		s.askSoon(m.Addr(s.host.ID())) // If this disk is a copy, its original is there.
 		s.host.To(member.Addr, peer.Control).Join = &peer.Join{HeedsUnconfirmed: true, Zone: s.Zone, Boot: member.Boot, Stamp: standing.Stamp}
 	}
 }
+
+// StopJoining keeps a node that has no map from asking to be added. It still takes up a map that names it.
+func (s *Store) StopJoining() { s.joinsNoMore = true }
+
+// Joining reports whether a new node has just asked to be added, or has just been. The others may then
+// count it as a member that they have yet to see at work.
+func (s *Store) Joining() bool { return s.host.Now() < s.joiningUntil }
 
 // meant reports whether m, which came from addr, is of the cluster that --join
 // means. The nodes listed there may all have been removed since, but the members
@@ -51,6 +62,9 @@ func (s *Store) enter(m *shardmap.Map) {
 	s.host.From.Cluster = m.Cluster
 	if s.publish(m); s.host.Map != nil {
 		s.host.Log.Info("member of a cluster", "cluster", fmt.Sprintf("%016x", m.Cluster), "members", len(m.Members), "shards", len(m.Shards))
+		if s.joiningUntil != 0 {
+			s.joiningUntil = s.host.Now() + timing.FirstAttendance
+		}
 		s.lastAsk = 0
 		s.check()
 	}

@@ -17,10 +17,12 @@ func (n *Node) Leave() {
 	if n.toldToStop == 0 {
 		n.toldToStop = n.host.Now()
 	}
+	n.store.StopJoining()
 }
 
-// Left reports whether a leaving node has nothing more that it can hand over.
-func (n *Node) Left() bool { return n.log == nil || n.store.Retired() }
+// Left reports whether a leaving node has nothing more that it can hand over. One that is joining
+// waits for its map: if it went without a word, the others would take that for a crash, and hold leases.
+func (n *Node) Left() bool { return n.log == nil && !n.store.Joining() || n.store.Retired() }
 
 func (n *Node) continueLeaving(now time.Duration) {
 	// Until the view has this node as leaving, it counts on it, and finds a full node not needed.
@@ -32,7 +34,7 @@ func (n *Node) continueLeaving(now time.Duration) {
 	needed := now-n.toldToStop < timing.HelpLimit && (n.store.NeededToReplaceVoter() || n.neededToDropAbsentReplica())
 	timersOwed := slices.ContainsFunc(n.shards, func(s *shard) bool { return s.awaitsHandover(now) })
 	handedOver = handedOver && (n.host.Map == n.host.Map.Recorded() || !n.store.Available())
-	if n.store.Retiring() || (handedOver && !needed && !timersOwed) {
+	if n.store.Retiring() || (handedOver && !needed && !timersOwed && !n.store.Joining()) {
 		n.store.Retire()
 	}
 }

@@ -1,11 +1,11 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -23,20 +23,33 @@ func TestACleanRestartJustAfterTheFoundingHoldsNoExpiry(t *testing.T) {
 }
 
 // Seed 945006970 stopped a node that the cluster had admitted, and that had no map yet.
+// Just after it has one, some node may have yet to find it present.
 func TestANodeThatIsStoppedAsItJoinsDelaysNoExpiry(t *testing.T) {
-	if knownbug.Expect(t, "stop-while-joining-delays-an-expiry", `L1: .* is live after`) {
-		return
+	for seed := range uint64(12) {
+		for _, after := range []time.Duration{0, 80 * time.Millisecond, 160 * time.Millisecond} {
+			t.Run(fmt.Sprint(seed, "/", after), func(t *testing.T) { stopAfterJoining(t, seed, after) })
+		}
 	}
-	stopAfterJoining(t, 0)
+}
+
+func TestANewNodeThatCannotBeAdmittedStopsSoon(t *testing.T) {
+	s := newStory(t, sim.Config{})
+	s.Nodes[0].Crash()
+	s.Nodes[1].Crash()
+	joiner := s.AddNode()
+	s.Run(time.Second)
+	joiner.Terminate()
+	s.Run(1100 * time.Millisecond)
+	s.expect(!joiner.Running(), "it is still waiting for a map")
 }
 
 func TestANodeThatIsStoppedSoonAfterItJoinedDelaysNoExpiry(t *testing.T) {
-	stopAfterJoining(t, 500*time.Millisecond)
+	stopAfterJoining(t, 0, 500*time.Millisecond)
 }
 
 // stopAfterJoining stops a new node this long after its admission, and wants a dead lease to expire on time.
-func stopAfterJoining(t *testing.T, after time.Duration) {
-	s := newStory(t, sim.Config{})
+func stopAfterJoining(t *testing.T, seed uint64, after time.Duration) {
+	s := newStory(t, sim.Config{Seed: seed})
 	s.cast()
 	s.client.Register(billing, "dead", time.Second).Must()
 	joiner := s.AddNode()
