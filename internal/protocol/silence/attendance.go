@@ -68,7 +68,9 @@ type attendance struct {
 	// exactly half of the nodes it keeps its own date, but the other half may have had holders until then.
 	splitUntil time.Duration
 	// planned is set if the absence began with a clean stop.
-	planned bool
+	// returnedAt is when the last such absence ended. The member could answer no call before that.
+	planned    bool
+	returnedAt time.Duration
 
 	hearsay hearsay
 	// stuck spans its latest reports that it can't forward renewals. Its clients are as good as cut off then.
@@ -149,6 +151,9 @@ func (a *attendance) becomePresent(now time.Duration) {
 			a.stuck = Absence{From: a.absence.From, By: now}
 		}
 		a.backAt = now
+	}
+	if a.absence.By != 0 && a.planned {
+		a.returnedAt = now
 	}
 	a.state, a.absence, a.stranded, a.splitUntil = present, Absence{}, Absence{}, 0
 }

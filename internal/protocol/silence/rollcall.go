@@ -253,7 +253,8 @@ func (r *Roll) absences(inMinority bool, now time.Duration) (absences []Absence)
 		if a.isStuck(now) {
 			absences = append(absences, a.stuck)
 		}
-		if a.state == present && unplanned && now-a.answeredTo > timing.RollCallWait { // It only seems to be in reach.
+		overdue := now-a.answeredTo > timing.RollCallWait && now-a.returnedAt > timing.RollCallWait
+		if a.state == present && unplanned && overdue { // It only seems to be in reach.
 			absences = append(absences, Absence{From: a.answeredTo, By: now})
 		}
 	}

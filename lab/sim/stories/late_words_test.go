@@ -42,6 +42,27 @@ func TestLateMessagesFromANodeThatSharesNoShardCostNoLease(t *testing.T) {
 	s.expectNoExpiry()
 }
 
+// A node that is back from a clean stop has as long to answer as any other, and no longer.
+func TestLateMessagesFromANodeThatHasJustReturnedCostNoLease(t *testing.T) {
+	const ttl = time.Second
+	s := begin(t, sim.Config{Nodes: 9, Shards: 1})
+	writer := s.Writer(0)
+	strangers := s.strangersTo(writer)
+	with := strangers[len(strangers)-1]
+	holder := s.machines(1, ttl, 0)[0]
+	s.Run(3 * ttl)
+	with.Stop()
+	s.Run(ttl)
+	sent := s.overhear(all(from(with), to(writer), heartbeats))
+	with.Start()
+	s.Run(200 * time.Millisecond)
+	s.Isolate(with)
+	holder.Cut(s.Others(with)...)
+	s.runAmid(*sent, 3*time.Second)
+	s.cutMachines([]*sim.Client{holder}, 3*ttl, s.Others(with)...)
+	s.expectNoExpiry()
+}
+
 // A hold would keep only the incarnation. The mark would give the holder's lock away.
 func TestLateMessagesHideNoMinority(t *testing.T) {
 	const ttl = time.Second

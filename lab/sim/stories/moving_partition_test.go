@@ -329,9 +329,6 @@ func TestAHolderKeepsItsLeaseWhenASplitInHalvesMovesToItsNodeAsTheOtherRestarts(
 
 // Seed 944005999 met two such restarts within a TTL of a second.
 func TestNodesThatReturnFromACleanStopDelayNoExpiry(t *testing.T) {
-	if knownbug.Expect(t, "return-from-a-stop-delays-an-expiry", `L1: .* is live after`) {
-		return
-	}
 	const ttl = time.Minute
 	s := newStory(t, sim.Config{})
 	_, follower, _ := s.cast()
