@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/lab/bench/check"
 	"github.com/harborline/tideline/lab/bench/faults"
+	"github.com/harborline/tideline/lab/bench/load"
 	"github.com/harborline/tideline/lab/bench/report"
 	"github.com/harborline/tideline/lab/bench/workload"
 	"github.com/harborline/tideline/lab/linear"
@@ -93,7 +94,7 @@ func judge(w *workload.Workload, r *report.Report) (summary string, err error) {
 		switch {
 		case second.LongestAppendWait < report.NeverMs:
 			longestWait = max(longestWait, second.LongestAppendWait)
-		case mayBeRefused(w, time.Duration(second.At)*time.Second):
+		case mayBeRefused(w, time.Duration(second.At)*time.Second), metFullDisks(w, second):
 			excused += int64(second.AppendsDue)
 		default:
 			err = fmt.Errorf("an append that was due at %d s failed", second.At)
@@ -128,6 +129,20 @@ func mayBeRefused(w *workload.Workload, second time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// metFullDisks reports whether a second's appends failed only once disks had filled, and before their
+// timeout. An earlier fault can hold an append up until then, and it is refused like any other.
+func metFullDisks(w *workload.Workload, second report.Second) bool {
+	if second.LastFailure == 0 || second.LastFailure-float64(second.At) >= load.Timeout.Seconds() {
+		return false
+	}
+	for at := int(second.FirstFailure); at <= int(second.LastFailure); at++ {
+		if !mayBeRefused(w, time.Duration(at)*time.Second) {
+			return false
+		}
+	}
+	return true
 }
 
 // mayEverRefuse reports whether mayBeRefused holds at any time in the run.

@@ -15,8 +15,8 @@ const (
 	// repairTime is left free of faults after a disk is lost. A second loss before
 	// the first is repaired would be beyond what Tideline promises.
 	repairTime = 10 * time.Second
-	// settleTime is left free of faults before a disk fills. An append that an earlier
-	// fault still held up would be refused too.
+	// settleTime is left free of faults before a disk fills. A fault that ends later than that
+	// counts as one beside the full disk.
 	settleTime = time.Second
 	// staysFull is how long a disk may refuse events once it has room again: a node
 	// waits 5 s after a write has failed, and then has to measure and tell its peers.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,6 +66,27 @@ func TestOnlyAFullDiskWithASecondFaultExcusesAFailedAppend(t *testing.T) {
 		}
 		if got, want := mayEverRefuse(w), c.last > 0; got != want {
 			t.Errorf("%s: whether the racing clients may be refused is %t", name, got)
+		}
+	}
+}
+
+func TestAnAppendThatWasHeldUpIsExcusedOnlyIfItFailedWhileDisksWereFull(t *testing.T) {
+	fill := workload.Event{Do: workload.FillDisk, At: workload.Duration(40 * time.Second), For: workload.Duration(2 * time.Second)}
+	for name, c := range map[string]struct {
+		disks, due  int
+		first, last float64
+		excused     bool
+	}{
+		"as the disks filled":     {2, 36, 40.1, 41.5, true},
+		"some before they filled": {2, 36, 37.5, 41.5, false},
+		"some after they emptied": {2, 36, 40.1, 50, false},
+		"at its timeout":          {2, 10, 40.1, 40.9, false},
+		"with only one full disk": {1, 36, 40.1, 41.5, false},
+	} {
+		w := &workload.Workload{Events: slices.Repeat([]workload.Event{fill}, c.disks), Duration: workload.Duration(time.Minute)}
+		second := report.Second{At: c.due, AppendsDue: 100, LongestAppendWait: report.NeverMs, FirstFailure: c.first, LastFailure: c.last}
+		if _, err := judge(w, &report.Report{AppendsDue: 100, AppendsAcked: 99, Seconds: []report.Second{second}}); (err == nil) != c.excused {
+			t.Errorf("an append failed %s, and the verdict is %v", name, err)
 		}
 	}
 }

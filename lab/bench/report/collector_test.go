@@ -51,6 +51,17 @@ func TestWaitsGoWhereTheyWereDue(t *testing.T) {
 	}
 }
 
+func TestASecondSaysWhenItsAppendsFailed(t *testing.T) {
+	c := newTestCollector(t)
+	for wait, outcome := range []history.Outcome{history.Acked, history.Refused, history.Unknown, history.Acked} {
+		due := warmup + 3*sec
+		c.Observe(&history.Record{Op: history.Write, Kind: history.Event, Outcome: outcome, Due: due, Sent: due, Got: due + time.Duration(wait)*sec})
+	}
+	if s := c.Report(check.Result{}).Seconds[3]; s.FirstFailure != 4 || s.LastFailure != 5 {
+		t.Errorf("got %+v", s)
+	}
+}
+
 func TestEachEventHasItsLongestDeliveryWait(t *testing.T) {
 	c := newTestCollector(t)
 	deliver := func(kind history.Kind, due, wait time.Duration) { c.Delivery(kind, warmup+due, warmup+due+wait) }

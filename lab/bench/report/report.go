@@ -177,6 +177,9 @@ type Second struct {
 	LongestAppendWait float64 `json:"longest_append_wait_ms"`
 	EpochChanges      int     `json:"epoch_changes"`
 	AppendsByWriter   []int   `json:"appends_by_writer"`
+	// FirstFailure and LastFailure are when those of its appends that were not acked ended, if any did.
+	FirstFailure float64 `json:"first_failure_s,omitempty"`
+	LastFailure  float64 `json:"last_failure_s,omitempty"`
 }
 
 // A Minute is one minute of the run, calm or not. The last may be shorter.

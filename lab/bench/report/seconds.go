@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborline/tideline/lab/bench/history"
@@ -23,6 +24,8 @@ type second struct {
 	closedP99 float64
 
 	due int
+	// firstFailure and lastFailure are when those that failed did so, since the series' start, or 0.
+	firstFailure, lastFailure time.Duration
 	// backlog has, for each step, the appends that fell due less those that had their outcome.
 	backlog [stepsPerSecond]int
 	// acked counts the acknowledgements that arrived in it, and byWriter does so by NodeID.
@@ -64,6 +67,9 @@ func (s *series) addAppend(r *history.Record) {
 	if dueIn != nil {
 		dueIn.due++
 		dueIn.backlog[dueStep]++
+		if at := r.Got - s.start; r.Outcome != history.Acked {
+			dueIn.firstFailure, dueIn.lastFailure = min(cmp.Or(dueIn.firstFailure, at), at), max(dueIn.lastFailure, at)
+		}
 	}
 	gotIn, gotStep := s.at(r.Got)
 	if gotIn == nil {
@@ -141,6 +147,7 @@ func (s *series) report(writers []uint64) []Second {
 		seconds[i] = Second{
 			At: i, AppendsDue: second.due, AppendsAcked: second.acked, Backlog: backlog,
 			AppendP99: second.p99Ms(), LongestAppendWait: second.waits.longestMs(), EpochChanges: second.epochChanges,
+			FirstFailure: second.firstFailure.Seconds(), LastFailure: second.lastFailure.Seconds(),
 		}
 		for _, writer := range writers {
 			seconds[i].AppendsByWriter = append(seconds[i].AppendsByWriter, second.byWriter[writer])
