@@ -31,8 +31,17 @@ func (s *Subscription) spansStreams() bool {
 
 // hasMissed reports whether an entry is the stub of an event that the subscriber has neither had nor been told of.
 func (s *Subscription) hasMissed(e record.Entry) bool {
-	return e.Record.IsStub() && e.Offset >= max(s.next, s.strays[string(e.Record.Name())]) &&
-		(s.excused == nil || e.Offset >= s.excused.StartOf(e.Record.Name()))
+	if !e.Record.IsStub() || e.Offset < s.next {
+		return false
+	}
+	name := e.Record.Name()
+	switch {
+	case s.excused == nil:
+		return true
+	case e.Offset < s.hub.log.Floors().Of(name): // It may stand for a deletion, which only a floor removes.
+		return e.Offset >= s.excused.Floors.Of(name)
+	}
+	return e.Offset >= max(s.excused.StartOf(name), s.strays[string(name)])
 }
 
 // firstDoubt returns the first offset from which the subscription may have missed records without a stub

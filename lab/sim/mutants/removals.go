@@ -20,4 +20,7 @@ var ofRemovals = []Mutant{
 	{"R6", "events age by settings that a recovery may have brought back", []Edit{
 		{"protocol/epochstore/lead.go", " && m.UnconfirmedRecovery() == 0", ""},
 	}},
+	{"R7", "a resync for a stream's purged events covers its deletion too", []Edit{
+		{"protocol/watch/removed.go", "return e.Offset >= s.excused.Floors.Of(name)", "return e.Offset >= s.excused.StartOf(name)"},
+	}},
 }

@@ -101,6 +101,7 @@ var Stories = map[string]Test{
 	"R4":   story("TestAGroupIsToldOfAGapThatLiesBeforeAnEarlierOne"),
 	"R5":   story("TestHeadsOutlastThreeFullDisks"),
 	"R6":   story("TestStaleSettingsDropNoEventUntilTheRecoveryIsConfirmed"),
+	"R7":   story("TestAResyncDoesNotCoverADeletionThatExpiresLater"),
 	"11g":  story("TestOneTenantsFloodDoesNotEraseAnothersHistory"),
 	"11h":  story("TestTheLimitIsARingOnlyOnRequestAndWithOneNamespace"),
 	"11i":  story("TestReplacingEveryDiskByTheProbeLosesNothing"),

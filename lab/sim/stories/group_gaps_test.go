@@ -1,10 +1,12 @@
 package stories
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -74,4 +76,31 @@ func TestAStreamWaitsUntilTheNoticeOfItsGapIsCommitted(t *testing.T) {
 	s.Writer(0).Crash()
 	s.AwaitConsumed(s.group)
 	s.expect(k.Gaps > 0, "it was not told")
+}
+
+// The group is told of the deleted events while the deletion is still there, but so far ahead that its feed doesn't reach it.
+func TestAMemberHearsOfADeletionBeforeTheStreamsNextEvent(t *testing.T) {
+	for name, remove := range deletions {
+		t.Run(name, func(t *testing.T) {
+			s := beginGroup(t, sim.Config{Tuning: node.Tuning{GroupWindow: 2}}, 0, 0)
+			const deleted = "jobs/deleted"
+			s.producer.Append(deleted, "old").Must()
+			for i := range jobStreams {
+				s.producer.Append(job(i), strings.Repeat("x", 10_000)).Must()
+			}
+			end := remove(s.producer, deleted)
+			s.untilPurged(deleted, record.Offset(end))
+			s.Seal(0) // Only in a closed epoch does one stub stand for several events.
+
+			k := s.join()
+			k.Handle = takes(5 * time.Second)
+			s.until(func() bool { return k.Gaps > 0 })
+			s.expire(deleted, end)
+			s.producer.Append(deleted, "new").Must()
+			s.expect(k.Gaps == 1, "it was told %d times before it got near the deletion", k.Gaps)
+			k.Handle = takes(time.Millisecond)
+			s.AwaitConsumed(s.group)
+			s.expect(k.Gaps == 2, "it was told %d times", k.Gaps)
+		})
+	}
 }

@@ -133,3 +133,46 @@ func TestAWatchGetsNoEventThatItsResyncHasCovered(t *testing.T) {
 	s.Run(time.Second)
 	s.expectList(told(watch.Answers), "resync", "third")
 }
+
+// deletions has ways to delete a stream. After the second, the only stub that retention leaves is that of a trimmed event.
+var deletions = map[string]func(c *sim.Client, stream string) (end uint64){
+	"alone": func(c *sim.Client, stream string) uint64 { return c.Delete(stream, nil).Must().Response.Offset + 1 },
+	"and then a trim": func(c *sim.Client, stream string) uint64 {
+		c.Delete(stream, nil).Must()
+		end := c.Append(stream, "trimmed").Must().Response.Offset + 1
+		c.Trim(stream, end).Must()
+		return end
+	},
+}
+
+// expire has retention take all that a stream has so far, which ends at an offset.
+func (s *story) expire(stream string, end uint64) {
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: stream, Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 1000}, Confirm: true})
+	s.until(func() bool { return s.Map().Shards[0].Floors().Of([]byte(stream)) >= record.Offset(end) })
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: stream, Retention: &api.SetNamespaceRequest_Forever{Forever: true}})
+	s.Run(5 * time.Second)
+}
+
+func TestAResyncDoesNotCoverADeletionThatExpiresLater(t *testing.T) {
+	for name, remove := range deletions {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			s.save("old")
+			s.client.Append("other", "first").Must()
+			end := remove(s.client, orders)
+			s.untilPurged(orders, record.Offset(end))
+			s.Seal(0) // Only in a closed epoch does one stub stand for several events.
+			s.Run(time.Second)
+
+			conn := s.Dial(s.Writer(0))
+			watch := conn.Send(subscribe(&api.Filter{Kind: api.Filter_STREAMS}, 0, 1))
+			s.Run(time.Second)
+			s.expectList(told(watch.Answers), "resync", "first")
+			s.expire(orders, end)
+			s.save("new")
+			conn.Credit(watch.Answers[0].Id, 1<<20)
+			s.Run(time.Second)
+			s.expectList(told(watch.Answers), "resync", "first", "resync", "new")
+		})
+	}
+}
