@@ -8,7 +8,7 @@
 
 **A trap.** Catching the cancellation is not enough, since gRPC cancels a call along with the task that reads it. So that task's `cancel` only ends the member. It does so before any handler wakes, or an interrupted event would count as failed, and might be parked.
 
-**Left.** A Python handler that itself calls `close` is cancelled in that call, so its member still expires. That is [open](python-handler-that-closes-does-not-leave.md).
+**Left.** A Python handler that itself called `close` was cancelled in that call, so its member still expired. That was [fixed later](python-handler-that-closes-does-not-leave.md).
 
 **Cost.** `close` may take up to 2 s longer, with a slow handler or node. So may the end of `asyncio.run`.
 

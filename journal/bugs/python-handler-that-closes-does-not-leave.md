@@ -1,13 +1,15 @@
-# A Python member doesn't leave if its own handler closes the client
+# A Python member didn't leave if its own handler closed the client
 
-**Open.** Rank 166: If a Python handler calls `close` itself, its member doesn't leave. Its streams wait for its TTL, and events that it had just handled are repeated. Nothing is lost. Have the handler tell another task to call `close`.
+**Fixed.** A `close` that a handler of that client calls goes on when the handler is cancelled. If the handler has been cancelled already, it doesn't wait at all, since a member leaves only once its handlers have returned.
 
-**How it shows.** It was left over from the fix for [members of a closed client](closed-package-member-does-not-leave.md). A handler closes its client at the third event of a batch. The group still lists the member, and all three events are unacknowledged, against promise 78. If another task closes the client, the member has gone and only the third is left.
+**Found by** the developer of the fix for [members of a closed client](closed-package-member-does-not-leave.md), as a case that this left.
 
-**Cause.** `close` ends the member, which cancels its handlers, and so the caller of `close`. A cancelled `close` cuts the connections at once, before the member can leave.
+**How it showed.** A handler closed its client at the third event of a batch. The group still listed the member, and all three events were unacknowledged, against promise 78. Now the member has gone, and only the third is left.
 
-**What could be done.** Let closing go on in the background when it is the member's end that cancels it. It can't wait for the leave in that handler, since a member leaves only once its handlers have returned.
+**Cause.** `close` ends the member, which cancels its handlers, and so the caller of `close`. A cancelled `close` cut the connections at once, before the member could leave.
 
-**What was tried.** Nothing yet.
+**A trap.** If a handler closes in its `finally` at the end of `asyncio.run`, nobody awaits the closing, and Python complains of a pending task. So a cancelled `consume` waits for it.
 
-**Test.** `make test-open BUGS=python-handler-that-closes` is expected to fail.
+**Cost.** Such a `consume` may take up to 500 ms longer. The event whose handler called `close` comes again.
+
+**Test.** `TestPackages`: Python's `test_a_member_leaves_if_its_own_handler_closes_the_client`.

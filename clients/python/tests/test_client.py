@@ -37,6 +37,24 @@ async def main(group, ending):
         member.cancel()
 asyncio.run(main(*sys.argv[1:]))"""
 
+LAST_WORDS = """import asyncio, tideline
+async def main():
+    client, begun = tideline.Tideline(timeout=60), asyncio.Event()
+    async def work():
+        try:
+            begun.set()
+            await asyncio.Future()
+        finally:
+            for _ in range(2):
+                try:
+                    await client.append("audit", "ended")
+                except tideline.RefusedError as error:
+                    print(error.code)
+    await client.append("audit", "begun")
+    main.task = asyncio.create_task(work())
+    await begun.wait()
+asyncio.run(main())"""
+
 
 async def until(iterator, wanted):
     async for value in iterator:
@@ -452,6 +470,101 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         for ending in "close", "cancel", "return":
             with self.subTest(ending):  # A leave has 2 s, which a slow machine may miss now and then.
                 self.assertEqual(await inherited(ending) or await inherited(ending) or await inherited(ending), b"slow")
+
+    async def test_an_event_does_not_fail_if_its_handlers_tasks_are_cancelled_singly(self):
+        async def own_task(event):
+            arrived.put_nowait((event.data, asyncio.current_task()))
+            await asyncio.Future()
+
+        async def child(event):
+            await asyncio.create_task(own_task(event))
+
+        async def untidy(event):
+            try:
+                await own_task(event)
+            finally:
+                raise OSError("the database is closed")
+
+        for handle, times in (own_task, 3), (child, 1), (untidy, 1):
+            with self.subTest(handle.__name__):
+                group, arrived = f"{self.name}/{handle.__name__}", asyncio.Queue()
+                await self.client.append(f"{group}/s", "interrupted", "next")
+                member = asyncio.create_task(self.client.consume(group, f"{group}/", handle, park_after=1, ttl=600))
+                for _ in range(times):
+                    (await asyncio.wait_for(arrived.get(), 120))[1].cancel()
+                data, _ = await asyncio.wait_for(arrived.get(), 120)
+                member.cancel()
+                await asyncio.wait([member])
+                self.assertEqual(data, b"interrupted")
+
+    async def test_an_event_fails_if_its_handler_keeps_raising_a_cancellation(self):
+        await self.client.append(f"{self.name}/s", "bad", "good")
+        passed = asyncio.Event()
+
+        async def handle(event):
+            if event.data == b"bad":
+                raise asyncio.CancelledError
+            passed.set()
+
+        with self.assertLogs("tideline"):
+            member = asyncio.create_task(self.client.consume(self.name, f"{self.name}/", handle, park_after=1))
+            await asyncio.wait_for(passed.wait(), 120)
+        member.cancel()
+        await asyncio.wait([member])
+
+    async def test_a_member_is_cancelled_with_its_clients_tasks(self):
+        for name in "_roam", "_sweep":
+            with self.subTest(name):
+                client, group, arrived = Tideline(timeout=60), f"{self.name}/{name}", asyncio.Queue()
+                self.addAsyncCleanup(client.close)
+                await client.append(f"{group}/s", "x")
+                member = asyncio.create_task(client.consume(group, f"{group}/", arrived.put))
+                await asyncio.wait_for(arrived.get(), 120)
+                [task] = [task for task in client._cluster._tasks if task.get_coro().__name__ == name]
+                task.cancel()
+                await asyncio.wait([member], timeout=120)
+                self.assertTrue(member.cancelled() or member.exception().code == "CANCELLED")
+                await self.assert_refused("CANCELLED", client.consume(group, f"{group}/", arrived.put))
+
+    async def test_an_append_is_refused_once_the_end_of_its_loop_has_begun(self):
+        program = await asyncio.create_subprocess_exec(sys.executable, "-c", LAST_WORDS, stdout=asyncio.subprocess.PIPE)
+        try:
+            output, _ = await asyncio.wait_for(program.communicate(), 120)
+        except TimeoutError:
+            program.kill()
+            raise
+        self.assertEqual((output.split(), program.returncode), ([b"CANCELLED"] * 2, 0))
+
+    async def test_a_member_leaves_if_its_own_handler_closes_the_client(self):
+        unary = Connection.unary
+        self.enterContext(mock.patch("tideline._cluster.LONGEST_FAREWELL", 600))
+
+        async def note_leaves(node, method, request, *rest):
+            if method == "Acknowledge" and request.leave and request.member.startswith(group) and begun.is_set():
+                leaves.put_nowait(node._closed or "connected")
+            return await unary(node, method, request, *rest)
+
+        async def at_once(_):
+            client._cluster._move = mock.Mock()  # A client that is between two nodes waits for no leave.
+            client._cluster._current = mock.Mock(addr=client._cluster.addr_after(0))
+            begun.set()
+            await client.close()
+
+        async def when_cancelled(event):
+            try:
+                member.cancel()
+                await asyncio.Future()
+            finally:
+                await at_once(event)
+
+        for handle in at_once, when_cancelled:
+            with self.subTest(handle.__name__), mock.patch.object(Connection, "unary", note_leaves):
+                client, group = Tideline(timeout=60), f"{self.name}/{handle.__name__}"
+                begun, leaves = asyncio.Event(), asyncio.Queue()
+                await client.append(f"{group}/s", "x")
+                member = asyncio.create_task(client.consume(group, f"{group}/", handle, ttl=600))
+                self.assertEqual(await asyncio.wait_for(leaves.get(), 120), "connected")
+                await asyncio.gather(member, client.close(), return_exceptions=True)
 
     async def test_a_member_that_cannot_acknowledge_says_so_and_backs_off(self):
         unary, joined, enough = Connection.unary, {}, asyncio.Event()

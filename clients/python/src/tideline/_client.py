@@ -10,7 +10,7 @@ from google.protobuf.message import Message
 
 from . import _group, _lock, _values, _watch
 from . import tideline_pb2 as api
-from ._cluster import Cluster, InDoubt, closed_error
+from ._cluster import Cluster, InDoubt, closed_error, halted_error
 from ._config import configure
 from ._connection import SERVICE, Connection
 from ._errors import ConflictError
@@ -69,6 +69,8 @@ class Tideline:
         """
         if self._cluster.closed:
             raise closed_error()
+        if self._cluster.halted:
+            raise halted_error()
         request = api.AppendRequest(
             stream=stream, events=map(_bytes, events), headers=headers, if_last=if_last, fence=fence
         )

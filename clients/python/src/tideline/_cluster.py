@@ -6,6 +6,7 @@ import os
 import random
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine
+from contextvars import ContextVar
 from time import monotonic
 from typing import Any, Literal, TypeVar
 
@@ -43,10 +44,16 @@ InDoubt = Literal["repeat", "fail"] | None
 _open: "weakref.WeakKeyDictionary[Cluster, int]" = weakref.WeakKeyDictionary()
 # A client may go on closing when its caller has dropped it.
 _draining: set[asyncio.Task[None]] = set()
+# The client whose member the present task is a handler of, or was started by one.
+handling: "ContextVar[Cluster | None]" = ContextVar("handling", default=None)
 
 
 def closed_error() -> RefusedError:
     return RefusedError("CANCELLED", "the client is closed")
+
+
+def halted_error() -> RefusedError:
+    return RefusedError("CANCELLED", "the client's own tasks have been cancelled, as at the end of asyncio.run")
 
 
 class Cluster:
@@ -61,6 +68,10 @@ class Cluster:
         self.config = config
         self.producer = Producer(config.timeout, config.max_pending_bytes)
         self.closed = False
+        # Set if others have cancelled the tasks that send appends and find nodes.
+        self.halted = False
+        # The closing that a handler has asked for, and can't wait for.
+        self.unawaited: asyncio.Task[None] | None = None
         # Each group's member that has yet to leave, and what tells it that the client is closing.
         self.members: dict[object, Callable[[], None]] = {}
         # Each client has an order of its own, so those that leave a node spread over all the others.
@@ -81,8 +92,17 @@ class Cluster:
         self._farewells: set[asyncio.Task[None]] = set()
         self._closings: set[asyncio.Task[None]] = set()
         _open[self] = os.getpid()
-        self.spawn(self._roam())
-        self.spawn(self._sweep())
+        self.spawn(self._roam()).add_done_callback(self._halt)
+        self.spawn(self._sweep()).add_done_callback(self._halt)
+
+    def _halt(self, _: asyncio.Task[None]) -> None:
+        """Ends what would otherwise wait for ever. Other calls, such as farewells, go on at the present node."""
+        if not self.closed:
+            self.halted = True
+            self._changed.set()
+            for end in self.members.values():  # First, since a refused append is no fault of a handler's event.
+                end()
+            self.producer.expire(math.inf, halted_error)
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Starts a task that ends with the client."""
@@ -105,7 +125,13 @@ class Cluster:
             _track(channel.close(), self._closings)
 
     async def close(self) -> None:
-        caller, closing = asyncio.current_task(), _track(self._drain(), _draining)
+        caller = asyncio.current_task()
+        if handling.get() is self:  # Its member cancels it, and can leave only once it has returned.
+            self.unawaited = self.unawaited or _track(self._drain(), _draining)
+            if not (caller and caller.cancelling()):
+                await asyncio.shield(self.unawaited)
+            return
+        closing = _track(self._drain(), _draining)
         try:
             await (allow(closing) if caller and caller.cancelling() else asyncio.shield(closing))
         except asyncio.CancelledError:
@@ -236,6 +262,8 @@ class Cluster:
         while not self.closed:
             if self._current:
                 return self._current
+            if self.halted:
+                raise halted_error()
             if monotonic() >= deadline:
                 raise self._timed_out(self._trouble)
             await wait(self._changed, deadline - monotonic())

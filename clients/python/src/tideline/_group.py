@@ -6,7 +6,7 @@ from time import monotonic
 from typing import Any
 
 from . import tideline_pb2 as api
-from ._cluster import Cluster, closed_error, log
+from ._cluster import Cluster, closed_error, halted_error, handling, log
 from ._connection import Connection
 from ._errors import LeaseLostError, TidelineError, may_resume
 from ._leeway import LEAVING_WAIT, allow, exclusive
@@ -26,7 +26,7 @@ async def warn(event: api.Event) -> None:
 
 async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handler, on_resync: Handler) -> None:
     joined, backoff, asked = False, FIRST_BACKOFF, monotonic()
-    while True:
+    while not cluster.halted:
         # A member that moves leaves its streams waiting for a TTL. So it has its own connection, and stays there.
         node = cluster.dial((await cluster.current(math.inf)).addr)
         cluster.date(request, asked)
@@ -38,7 +38,11 @@ async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handle
         except asyncio.CancelledError:
             await member.interrupt()
             await allow(cluster.farewell(_await_leave(running)), LEAVING_WAIT)
+            if cluster.unawaited:  # It may be too new for asyncio.run to know of.
+                await allow(cluster.unawaited, LEAVING_WAIT)
             raise
+        if member.stopped or cluster.halted:  # One of its tasks, or of the client's, was cancelled before this one.
+            raise asyncio.CancelledError
         joined |= bool(member.name)
         if not may_resume(why, joined) and not (member.name and why.code == "NOT_FOUND"):
             raise why
@@ -50,6 +54,7 @@ async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handle
             backoff = min(2 * backoff, LONGEST_BACKOFF)
         else:
             await pause()
+    raise halted_error()
 
 
 async def _await_leave(running: asyncio.Task[TidelineError]) -> None:
@@ -79,6 +84,8 @@ class _Member:
 
     def __init__(self, node: Connection, request: api.ConsumeRequest, handler: Handler, on_resync: Handler) -> None:
         self.name = ""
+        # Set if it has been cancelled.
+        self.stopped = False
         self._node = node
         self._request = request
         self._handler = handler
@@ -93,11 +100,16 @@ class _Member:
         # What the next Acknowledge has to say.
         self._handled: list[int] = []
         self._unfinished: list[api.AcknowledgeRequest.Failure] = []
+        # By stream, the offset of an event whose handler has ended by a cancellation that may have been its own doing.
+        self._suspects: dict[str, int] = {}
 
     async def run(self, cluster: Cluster) -> TidelineError:
         """Returns why the member has ended, once no handler runs."""
+        handling.set(cluster)
         receiving = _Receiver(self._receive(), self._stop)
         cluster.members[self] = lambda: self.end(closed_error())
+        if cluster.halted:
+            self._stop()
         try:
             await self._serve(cluster)
             await self._leave()
@@ -147,6 +159,7 @@ class _Member:
             self._changed.set()
 
     def _stop(self) -> None:
+        self.stopped = True
         self.end(TidelineError("CANCELLED", "the member is leaving"))
 
     async def interrupt(self) -> None:
@@ -195,6 +208,8 @@ class _Member:
 
     async def _handle(self, batch: api.Batch) -> None:
         rest = api.AcknowledgeRequest.Failure(id=batch.id, interrupted=True)
+        stream = batch.events[0].stream
+        suspect = self._suspects.pop(stream, None)
         try:
             while rest.handled < len(batch.events) and self._may_work():
                 event = batch.events[rest.handled]
@@ -203,8 +218,15 @@ class _Member:
                 rest.handled += 1
                 await asyncio.sleep(0)  # A handler that never waits must not keep the acknowledgements from going out.
         except (Exception, asyncio.CancelledError) as error:
-            if self._may_work():  # Otherwise it was interrupted, which is no fault of the event's.
-                log.warning("an event of %s has failed", batch.events[0].stream, exc_info=True)
+            task = asyncio.current_task()
+            cancelled, raised = bool(task and task.cancelling()), isinstance(error, asyncio.CancelledError)
+            failed = self._may_work() and not (cancelled and raised)  # An interruption is no fault of the event's.
+            # A task that it awaited was cancelled, or it raised as it tidied up. That is a failure only if it recurs.
+            if failed and (raised or (cancelled and isinstance(error.__context__, asyncio.CancelledError))):
+                self._suspects[stream] = event.offset
+                failed = suspect == event.offset
+            if failed:
+                log.warning("an event of %s has failed", stream, exc_info=True)
                 rest.interrupted, rest.error = False, repr(error)[:1000]
         if rest.handled == len(batch.events):
             self._handled.append(batch.id)

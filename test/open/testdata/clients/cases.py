@@ -6,7 +6,7 @@ import subprocess
 import sys
 import time
 
-from tideline import Tideline, TidelineError, api
+from tideline import Tideline, TidelineError
 
 ADDR, DIRECT, BIN = (os.environ[name] for name in ("ADDR", "DIRECT", "BIN"))
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -68,56 +68,6 @@ async def hold(_):
             return True, f"{lease.error or 'at risk'} after {held:.1f} s"
         await asyncio.sleep(0.01)
     return False, "held"
-
-
-async def close(direct):
-    """A handler closes its own client at the third event of a batch."""
-    client, reached = Tideline(ADDR), asyncio.Event()
-
-    async def handle(event):
-        if event.data == b"last":
-            reached.set()
-            await (asyncio.Future() if CONTROL else client.close())
-
-    await direct.append("jobs/a", "one", "two", "last")
-    member = asyncio.create_task(client.consume("workers", "jobs/", handle, ttl=600))
-    await reached.wait()
-    if CONTROL:
-        await client.close()
-    await asyncio.gather(member, return_exceptions=True)
-    await asyncio.sleep(3)  # A leave has 2 s.
-    [group] = (await direct.call("Groups", api.GroupsRequest(group="workers"), api.GroupsResponse)).groups
-    return bool(group.members), f"{len(group.members)} members, {group.lag.events} events unacknowledged"
-
-
-FAREWELL = """import asyncio, os, tideline
-async def main():
-    client, begun = tideline.Tideline(os.environ["ADDR"], timeout=3), asyncio.Event()
-    async def work():
-        try:
-            begun.set()
-            await asyncio.Future()
-        finally:
-            await client.append("audit", "ended")
-    await client.get("key")
-    task = asyncio.create_task(work())
-    await begun.wait()
-    if os.environ.get("CONTROL") == "1":
-        task.cancel()
-        await asyncio.wait([task])
-    print(flush=True)
-asyncio.run(main())"""
-
-
-async def farewell(_):
-    """A program's task appends in its `finally` when `asyncio.run` ends. Its client's timeout is 3 s."""
-    program = await asyncio.create_subprocess_exec(sys.executable, "-B", "-c", FAREWELL, stdout=subprocess.PIPE)
-    assert await program.stdout.readline()
-    try:
-        return False, f"exit status {await asyncio.wait_for(program.wait(), 10)}"
-    except TimeoutError:
-        program.kill()
-        return True, "still running 10 s after its main function returned"
 
 
 async def main():
