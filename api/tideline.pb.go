@@ -1203,7 +1203,10 @@ type ReadRequest struct {
 	WaitedMs uint64 `protobuf:"varint,42,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// For a call that may be slow to arrive: when it was first made, by a node's clock. Work that out from an
 	// Outcomes.unix_ms and when it came. A duration in since counts from no later than this.
-	AskedUnixMs   int64 `protobuf:"varint,43,opt,name=asked_unix_ms,json=askedUnixMs,proto3" json:"asked_unix_ms,omitempty"`
+	AskedUnixMs int64 `protobuf:"varint,43,opt,name=asked_unix_ms,json=askedUnixMs,proto3" json:"asked_unix_ms,omitempty"`
+	// That may be early. This is the same moment, but must err late: add the time from dialling to the first
+	// Outcomes.unix_ms, and what the clocks may have drifted. "now" and until count from no later than this.
+	AskedByUnixMs int64 `protobuf:"varint,44,opt,name=asked_by_unix_ms,json=askedByUnixMs,proto3" json:"asked_by_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1315,6 +1318,13 @@ func (x *ReadRequest) GetWaitedMs() uint64 {
 func (x *ReadRequest) GetAskedUnixMs() int64 {
 	if x != nil {
 		return x.AskedUnixMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetAskedByUnixMs() int64 {
+	if x != nil {
+		return x.AskedByUnixMs
 	}
 	return 0
 }
@@ -1838,6 +1848,8 @@ type WatchRequest struct {
 	WaitedMs uint64 `protobuf:"varint,42,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// As in ReadRequest.
 	AskedUnixMs int64 `protobuf:"varint,43,opt,name=asked_unix_ms,json=askedUnixMs,proto3" json:"asked_unix_ms,omitempty"`
+	// As in ReadRequest.
+	AskedByUnixMs int64 `protobuf:"varint,44,opt,name=asked_by_unix_ms,json=askedByUnixMs,proto3" json:"asked_by_unix_ms,omitempty"`
 	// For prefix and streams, whose cursors have an offset for every shard: most events then have a cursor of
 	// about ten bytes, which begins with a dot. Add such a one to the end of the cursor that you hold, and let
 	// any other replace it. It is off because it takes that rule. Set it for a busy watch (journal/prefix-subscriptions.md).
@@ -1968,6 +1980,13 @@ func (x *WatchRequest) GetWaitedMs() uint64 {
 func (x *WatchRequest) GetAskedUnixMs() int64 {
 	if x != nil {
 		return x.AskedUnixMs
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetAskedByUnixMs() int64 {
+	if x != nil {
+		return x.AskedByUnixMs
 	}
 	return 0
 }
@@ -7434,7 +7453,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
-	"\x05write\x18\x04 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\xb3\x02\n" +
+	"\x05write\x18\x04 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\xdc\x02\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
@@ -7445,7 +7464,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05since\x18( \x01(\tR\x05since\x12\x14\n" +
 	"\x05until\x18) \x01(\tR\x05until\x12\x1b\n" +
 	"\twaited_ms\x18* \x01(\x04R\bwaitedMs\x12\"\n" +
-	"\rasked_unix_ms\x18+ \x01(\x03R\vaskedUnixMsB\b\n" +
+	"\rasked_unix_ms\x18+ \x01(\x03R\vaskedUnixMs\x12'\n" +
+	"\x10asked_by_unix_ms\x18, \x01(\x03R\raskedByUnixMsB\b\n" +
 	"\x06source\"i\n" +
 	"\x0fReadLastRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
@@ -7483,7 +7503,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\n" +
 	"\n" +
 	"\b_if_lastB\a\n" +
-	"\x05_seen\"\x8d\x03\n" +
+	"\x05_seen\"\xb6\x03\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
@@ -7494,7 +7514,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12\x14\n" +
 	"\x05since\x18( \x01(\tR\x05since\x12\x1b\n" +
 	"\twaited_ms\x18* \x01(\x04R\bwaitedMs\x12\"\n" +
-	"\rasked_unix_ms\x18+ \x01(\x03R\vaskedUnixMs\x12#\n" +
+	"\rasked_unix_ms\x18+ \x01(\x03R\vaskedUnixMs\x12'\n" +
+	"\x10asked_by_unix_ms\x18, \x01(\x03R\raskedByUnixMs\x12#\n" +
 	"\rshort_cursors\x18\a \x01(\bR\fshortCursors\x12\x15\n" +
 	"\x05pages\x18\x8c\x01 \x01(\bR\x05pages\x12,\n" +
 	"\x06subset\x18\x8d\x01 \x01(\v2\x13.tideline.v1.SubsetR\x06subsetB\b\n" +

@@ -850,6 +850,13 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AskedByUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedByUnixMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.AskedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedUnixMs))
 		i--
@@ -1422,6 +1429,13 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.AskedByUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedByUnixMs))
+		i--
+		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xe0
 	}
@@ -6720,6 +6734,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.AskedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskedUnixMs))
 	}
+	if m.AskedByUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskedByUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6934,6 +6951,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 	}
 	if m.AskedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskedUnixMs))
+	}
+	if m.AskedByUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskedByUnixMs))
 	}
 	if m.Pages {
 		n += 3
@@ -11223,6 +11243,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedByUnixMs", wireType)
+			}
+			m.AskedByUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedByUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12614,6 +12653,25 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AskedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedByUnixMs", wireType)
+			}
+			m.AskedByUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedByUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -26988,6 +27046,25 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedByUnixMs", wireType)
+			}
+			m.AskedByUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedByUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28455,6 +28532,25 @@ func (m *WatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AskedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedByUnixMs", wireType)
+			}
+			m.AskedByUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedByUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -8,6 +8,6 @@
 
 **Other ways.** To repeat a try that was slow would never end on a slow link, and can't undo the creation of a group.
 
-**Cost.** 8 bytes in each pulse without outcomes. The start is early by the delay of the quickest pulse, and by as much as that node's clock is behind. So `now` and `until` don't use it, and still count from a late arrival. So does all at a node of the last release.
+**Cost.** 8 bytes in each pulse without outcomes. The start is early by the delay of the quickest pulse, and by as much as that node's clock is behind. So `now` and `until` [have a bound of their own](now-counts-from-a-late-arrival.md). At a node of the last release, all still counts from a late arrival.
 
 **Test.** `TestPackages`, each package's "a duration counts from the call, though that is slow to arrive".

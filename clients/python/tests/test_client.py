@@ -15,6 +15,7 @@ from functools import partial
 from unittest import mock
 
 from tideline import ConflictError, Event, LeaseLostError, RefusedError, Tideline, UnknownOutcomeError, api, offered
+from tideline._clock import NodeClock
 from tideline._cluster import Cluster
 from tideline._connection import Connection
 from tideline._errors import from_code
@@ -192,6 +193,67 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             member.cancel()
             await asyncio.wait([member])
         self.assertEqual([event.data for event in first], [b"inside"] * 3)
+
+    async def test_now_is_the_time_of_the_call_though_that_is_slow_to_arrive(self):
+        unary, answers, overtook = Connection.unary, Connection.stream, []
+        other = await self.enterAsyncContext(Tideline(timeout=60))
+
+        async def append(text):
+            """Returns the event's time, once that is past."""
+            await other.append(self.name, text)
+            [event] = (await other.read_last(self.name)).events
+            await asyncio.sleep((event.time_ms + 3) / 1000 - time.time())
+            return event.time_ms
+
+        async def overtake(request):
+            while await append(text := str(uuid.uuid4())) < request.asked_by_unix_ms:
+                pass
+            overtook.append(text.encode())
+
+        async def slow_unary(node, method, request, *rest):
+            if method == "Read":
+                await overtake(request)
+            return await unary(node, method, request, *rest)
+
+        async def slow_answers(node, method, request, *rest):
+            await overtake(request)
+            async with contextlib.aclosing(answers(node, method, request, *rest)) as each:
+                async for answer in each:
+                    yield answer
+
+        with mock.patch.multiple(Connection, unary=slow_unary, stream=slow_answers):
+            await append("before the read")
+            read = [event.data for event in (await self.client.read(self.name, until="now")).events]
+            self.assertIn(b"before the read", read)
+            self.assertNotIn(overtook[-1], read)
+
+            await append("before the watch")
+            async with contextlib.aclosing(self.client.watch(self.name, since="now")) as events:
+                watched, overtaker = [(await anext(events)).data], overtook[-1]
+                await other.append(self.name, "end")
+                await until(events, lambda event: watched.append(event.data) or event.data == b"end")
+            self.assertIn(overtaker, watched)
+            self.assertNotIn(b"before the watch", watched)
+
+    def test_a_nodes_time_lies_between_the_earliest_and_the_latest(self):
+        for name, (first_delay, passed, gained, slept) in {
+            "a slow pulse": (3, 0, 0, 0),
+            "drift": (0, 3600, 1, 0),
+            "a suspended machine": (0, 1, 0, 600),
+        }.items():
+            with (
+                self.subTest(name),
+                mock.patch("tideline._clock.monotonic", return_value=0) as monotonic,
+                mock.patch("tideline._clock.time") as own,
+            ):
+                own.time.return_value = 50
+                clock = NodeClock()
+                monotonic.return_value = first_delay
+                clock.hear(7000)
+                monotonic.return_value = moment = first_delay + passed
+                own.time.return_value += moment + slept
+                self.assertLessEqual(clock.earliest(moment), true := 7000 + (moment + gained + slept) * 1000)
+                self.assertGreaterEqual(clock.latest(moment), true)
 
     async def test_a_watch_that_is_cancelled_before_it_runs_holds_no_append(self):
         events = self.client.watch(self.name)

@@ -2,6 +2,7 @@ import { setMaxListeners } from "node:events";
 
 import type { ServiceError } from "@grpc/grpc-js";
 
+import { NodeClock } from "./clock.js";
 import type { Config } from "./config.js";
 import { Connection, type Method, prepare, type Request, type Response } from "./connection.js";
 import { fromStatus, hasCode, isTransient, RefusedError, TidelineError, UnknownOutcomeError } from "./errors.js";
@@ -49,8 +50,8 @@ export class Cluster {
   /** Why the last node was left, while there is no current one. */
   #trouble?: TidelineError;
   #warnAt = now() + WARN_AFTER;
-  /** The last node's time of day when `now()` was 0, or a little earlier. */
-  #originMs?: number;
+  /** That of the last node to tell the time. */
+  #clock?: NodeClock;
 
   constructor(readonly config: Config) {
     setMaxListeners(0, this.closed, this.closing);
@@ -92,9 +93,9 @@ export class Cluster {
   }
 
   /** The fields that have a request's durations count from when it was first made, however late this try arrives. */
-  date(asked: number): { waitedMs: bigint; askedUnixMs: bigint } {
-    const askedUnixMs = this.#originMs === undefined ? 0 : Math.floor(this.#originMs + asked);
-    return { waitedMs: msSince(asked), askedUnixMs: BigInt(askedUnixMs) };
+  date(asked: number): { waitedMs: bigint; askedUnixMs?: bigint; askedByUnixMs?: bigint } {
+    const clock = this.#clock;
+    return { waitedMs: msSince(asked), askedUnixMs: clock?.earliest(asked), askedByUnixMs: clock?.latest(asked) };
   }
 
   async #roam(): Promise<void> {
@@ -130,12 +131,14 @@ export class Cluster {
       watchdog = new Watchdog(SHORTEST_SILENCE, () => leave("is silent"));
     }, SETTLED_AFTER);
 
+    const clock = new NodeClock();
     const connection = new Connection(addr, this.config);
-    let originMs = -Infinity;
     const receive = (message: Outcomes) => {
       watchdog.heard();
-      // The quickest message says it best.
-      if (message.unixMs) this.#originMs = originMs = Math.max(originMs, Number(message.unixMs) - now());
+      if (message.unixMs) {
+        clock.hear(message.unixMs);
+        this.#clock = clock;
+      }
       if (message.cluster) this.config.metadata.set("tideline-cluster", message.cluster); // No other will serve it now.
       this.producer.receive(message);
       if (message.cutOff) leave("is cut off from the cluster, or from a shard");

@@ -168,6 +168,49 @@ test("a duration counts from the call, though that is slow to arrive", async (t)
   assert.deepEqual([texts(page)[0], ...texts({ events: [watched, handled[0]] })], ["inside", "inside", "inside"]);
 });
 
+test("now is the time of the call, though that is slow to arrive", async (t) => {
+  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  const { Cluster } = await import(new URL("cluster.js", import.meta.resolve("@harborline/tideline")));
+  const [{ unary, stream: answers }, stream, overtook] = [Connection.prototype, unique(), []];
+  const other = new Tideline({ timeoutMs: 60_000 });
+  t.after(() => other.close());
+  const dates = t.mock.method(Cluster.prototype, "date").mock;
+  /** Returns the event's time, once that is past. */
+  const append = async (text) => {
+    await other.append(stream, text);
+    const time = Number((await other.readLast(stream)).events[0].timeMs);
+    while (Date.now() < time + 2) await setTimeout(2);
+    return time;
+  };
+  const overtake = async () => {
+    const { askedByUnixMs } = dates.calls.at(-1).result;
+    let text;
+    while ((await append((text = unique()))) < askedByUnixMs);
+    overtook.push(text);
+  };
+  t.mock.method(Connection.prototype, "unary", async function (call, ...rest) {
+    if (call.path.endsWith("/Read") && call.body.includes(stream)) await overtake();
+    return await unary.call(this, call, ...rest);
+  });
+  t.mock.method(Connection.prototype, "stream", async function* (call, ...rest) {
+    if (call.body.includes(stream)) await overtake();
+    yield* answers.call(this, call, ...rest);
+  });
+
+  await append("before the read");
+  const read = texts(await client.read(stream, { until: "now" }));
+  assert.deepEqual([read.includes("before the read"), read.includes(overtook.at(-1))], [true, false]);
+
+  await append("before the watch");
+  const events = client.watch({ stream }, { since: "now" });
+  const watched = [String((await events.next()).value.data)];
+  const overtaker = overtook.at(-1);
+  await other.append(stream, "end");
+  await until(events, ({ data }) => (watched.push(String(data)), String(data) === "end"));
+  await events.return();
+  assert.deepEqual([watched.includes("before the watch"), watched.includes(overtaker)], [false, true]);
+});
+
 test("a resync whose async handler fails is not acknowledged", async (t) => {
   const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
   const [{ stream }, group, stop, told] = [Connection.prototype, unique(), new AbortController(), []];

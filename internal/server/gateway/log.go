@@ -71,19 +71,27 @@ func askedAt(called time.Time, waitedMs uint64) time.Time {
 	return called.Add(-time.Duration(min(waitedMs, longest)) * time.Millisecond)
 }
 
-// countFrom returns the time from which a start counts back. A call that was held up on its way must leave out no event.
-// The caller's estimate is a little early, so "now" does without it: that would give an append that had just returned.
-func countFrom(start string, asked time.Time, askedUnixMs int64) time.Time {
-	if askedUnixMs <= 0 || askedUnixMs > asked.UnixMilli() || strings.EqualFold(strings.TrimSpace(start), "now") {
+// noLaterThan returns the earlier of a time and a caller's estimate of it, which is 0 if it has none.
+func noLaterThan(asked time.Time, unixMs int64) time.Time {
+	if unixMs <= 0 || unixMs > asked.UnixMilli() {
 		return asked
 	}
-	return time.UnixMilli(askedUnixMs)
+	return time.UnixMilli(unixMs)
+}
+
+// countFrom returns the time from which a start counts back. A call that was held up on its way must leave out no event.
+// This estimate is a little early, so "now" does without it: that would give an append that had just returned.
+func countFrom(start string, asked time.Time, askedUnixMs int64) time.Time {
+	if strings.EqualFold(strings.TrimSpace(start), "now") {
+		return asked
+	}
+	return noLaterThan(asked, askedUnixMs)
 }
 
 // Read implements api.TidelineServer.
 func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
 	options := client.ReadOptions{After: client.Cursor(r.After), Limit: int(r.Limit), MaxStaleness: duration(r.MaxStalenessMs), IncludeUnsure: r.IncludeUnsure}
-	asked := askedAt(time.Now(), r.WaitedMs)
+	asked := noLaterThan(askedAt(time.Now(), r.WaitedMs), r.AskedByUnixMs)
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ReadResponse, error) {
 		var badSince, badUntil error
 		options.Since, badSince = client.ParseTimeAsOf(r.Since, countFrom(r.Since, asked, r.AskedUnixMs))
@@ -127,7 +135,8 @@ func (g *Gateway) watch(ctx context.Context, t *tenant, r *api.WatchRequest, cal
 	if err != nil {
 		return err
 	}
-	since, err := client.ParseTimeAsOf(r.Since, countFrom(r.Since, askedAt(called, r.WaitedMs), r.AskedUnixMs))
+	asked := noLaterThan(askedAt(called, r.WaitedMs), r.AskedByUnixMs)
+	since, err := client.ParseTimeAsOf(r.Since, countFrom(r.Since, asked, r.AskedUnixMs))
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ from typing import Any, Literal, TypeVar
 import grpc
 from google.protobuf.message import Message
 
+from ._clock import NodeClock
 from ._config import Config
 from ._connection import Connection
 from ._errors import RefusedError, TidelineError, is_transient, unknown
@@ -83,8 +84,8 @@ class Cluster:
         # Why the last node was left, while there is no current one.
         self._trouble: TidelineError | None = None
         self._warn_at = monotonic() + WARN_AFTER
-        # The last node's time of day when this process's monotonic clock showed 0, or a little earlier.
-        self._origin_ms: float | None = None
+        # That of the last node to tell the time.
+        self._clock: NodeClock | None = None
         self._changed = asyncio.Event()
         self._spares: dict[str, Connection] = {}
         self._connections: set[Connection] = set()
@@ -175,8 +176,10 @@ class Cluster:
     def date(self, request: ReadRequest | WatchRequest | ConsumeRequest, asked: float) -> None:
         """Has a request's durations count from when it was first made, however late this try arrives."""
         request.waited_ms = ms_since(asked)
-        if self._origin_ms is not None:
-            request.asked_unix_ms = int(self._origin_ms + asked * 1000)
+        if self._clock:
+            request.asked_unix_ms = self._clock.earliest(asked)
+            if not isinstance(request, ConsumeRequest):  # A group's "now" is the moment of its creation.
+                request.asked_by_unix_ms = self._clock.latest(asked)
 
     async def _sweep(self) -> None:
         while True:
@@ -202,13 +205,13 @@ class Cluster:
 
     async def _visit(self, addr: str, silence: float) -> None:
         """Uses a node for as long as it is good."""
-        node = self.dial(addr)
+        clock, node = NodeClock(), self.dial(addr)
         # It runs from the dial on, since a frozen node's kernel still accepts connections.
         watchdog = Watchdog(silence, lambda: node.close(f"{addr} is silent"))
         with contextlib.closing(watchdog), node.pipeline() as call:
             sending = self.spawn(self._send(call))
             try:
-                await self._receive(node, call, watchdog)
+                await self._receive(node, call, watchdog, clock)
             except TidelineError as error:
                 why = error
             sending.cancel()
@@ -226,15 +229,16 @@ class Cluster:
                 message.sent_ms = int((monotonic() - began) * 1000)
                 await call.write(message)
 
-    async def _receive(self, node: Connection, call: Any, watchdog: Watchdog) -> None:
-        settled, origin_ms = monotonic() + SETTLED_AFTER, -math.inf
+    async def _receive(self, node: Connection, call: Any, watchdog: Watchdog, clock: NodeClock) -> None:
+        settled = monotonic() + SETTLED_AFTER
         while True:
             message = await node.read(call)
             watchdog.heard()
             if monotonic() > settled:
                 watchdog.limit = SHORTEST_SILENCE
-            if message.unix_ms:  # The quickest message says it best.
-                self._origin_ms = origin_ms = max(origin_ms, message.unix_ms - monotonic() * 1000)
+            if message.unix_ms:
+                clock.hear(message.unix_ms)
+                self._clock = clock
             if message.cluster:
                 self.config.metadata["tideline-cluster"] = message.cluster  # No other will serve it now.
             self.producer.receive(message)
