@@ -1,6 +1,6 @@
 # A quota's trim stopped after some writers' part
 
-**How it showed.** A loop of `TestAQuotaDropsOnlyWhatDoesNotFit` on busy cores: in one of 28 runs the namespace stayed at over 99% of its quota, where promise 123 wants about fifteen sixteenths. The logs don't show the counts, so the cause is inferred from the same result in a test of the package.
+**How it showed.** A loop of `TestAQuotaDropsOnlyWhatDoesNotFit` on busy cores: in one of 36 runs the namespace stayed at over 99% of its quota, where promise 123 wants about fifteen sixteenths. The logs don't show the counts, so the cause is inferred from the same result in a test of the package.
 
 **Cause.** Writers hear of a trim in the answers to their reports, up to a fifth of a second apart. If the first one's part brought the namespace within its quota, the leader dropped the round before the others had heard. Their shards then kept older events than those that had gone.
 
