@@ -86,7 +86,7 @@ func (m *Meter) countLadders(a *Account, now time.Duration, sm *shardmap.Map, sh
 		return
 	}
 	v.sum, v.complete = slices.Clone(v.sum), true // The last report has the old sum.
-	mapAge := sm.Age - sm.AgeStep() // A mark may have been left just before a step.
+	mapAge := sm.Age - sm.AgeStep()               // A mark may have been left just before a step.
 	for id, s := range shards {
 		for _, entry := range a.entries {
 			p := part{record.ShardID(id), entry}
