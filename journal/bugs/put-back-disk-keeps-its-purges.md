@@ -1,15 +1,21 @@
-# A disk that is put back keeps the purges of a history that was given up
+# A disk that was put back kept the purges of a history that was given up
 
-**Open.** Rank 160: If a disk is put back after `recover`, events that it had removed by a trim, a deletion or a retention that the recovery lost are not copied to it again. Status is clean, but reads, listings and backups have them only at the survivor, and they are gone with its disk. Repeat the removal, or start such nodes empty if the survivor lacks nothing.
+**Found by** an independent test of recovery, together with [a hang](read-hangs-at-a-lost-trims-purge.md). Events that a lost trim, deletion or retention had removed were only at the survivor. Status was clean, and they went with its disk.
 
-**Found by** an independent test of recovery, together with [a hang](read-hangs-at-a-lost-trims-purge.md) that is fixed. A read at such a disk now says that history begins after those events.
+**Cause.** A purged event's offset stays in `Held`, so repair found no gap.
 
-**Cause.** A purged event's offset stays in `Held`, so repair finds no gap.
+**Fix.** A node that has taken a log back reads all that it has from before the last loss, and asks every member for the stubs and holes that no floor or trim explains (`history/refill.go`). The disk writes those packs again with the records (`storage/refill.go`). The node is catching up until a pass finds nothing. Meanwhile it warns any peer that copies from it, and that peer makes a pass too.
 
-**Why it is open.** Three fixes were weighed against the code, and none was built.
+Three other ways were weighed:
 
-- To count such stubs as missing makes each a loss if no node has the event, which is the very case in which a disk is put back. A trimmed stream among others would need an accepted loss for each event.
-- To take the stub for proof of the trim, and repeat that, lets a history that was given up delete events of the one that was chosen. That breaks rule 25.
-- To copy an event over its stub wherever a peer has one is right, and is a new kind of repair. Nothing records which packs have such stubs, and a copied pack brings them along, so each home must search all that it has from before the recovery. A fetch must go on past a peer that answers with a stub. And the packer drops a copied record whose offset a pack already holds.
+- To count such stubs as missing makes each a loss if no node has the event, which is the very case in which a disk is put back.
+- To take the stub for proof of the trim lets a history that was given up delete events of the one that was chosen. That breaks rule 25.
+- To report the disk leaves the operator nothing safe to do. It may have last copies, and a drain would copy its stubs.
 
-**Test.** `TestRepairBringsBackEventsThatALostTrimHadPurged` is expected to fail.
+The first version had the clearing of a disk's damage wait for the refill, which waits for that before it rewrites a damaged pack.
+
+**Tests.** `TestRepairBringsBackEventsThatALostTrimHadPurged` and the stories after it, and `refill_test.go` in the storage.
+
+**Cost.** Such a node reads its older records once after each start, at the pace of repair, until its `*.orphaned-*` files are deleted. It reads a shard twice if it has found anything there. Stubs that were copied into a log wait for `--pack-after`.
+
+**What it doesn't cover.** A peer forgets the warning if it restarts before its pass has ended. Until a pass ends, a read at that node still says that history begins after those events.

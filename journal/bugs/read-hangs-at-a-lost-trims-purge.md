@@ -4,7 +4,7 @@
 
 **Cause.** Both took a stub that the state doesn't explain for a trim that the node had yet to apply, and waited for it. This trim never comes.
 
-**Fix.** A read from the start finds where such stubs end, and begins there with that as its horizon (`node/strays.go`). It does so on the client's next try, so that a trim which was only late is obeyed with a fresh state. It replaces [a fix for floors](stream-unreadable-after-a-forgotten-floor.md), which passed the stubs anew for each read, as many at a time as its limit. On real nodes with 500,000 of them, a watch since `oldest` had no answer in 6 s with that, and has its events with this. A resync covers such stubs in the page at hand (`watch/removed.go`). That the disks disagree is [still open](put-back-disk-keeps-its-purges.md).
+**Fix.** A read from the start finds where such stubs end, and begins there with that as its horizon (`node/strays.go`). It does so on the client's next try, so that a trim which was only late is obeyed with a fresh state. It replaces [a fix for floors](stream-unreadable-after-a-forgotten-floor.md), which passed the stubs anew for each read, as many at a time as its limit. On real nodes with 500,000 of them, a watch since `oldest` had no answer in 6 s with that, and has its events with this. A resync covers such stubs in the page at hand (`watch/removed.go`). That the disks disagreed was [fixed later](put-back-disk-keeps-its-purges.md).
 
 **Test.** `TestAReadFromTheStartPassesEventsThatALostTrimHadPurged` and `TestAWatchPassesEventsThatALostTrimHadPurged`.
 

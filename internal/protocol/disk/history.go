@@ -43,6 +43,9 @@ type History interface {
 	// Remove has the disk purge some of a shard's records, soon, and any such that it gets later. Their offsets stay in
 	// Held, and reads find what a record.Thinner leaves of them. A later Removal takes the place of an earlier.
 	Remove(shard record.ShardID, removal *record.Removal)
+	// Refill puts records in the place of their stubs or holes, unless the last Removal removes them, and syncs that. They
+	// must be held, and in order of offset. If done is given false, it may have left some out, and a later call may succeed.
+	Refill(shard record.ShardID, entries []record.Entry, done func(all bool))
 	// Streams gives the first names that may have an event in q's range which q's Removal spares, in order. It may give some that
 	// have none, and fewer than the limit. It has left out none up to through, which is empty if there are no more.
 	Streams(q StreamQuery, done func(names []string, through string, ok bool))

@@ -279,7 +279,11 @@ func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
 		return
 	}
 	q := m.Query
-	answer := func(f peer.Fetched) { s.all.Answer(from.Addr, m, f) }
+	strays := s.warnsOfStrays() // It must be from before the read.
+	answer := func(f peer.Fetched) {
+		f.MayHaveStrays = strays
+		s.all.Answer(from.Addr, m, f)
+	}
 	if offer, age := s.offerFor(m); offer != nil {
 		answer(peer.Fetched{Page: record.Page{Next: q.Start()}, Offer: offer, Age: age})
 		return

@@ -7,6 +7,7 @@
 //	fetch.go      get a page of one epoch from memory, the disk or a peer
 //	repair.go     copy what a home should hold and doesn't
 //	packs.go      and do that by whole files, where a peer has them
+//	refill.go     copy records over the stubs that a history which was given up has left
 //	complete.go   say whether this node has all that it should
 //	losses.go     remember what no member has
 //	retention.go  move the horizons, and let the disk drop what is below them
@@ -84,6 +85,7 @@ type History struct {
 	fetches    []*peerFetch
 	lastFetch  uint64
 	repair     repair
+	refilling  bool
 	archiver   archiver
 	excessLog  excessLog
 	keeping    keeping
@@ -110,6 +112,7 @@ type Shard struct {
 	tallies   tallies
 	paused    map[pausedRead]record.Offset
 	stubLeave stubLeave
+	refill    refill
 	// recalling is set while the members are asked which records they hold. See recall.go.
 	recalling bool
 	// released is where the records end that the disk may drop since the homes have them, and

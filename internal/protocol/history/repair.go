@@ -108,8 +108,14 @@ type inventory struct {
 }
 
 // gaps returns, in order, the newest retained records that this node should hold and
-// doesn't. more is set if there are older epochs that it has yet to look at.
+// doesn't. more is set if there are older epochs that it has yet to look at, or to refill.
 func (s *Shard) gaps() (gaps []gap, more bool) {
+	gaps, more = s.unheld()
+	return gaps, more || s.IsHome() && s.awaitsRefill()
+}
+
+// unheld is gaps, but takes every stub and hole for a copy.
+func (s *Shard) unheld() (gaps []gap, more bool) {
 	// This is for a node that is no home too: the damage may be cleared before it is one again.
 	if damage := s.all.Disk.Damage(); damage != 0 && damage != s.inventory.damage {
 		s.inventory = inventory{damage: damage}
@@ -182,12 +188,21 @@ func (h *History) RepairBacklog() (records uint64, shards int) {
 		for _, g := range gaps {
 			records += uint64(g.To - g.From)
 		}
-		// A node that is back must copy what it has missed as soon as the map says so too.
-		if len(gaps) > 0 || more || s.LacksCheckpoint() || (s.IsHome() && s.lacksState()) || s.Info().AwaitsReturnOf(h.ID()) {
+		if s.isBehind(gaps, more) {
 			shards++
 		}
 	}
 	return records, shards
+}
+
+// LacksOnlyRefills reports whether there is no other backlog. A refill waits until the disk's damage is cleared, so that must not wait for it.
+func (h *History) LacksOnlyRefills() bool {
+	return !slices.ContainsFunc(h.shards, func(s *Shard) bool { return s.isBehind(s.unheld()) })
+}
+
+func (s *Shard) isBehind(gaps []gap, more bool) bool {
+	// A node that is back must copy what it has missed as soon as the map says so too.
+	return len(gaps) > 0 || more || s.LacksCheckpoint() || (s.IsHome() && s.lacksState()) || s.Info().AwaitsReturnOf(s.all.ID())
 }
 
 // WholeShards returns, in order, the shards that this node is a home of and lacks nothing of.
@@ -243,6 +258,7 @@ func (h *History) ContinueRepair(now time.Duration) {
 	// Ticks are coarse, so a little unused time may be made up.
 	r.readyAt = max(r.readyAt, now-timing.RepairBurst)
 	h.continuePacks(now)
+	h.continueRefill(now)
 	// Half a plan could lack the shard with the newest records.
 	if len(r.plan) == 0 || r.nextShard != 0 || r.copying || len(r.packs) >= packsAtOnce || now < r.readyAt {
 		return
@@ -365,7 +381,9 @@ func (h *History) repairPage(r *shardRepair) {
 	}
 	h.repair.copying = true
 	s.fetchPreferring(r.source, peer.Fetch{Query: q, Lacks: r.lacks()}, func(answer peer.Fetched, err error) {
-		r.inPack = answer.InPack
+		if r.inPack = answer.InPack; answer.MayHaveStrays {
+			s.refill.copied, s.refill.changed = true, true
+		}
 		if answer.Offer != nil {
 			h.copyPack(r, *answer.Offer, answer.Age)
 			return

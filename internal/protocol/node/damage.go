@@ -14,7 +14,7 @@ func (n *Node) clearMendedDamage() {
 	if !storeMended || !n.log.HoldsItsOpenEpochs() {
 		return
 	}
-	if _, shards := n.log.History.RepairBacklog(); shards == 0 {
+	if n.log.History.LacksOnlyRefills() {
 		n.clearingDamage = true
 		n.host.Disk.ClearDamage(finding, func() { n.clearingDamage = false })
 	}

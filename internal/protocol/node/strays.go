@@ -10,7 +10,8 @@ import (
 )
 
 // A stray is a stub that no floor or trim explains. A disk that is put back after a recovery has them, if it had obeyed
-// a trim or a floor that was then given up. The state will never learn of that, so a read from a stream's start must find their end itself.
+// a trim or a floor that was then given up. The state will never learn of that, so unless a member has the events
+// (history/refill.go), a read from a stream's start must find their end itself.
 
 // maxStrayStreams bounds shard.strays.
 const maxStrayStreams = 1024

@@ -81,6 +81,8 @@ type Fetched struct {
 	Thinned bool `cbor:"41,keyasint,omitempty"`
 	// InPack tells repair that its next page is in the same pack, which the peer has just had to load whole.
 	InPack bool `cbor:"8,keyasint,omitempty"`
+	// MayHaveStrays says that the peer has yet to refill the shard (history/refill.go). It needs api.ClusterVersionCertain.
+	MayHaveStrays bool `cbor:"222,keyasint,omitempty"`
 }
 
 // A HistoryAsk has the time at which it was asked, on the clock of the boot that asked.

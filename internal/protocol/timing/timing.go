@@ -353,6 +353,8 @@ const (
 	SlowestRepeat = 2*time.Second - LongestYield
 	// RepairPlanGap is how often a node looks for history that it should have and lacks.
 	RepairPlanGap = 500 * time.Millisecond
+	// RefillRest is how long a node waits before it tries again to copy records over a put-back disk's stubs.
+	RefillRest = 2 * time.Second
 	// RepairBurst is how much unused time repair may make up. Without it, the
 	// coarseness of ticks would keep repair below its rate.
 	RepairBurst = 20 * time.Millisecond

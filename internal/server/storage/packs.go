@@ -24,6 +24,7 @@ import (
 //	packread.go     reads them, through a cache of open packs (packcache.go)
 //	packcopy.go     gives and takes whole packs, for repair
 //	purge.go        writes them again without the records that are removed
+//	refill.go       and with records that should not have been
 //	streams.go      lists and measures the streams in them and in the log
 //	packdrop.go     deletes them
 //	packcheck.go    finds damage, and keeps what it has spared

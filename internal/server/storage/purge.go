@@ -203,24 +203,34 @@ func (p *purger) purge(info packInfo, floor disk.Floor, removal *record.Removal)
 	if !listed || info.empty {
 		return true
 	}
-	if info.damaged && p.sound.finding.Load() != 0 {
-		return false // What can't be read of it may be the last copy, and yet prove readable.
-	}
 	thinner := record.Thinner{Removal: removal}
-	opened, err := packs.load(info, packs.dir, &p.reader)
-	if err == nil {
-		err = opened.Thin(&thinner, p.rest)
+	stretches, ok := p.readThinned(info, &p.reader, &thinner)
+	if !ok {
+		return false
 	}
-	switch {
-	case isUnreadable(err):
-		packs.recheck(info.packFile, err)
-		return false
-	case err != nil:
-		return false
-	case !thinner.Changed && !info.damaged:
+	if !thinner.Changed && !info.damaged {
 		packs.noteThinned(info, thinningBy(removal, info.first.offset, info.end.offset))
 		return true
 	}
-	p.stretches, p.entries, p.written = opened.Stretches, thinner.Finish(), info.written
+	p.stretches, p.entries, p.written = stretches, thinner.Finish(), info.written
 	return p.replace(info.shard, floor, removal, []packInfo{info})
+}
+
+// readThinned gives a thinner all of a pack that may be replaced, and returns the pack's stretches.
+func (c *cutter) readThinned(info packInfo, reader *fileReader, thinner *record.Thinner) (_ []record.Stretch, ok bool) {
+	if info.damaged && c.sound.finding.Load() != 0 {
+		return nil, false // What can't be read of it may be the last copy, and yet prove readable.
+	}
+	packs := c.records.packs
+	opened, err := packs.load(info, packs.dir, reader)
+	if err == nil {
+		err = opened.Thin(thinner, c.rest)
+	}
+	if isUnreadable(err) {
+		packs.recheck(info.packFile, err)
+	}
+	if err != nil {
+		return nil, false
+	}
+	return opened.Stretches, true
 }

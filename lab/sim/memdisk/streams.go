@@ -27,6 +27,37 @@ func (d *Disk) Remove(shard record.ShardID, removal *record.Removal) {
 	}
 }
 
+// Refill implements disk.History. The next Remove purges any that should not have come back.
+func (d *Disk) Refill(shard record.ShardID, entries []record.Entry, done func(all bool)) {
+	var size uint64
+	for _, e := range entries {
+		size += roomOf(e.Record)
+	}
+	d.save(Backfills, size, func() {
+		for _, e := range d.image.epochs {
+			for i := range e.runs {
+				if e.shard == shard && d.image.refill(&e.runs[i].Run, entries) {
+					e.thinnedBy = nil
+				}
+			}
+		}
+	}, func() { done(true) })
+}
+
+func (im *Image) refill(run *record.Run, entries []record.Entry) (changed bool) {
+	for _, e := range entries {
+		if e.Epoch != run.Epoch || e.Offset < run.First || e.Offset >= run.End() || run.Records[e.Offset-run.First].Kind() != record.Removed {
+			continue
+		}
+		if !changed { // Other images share the list.
+			run.Records, changed = slices.Clone(run.Records), true
+		}
+		im.logBytes += roomOf(e.Record) - roomOf(run.Records[e.Offset-run.First])
+		run.Records[e.Offset-run.First] = e.Record
+	}
+	return changed
+}
+
 // thin applies a removal, which reaches no further than end.
 func (im *Image) thin(e *storedEpoch, removal *record.Removal, end record.Offset) {
 	known := map[record.Offset]record.Record{}

@@ -7,13 +7,13 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
 
-// putBackPurgedDisks has a recovery give up a trim of the first events, and then brings back the two disks that had purged them.
-// One more event is kept.
-func putBackPurgedDisks(t *testing.T, events int) (s *story, survivor *sim.Node) {
+// loseAPurge has a recovery give up a removal of the first events, which the two lost disks have purged. One more event is kept.
+func loseAPurge(t *testing.T, events int, remove func(s *story, before uint64)) (s *story, survivor *sim.Node, lost []*sim.Node) {
 	s = begin(t, sim.Config{Retention: 24 * time.Hour})
 	s.client.Append("other", "first").Must()
 	for batch := range slices.Chunk(slices.Repeat([]string{"trimmed"}, events), 1000) {
@@ -25,7 +25,7 @@ func putBackPurgedDisks(t *testing.T, events int) (s *story, survivor *sim.Node)
 	survivor = s.Replicas(0)[2]
 	lost, kept := s.Others(survivor), survivor.Applied(0)-1
 	survivor.Kill()
-	s.client.Trim(orders, uint64(kept)).Must()
+	remove(s, uint64(kept))
 	s.until(func() bool { return !lost[0].Disk.HasEvent(0, orders, kept) && !lost[1].Disk.HasEvent(0, orders, kept) })
 	s.Run(time.Second)
 	for _, n := range lost {
@@ -34,10 +34,35 @@ func putBackPurgedDisks(t *testing.T, events int) (s *story, survivor *sim.Node)
 	survivor.Start()
 	s.Run(3 * time.Second)
 	s.recover(lost...)
-	for _, n := range lost {
+	return s, survivor, lost
+}
+
+func trimOrders(s *story, before uint64) { s.client.Trim(orders, before).Must() }
+
+func putBack(nodes ...*sim.Node) {
+	for _, n := range nodes {
 		n.Disk.LoseIdentity()
 		n.Start()
 	}
+}
+
+// withholdRefills keeps a node from being asked for the first records, other than by repair, which goes backwards.
+func (s *story) withholdRefills(n *sim.Node, below record.Offset) *sim.Rule {
+	return s.Drop(func(m sim.Message) bool {
+		if m.To == n {
+			m.Fetches = slices.DeleteFunc(m.Fetches, func(f peer.Fetch) bool {
+				return f.Query.Epoch != 0 && !f.Query.Backward && f.Query.Range.From < below
+			})
+		}
+		return false
+	})
+}
+
+// putBackPurgedDisks brings back the disks of loseAPurge, but lets them copy no trimmed event from the survivor.
+func putBackPurgedDisks(t *testing.T, events int) (s *story, survivor *sim.Node) {
+	s, survivor, lost := loseAPurge(t, events, trimOrders)
+	s.withholdRefills(survivor, record.Offset(events+1))
+	putBack(lost...)
 	s.Run(20 * time.Second)
 	s.client = s.NewClientOf(lost...)
 	return s, survivor
@@ -68,14 +93,89 @@ func TestAWatchPassesEventsThatALostTrimHadPurged(t *testing.T) {
 }
 
 func TestRepairBringsBackEventsThatALostTrimHadPurged(t *testing.T) {
-	if knownbug.Expect(t, "put-back-disk-keeps-its-purges", `only the survivor has the events`) {
-		return
+	for name, remove := range map[string]func(*story, uint64){
+		"a trim":     trimOrders,
+		"a deletion": func(s *story, _ uint64) { s.client.Delete(orders, nil).Must() },
+		"a retention": func(s *story, _ uint64) {
+			s.SetNamespace(&api.SetNamespaceRequest{Prefix: orders[:3], Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 5000}, Confirm: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const events = 2500
+			s, survivor, lost := loseAPurge(t, events, remove)
+			putBack(lost...)
+			s.Settle()
+			for _, n := range s.Nodes {
+				s.expect(n.Disk.HasEvent(0, orders, 2), "%v lacks the events, and status is clean", n)
+			}
+			s.confirmRecovery()
+			replaceDisks(survivor)
+			s.Settle()
+			s.client = s.NewClient()
+			entries, _ := s.readPastLosses(orders, true)
+			s.expectList(payloads(entries), append(slices.Repeat([]string{"trimmed"}, events), "kept")...)
+		})
 	}
+}
+
+func TestADiskThatIsPutBackIsCatchingUpWhileItLacksPurgedEvents(t *testing.T) {
 	s, survivor := putBackPurgedDisks(t, 3)
-	s.confirmRecovery()
 	s.Run(time.Minute)
-	s.expect(survivor.Disk.HasEvent(0, orders, 2), "the survivor has lost them")
 	for _, n := range s.Others(survivor) {
-		s.expect(n.Disk.HasEvent(0, orders, 2), "only the survivor has the events")
+		status := n.Status()
+		s.expect(status.RepairShards == 1 && status.Incomplete != "", "%v passes for a whole copy", n)
 	}
+}
+
+// A real disk refills no damaged pack until then.
+func TestADiskClearsItsDamageThoughItWaitsForPurgedEvents(t *testing.T) {
+	s, survivor := putBackPurgedDisks(t, 3)
+	n := s.Others(survivor)[0]
+	n.Disk.DamageRun(0, 1, 4)
+	n.Disk.Scrub()
+	s.until(func() bool { return n.Status().DiskDamaged })
+	s.Run(30 * time.Second)
+	status := n.Status()
+	s.expect(!status.DiskDamaged && status.RepairShards == 1, "the disk is damaged: %t, and behind in %d shards", status.DiskDamaged, status.RepairShards)
+}
+
+func TestADiskThatIsPutBackAsksAMemberThatWasAbsent(t *testing.T) {
+	s, survivor := putBackPurgedDisks(t, 3)
+	survivor.Kill()
+	s.Heal()
+	s.Run(20 * time.Second)
+	for _, n := range s.Others(survivor) {
+		s.expect(n.Status().Incomplete == "", "%v waits for a dead node", n)
+	}
+	survivor.Start()
+	s.Settle()
+	for _, n := range s.Nodes {
+		s.expect(n.Disk.HasEvent(0, orders, 2), "%v lacks the events, and status is clean", n)
+	}
+}
+
+func TestANodeThatHasCopiedFromAPutBackDiskGetsThePurgedEventsToo(t *testing.T) {
+	s, survivor, lost := loseAPurge(t, 3, trimOrders)
+	purged, empty := lost[0], lost[1]
+	s.withholdRefills(survivor, 4)
+	s.Drop(all(from(empty), to(survivor), func(m sim.Message) bool {
+		m.Fetches = nil
+		return false
+	}))
+	putBack(purged)
+	replaceDisks(empty)
+	s.until(func() bool { return empty.Disk.HasEvent(0, orders, 5) })
+	s.Run(20 * time.Second)
+	s.expect(!empty.Disk.HasEvent(0, orders, 2), "it has copied from the survivor")
+	s.Heal()
+	s.Settle()
+	s.expect(empty.Disk.HasEvent(0, orders, 2), "it lacks the events, and status is clean")
+}
+
+func TestPurgedEventsThatNoMemberHasAreNoLoss(t *testing.T) {
+	s, survivor := putBackPurgedDisks(t, 3)
+	replaceDisks(survivor)
+	s.Heal()
+	s.Settle()
+	s.expect(len(s.Losses()) == 0, "the losses are %v", s.Losses())
 }

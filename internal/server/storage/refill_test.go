@@ -1,0 +1,147 @@
+package storage
+
+import (
+	"bytes"
+	"math"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+func eventsBetween(from, to record.Offset) (entries []record.Entry) {
+	for offset := from; offset < to; offset++ {
+		entries = append(entries, record.Entry{Epoch: 1, Offset: offset, Record: eventAt(offset)})
+	}
+	return entries
+}
+
+func (m *machine) refill(entries []record.Entry) (all bool) {
+	m.await(func(done func()) { m.store.Refill(0, entries, func(ok bool) { all = ok; done() }) })
+	return all
+}
+
+// purgedMachine has one pack, which someRemoval has thinned. It has since forgotten that removal, and makes small packs.
+func purgedMachine(t *testing.T) *machine {
+	m := newMachine(t)
+	m.appendEvents(0, purgedRecords)
+	m.stop()
+	withPacks(m)
+	m.tuning.packBytes = 1 << 20
+	m.start()
+	m.store.Remove(0, someRemoval)
+	m.awaitPacks()
+	m.awaitPurge()
+	m.stop()
+	withPacks(m)
+	m.start()
+	m.awaitPacks()
+	return m
+}
+
+func (m *machine) checkRefilled() {
+	m.t.Helper()
+	for offset, e := range m.readAll(record.Filter{}) {
+		if !bytes.Equal(e.Record, eventAt(record.Offset(offset))) {
+			m.t.Fatalf("offset %d has %v", offset, e)
+		}
+	}
+	for _, stream := range purgedStreams {
+		if events := m.readAll(record.Filter{Class: record.Stream, Name: stream}); len(events) != purgedRecords/len(purgedStreams) {
+			m.t.Fatalf("%s has %d events", stream, len(events))
+		}
+	}
+}
+
+func TestARefillPutsEventsInThePlaceOfStubsAndHoles(t *testing.T) {
+	m := purgedMachine(t)
+	if !m.refill(eventsBetween(0, 150)) || !m.refill(eventsBetween(150, purgedRecords)) {
+		t.Fatal("the disk did not take them all")
+	}
+	m.checkRefilled()
+	m.awaitPacks()
+	m.checkRefilled()
+	for info := range m.store.records.packs.all {
+		if int64(info.recordBytes) > 2*m.tuning.packBytes {
+			t.Errorf("a pack has grown to %d bytes", info.recordBytes)
+		}
+	}
+}
+
+func TestARefillBringsBackNothingThatIsRemovedOrOfAnotherEpoch(t *testing.T) {
+	m := purgedMachine(t)
+	others := eventsBetween(0, purgedRecords)
+	for i := range others {
+		others[i].Epoch++
+	}
+	if m.refill(others) {
+		t.Error("the disk says that it has taken records which it doesn't hold")
+	}
+	m.store.Remove(0, someRemoval)
+	m.refill(eventsBetween(0, purgedRecords))
+	for _, e := range m.readAll(record.Filter{}) {
+		if e.Record.Kind() == record.Event && someRemoval.Removes(e) {
+			t.Fatalf("offset %d is back", e.Offset)
+		}
+	}
+	m.checkSurvivors()
+}
+
+func TestAStubInTheLogIsRefilledOnceItIsPacked(t *testing.T) {
+	m := newMachine(t)
+	m.store.Drop(nil)
+	m.await(func(done func()) {
+		m.store.Backfill(record.Run{Epoch: 1, Records: []record.Record{eventAt(0).Stub()}}, 0, done)
+	})
+	m.appendEvents(1, purgedRecords)
+	if m.refill(eventsBetween(0, 1)) {
+		t.Fatal("the disk says that it has taken the event")
+	}
+	m.stop()
+	withPacks(m)
+	m.start()
+	m.awaitPacks()
+	if !m.refill(eventsBetween(0, 1)) {
+		t.Fatal("the disk did not take the event")
+	}
+	m.checkRefilled()
+}
+
+func TestAPowerCutAtAnyStepOfARefillLosesNothing(t *testing.T) {
+	m := purgedMachine(t)
+	var mu sync.Mutex
+	var cuts []*vfs.MemFS
+	mem := m.fs.(*vfs.MemFS)
+	m.stop()
+	injecting(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mu.Lock()
+			defer mu.Unlock()
+			cuts = append(cuts, mem.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	})(m)
+	m.tuning.packBytes = 12 << 10
+	m.start()
+	m.store.Drop(nil)
+	m.refill(eventsBetween(0, purgedRecords))
+	m.stop()
+	for _, cut := range cuts {
+		after := newMachine(t, withPacks, func(m *machine) { m.fs, m.tuning.packBytes = cut, math.MaxInt32 })
+		after.checkSurvivors()
+		after.awaitStartCheck() // It adopts any old packs that the power cut has brought back.
+		after.store.Drop(nil)
+		for tries := 0; !after.refill(eventsBetween(0, purgedRecords)); tries++ { // One pack may absorb the next that is due.
+			if tries == purgedRecords {
+				t.Fatal("the disk never takes them all")
+			}
+		}
+		if after.checkRefilled(); after.store.Damage() != 0 {
+			t.Fatal("a refill that was cut short was taken for damage")
+		}
+		after.stop()
+	}
+}
