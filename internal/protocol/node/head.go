@@ -117,8 +117,12 @@ func (s *shard) checkHead(w *write) verdict {
 	case !h.known:
 		return turnAway(api.Code_RETRY, "")
 	}
-	if h, next := s.headToName(*s.heads[w.Name]), record.Offset(*w.IfNext); !h.is(next, s.Info().Base()) {
+	h, next := s.headToName(*s.heads[w.Name]), record.Offset(*w.IfNext)
+	if !h.is(next, s.Info().Base()) {
 		return refuse(h.refusal(next, s.Info().Base()))
+	}
+	if s.doubtsHead(h) {
+		return turnAway(api.Code_LOST, headInDoubt)
 	}
 	return admitted
 }

@@ -18,6 +18,8 @@ import (
 const (
 	stateInDoubt = "values, saved cursors, fences, groups and the list of streams may have gone back in a loss," +
 		" and are not served until an operator has run `tideline confirm-recovery`"
+	headInDoubt = "the stream may have lost later events, so no condition holds until it has had an append without one," +
+		" or an operator has run `tideline confirm-recovery`"
 	locksInDoubt = "a lock or a place in a group may have been lost while its holder still runs, so none is given for 24 h," +
 		" or until an operator states the longest TTL in use with `tideline confirm-recovery --lock-ttl`"
 )
@@ -35,6 +37,11 @@ func (s *shard) doubtsGroup(service string) bool {
 func (s *shard) mayHaveGoneBack(revision uint64) bool {
 	fork := s.Info().Fork // Without one, the doubt has come with a restore.
 	return (fork.Epoch == 0 || record.Offset(revision) <= fork.At) && s.doubtsState()
+}
+
+// doubtsHead reports whether lost records may have had later events of a stream, so that a stale condition would hold.
+func (s *shard) doubtsHead(h head) bool {
+	return s.doubtsState() && s.Info().Lost.Overlaps(record.Range{From: h.next, To: s.Next()})
 }
 
 // isUnsureValue is also true, for good, of a value that an unsure record wrote.
