@@ -8,4 +8,4 @@
 
 **Test.** `TestAValueThatIsDeletedAfterALossStaysSureThroughRestarts`. `TestDeletionsFromACheckpointInDoubtLetNoLateSaveThrough` guards the rule against late saves.
 
-**Cost.** Up to 20 KB in such a checkpoint. A shard remembers 1,024 deletions, since nobody is charged for them. An earlier one is refused again until the confirmation, as it always was.
+**Cost.** Up to 20 KB in such a checkpoint. That was for the last 1,024 deletions: see [the rest](old-deletion-is-in-doubt-again.md).

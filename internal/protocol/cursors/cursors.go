@@ -67,7 +67,6 @@ func (s *state) set(name string, c cursor) {
 		s.saved[name] = c
 	} else {
 		delete(s.saved, name)
-		s.deleted.add(name, c)
 	}
 }
 
@@ -118,6 +117,15 @@ func (m *Machine) ChangedAt(name string) uint64 {
 	}
 	deleted, _ := m.deleted.recall(name)
 	return deleted.revision
+}
+
+// CannotRemember reports whether a write is one deletion too many for a shard that is in doubt.
+func (m *Machine) CannotRemember(w machine.Write) bool {
+	if !deletes(w) || len(m.deleted.latest) < maxDeletionsInDoubt || m.IsUnsure(m.deleted.latest[0].revision) {
+		return false
+	}
+	_, remembered := m.deleted.recall(w.Name)
+	return !remembered
 }
 
 // Propose saves a cursor, or deletes it if it is empty.
@@ -205,7 +213,10 @@ func (m *Machine) Apply(e record.Entry) {
 	}
 	// The record shares its memory with a whole batch, which a copy lets go of.
 	name, origin := string(e.Record.Name()), e.Record.Origin()
-	m.set(name, cursor{bytes.Clone(e.Record.Data()), e.Record.Kind() == record.Command, machine.Revision(e.Offset), origin.Tenant, origin.Producer})
+	c := cursor{bytes.Clone(e.Record.Data()), e.Record.Kind() == record.Command, machine.Revision(e.Offset), origin.Tenant, origin.Producer}
+	if m.set(name, c); !c.exists() {
+		m.deleted.add(name, c, m.IsUnsure)
+	}
 	m.pending.Applied(name, e.Offset)
 }
 

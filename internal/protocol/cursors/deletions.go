@@ -9,6 +9,10 @@ import (
 // deletionsKept is how many of a shard's latest deletions are remembered one by one.
 const deletionsKept = 1024
 
+// maxDeletionsInDoubt is how many names may be deleted while a loss has the shard in doubt. Only its deletion
+// tells such a value from one that the loss has taken, so all are remembered, though nobody is charged for them.
+const maxDeletionsInDoubt = 16_384
+
 // deletions keeps a late save from bringing a deleted cursor back. Any name that is not among
 // the latest counts as deleted at the newest revision that has been forgotten. That costs a
 // save one more try if its client had not seen so far, and never lets a late one through.
@@ -20,11 +24,15 @@ type deletions struct {
 // A deletion has the hash of a name, since nobody is charged for it.
 type deletion struct{ name, revision, producer uint64 }
 
-func (d *deletions) add(name string, c cursor) {
-	if len(d.latest) == deletionsKept {
+func (d *deletions) add(name string, c cursor, isUnsure func(revision uint64) bool) {
+	hash, inDoubt := xxhash.Sum64String(name), isUnsure(0)
+	if inDoubt {
+		d.latest = slices.DeleteFunc(d.latest, func(earlier deletion) bool { return earlier.name == hash })
+	}
+	for len(d.latest) >= deletionsKept && (!inDoubt || isUnsure(d.latest[0].revision)) {
 		d.forgotten, d.latest = d.latest[0].revision, d.latest[1:]
 	}
-	d.latest = append(d.latest, deletion{xxhash.Sum64String(name), c.revision, c.producer})
+	d.latest = append(d.latest, deletion{hash, c.revision, c.producer})
 }
 
 // find returns what stands for an absent cursor.

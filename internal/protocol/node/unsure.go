@@ -20,7 +20,8 @@ const (
 		" and are not served until an operator has run `tideline confirm-recovery`"
 	headInDoubt = "the stream may have lost later events, so no condition holds until it has had an append without one," +
 		" or an operator has run `tideline confirm-recovery`"
-	locksInDoubt = "a lock or a place in a group may have been lost while its holder still runs, so none is given for 24 h," +
+	tooManyDeletions = "the shard can remember no more deletions of values until an operator has run `tideline confirm-recovery`"
+	locksInDoubt     = "a lock or a place in a group may have been lost while its holder still runs, so none is given for 24 h," +
 		" or until an operator states the longest TTL in use with `tideline confirm-recovery --lock-ttl`"
 )
 
@@ -90,6 +91,8 @@ func (s *shard) checkDoubts(w *write) verdict {
 		w.Register != nil && s.doubtsGroup(w.Name),
 		w.Cursor != nil && s.doubtsState() && cursors.IsConditional(w.Write) && s.mayHaveGoneBack(s.values.ChangedAt(w.Name)):
 		return turnAway(api.Code_LOST, stateInDoubt)
+	case w.Cursor != nil && s.doubtsState() && s.values.CannotRemember(w.Write):
+		return turnAway(api.Code_LOST, tooManyDeletions)
 	}
 	return admitted
 }

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -206,6 +207,30 @@ func TestAValueThatIsDeletedAfterALossStaysSureThroughRestarts(t *testing.T) {
 			s.expectError(s.getValue("early"), clientcore.ErrLost)
 		}
 	})
+}
+
+func TestEveryAcknowledgedDeletionLiftsItsValuesDoubt(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.rebuildFrom(s.Nodes[0])
+	s.client = s.NewClient()
+	const most = 16_384
+	for from := 0; from < most; from += 256 {
+		var deletions []*sim.Op
+		for i := range 256 {
+			deletions = append(deletions, s.client.Write(putValue(fmt.Sprint(from+i), "")))
+		}
+		for _, deletion := range deletions {
+			deletion.Must()
+		}
+	}
+	s.getValue("0").Must()
+	s.client.Write(putValue("1", "")).Must()
+	s.expectError(s.client.Write(putValue("another", "")), clientcore.ErrRefused, clientcore.ErrLost)
+	s.Run(40 * time.Second) // Each node saves a checkpoint.
+	s.restartEach()
+	s.getValue("0").Must()
+	s.confirmRecovery()
+	s.client.Write(putValue("another", "")).Must()
 }
 
 func TestARefusedValueNeverPassesForASureOne(t *testing.T) {
