@@ -17,6 +17,9 @@ const (
 	// It takes an offset to begin at, as a uvarint. Each entry's data is such an offset too, below which it asked to
 	// remove events. The answer's revision is where the next page begins, or 0.
 	OpUnsureTrims = "streams.unsure"
+	// OpUnsureChanges is the same for the changes of groups and fences that it has left out. Each entry's
+	// data is an UnsureChange, and then the lock of a fence.
+	OpUnsureChanges = "state.unsure"
 	// OpRemoved is a look-up of what is left of removed events and of deletions, for a backup. It takes the offsets to
 	// begin and end at, as uvarints, and gives floors. The answer's revision is where the next page begins.
 	OpRemoved = "streams.removed"
@@ -34,4 +37,15 @@ const (
 	HeadsKeptFor = 30 * 24 * time.Hour
 	// MaxListedStreams is the most streams in one page of a listing.
 	MaxListedStreams = 10_000
+)
+
+// An UnsureChange says what an unsure record asked of a group or a fence.
+type UnsureChange byte
+
+// The changes that a recovery doesn't carry out as they were asked.
+const (
+	UnsureGroupDeletion UnsureChange = iota + 1
+	UnsureGroupReset
+	UnsureStreamFenceRemoval
+	UnsureCursorFenceRemoval
 )

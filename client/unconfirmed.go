@@ -19,24 +19,43 @@ type UnsureTrim struct {
 
 // UnsureTrims returns those that have not been repeated, for as long as their records are retained. It asks every shard.
 func (c *Client) UnsureTrims(ctx context.Context) ([]UnsureTrim, error) {
-	byShard, err := eachShard(ctx, c, c.unsureTrimsIn)
-	return slices.Concat(byShard...), err
+	return listUnsure(ctx, c, api.OpUnsureTrims, func(shard uint32, page *api.Response, e *api.Entry) UnsureTrim {
+		before, _ := binary.Uvarint(e.Data) // Only a deletion reaches past its own record.
+		return UnsureTrim{e.Name, before > e.Offset, c.logCursor(shard, page.History, before)}
+	})
 }
 
-func (c *Client) unsureTrimsIn(ctx context.Context, shard uint32) (trims []UnsureTrim, err error) {
-	for from := uint64(0); ; {
-		r := c.lookUpIn(ctx, shard, api.OpUnsureTrims, "", binary.AppendUvarint(nil, from))
-		if r.Err != nil {
-			return nil, r.Err
+// An UnsureChange is a change of a group or a fence that a recovery has left out, since it may never have been committed.
+type UnsureChange struct {
+	Kind api.UnsureChange
+	// Name is that of the group, or of the fence's stream or saved cursor. Lock is set for a fence.
+	Name, Lock string
+}
+
+// UnsureChanges returns those whose groups have not been reset or deleted since, or whose fences are still there,
+// for as long as their records are retained. It asks every shard.
+func (c *Client) UnsureChanges(ctx context.Context) ([]UnsureChange, error) {
+	return listUnsure(ctx, c, api.OpUnsureChanges, func(_ uint32, _ *api.Response, e *api.Entry) UnsureChange {
+		return UnsureChange{api.UnsureChange(e.Data[0]), e.Name, string(e.Data[1:])}
+	})
+}
+
+func listUnsure[T any](ctx context.Context, c *Client, operation string, convert func(shard uint32, page *api.Response, e *api.Entry) T) ([]T, error) {
+	byShard, err := eachShard(ctx, c, func(ctx context.Context, shard uint32) (found []T, err error) {
+		for from := uint64(0); ; {
+			r := c.lookUpIn(ctx, shard, operation, "", binary.AppendUvarint(nil, from))
+			if r.Err != nil {
+				return nil, r.Err
+			}
+			for _, e := range r.Response.Entries {
+				found = append(found, convert(shard, r.Response, e))
+			}
+			if from = r.Response.Revision; from == 0 {
+				return found, nil
+			}
 		}
-		for _, e := range r.Response.Entries {
-			before, _ := binary.Uvarint(e.Data) // Only a deletion reaches past its own record.
-			trims = append(trims, UnsureTrim{e.Name, before > e.Offset, c.logCursor(shard, r.Response.History, before)})
-		}
-		if from = r.Response.Revision; from == 0 {
-			return trims, nil
-		}
-	}
+	})
+	return slices.Concat(byShard...), err
 }
 
 // ConfirmRecovery says that the namespaces and the state are right, after the recovery and the accepted losses that a node's

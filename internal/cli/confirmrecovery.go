@@ -26,7 +26,8 @@ after a restore from 'tideline backup --data', or from a cluster that was waitin
 Without --yes this lists the namespaces. Put right any that is out of date or missing, with
 'tideline namespace set'. It also lists the trims and deletions that the recovery left out,
 since they may never have been committed. 'tideline trim STREAM --before CURSOR' repeats
-one, and spares the events that have come since.
+one, and spares the events that have come since. Deletions and resets of groups and removals of
+fences that were left out are listed too. Repeat those that you meant.
 
 After 'tideline recover' or 'tideline accept-loss', a shard's values, saved cursors, fences,
 groups and deletions may have gone back, so it refuses to answer from them. This lists those
@@ -68,7 +69,7 @@ func confirmRecovery(ctx context.Context, in invocation, yes bool, lockTTL time.
 		return errors.New("nothing was changed, since the epoch store has no leader: `tideline status` says what it waits for")
 	}
 	if !yes {
-		if err := errors.Join(listNamespaces(ctx, in, ""), listUnsureTrims(ctx, in), listUnsureValues(ctx, in)); err != nil {
+		if err := errors.Join(listNamespaces(ctx, in, ""), listUnsureTrims(ctx, in), listUnsureChanges(ctx, in), listUnsureValues(ctx, in)); err != nil {
 			return err
 		}
 	}
@@ -144,4 +145,36 @@ func listUnsureTrims(ctx context.Context, in invocation) error {
 		}
 	}
 	return nil
+}
+
+func listUnsureChanges(ctx context.Context, in invocation) error {
+	changes, err := in.client.UnsureChanges(ctx)
+	if err != nil {
+		return fmt.Errorf("list the changes of groups and fences that were left out: %w", err)
+	}
+	for _, c := range changes {
+		line, text := describeUnsure(c)
+		if err := in.out.result(line, "%s", text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func describeUnsure(c client.UnsureChange) (line map[string]any, text string) {
+	name := printable(c.Name)
+	switch c.Kind {
+	case api.UnsureGroupDeletion:
+		return map[string]any{"type": "unsure_group_deletion", "group": c.Name},
+			fmt.Sprintf("An unsure deletion of group %s was left out. To repeat it, use `tideline group delete`", name)
+	case api.UnsureGroupReset:
+		return map[string]any{"type": "unsure_group_reset", "group": c.Name},
+			fmt.Sprintf("An unsure reset of group %s has left it at the earlier start. To repeat it, use `tideline group reset`", name)
+	}
+	on, flag := "stream", ""
+	if c.Kind == api.UnsureCursorFenceRemoval {
+		on, flag = "cursor_name", " --cursor"
+	}
+	return map[string]any{"type": "unsure_fence_removal", on: c.Name, "lock": c.Lock},
+		fmt.Sprintf("An unsure removal of the fence of lock %s on %s was left out. To repeat it, use `tideline fence remove%s` after --yes", printable(c.Lock), name, flag)
 }

@@ -188,6 +188,18 @@ func (m *Machine) Spare(e record.Entry) bool {
 	return true
 }
 
+// LeftOut says what an unsure record asked, and of which lock, if it removes a fence that is still there. Otherwise it returns 0.
+func (m *Machine) LeftOut(e record.Entry) (_ api.UnsureChange, lock string) {
+	switch k, token, ok := changeIn(e.Record); {
+	case !ok || token != 0 || m.kept[k].token == 0:
+		return 0, ""
+	case k.ofCursor:
+		return api.UnsureCursorFenceRemoval, k.lock
+	default:
+		return api.UnsureStreamFenceRemoval, k.lock
+	}
+}
+
 // changeIn returns the fence that a record moves, if any, and its new token.
 func changeIn(r record.Record) (_ key, token uint64, ok bool) {
 	value, ok := r.Fields().Get(record.TagFence)

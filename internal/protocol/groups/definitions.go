@@ -142,6 +142,23 @@ func (m *definitions) Spare(e record.Entry) bool {
 	return true
 }
 
+// LeftOut says what an unsure record asked, if a machine of Definitions has spared its group from that, and
+// nobody has reset or deleted the group since. Otherwise it returns 0.
+func LeftOut(m machine.Machine, e record.Entry) api.UnsureChange {
+	if !e.Record.IsCommandOf(Definitions.Name) {
+		return 0
+	}
+	kept, asked := m.(*definitions).saved[string(e.Record.Name())].decode(), definition(e.Record.Data()).decode()
+	switch revision := machine.Revision(e.Offset); {
+	case kept.Generation == 0 || kept.Generation > revision:
+	case asked.Generation == 0:
+		return api.UnsureGroupDeletion
+	case asked.Generation == revision && (asked.Streams != kept.Streams || asked.NotBeforeMs != kept.NotBeforeMs || !slices.Equal(asked.Start, kept.Start)):
+		return api.UnsureGroupReset
+	}
+	return 0
+}
+
 func (m *definitions) Lookup(l *api.Lookup, answer *api.Response) {
 	if l.Command.Operation == api.OpGetGroup {
 		answer.Result = m.saved[l.Filter.GetName()]

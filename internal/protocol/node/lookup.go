@@ -27,7 +27,9 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 		case doubt != "":
 			session.fail(r, api.Code_LOST, doubt)
 		case l.Command.GetOperation() == api.OpUnsureTrims:
-			s.listUnsureTrims(session, r, answer)
+			s.listUnsure(session, r, answer, s.unsureTrims)
+		case l.Command.GetOperation() == api.OpUnsureChanges:
+			s.listUnsure(session, r, answer, s.unsureChanges)
 		case l.Command.GetOperation() == api.OpRemoved:
 			s.listRemoved(session, r, answer)
 		case l.Command.GetOperation() == api.OpGroupLag && !s.node.groups.Follow(session.tenant, l.Filter.Name):

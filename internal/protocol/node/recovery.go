@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -32,8 +33,8 @@ func (s *Session) confirmRecovery(r *api.Request) {
 	}
 }
 
-// listUnsureTrims answers api.OpUnsureTrims from one page of the log.
-func (s *shard) listUnsureTrims(session *Session, r *api.Request, answer *api.Response) {
+// listUnsure answers api.OpUnsureTrims or api.OpUnsureChanges with what it picks from one page of the unsure records.
+func (s *shard) listUnsure(session *Session, r *api.Request, answer *api.Response, pick func(record.Page) []*api.Entry) {
 	asked, _ := binary.Uvarint(r.Lookup.Command.Args)
 	from, unsure := max(record.Offset(asked), s.Horizon()), s.Info().Unsure
 	i := slices.IndexFunc(unsure, func(u record.Range) bool { return u.To > from })
@@ -55,7 +56,7 @@ func (s *shard) listUnsureTrims(session *Session, r *api.Request, answer *api.Re
 			session.fail(r, api.Code_RETRY, err.Error())
 			return
 		}
-		answer.Entries, answer.Revision = s.unsureTrims(page), uint64(page.Next)
+		answer.Entries, answer.Revision = pick(page), uint64(page.Next)
 		answer.StalenessUs = watch.Aged(answer.StalenessUs, host.Padded(s.node.host.Now()-began))
 		session.Send(answer)
 	})
@@ -72,4 +73,18 @@ func (s *shard) unsureTrims(page record.Page) (trims []*api.Entry) {
 		}
 	}
 	return trims
+}
+
+// unsureChanges leaves out those that the state no longer differs from.
+func (s *shard) unsureChanges(page record.Page) (changes []*api.Entry) {
+	for _, e := range page.Entries {
+		change, lock := s.fences.LeftOut(e)
+		if change == 0 {
+			change = groups.LeftOut(s.machine(groups.Definitions), e)
+		}
+		if change != 0 {
+			changes = append(changes, &api.Entry{Name: string(e.Record.Name()), Offset: uint64(e.Offset), Data: append([]byte{byte(change)}, lock...)})
+		}
+	}
+	return changes
 }

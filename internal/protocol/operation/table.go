@@ -29,6 +29,7 @@ var table = append([]*Operation{
 	{Name: "list streams", Is: Query(api.OpListStreams), About: Prefix, Right: access.Read, Priority: Reads, Cost: Walk},
 	{Name: "find a stream's head", Is: Query(api.OpStreamHead), About: "stream", Right: access.Read, Priority: Reads},
 	{Name: "list unsure trims", Is: Query(api.OpUnsureTrims), About: WholeShard, Right: access.Read, Priority: Reads, Cost: Walk},
+	{Name: "list unsure changes", Is: Query(api.OpUnsureChanges), About: WholeShard, Right: access.Read, Priority: Reads, Cost: Walk},
 	{Name: "list removed events", Is: Query(api.OpRemoved), About: WholeShard, Right: access.Read, Priority: Reads, Cost: Walk},
 	{Name: "restore a trim", Is: Command(api.OpInheritTrim), Machine: streams.Definition, Since: api.ClusterVersionCertain,
 		About: "stream", Right: access.Admin, Priority: Changes, Restores: true},

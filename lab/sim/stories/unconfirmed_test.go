@@ -102,3 +102,51 @@ func TestAnUnsureTrimIsListedUntilItIsRepeated(t *testing.T) {
 	s.expectList(s.unsureTrims(), "orders 1")
 	s.untilPurged("secrets", 5)
 }
+
+func TestUnsureChangesOfGroupsAndFencesAreListedUntilTheyAreRepeated(t *testing.T) {
+	s := begin(t, sim.Config{})
+	listed := func() (changes []string) {
+		for from := uint64(0); ; {
+			command := &api.Command{Operation: api.OpUnsureChanges, Args: binary.AppendUvarint(nil, from)}
+			page := s.client.LookupWith(0, &api.Lookup{Filter: &api.Filter{}, Command: command}).Must().Response
+			for _, e := range page.Entries {
+				changes = append(changes, fmt.Sprintf("%s %d %s", e.Name, e.Data[0], e.Data[1:]))
+			}
+			if from = page.Revision; from == 0 {
+				return changes
+			}
+		}
+	}
+	fence := func(ofCursor, remove bool) *api.Write {
+		return &api.Write{Name: "reports", Fence: &api.Fence{Lock: "job", Token: 50}, FenceChange: &api.FenceChange{Remove: remove, OfCursor: ofCursor}}
+	}
+	change := func(operation, name string, start uint64) *api.Write {
+		g := s.client.DefineGroup(api.OpCreateGroup, &api.GroupDefinition{Name: name, Streams: orders, Start: []uint64{1}})
+		args, _ := (&api.GroupDefinition{Name: name, Streams: orders, Generation: g.Generation, Start: []uint64{start}}).MarshalVT()
+		return &api.Write{Name: name, Command: &api.Command{Operation: operation, Args: args}}
+	}
+	s.save("first", "second")
+	s.client.Write(fence(false, false)).Must()
+	s.client.Write(fence(true, false)).Must()
+	deletion := change(api.OpDeleteGroup, "deleted", 1)
+	writes := []*api.Write{deletion, change(api.OpResetGroup, "forwards", 2), change(api.OpResetGroup, "backwards", 0), fence(false, true), fence(true, true)}
+	survivor, epoch := s.Writer(0), s.Epoch(0)
+	caller := s.NewGatewayOf(survivor)
+	s.Run(50 * time.Millisecond)
+	s.Isolate(survivor)
+	for _, w := range writes {
+		caller.WriteAsIs(w)
+	}
+	s.untilClosed(epoch)
+	s.rebuildFrom(survivor)
+	want := []string{
+		fmt.Sprintf("deleted %d ", api.UnsureGroupDeletion), fmt.Sprintf("forwards %d ", api.UnsureGroupReset),
+		fmt.Sprintf("reports %d job", api.UnsureStreamFenceRemoval), fmt.Sprintf("reports %d job", api.UnsureCursorFenceRemoval),
+	}
+	s.expectList(listed(), want...)
+
+	s.confirmRecovery()
+	s.client.Write(&api.Write{Name: deletion.Name, Command: deletion.Command}).Must()
+	s.client.Write(fence(true, true)).Must()
+	s.expectList(listed(), want[1:3]...)
+}
