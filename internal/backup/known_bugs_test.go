@@ -55,17 +55,6 @@ func reshard(events []*api.Event, cursors []*api.BackupPart_SavedCursor, from, t
 	}
 }
 
-func TestARemovedNamespacesFloorStaysAfterALoss(t *testing.T) {
-	if knownbug.Expect(t, "restore-brings-back-a-loss-for-a-removed-namespace", `the loss had expired, and the stream gives every copy`) {
-		return
-	}
-	c := restorePages(t, 1, &api.BackupPart_Page{LostUntil: 10},
-		&api.BackupPart_Page{Events: []*api.Event{{Stream: "gone/new", Offset: 20}}, Removed: Risen(record.Floors{{}, {Prefix: "gone/", Offset: 15}})})
-	if err := readThrough(t, c, "gone/new"); err != nil {
-		t.Errorf("the loss had expired, and the stream gives %v", err)
-	}
-}
-
 func TestAFloorStaysAfterALossThoughAnotherShardKeptOlderEvents(t *testing.T) {
 	if knownbug.Expect(t, "merged-shards-put-floors-before-a-loss", `the loss had expired, and the stream gives every copy`) {
 		return

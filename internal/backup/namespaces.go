@@ -62,6 +62,9 @@ func quotaFor(quota, used, writes uint64) uint64 {
 // restoreLimits must follow the events, which a rate or a quota would refuse.
 func (r *restoring) restoreLimits(ctx context.Context) error {
 	used, err := r.usedBytes(ctx)
+	if err == nil {
+		err = r.removeRevived(ctx, used)
+	}
 	if err != nil {
 		return err
 	}

@@ -152,6 +152,8 @@ type restoring struct {
 	heads            headBatches
 	// namespaces has the new cluster's, which may be more than the backup's. limits has them as they are to be in the end.
 	namespaces, limits []*api.Namespace
+	// revived has the namespaces that exist only during the restore, each with the one around it. See removednamespaces.go.
+	revived map[string]string
 	// id and claimed are those of its claim. lastLoss has, for each new shard, the offset after the last loss that it was given.
 	id       uint64
 	claimed  time.Time

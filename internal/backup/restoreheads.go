@@ -85,7 +85,7 @@ func (c *Contents) lossBefore(shard uint32, offset uint64) (last lossEnd) {
 }
 
 // floorsToRaise returns those of the new shards that had risen in an old one, and the old shards' floors.
-// A removed namespace shares the floor of the one around it. The lowest counts, or it would hide a loss from the other's readers.
+// A removed namespace that is not revived shares the floor of the one around it. The lowest counts, or it would hide a loss from the other's readers.
 func (r *restoring) floorsToRaise() (map[prefixInShard]lossEnd, map[prefixInShard]uint64) {
 	lowest, risen := map[prefixInShard]uint64{}, map[prefixInShard]bool{}
 	for old, offset := range r.contents.risen {
@@ -154,6 +154,9 @@ func (r *restoring) planHeads() headBatches {
 func (r *restoring) restoreHeads(ctx context.Context) (starts []uint64, err error) {
 	if len(r.contents.removed)+len(r.contents.risen) > 0 {
 		if r.namespaces, err = r.client.Namespaces(ctx, ""); err != nil {
+			return nil, err
+		}
+		if err := r.reviveNamespaces(ctx); err != nil {
 			return nil, err
 		}
 	}

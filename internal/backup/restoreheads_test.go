@@ -45,7 +45,11 @@ func TestARemovedNamespaceHidesNoLossInARestore(t *testing.T) {
 				Events:  []*api.Event{{Stream: test.lost, Offset: 20}},
 				Removed: append(Risen(test.floors), &api.BackupPart_Floor{Name: test.expired, Offset: 12}),
 			})
-			if _, err := c.Read(t.Context(), test.lost, client.ReadOptions{}); !errors.Is(err, client.ErrLost) {
+			page, err := c.Read(t.Context(), test.lost, client.ReadOptions{})
+			for err == nil && page.More && len(page.Events) == 0 { // It passes the offsets that the restore skipped.
+				page, err = c.Read(t.Context(), test.lost, client.ReadOptions{After: page.Cursor()})
+			}
+			if !errors.Is(err, client.ErrLost) {
 				t.Errorf("%s may have lost events, and gives %v", test.lost, err)
 			}
 			check(t, readThrough(t, c, test.expired))

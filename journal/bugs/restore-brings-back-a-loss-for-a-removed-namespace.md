@@ -1,11 +1,11 @@
-# A restore brings back a loss that a removed namespace had passed
+# A restore brought back a loss that a removed namespace had passed
 
-**Open.** Rank 181: If a namespace had passed a loss that the one around it had not, and was then removed, its streams meet that loss after a restore. Go on from the error's cursor.
+**Found by** an independent test of the backup fixes. A namespace had passed a loss that the one around it had not, and was then removed. After a restore its streams met that loss.
 
-**Found by** an independent test of the backup fixes.
+**Cause.** The old cluster keeps a removed namespace's floor. The new one had only that of the namespace around it, which must be the lower, or it would [hide the loss](restore-hides-a-loss-behind-a-removed-namespace.md) from the others.
 
-**Cause.** The old cluster keeps a removed namespace's floor. The new one has only that of the namespace around it, which must be the lower, or it would [hide the loss](restore-hides-a-loss-behind-a-removed-namespace.md) from the others.
+**Fix.** If a loss lies between the two floors, the restore creates the namespace, raises its floor like any other, and removes it after the events. It needs no settings, since a removed one goes by those around it. Its bytes are counted before the removal and added to the enclosing namespace's, whose quota would otherwise trim restored events.
 
-**What was weighed.** Nothing was built. The restore could create the namespace, raise its floor and remove it again. But no backup has its settings, the new cluster may have no room for it, and the quota around it must then be set from a count that follows the removal, or it would trim restored events.
+**Tests.** `TestARemovedNamespacesFloorStaysAfterALoss` and `TestARestoredQuotaHasRoomForARemovedNamespacesEvents`.
 
-**Test.** `TestARemovedNamespacesFloorStaysAfterALoss` is expected to fail.
+**Cost.** Two more changes of the map for each. If the new cluster has so many namespaces of its own that these would pass the limit of 256, the lower floor counts as before.
