@@ -30,8 +30,12 @@ import (
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
+// stopToCollect keeps a node from allocating while it collects. All of that would pass for live, and under
+// a flood it can be over a hundred MiB.
+var stopToCollect = []string{"GODEBUG=gcstoptheworld=1"}
+
 func TestNoCallMakesANodeHoldOverThreeTimesItsTokensMemory(t *testing.T) {
-	started := clustertest.Start(t, localcluster.Config{Shards: 256, Secure: true, Args: leastMemory})
+	started := clustertest.Start(t, localcluster.Config{Shards: 256, Secure: true, Args: leastMemory, Env: stopToCollect})
 	all := withTokens(t, cluster{started, shell{t, started.Addrs()}})
 	all.crowd()
 	worst, idle := worstRequests(), all.markedBytes()
@@ -103,8 +107,8 @@ func (c secureCluster) markedBytes() (total int) {
 	return total
 }
 
-// heapUnder returns node 0's live heap under as many calls as the token may have. A sample
-// also counts what was allocated during its collection, so this is the median of several.
+// heapUnder returns node 0's live heap under as many calls as the token may have.
+// Calls come and go, so this is the median of several samples.
 func (c secureCluster) heapUnder(token string, kind *calls.Call, request proto.Message) int {
 	const connections, each = 10, guard.MinBytes / 2 / guard.CallBytes / 10
 	ctx, stop := context.WithCancel(metadata.AppendToOutgoingContext(c.t.Context(), "authorization", "Bearer "+token))
