@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
@@ -56,35 +55,5 @@ func TestWatchersThatStopReadingFailNoRenewalOfTheirToken(t *testing.T) {
 		}
 		time.Sleep(60 * time.Millisecond)
 		check(t, errOf(service.RenewMany(deadline(t), renewals)))
-	}
-}
-
-func TestWatchersThatStopReadingHoldUpNoOtherWatchOfTheirToken(t *testing.T) {
-	if knownbug.Expect(t, "stopped-watchers-hold-the-room", "a watch of another stream waited") {
-		return
-	}
-	c := startCluster(t, localcluster.Config{Args: []string{"--max-token-memory", "64MiB"}})
-	service := api.NewTidelineClient(dialGRPC(t, c.Node(0)))
-	store := func(stream string, bytes int) {
-		check(t, errOf(service.Append(deadline(t), &api.AppendRequest{Stream: stream, Events: [][]byte{make([]byte, bytes)}})))
-	}
-	prompt, err := service.Watch(deadline(t), &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "other"}})
-	check(t, err)
-	check(t, errOf(prompt.Recv()))
-	for range 100 {
-		get(t, c.addrs[0], c.addrs[0], "/v1/watch?stream=big")()
-	}
-	for range 30 {
-		store("big", 1_000_000)
-		time.Sleep(200 * time.Millisecond)
-		store("other", 50_000)
-		began := time.Now()
-		for e := new(api.Event); err == nil && e.Type != api.Event_APPENDED; {
-			e, err = prompt.Recv()
-		}
-		if took := time.Since(began); took > 2*time.Second {
-			t.Fatalf("a watch of another stream waited %v: %v", took, err)
-		}
-		check(t, err)
 	}
 }

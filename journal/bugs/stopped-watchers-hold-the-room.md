@@ -11,4 +11,4 @@
 **What was tried for watches.** Answers of up to 256 KiB passed the line. That only moved the size at which it shows, and a flow of small answers could have starved the large ones. It was not kept.
 A shorter patience would end watchers that only wait for TCP to resend. Room for callers that are known to read was not built: one that has just stopped looks the same as those until a write to it blocks, and by then it has the room.
 
-**Tests.** `TestWatchersThatStopReadingHoldUpNoReadOfTheirToken` failed before, and `TestWatchersThatStopReadingFailNoRenewalOfTheirToken` in one run of two. `TestWatchersThatStopReadingHoldUpNoOtherWatchOfTheirToken` is expected to fail.
+**Tests.** `TestWatchersThatStopReadingHoldUpNoReadOfTheirToken` failed before, and `TestWatchersThatStopReadingFailNoRenewalOfTheirToken` in one run of two. `TestWatchersThatStopReadingHoldUpNoOtherWatchOfTheirToken`, in `internal/server/guard`, is expected to fail. On real nodes it [did not always](../reviews/rare-failures-with-processes.md#a-third-loop).

@@ -60,3 +60,23 @@ The test wanted a shell to run its trap in the 450 ms between SIGTERM and SIGKIL
 With that right, none of 360 holders of 3 s missed its trap, 40 of them beside 150 busy loops. The run that failed probably had the right too, so its cause is still an inference.
 
 A form with a TTL of 20 s was tried, which gives the trap 3 s. It also bounded the signal's time on both sides: of four broken programs it failed all, and the test passes the two that signalled at half the TTL and after the TTL. It was not kept. It missed a SIGTERM that is late by between 450 ms and 3 s, and nothing showed the test to be wrong.
+
+## A third loop
+
+Ten cores ran the tests of 2866f6db. This search also read the figures that passing tests log, to see how near their limits they come.
+
+| test | cause | fix |
+| --- | --- | --- |
+| `TestNoCallMakesANodeHoldOverThreeTimesItsTokensMemory` never failed, but came within 17 MiB of its 192. | It counted whatever the node allocated during a collection as live. The limit is for live memory, and `docs/limits.md` says that garbage comes on top. | Its nodes stand still while they collect. |
+| `TestWatchersThatStopReadingHoldUpNoOtherWatchOfTheirToken` is expected to fail, and once saw no long wait before its minute was over. | The wait shows only while stopped watchers are left, and the node ends them one by one. A slow run can miss it. | It stages the same watchers in `internal/server/guard`, on a fake clock, with the same limit of 2 s. The wait is 8.004 s in 300 runs of 300. With watchers that read, it passes. |
+
+### Garbage that passed for live
+
+Medians in MiB, from two runs side by side on crowded cores:
+
+| | `Acknowledge` | `RenewMany` | `AppendPipeline` | `SaveCursor` |
+| --- | --- | --- | --- | --- |
+| before | 104 to 175 | 128 to 160 | 29 to 110 | 55 to 99 |
+| with the node still | 15 to 34 | 46 to 123 | 29 to 72 | 32 to 46 |
+
+On quiet cores, twelve runs of `RenewMany` gave 10 to 41. The test still finds the bug that it was written for. Against the node from before ebec493b, six of seven cases fail, and five did with garbage counted.

@@ -8,7 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/server/calls"
 )
 
 // fetch is a read whose answer has so many bytes. It returns its room, which it keeps.
@@ -72,6 +75,51 @@ func TestDeliveriesLeaveRoomForReadsAndBothForOutcomesAndCalls(t *testing.T) {
 		}
 		if outcomes, calls := fill(Answers), fill(Calls); outcomes != 8 || calls != 16 {
 			t.Errorf("%d MiB were left for outcomes, and %d for calls", outcomes, calls)
+		}
+	})
+}
+
+// A oneEvent gives each watch one event, which takes so many bytes of room until it has been sent.
+type oneEvent struct {
+	api.UnimplementedTidelineServer
+	bytes int
+}
+
+func (e oneEvent) Watch(_ *api.WatchRequest, stream api.Tideline_WatchServer) error {
+	return Gather(stream.Context(), func(ctx context.Context) error {
+		if !access.RoomOf(ctx).Take(e.bytes) {
+			return errors.New("dropped")
+		}
+		return stream.Send(new(api.Event))
+	})
+}
+
+func TestWatchersThatStopReadingHoldUpNoOtherWatchOfTheirToken(t *testing.T) {
+	if knownbug.Expect(t, "stopped-watchers-hold-the-room", "a watch of another stream waited") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		pass, err := New(true, Limits{Bytes: MinBytes}).Admit("")
+		if err != nil {
+			t.Fatal(err)
+		}
+		watch := func(bytes int, send func(context.Context, any) error) error {
+			return pass.Stream(t.Context(), oneEvent{bytes: bytes}, calls.Of(api.Tideline_Watch_FullMethodName), new(api.WatchRequest), send)
+		}
+		for range 100 {
+			go watch(megabyte, func(ctx context.Context, _ any) error {
+				<-ctx.Done()
+				return ctx.Err()
+			})
+		}
+		synctest.Wait()
+		began := time.Now()
+		err = watch(50_000, func(context.Context, any) error { return nil })
+		if took := time.Since(began); took > 2*time.Second {
+			t.Fatalf("a watch of another stream waited %v: %v", took, err)
+		}
+		if err != nil {
+			t.Fatal(err)
 		}
 	})
 }
