@@ -35,6 +35,9 @@ func ParseTimeAsOf(text string, now time.Time) (time.Time, error) {
 	if err != nil {
 		return at, invalid("%v", err)
 	}
+	if at.IsZero() { // That would mean that no time is given.
+		return Oldest, nil
+	}
 	return at, nil
 }
 
@@ -106,6 +109,11 @@ func (p *Page) beginAt(notBefore int64) {
 		return
 	}
 	p.Events = slices.DeleteFunc(p.Events, func(e Event) bool { return !e.Time.IsZero() && e.UnixMs() < notBefore })
+	for i := range p.Events {
+		if e := &p.Events[i]; e.Time.IsZero() {
+			e.notBefore = notBefore
+		}
+	}
 	if !slices.ContainsFunc(p.Events, func(e Event) bool { return !e.Time.IsZero() }) {
 		p.notBefore = notBefore
 	}

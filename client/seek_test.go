@@ -81,6 +81,43 @@ func TestAnEventWithoutATimeHidesNoEarlierOneFromSince(t *testing.T) {
 	}
 }
 
+func TestTheFirstMomentOfYearOneIsATimeLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	ctx, c := connect(t, client.Config{})
+	name, at := newName(), must(client.ParseTime("0001-01-01T00:00:00Z"))
+	must(c.Append(ctx, name, []byte("stored")))
+	watcher := must(c.WatchStream(ctx, name, client.WatchOptions{Since: at}))
+	defer watcher.Close()
+	must(c.Append(ctx, name, []byte("later")))
+	if got := next(ctx, watcher); string(got.Data) != "stored" {
+		t.Errorf("a watch since then began with %q", got.Data)
+	}
+	if got := must(c.Read(ctx, name, client.ReadOptions{Until: at})).Events; len(got) > 0 {
+		t.Errorf("a read until then got %v", got)
+	}
+}
+
+func TestTheCursorOfARegistryChangeKeepsAStartThatIsStillAhead(t *testing.T) {
+	ctx, c := connect(t, client.Config{Addrs: ownCluster(t, time.Hour).addrs})
+	name := newName()
+	shard := must(c.Append(ctx, name, []byte("first"))).Shard
+	page := must(c.ReadShard(ctx, shard, client.ReadOptions{Since: time.Now().AddDate(1, 0, 0)}))
+	lease := must(c.Register(ctx, client.Instance{Service: name, Name: "a"}, client.LeaseOptions{}))
+	defer lease.Abandon()
+	must(c.Append(ctx, name, []byte("too early")))
+	for len(page.Events) == 0 {
+		page = must(c.ReadShard(ctx, shard, client.ReadOptions{After: page.Cursor()}))
+	}
+	for after, more := page.Events[0].Cursor(), true; more; after, more = page.Cursor(), page.More {
+		page = must(c.ReadShard(ctx, shard, client.ReadOptions{After: after}))
+		for _, e := range page.Events {
+			if !e.Time.IsZero() {
+				t.Fatalf("the read got an event of %v", e.Time)
+			}
+		}
+	}
+}
+
 func TestAGapKeepsAStartThatIsStillAhead(t *testing.T) {
 	t.Parallel()
 	ctx, c := connect(t, client.Config{})
