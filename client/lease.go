@@ -63,7 +63,7 @@ func (o LeaseOptions) check(ttl time.Duration) error {
 	return nil
 }
 
-// A RenewalTry is one try at renewing a lease. One that times out is followed by another at once.
+// A RenewalTry is one try at renewing a lease. One that times out is followed by another at once, though its answer may still count.
 type RenewalTry struct {
 	Incarnation uint64
 	// Due is when the renewal fell due. It stays the same through tries that time out.

@@ -59,7 +59,8 @@ type call struct {
 	shard    *shard
 	choice   choice
 	rotation int
-	aside    bool // it goes only on the side link; see renewal.go
+	aside    bool   // it goes only on the side link; see renewal.go
+	lease    *Lease // whose renewal it is, or nil
 
 	// One of these is set.
 	renew  *api.Renew
@@ -189,6 +190,9 @@ func (c *call) redirect() {
 }
 
 func (c *call) takeBack() {
+	if c.lease != nil && c.link != nil {
+		c.lease.keepOverdue(&c.attempt)
+	}
 	c.uncertain = c.uncertain || c.link != nil
 	c.s.release(&c.attempt)
 }

@@ -84,8 +84,9 @@ type Lease struct {
 	status  LeaseStatus
 	notify  func(LeaseStatus)
 	renewed func(Result)  // onResult, bound once
-	renewal Op            // nil between renewals
+	renewal *call         // nil between renewals
 	began   time.Duration // of the last renewal
+	overdue []overdueRenewal
 	due     timer
 	risk    timer
 }
@@ -130,7 +131,8 @@ func (l *Lease) Stop() { l.end(ErrClosed) }
 // extend takes note of an acknowledged renewal. One that was answered more than a
 // TTL after it was sent proves nothing about the present.
 func (l *Lease) extend(sent time.Duration) {
-	l.status = LeaseStatus{State: AtRisk, Renewed: sent, Until: sent + l.config.TTL - l.config.TTL/clockSlack}
+	l.status = LeaseStatus{State: AtRisk, Renewed: sent, Until: l.heldUntil(sent)}
+	l.dropOverdue(sent)
 	if l.s.world.Now() < l.status.Until {
 		l.status.State = Held
 		l.s.timers.set(&l.risk, l.status.Until)
@@ -139,12 +141,17 @@ func (l *Lease) extend(sent time.Duration) {
 	}
 }
 
+func (l *Lease) heldUntil(sent time.Duration) time.Duration {
+	return sent + l.config.TTL - l.config.TTL/clockSlack
+}
+
 func (l *Lease) onDue() { l.renew(l.patience()) }
 
 // renew begins a try, which also goes by another node once it has waited for so long.
 func (l *Lease) renew(wait time.Duration) {
 	l.began = l.s.world.Now()
 	l.renewal = l.s.renew(l.config.Renew, wait, l.patience(), l.began+l.timeout(), l.renewed)
+	l.renewal.lease = l
 }
 
 func (l *Lease) patience() time.Duration { return min(l.config.TTL/latePart, l.timeout()/2) }
@@ -200,5 +207,6 @@ func (l *Lease) end(cause error) {
 	if l.renewal != nil {
 		l.renewal.Cancel(ErrClosed)
 	}
+	l.dropOverdue(Never)
 	l.notify(l.status)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 )
 
 const ttl = 9 * time.Second
@@ -33,9 +32,6 @@ func TestALeaseCountsFromWhenItsRenewalWasSent(t *testing.T) {
 }
 
 func TestARenewalCountsIfItIsAnsweredWithinHalfTheTTL(t *testing.T) {
-	if knownbug.Expect(t, "go-drops-a-slow-renewal", "the time of renewal") {
-		return
-	}
 	s := newStory(t)
 	lease := s.keep()
 	r := s.await("a", ttl/3)
@@ -43,6 +39,72 @@ func TestARenewalCountsIfItIsAnsweredWithinHalfTheTTL(t *testing.T) {
 	s.pass(ttl * 2 / 5)
 	s.say(r, api.Code_OK)
 	equal(t, "the time of renewal", lease.Status().Renewed, sent)
+}
+
+func TestARenewalCountsThoughItHasBeenSentAnotherWay(t *testing.T) {
+	s := newStory(t)
+	lease := s.keep()
+	r := s.await("a", ttl/3)
+	sent := s.now
+	s.pass(100 * ms)
+	s.failOver("c")
+	s.take("c")
+	s.say(r, api.Code_OK)
+	equal(t, "the time of renewal", lease.Status().Renewed, sent)
+}
+
+func TestALeaseRemembersOnlyAFewUnansweredRenewals(t *testing.T) {
+	s := newStory(t)
+	s.keep()
+	most := 0
+	for range 100 {
+		s.pass(ttl / 10)
+		most = max(most, len(s.overdue))
+	}
+	equal(t, "their greatest number", most, maxOverdue)
+}
+
+func TestALeaseIsHeldThoughEveryTryTimesOut(t *testing.T) {
+	for _, interval := range []time.Duration{ttl / 3, ttl / 9} {
+		s := newStory(t)
+		renew := &api.Renew{Service: "billing", Instance: "7", Incarnation: 1}
+		lease := s.Keep(LeaseConfig{Renew: renew, TTL: ttl, Interval: interval, Sent: s.now}, func(status LeaseStatus) {
+			if status.State == AtRisk {
+				t.Fatalf("renewing every %v, it was at risk at %v", interval, s.now)
+			}
+		})
+		var answers []func()
+		var due []time.Duration
+		for end := s.now + 5*ttl; s.now < end; s.pass(10 * ms) {
+			for _, r := range s.takeAll("a") {
+				answers, due = append(answers, func() { s.say(r, api.Code_OK) }), append(due, s.now+ttl*9/20)
+			}
+			for ; len(due) > 0 && due[0] <= s.now; answers, due = answers[1:], due[1:] {
+				answers[0]()
+			}
+		}
+		lease.Stop()
+		equal(t, "the number of renewals that are remembered", len(s.overdue), 0)
+	}
+}
+
+func TestOnlyAnAcknowledgementThatIsNewsCountsOnceItsTryIsOver(t *testing.T) {
+	for name, answer := range map[string]func(*story, *Lease) api.Code{
+		"a refusal": func(*story, *Lease) api.Code { return api.Code_RETRY },
+		"overtaken": func(s *story, _ *Lease) api.Code { s.say(s.takeAll("a")[0], api.Code_OK); return api.Code_OK },
+		"stopped":   func(_ *story, l *Lease) api.Code { l.Stop(); return api.Code_OK },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			lease := s.keep()
+			r := s.await("a", ttl/3)
+			s.pass(ttl * 2 / 5)
+			code := answer(s, lease)
+			before := lease.Status()
+			s.say(r, code)
+			equal(t, "the status", lease.Status(), before)
+		})
+	}
 }
 
 // renewalTimes answers every renewal for a while, and returns how many came at each time.

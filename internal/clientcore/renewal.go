@@ -37,15 +37,17 @@ func (s *Session) Renew(r *api.Renew, deadline time.Duration, done func(Result))
 }
 
 // renew goes round after first, and by yet another node each time that patience has passed.
-func (s *Session) renew(r *api.Renew, first, patience, deadline time.Duration, done func(Result)) Op {
+func (s *Session) renew(r *api.Renew, first, patience, deadline time.Duration, done func(Result)) *call {
 	direct := &call{shard: &s.shards[s.ShardOf(r.Service)], renew: r, done: done}
 	if s.isGateway() { // It has no other connection to make. Its node finds the ways.
-		return s.start(direct, deadline)
+		s.start(direct, deadline)
+		return direct
 	}
 	rn := &renewal{s: s, direct: direct, patience: patience, done: done}
 	direct.done, rn.late.fire = rn.end, rn.goRound
 	s.timers.set(&rn.late, s.world.Now()+first)
-	return s.start(direct, deadline)
+	s.start(direct, deadline)
+	return direct
 }
 
 func (rn *renewal) goRound() {

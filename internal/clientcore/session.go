@@ -131,8 +131,10 @@ type Session struct {
 	links    map[LinkID]*link
 	lastLink LinkID
 	attempts attempts
-	vigil    vigil
-	hedges   hedgeBudget
+	// overdue has the leases that remember a renewal, by its id. See overdue.go.
+	overdue map[uint64]*Lease
+	vigil   vigil
+	hedges  hedgeBudget
 
 	admin        roster[task]
 	leases       roster[*Lease]
@@ -153,6 +155,7 @@ func New(config Config, world World) *Session {
 		onlySeeds: config.OnlySeeds,
 		rotation:  world.Rand.IntN(1 << 16),
 		links:     make(map[LinkID]*link),
+		overdue:   make(map[uint64]*Lease),
 	}
 	s.leasePhase = s.producer // It is random, and differs from client to client.
 	s.vigil = vigil{patience: firstPatience, checkAt: Never}
@@ -200,6 +203,8 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 		s.onRationed(r.RationedBy)
 	case r.Arriving:
 		l.arrivingAt = s.world.Now()
+	default:
+		s.receiveOverdue(r)
 	}
 }
 
