@@ -55,6 +55,14 @@ func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc
 	return c.until(ctx, c.deadline(ctx))
 }
 
+// boundUnless is bound, except for a call that searches every shard for a time. That takes some 200 round trips in turn.
+func (c *Client) boundUnless(ctx context.Context, searches bool) (context.Context, context.CancelFunc) {
+	if searches {
+		return context.WithCancel(ctx)
+	}
+	return c.bound(ctx)
+}
+
 // lock locks the client in order to start work, unless it is closed.
 func (c *Client) lock() error {
 	c.mu.Lock()

@@ -16,7 +16,8 @@
 //
 // # Deadlines and errors
 //
-// A call ends by its context's deadline, or after Config.Timeout if there is none.
+// A call ends by its context's deadline, or after Config.Timeout if there is none. One that
+// searches every shard for a time, to start a group or a watch there, has that for each request.
 // A write that fails is either [ErrRefused], and will never take effect, or
 // [ErrOutcomeUnknown], and takes effect at most once. Test for these, and for the
 // cause, with errors.Is.

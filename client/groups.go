@@ -59,7 +59,7 @@ func (c *Client) CreateGroup(ctx context.Context, g Group, start Start) error {
 
 // EnsureGroup is CreateGroup, and says whether it made the group. One that exists keeps its place, whatever start is.
 func (c *Client) EnsureGroup(ctx context.Context, g Group, start Start) (created bool, _ error) {
-	ctx, cancel := c.bound(ctx)
+	ctx, cancel := c.boundUnless(ctx, start.searches())
 	defer cancel()
 	ctx, err := c.prepaid(ctx)
 	if err != nil {
@@ -153,7 +153,7 @@ func (c *Client) startGroup(ctx context.Context, g *api.GroupDefinition, start S
 
 // ResetGroup has a group start again, and discards its parked events. It fails with ErrConflict while the group has members.
 func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error {
-	ctx, cancel := c.bound(mending(ctx))
+	ctx, cancel := c.boundUnless(mending(ctx), start.searches())
 	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err == nil {
@@ -347,6 +347,11 @@ const shardsAtOnce = 16
 func eachShard[T any](ctx context.Context, c *Client, ask func(context.Context, uint32) (T, error)) ([]T, error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
+	return eachShardUnbounded(ctx, c, ask)
+}
+
+// eachShardUnbounded is eachShard, but adds no deadline for the whole.
+func eachShardUnbounded[T any](ctx context.Context, c *Client, ask func(context.Context, uint32) (T, error)) ([]T, error) {
 	if err := c.roomForEachShard(ctx); err != nil {
 		return nil, err
 	}

@@ -21,6 +21,8 @@ func StartNow() Start { return Start{now: true} }
 // StartAt is the first event whose Time is not before t. That may be yet to come.
 func StartAt(t time.Time) Start { return Start{time: t} }
 
+func (s Start) searches() bool { return !s.time.IsZero() }
+
 // ParseStart reads "oldest", "now", a time in RFC 3339, or a duration ago.
 func ParseStart(text string) (Start, error) { return ParseStartAsOf(text, time.Now()) }
 
@@ -44,7 +46,9 @@ func (c *Client) offsetsOf(ctx context.Context, streams string, start Start) ([]
 	if !start.now && start.time.IsZero() {
 		return nil, nil
 	}
-	return eachShard(ctx, c, func(ctx context.Context, shard uint32) (uint64, error) {
+	ctx, cancel := c.boundUnless(ctx, start.searches())
+	defer cancel()
+	return eachShardUnbounded(ctx, c, func(ctx context.Context, shard uint32) (uint64, error) {
 		end, err := c.end(ctx, shard, streams)
 		if err != nil || start.now {
 			return end, err

@@ -51,7 +51,9 @@ func (c *Client) seek(ctx context.Context, filter *api.Filter, first uint32, cou
 	}
 	notBefore := timeToKeep(at)
 	type found struct{ history, next uint64 }
-	inShards, err := eachShard(ctx, c, func(ctx context.Context, shard uint32) (found, error) {
+	ctx, cancel := c.boundUnless(ctx, count > 1 && at.After(Oldest))
+	defer cancel()
+	inShards, err := eachShardUnbounded(ctx, c, func(ctx context.Context, shard uint32) (found, error) {
 		if shard < first || shard >= first+uint32(count) {
 			return found{}, nil
 		}
