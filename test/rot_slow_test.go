@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
@@ -36,6 +38,9 @@ func TestADrainSavesTheOnlyCopyThatHasNotRotted(t *testing.T) {
 	_, err = c.Add()
 	check(t, err)
 	check(t, c.WaitServing(deadline(t)))
+	eventually(t, "every node knows of the new one", func() bool {
+		return !slices.ContainsFunc(c.Statuses(deadline(t)), func(s *api.NodeStatus) bool { return len(s.GetMembers()) < 4 })
+	})
 	c.run("node", "drain", sound.Addr)
 	sound.Kill()
 	page, err := own.ReadLast(deadline(t), "orders", 2*events, 0)

@@ -69,6 +69,7 @@ Ten cores ran the tests of 2866f6db. This search also read the figures that pass
 | --- | --- | --- |
 | `TestNoCallMakesANodeHoldOverThreeTimesItsTokensMemory` never failed, but came within 17 MiB of its 192. | It counted whatever the node allocated during a collection as live. The limit is for live memory, and `docs/limits.md` says that garbage comes on top. | Its nodes stand still while they collect. |
 | `TestWatchersThatStopReadingHoldUpNoOtherWatchOfTheirToken` is expected to fail, and once saw no long wait before its minute was over. | The wait shows only while stopped watchers are left, and the node ends them one by one. A slow run can miss it. | It stages the same watchers in `internal/server/guard`, on a fake clock, with the same limit of 2 s. The wait is 8.004 s in 300 runs of 300. With watchers that read, it passes. |
+| `TestADrainSavesTheOnlyCopyThatHasNotRotted` had its drain refused once, with delays added. | By the logs, it asked just as the fourth node joined, so probably a node whose map still had three. 20 more runs didn't repeat that. | It waits until every node lists four. |
 
 ### Garbage that passed for live
 
