@@ -50,17 +50,17 @@ func (c *Client) until(ctx context.Context, deadline time.Duration) (context.Con
 	return context.WithDeadline(ctx, c.born.Add(deadline))
 }
 
-// bound gives a call of several steps one deadline, where each step would otherwise get its own.
+// bound gives a call of several steps one deadline, where each step would otherwise get its own. Those of the commands do.
 func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc) {
-	return c.until(ctx, c.deadline(ctx))
+	return c.boundUnless(ctx, false)
 }
 
 // boundUnless is bound, except for a call that searches every shard for a time. That takes some 200 round trips in turn.
 func (c *Client) boundUnless(ctx context.Context, searches bool) (context.Context, context.CancelFunc) {
-	if searches {
+	if searches || clientcore.HasTimeoutPerRequest(ctx) {
 		return context.WithCancel(ctx)
 	}
-	return c.bound(ctx)
+	return c.until(ctx, c.deadline(ctx))
 }
 
 // lock locks the client in order to start work, unless it is closed.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -40,6 +41,8 @@ func (n *distantNode) Send(r *api.Request) {
 			offset = end - 1
 		}
 		answer.Next, answer.Entries = offset+1, []*api.Entry{{Name: "s", Offset: offset, TimeMs: int64(offset+1) * 1000}}
+	case r.Lookup.GetCommand().GetOperation() == api.OpListGroups && r.Shard < 10:
+		answer.Result = must((&api.GroupDefinitions{Groups: []*api.GroupDefinition{{Name: fmt.Sprint("g", r.Shard)}}}).MarshalVT())
 	case r.Write != nil:
 		n.group = r.Write.Command.Args
 	case r.Lookup.GetCommand().GetOperation() == api.OpGetGroup:
@@ -106,6 +109,19 @@ func TestEachRequestOfASearchOfEveryShardHasItsOwnTimeout(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACommandListsMoreGroupsThanFitInOneTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := connectFromAfar(t, false)
+		must(0, c.CreateGroup(t.Context(), client.Group{Name: "g"}, client.Start{}))
+		if _, err := c.GroupStatuses(t.Context(), ""); err == nil {
+			t.Error("a program's call outlasted its timeout")
+		}
+		if all, err := c.GroupStatuses(clientcore.WithTimeoutPerRequest(t.Context()), ""); err != nil || len(all) != 10 {
+			t.Errorf("a command got %d groups, and %v", len(all), err)
+		}
+	})
 }
 
 func TestASearchOfEveryShardTakesFewRoundTrips(t *testing.T) {

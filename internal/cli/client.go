@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/input/flags"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -64,7 +65,7 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, invocation) err
 			return err
 		}
 		defer c.Close()
-		return run(cmd.Context(), invocation{cmd, args, config, c, newOutput(cmd, f.json)})
+		return run(clientcore.WithTimeoutPerRequest(cmd.Context()), invocation{cmd, args, config, c, newOutput(cmd, f.json)})
 	}
 	return cmd
 }
