@@ -38,13 +38,14 @@ var errCutGone = &clientcore.Error{Cause: ErrConflict, Detail: "a shard's writer
 
 // CutShards is for a backup. It returns every shard as it was at one moment, for which writes wait about one round trip. If the
 // shards never answer closely enough together, each is of its own moment, and together is false. It takes an admin of all names.
+// Without a deadline in ctx, each piece of a state has Config.Timeout.
 func (c *Client) CutShards(ctx context.Context) (shards []ShardCut, together bool, err error) {
 	backup := rand.Uint64()
 	for attempt, hold := uint64(1), firstCutHold; ; attempt, hold = attempt+1, min(2*hold, api.LongestCut) {
 		cut := &api.Cut{Backup: backup, Attempt: attempt, HoldMs: uint32(hold.Milliseconds()), Format: api.BackupFormat}
 		began, together, err := c.cut(ctx, cut)
 		if err == nil && (together || attempt == cutAttempts) {
-			shards, err = eachShard(ctx, c, func(ctx context.Context, shard uint32) (ShardCut, error) {
+			shards, err = eachShardUnbounded(ctx, c, func(ctx context.Context, shard uint32) (ShardCut, error) {
 				return c.readCut(ctx, shard, cut, began[shard])
 			})
 			if err == nil {

@@ -43,6 +43,10 @@ func (n *distantNode) Send(r *api.Request) {
 		answer.Next, answer.Entries = offset+1, []*api.Entry{{Name: "s", Offset: offset, TimeMs: int64(offset+1) * 1000}}
 	case r.Lookup.GetCommand().GetOperation() == api.OpListGroups && r.Shard < 10:
 		answer.Result = must((&api.GroupDefinitions{Groups: []*api.GroupDefinition{{Name: fmt.Sprint("g", r.Shard)}}}).MarshalVT())
+	case r.Lookup.GetCommand().GetOperation() == api.OpEndCut:
+		answer.Revision = 1
+	case r.Lookup.GetCommand().GetOperation() == api.OpReadCut:
+		answer.Result = make([]byte, end/10)
 	case r.Write != nil:
 		n.group = r.Write.Command.Args
 	case r.Lookup.GetCommand().GetOperation() == api.OpGetGroup:
@@ -122,6 +126,32 @@ func TestACommandListsMoreGroupsThanFitInOneTimeout(t *testing.T) {
 			t.Errorf("a command got %d groups, and %v", len(all), err)
 		}
 	})
+}
+
+func TestEachPieceOfACutHasItsOwnTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		if _, _, err := connectFromAfar(t, false).CutShards(t.Context()); err != nil || time.Since(began) < distantTimeout {
+			t.Errorf("a cut of many pieces ended after %v with %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestAGroupFromNowGetsWhatIsAppendedAfterItWasAskedFor(t *testing.T) {
+	if knownbug.Expect(t, "group-from-now-skips-later-appends", `it starts at offset 2000`) {
+		return
+	}
+	defined := new(api.GroupDefinition)
+	synctest.Test(t, func(t *testing.T) {
+		node := &distantNode{answers: make(chan *api.Response), closed: make(chan struct{})}
+		c := must(client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() clientcore.LocalConn { return node }))
+		defer c.Close()
+		must(0, c.CreateGroup(t.Context(), client.Group{Name: "g"}, must(client.ParseStartAsOf("now", time.Unix(100, 0)))))
+		must(0, defined.UnmarshalVT(node.group))
+	})
+	if start := defined.Start[0]; start > 100 {
+		t.Errorf("it starts at offset %d, and the events from 100 on came after it was asked for", start)
+	}
 }
 
 func TestASearchOfEveryShardTakesFewRoundTrips(t *testing.T) {
