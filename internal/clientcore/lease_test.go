@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 )
 
 const ttl = 9 * time.Second
@@ -86,6 +87,42 @@ func TestALeaseIsHeldThoughEveryTryTimesOut(t *testing.T) {
 		lease.Stop()
 		equal(t, "the number of renewals that are remembered", len(s.overdue), 0)
 	}
+}
+
+// holdFromAfar keeps a lease for ten TTLs while every answer takes a round trip, those to pings and dials too.
+func holdFromAfar(t *testing.T, lasts, roundTrip time.Duration) {
+	s := newStory(t)
+	renew := &api.Renew{Service: "billing", Instance: "7", Incarnation: 1}
+	lease := s.Keep(LeaseConfig{Renew: renew, TTL: lasts, Sent: s.now}, func(LeaseStatus) {})
+	s.silent = map[string]bool{"a": true, "b": true, "c": true}
+	var underWay []received
+	var due []time.Duration
+	for end := s.now + 10*lasts; s.now < end; s.pass(10 * ms) {
+		for _, addr := range s.nodes {
+			for _, r := range s.takeAll(addr) {
+				underWay, due = append(underWay, r), append(due, s.now+roundTrip)
+			}
+		}
+		for ; len(due) > 0 && due[0] <= s.now; underWay, due = underWay[1:], due[1:] {
+			answer := new(api.Response)
+			if underWay[0].Hello != nil {
+				answer.Routes = s.routes()
+			}
+			s.answer(underWay[0], answer)
+		}
+		equal(t, "the state", lease.Status().State, Held)
+	}
+}
+
+func TestALeaseIsHeldWithRoundTripsOfOverAThirdOfAShortTTL(t *testing.T) {
+	holdFromAfar(t, 3*time.Second, 1200*ms)
+}
+
+func TestALeaseIsHeldWithRoundTripsOfSeveralSeconds(t *testing.T) {
+	if knownbug.Expect(t, "go-drops-a-slow-renewal", "the state is at risk") {
+		return
+	}
+	holdFromAfar(t, 30*time.Second, 4*time.Second)
 }
 
 func TestOnlyAnAcknowledgementThatIsNewsCountsOnceItsTryIsOver(t *testing.T) {
