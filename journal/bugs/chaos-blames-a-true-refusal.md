@@ -4,6 +4,6 @@
 
 **Cause.** The judge was wrong. A node that has no room must refuse an append, however long ago that was sent, and nothing promises that a backlog drains within a second. The judge went only by when an append was due, and excused it from 1 s before the disks filled.
 
-**Fix.** The report says when each second's appends failed. An earlier second is excused too if all its failures came while full disks may refuse, and before their timeout. A longer lead would have excused failures that came while there was room. The schedules, and the times at which a refusal is allowed, are unchanged.
+**Fix.** The report says when each second's appends failed. An earlier second is excused too if all its failures came while full disks may refuse, and before their timeout. The first version of this still excused a failure in the second or two before the disks filled, which a review found. A longer lead would have excused failures that came while there was room. The schedules, and the times at which a refusal is allowed, are unchanged.
 
 **Test.** `TestAnAppendThatWasHeldUpIsExcusedOnlyIfItFailedWhileDisksWereFull` failed before.

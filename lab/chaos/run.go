@@ -117,13 +117,18 @@ func judge(w *workload.Workload, r *report.Report) (summary string, err error) {
 // refused for want of room. One full disk is no excuse, since its shards move. It takes
 // a second fault before that disk has room again, which may leave them nowhere to go.
 func mayBeRefused(w *workload.Workload, second time.Duration) bool {
+	return mayRefuse(w, second, second+time.Second+settleTime)
+}
+
+// mayRefuse reports whether such a pair of faults has begun before one time, and still has effect at another.
+func mayRefuse(w *workload.Workload, lastsTo, beganBy time.Duration) bool {
 	for i, fill := range w.Events {
-		if fill.Do != workload.FillDisk || second >= fill.End()+staysFull {
+		if fill.Do != workload.FillDisk || lastsTo >= fill.End()+staysFull {
 			continue
 		}
 		for j, other := range w.Events {
 			overlaps := i != j && other.End() > fill.At.D()-settleTime && other.At.D() < fill.End()+staysFull
-			if overlaps && max(fill.At, other.At).D()-settleTime < second+time.Second {
+			if overlaps && max(fill.At, other.At).D() < beganBy {
 				return true
 			}
 		}
@@ -142,7 +147,8 @@ func metFullDisks(w *workload.Workload, second report.Second) bool {
 			return false
 		}
 	}
-	return true
+	first := time.Duration(second.FirstFailure * float64(time.Second))
+	return mayRefuse(w, first, first)
 }
 
 // mayEverRefuse reports whether mayBeRefused holds at any time in the run.

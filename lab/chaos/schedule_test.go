@@ -79,6 +79,7 @@ func TestAnAppendThatWasHeldUpIsExcusedOnlyIfItFailedWhileDisksWereFull(t *testi
 	}{
 		"as the disks filled":     {2, 36, 40.1, 41.5, true},
 		"some before they filled": {2, 36, 37.5, 41.5, false},
+		"just before they filled": {2, 36, 39.9, 41.5, false},
 		"some after they emptied": {2, 36, 40.1, 50, false},
 		"at its timeout":          {2, 10, 40.1, 40.9, false},
 		"with only one full disk": {1, 36, 40.1, 41.5, false},
