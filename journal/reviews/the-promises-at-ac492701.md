@@ -64,7 +64,7 @@ These runs were made for `doctor`, to trace a failure, or to follow a lead. None
 | failure | cause | evidence |
 | --- | --- | --- |
 | tls, D-linger: leases with a linger of 0 were marked before they expired | Very likely starvation, and [an open bug](../bugs/handshakes-stop-all-expiry.md) | A node that is behind on handshakes marks on time and holds expiries, as guarantees.md says. Nodes logged `holding expiry reason=overloaded` in the 11 s before 13 of the 16 marks, and before the one at the lower rate. For the other three they show nothing. No mark was early, and no run without TLS had one. |
-| partitions, L4-serve: five appends waited over 5 s, one of them 7.7 s, while a node lost packets | Likely starvation; see [the open bug about busy machines](../bugs/reacting-lengthens-waits.md) | The others took the node for short of CPU, and didn't relieve it. After 10 s they found its network slow, and did. At a quarter of the rate, five such faults made no append wait over 1.5 s. |
+| partitions, L4-serve: five appends waited over 5 s, one of them 7.7 s, while a node lost packets | Likely starvation; see [the open bug about busy machines](../bugs/reacting-lengthens-waits.md) | The others took the node for short of CPU, and didn't relieve it. After 10 s they found its network slow, and did. At a quarter of the rate, five such faults made no append wait over 1.5 s. A later run failed at this step on cores of its own, through [another bug](../bugs/lossy-node-keeps-recently-moved-shards.md), which may have had a part here too. |
 | zone and dead, L1-dead: one lease in each was marked 3.5 and 3.3 s after its TTL, where the checker allows 3 s | Likely starvation | Both fell just after killed nodes returned. Nodes logged `holding expiry reason=no_quorum` in those seconds, which stops a writer's time and earns a grace, as promise 40 allows. It wasn't proved that they were those shards' writers. Both schedules passed with more cores. |
 | upgrade, D-purge: a removed event was still in the archive 156 s later, with `--pack-after 3s` | **The product: [a new bug](../bugs/killed-upload-keeps-deleted-events.md)** | It was in an upload's temporary file. An archive in a directory removes those only after ten minutes, whatever `--pack-after` is. A script that kills a node in an upload showed it twice in two runs, and once at a2e46cfa. It passed without the kill. No reader sees those events, and ten minutes are within the default's two hours. |
 

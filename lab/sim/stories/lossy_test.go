@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -30,4 +31,30 @@ func TestShardsSoonLeaveANodeThatLosesPacketsJustAfterAnother(t *testing.T) {
 	s.expect(len(s.writtenBy(second)) > 0, "the second node writes no shard")
 	s.losePackets(second, 4*time.Second)
 	s.expect(len(s.writtenBy(second)) == 0, "the second node still writes %d shards", len(s.writtenBy(second)))
+}
+
+// The cuts earn strikes for the shards that the other node follows, though they say nothing of those shards' load.
+func TestShardsLeaveANodeThatLosesPacketsAfterAnotherWasCutOff(t *testing.T) {
+	if knownbug.Expect(t, "lossy-node-keeps-recently-moved-shards", `the lossy node still writes`) {
+		return
+	}
+	losePacketsAfterCuts(t, 4)
+}
+
+func TestShardsLeaveANodeThatLosesPacketsAfterNoCut(t *testing.T) { losePacketsAfterCuts(t, 0) }
+
+func losePacketsAfterCuts(t *testing.T, cuts int) {
+	s := begin(t, five)
+	s.trickle()
+	lossy, other, _ := s.cast()
+	for range cuts {
+		s.SettleAfterProbation()
+		s.Isolate(other)
+		s.Run(3 * time.Second)
+		s.Heal()
+	}
+	s.Run(timing.PacketLossMemory + time.Second)
+	s.expect(len(s.writtenBy(lossy)) > 0, "the node writes no shard")
+	s.losePackets(lossy, 4*time.Second)
+	s.expect(len(s.writtenBy(lossy)) == 0, "the lossy node still writes %d shards", len(s.writtenBy(lossy)))
 }
