@@ -113,6 +113,7 @@ type Shard struct {
 	paused    map[pausedRead]record.Offset
 	stubLeave stubLeave
 	refill    refill
+	refills   uint64
 	// recalling is set while the members are asked which records they hold. See recall.go.
 	recalling bool
 	// released is where the records end that the disk may drop since the homes have them, and

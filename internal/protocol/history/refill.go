@@ -221,5 +221,11 @@ func (r *refillStep) finish(ok bool) {
 		entries = append(entries, r.found[at])
 	}
 	r.refill.changed = true
-	r.all.Disk.Refill(r.ID, entries, end)
+	r.all.Disk.Refill(r.ID, entries, func(stored bool) {
+		r.refills++
+		end(stored)
+	})
 }
+
+// Refills counts the times that the disk may have put records in the place of the shard's stubs.
+func (s *Shard) Refills() uint64 { return s.refills }

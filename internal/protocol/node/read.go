@@ -100,9 +100,6 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 	m, now, applied := r.Scan, s.node.host.Now, s.Applied()
 	began, staleness, horizon := now(), s.Staleness(), s.History.Start(filterOf(m.Filter))
 	fromStart := m.From == nil && !m.Backward && m.Filter.GetKind() == api.Filter_STREAM
-	if fromStart {
-		horizon = max(horizon, s.strays[strayKey{s.Epoch(), m.Filter.Name}])
-	}
 	q := record.Query{
 		Range:  record.Range{From: min(horizon, s.Applied()), To: s.Applied()},
 		Filter: filterOf(m.Filter), Backward: m.Backward, OnlySure: !m.IncludeUnsure,
@@ -114,9 +111,17 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 	if m.To != nil {
 		q.Range.To = record.Offset(*m.To)
 	}
-	s.readToStart(session, q, func(page record.Page, start record.Offset, err error) {
+	key := s.strayKeyOf(q)
+	var answerWith func(page record.Page, start record.Offset, err error)
+	answerWith = func(page record.Page, start record.Offset, err error) {
 		if fromStart && history.ResumeAt(err) > s.History.Start(q.Filter) {
-			s.passStrays(session, r, q, history.ResumeAt(err), now()+timing.LongestScan)
+			// The note counts only once strays are met, since they may have been a peer's, and be events by now.
+			if known := s.strays[key]; known > horizon {
+				horizon, q.Range.From = known, min(known, q.Range.To)
+				s.readToStart(session, q, answerWith)
+			} else {
+				s.passStrays(session, r, key, q, history.ResumeAt(err), now()+timing.LongestScan)
+			}
 			return
 		}
 		session.giveScan()
@@ -153,7 +158,8 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 			answer.Code, answer.Message = api.Code_RETRY, err.Error()
 		}
 		session.Send(answer)
-	})
+	}
+	s.readToStart(session, q, answerWith)
 }
 
 func (s *shard) markUnsure(entries []*api.Entry) []*api.Entry {

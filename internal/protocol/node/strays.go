@@ -17,20 +17,25 @@ import (
 const maxStrayStreams = 1024
 
 // A strayKey has its epoch, since a rebuilt map may give the same offsets to other records.
+// It counts the refills before its read, since each may have put events in the place of strays.
 type strayKey struct {
-	epoch  record.Epoch
-	stream string
+	epoch   record.Epoch
+	refills uint64
+	stream  string
+}
+
+func (s *shard) strayKeyOf(q record.Query) strayKey {
+	return strayKey{s.Epoch(), s.History.Refills(), q.Filter.Name}
 }
 
 // passStrays ends a scan that has met strays before an offset. It notes how far they go, or how far it has got
-// in its time, and has the client try again. That read begins there, with a state that has any trim which was only late.
-func (s *shard) passStrays(session *Session, r *api.Request, q record.Query, next record.Offset, end time.Duration) {
-	key := strayKey{s.Epoch(), q.Filter.Name}
+// in its time, and has the client try again. That read goes on from there, with a state that has any trim which was only late.
+func (s *shard) passStrays(session *Session, r *api.Request, key strayKey, q record.Query, next record.Offset, end time.Duration) {
 	wanted := func() bool { return session.isOpen() && s.node.host.Now() < end && s.Epoch() == key.epoch }
 	q.Range.From, q.MaxRecords = next, math.MaxInt
 	s.History.ReadWhile(q, wanted, func(_ record.Page, err error) {
 		if further := history.ResumeAt(err); further > next && wanted() {
-			s.passStrays(session, r, q, further, end)
+			s.passStrays(session, r, key, q, further, end)
 			return
 		}
 		if _, known := s.strays[key]; !known && (s.strays == nil || len(s.strays) >= maxStrayStreams) {

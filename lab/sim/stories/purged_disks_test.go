@@ -14,6 +14,15 @@ import (
 
 // loseAPurge has a recovery give up a removal of the first events, which the two lost disks have purged. One more event is kept.
 func loseAPurge(t *testing.T, events int, remove func(s *story, before uint64)) (s *story, survivor *sim.Node, lost []*sim.Node) {
+	s, survivor, lost = purgeAndCrash(t, events, remove)
+	survivor.Start()
+	s.Run(3 * time.Second)
+	s.recover(lost...)
+	return s, survivor, lost
+}
+
+// purgeAndCrash is loseAPurge up to the point at which all nodes are down.
+func purgeAndCrash(t *testing.T, events int, remove func(s *story, before uint64)) (s *story, survivor *sim.Node, lost []*sim.Node) {
 	s = begin(t, sim.Config{Retention: 24 * time.Hour})
 	s.client.Append("other", "first").Must()
 	for batch := range slices.Chunk(slices.Repeat([]string{"trimmed"}, events), 1000) {
@@ -31,9 +40,6 @@ func loseAPurge(t *testing.T, events int, remove func(s *story, before uint64)) 
 	for _, n := range lost {
 		n.Kill()
 	}
-	survivor.Start()
-	s.Run(3 * time.Second)
-	s.recover(lost...)
 	return s, survivor, lost
 }
 
@@ -178,4 +184,24 @@ func TestPurgedEventsThatNoMemberHasAreNoLoss(t *testing.T) {
 	s.Heal()
 	s.Settle()
 	s.expect(len(s.Losses()) == 0, "the losses are %v", s.Losses())
+}
+
+func (s *story) expectFirstOrder(want string) {
+	s.t.Helper()
+	page := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), Limit: 1, IncludeUnsure: true}).Must().Response
+	s.expectList(payloads(page.Entries), want)
+}
+
+func TestAReadFromTheStartGetsPurgedEventsOnceTheyAreBack(t *testing.T) {
+	s, survivor, lost := loseAPurge(t, 3, trimOrders)
+	s.withholdRefills(survivor, 4)
+	putBack(lost...)
+	s.Run(20 * time.Second)
+	survivor.Restart() // Another node becomes the writer.
+	s.Run(20 * time.Second)
+	s.client = s.NewClientOf(lost...)
+	s.expectFirstOrder("kept")
+	s.Heal()
+	s.Settle()
+	s.expectFirstOrder("trimmed")
 }
