@@ -1,0 +1,98 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// lostRemovals take all the events of orders but the last, at least.
+var lostRemovals = map[string]func(*story, uint64){
+	"a trim":     trimOrders,
+	"a deletion": func(s *story, _ uint64) { s.client.Delete(orders, nil).Must() },
+	"a retention": func(s *story, _ uint64) {
+		s.SetNamespace(&api.SetNamespaceRequest{Prefix: orders[:3], Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 5000}, Confirm: true})
+	},
+}
+
+// loseAnArchivedPurge has a recovery give up a removal that the two lost disks and the archive have
+// obeyed. The survivor's map has the events as archived or not. The disks keep them for five minutes.
+func loseAnArchivedPurge(t *testing.T, archived bool, remove func(*story, uint64)) (s *story, survivor *sim.Node, lost []*sim.Node, events []string) {
+	config := archiving(5 * time.Minute)
+	config.Retention = 24 * time.Hour
+	s = begin(t, config)
+	s.Run(5 * time.Second)
+	s.Bucket.Down = !archived
+	s.client.Append("other", "first").Must()
+	for range 12 {
+		events = append(events, secret+s.client.Unique())
+		s.save(events[len(events)-1])
+	}
+	s.save("kept")
+	s.Run(5 * time.Second)
+	s.expect(s.bucketHas(secret) == archived, "the bucket has %v", s.Bucket.Names(""))
+	s.WaivePromises()
+	survivor = s.Replicas(0)[2]
+	lost, kept := s.Others(survivor), survivor.Applied(0)-1
+	survivor.Kill()
+	remove(s, uint64(kept))
+	s.until(func() bool { return !lost[0].Disk.HasEvent(0, orders, kept) && !lost[1].Disk.HasEvent(0, orders, kept) })
+	s.Run(30 * time.Second)
+	s.expect(!s.bucketHas(secret), "the archive has not been purged")
+	for _, n := range lost {
+		n.Kill()
+	}
+	survivor.Start()
+	s.Run(3 * time.Second)
+	s.recover(lost...)
+	return s, survivor, lost, append(events, "kept")
+}
+
+// readOnceEvicted returns the events of orders, once no disk has the first ones.
+func (s *story) readOnceEvicted() []string {
+	s.Settle()
+	s.confirmRecovery()
+	s.client = s.NewClient()
+	s.client.Append("other", "later").Must()
+	s.Run(6 * time.Minute)
+	s.until(func() bool {
+		return s.evicted() > 13 && !slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return n.Disk.HasEvent(0, orders, 2) })
+	})
+	entries, _ := s.readPastLosses(orders, true)
+	return payloads(entries)
+}
+
+func TestEvictionKeepsEventsThatALostHistoryPurgedFromTheArchive(t *testing.T) {
+	if knownbug.Expect(t, "eviction-drops-events-that-the-archive-lacks", "code:TRIMMED") {
+		return
+	}
+	for name, remove := range lostRemovals {
+		t.Run(name, func(t *testing.T) {
+			s, _, lost, events := loseAnArchivedPurge(t, true, remove)
+			replaceDisks(lost...)
+			s.expectList(s.readOnceEvicted(), events...)
+		})
+	}
+}
+
+func TestADiskThatIsPutBackUploadsNoStubsInPlaceOfEvents(t *testing.T) {
+	if knownbug.Expect(t, "eviction-drops-events-that-the-archive-lacks", "the archive has stubs") {
+		return
+	}
+	s, survivor, lost, events := loseAnArchivedPurge(t, false, trimOrders)
+	// The survivor can't upload, and the others' turn comes before their refill.
+	survivor.Kill()
+	survivor.Bucket = nil
+	survivor.Start()
+	s.Bucket.Down = false
+	s.withholdRefills(survivor, 14)
+	putBack(lost...)
+	s.Run(time.Minute)
+	s.Heal()
+	s.until(func() bool { return s.archived() > 13 })
+	s.expect(s.bucketHas(events[0]), "the archive has stubs in place of the survivor's events")
+}
