@@ -32,6 +32,9 @@ type Archive interface {
 	Extend(of ArchivedShard, span record.Range, pages [][]record.Entry) (shardmap.Volume, error)
 	// Mend makes a volume again from the sound packs in the bucket, up to the first gap that the disks can fill.
 	Mend(of ArchivedShard, damaged shardmap.Volume) (shardmap.Volume, error)
+	// Refill makes a volume again with the first of some records, which are in order, in place of their stubs and holes.
+	// It returns nil if they are no longer archived.
+	Refill(of ArchivedShard, entries []record.Entry) (*shardmap.Volume, error)
 	// ReadBack checks every byte that the staged volume has added to the bucket.
 	ReadBack(of ArchivedShard) error
 	// Enter comes before each job that writes to the bucket or judges it. It fails if that is the wrong one.

@@ -270,13 +270,18 @@ func (s *Shard) runArchiveJob(of ArchivedShard, work func(Archive, ArchivedShard
 	}, finish)
 }
 
+// errJobGoesOn is returned by a finish that has begun another step of its job, which will end it.
+var errJobGoesOn = errors.New("the job goes on")
+
 // runAnywhere gives the error of work to finish, which returns it unless it has dealt with it.
 func (s *Shard) runAnywhere(of ArchivedShard, work func(Archive, ArchivedShard) error, finish func(error) error) {
 	h := s.all
 	s.beginArchiveJob()
 	var err error
 	h.Archive.Go(func() { err = work(h.Archive, of) }, func() {
-		s.endArchiveJob(finish(err))
+		if err = finish(err); !errors.Is(err, errJobGoesOn) {
+			s.endArchiveJob(err)
+		}
 		h.startArchiveJobs(h.Now())
 	})
 }

@@ -21,6 +21,7 @@
 //	archiver.go   share the work on the archive among the homes
 //	eras.go       get leave to write to it, which no copy of the disks has
 //	upload.go     send it records, and then let the disks give them up
+//	whole.go      see that it has the records which a history that was given up had purged
 //
 // Package shardlog decides what is committed, and is seen from here only as a Replica. Like
 // it, this package is a state machine, used only in the node's turns.

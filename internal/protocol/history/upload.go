@@ -106,7 +106,8 @@ func (s *Shard) gather(u *upload) {
 		return
 	}
 	rest := s.Info().Lost.Gaps(record.Range{From: next, To: min(u.end, span.To)})[0]
-	s.search(record.Query{Shard: s.ID, Epoch: epoch, Range: rest, MaxRecords: s.all.PageRecords, MaxBytes: PageBytes}, nil, func(page record.Page, err error) {
+	q := record.Query{Shard: s.ID, Epoch: epoch, Range: rest, MaxRecords: s.all.PageRecords, MaxBytes: PageBytes}
+	s.searchWhole(q, func(page record.Page, err error) {
 		switch {
 		case err != nil && next < s.Info().ArchiveFloor():
 			s.endArchiveJob(nil)
@@ -166,6 +167,9 @@ func (s *Shard) evictionIsDue(now time.Duration) bool {
 	if s.all.Local == 0 || now < a.evictAt {
 		return false
 	}
+	if info := s.Info(); info.Archive.Staged != nil && s.mayHaveStrays(record.Range{From: info.OnDisksFrom(), To: info.Archived().To}) {
+		return false // The check may need to stage a volume, or be waiting for this one.
+	}
 	a.evictAt = now + min(max(s.all.Local/stepsPerRetention, timing.ShortestAgeStep), timing.LongestAgeStep)
 	if s.all.Map.LocalRetention() == 0 || !s.tendsArchive() || a.damage != nil && a.damage.Object.Range.To > s.Info().OnDisksFrom() {
 		return false
@@ -179,18 +183,23 @@ func (s *Shard) evictionIsDue(now time.Duration) bool {
 func (s *Shard) evict() {
 	span, end, witnesses := s.evictable(), record.Offset(0), s.all.witnesses()
 	span.To = min(span.To, s.archiver.snapshotEnd)
-	age := s.all.Map.LocalRetention()
-	s.runArchiveJob(s.archived(), func(a Archive, of ArchivedShard) (err error) {
+	age, confirmed := s.all.Map.LocalRetention(), s.archived()
+	s.runArchiveJob(confirmed, func(a Archive, of ArchivedShard) (err error) {
 		end, err = a.Confirm(of, span, witnesses)
 		return err
 	}, func(err error) error {
-		if end > span.From {
-			s.takeStep(shardmap.ArchiveStep{Evict: end})
-		} else if err == nil {
+		if end <= span.From && err == nil {
 			s.archiver.agedTo, s.archiver.agedBy = span.To, age
 		}
 		if err = s.noteDamage(err); err != nil || span.From < end && end < span.To {
 			s.archiver.evictAt = 0
+		}
+		if sound := (record.Range{From: span.From, To: end}); s.mayHaveStrays(sound) {
+			s.checkEviction(confirmed, sound)
+			return errJobGoesOn
+		}
+		if end > span.From {
+			s.takeStep(shardmap.ArchiveStep{Evict: end})
 		}
 		return err
 	})

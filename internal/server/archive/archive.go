@@ -14,6 +14,7 @@
 //	read.go     answers queries, through a cache (cache.go)
 //	streams.go  lists and measures streams, from the indexes alone
 //	purge.go    writes packs again without the records that are removed
+//	refill.go   writes packs again with the records that a lost history had purged
 //	collect.go  deletes garbage, and finds damage
 //	scrub.go    reads the packs that no disk has, to find more
 //	mend.go     makes a damaged volume again

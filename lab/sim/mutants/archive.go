@@ -30,6 +30,12 @@ var ofArchive = []Mutant{
 	{"A2d", "disks evict what the bucket has lost since it was read back", []Edit{
 		{"server/archive/upload.go", "return end, failure", "return max(end, span.To), failure"},
 	}},
+	{"A2f", "disks evict what a lost history had purged from the archive", []Edit{
+		{"protocol/history/upload.go", "s.mayHaveStrays(sound)", "s.mayHaveStrays(sound) && false"},
+	}},
+	{"A2g", "disks evict while a member that may have the last copy is away", []Edit{
+		{"protocol/history/whole.go", "c.absent = true", ""},
+	}},
 	{"A3a", "an object of a change that is under way is deleted", []Edit{
 		{"server/archive/collect.go", "wanted := o.Change >= of.NextChange || ", "wanted := "},
 	}},

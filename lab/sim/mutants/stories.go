@@ -55,6 +55,8 @@ var Stories = map[string]Test{
 	"A4e": story("TestAClaimOnACopyDeletesNothingThatTheOriginalNeeds"),
 	"A4f": story("TestAClaimAfterARecoveryKeepsWhatTheLostNodesArchived"),
 	"A3c": story("TestAnOldPackIsKeptIfWhatReplacedItIsDamaged"),
+	"A2f": story("TestEvictionKeepsEventsThatALostHistoryPurgedFromTheArchive"),
+	"A2g": story("TestEvictionWaitsForAMemberThatMayHaveWhatTheArchiveLacks"),
 	"A2e": story("TestNothingIsEvictedToADirectoryThatOnlySomeNodesSee"),
 	"A5a": story("TestMendingTakesNoPackOfACopy"),
 	"A5b": story("TestARestoreAsksWhichCopyIsWanted"),

@@ -67,22 +67,17 @@ func (s *story) readOnceEvicted() []string {
 }
 
 func TestEvictionKeepsEventsThatALostHistoryPurgedFromTheArchive(t *testing.T) {
-	if knownbug.Expect(t, "eviction-drops-events-that-the-archive-lacks", "code:TRIMMED") {
-		return
-	}
 	for name, remove := range lostRemovals {
 		t.Run(name, func(t *testing.T) {
 			s, _, lost, events := loseAnArchivedPurge(t, true, remove)
-			replaceDisks(lost...)
+			replaceDisks(lost[0])
+			putBack(lost[1])
 			s.expectList(s.readOnceEvicted(), events...)
 		})
 	}
 }
 
 func TestADiskThatIsPutBackUploadsNoStubsInPlaceOfEvents(t *testing.T) {
-	if knownbug.Expect(t, "eviction-drops-events-that-the-archive-lacks", "the archive has stubs") {
-		return
-	}
 	s, survivor, lost, events := loseAnArchivedPurge(t, false, trimOrders)
 	// The survivor can't upload, and the others' turn comes before their refill.
 	survivor.Kill()
@@ -95,4 +90,43 @@ func TestADiskThatIsPutBackUploadsNoStubsInPlaceOfEvents(t *testing.T) {
 	s.Heal()
 	s.until(func() bool { return s.archived() > 13 })
 	s.expect(s.bucketHas(events[0]), "the archive has stubs in place of the survivor's events")
+}
+
+func TestEvictionWaitsForAMemberThatMayHaveWhatTheArchiveLacks(t *testing.T) {
+	s, survivor, lost, events := loseAnArchivedPurge(t, false, trimOrders)
+	s.withholdRefills(survivor, 14)
+	putBack(lost...)
+	s.Run(20 * time.Second)
+	survivor.Kill()
+	s.Heal()
+	s.Bucket.Down = false
+	s.Run(7 * time.Minute)
+	s.expect(s.archived() > 13 && !s.bucketHas(secret), "the stubs have not been uploaded")
+	s.expect(s.evicted() == 0, "the disks have given up %d records", s.evicted())
+	s.untilSaid("may have the last copy is out of reach")
+	survivor.Start()
+	s.expectList(s.readOnceEvicted(), events...)
+}
+
+func TestEventsThatAreTrimmedAfterARecoveryLeaveTheArchiveAgain(t *testing.T) {
+	s, _, lost, events := loseAnArchivedPurge(t, true, trimOrders)
+	replaceDisks(lost...)
+	s.expectList(s.readOnceEvicted(), events...)
+	s.claimArchive()
+	s.discardOthers()
+	s.client.Delete(orders, nil).Must()
+	s.Run(time.Minute)
+	s.expect(!s.bucketHas(secret), "the events have outlived their deletion")
+}
+
+func TestTheArchiveGetsBackPurgedEventsThatTheDisksKeep(t *testing.T) {
+	if knownbug.Expect(t, "archive-keeps-a-lost-purge-until-eviction", "the archive lacks the events") {
+		return
+	}
+	s, _, lost, events := loseAnArchivedPurge(t, true, trimOrders)
+	replaceDisks(lost...)
+	s.Settle()
+	s.confirmRecovery()
+	s.Run(2 * time.Minute)
+	s.expect(s.bucketHas(events[0]), "the archive lacks the events, and status is clean")
 }
