@@ -81,3 +81,24 @@ Medians in MiB, from two runs side by side on crowded cores:
 | with the node still | 15 to 34 | 46 to 123 | 29 to 72 | 32 to 46 |
 
 On quiet cores, twelve runs of `RenewMany` gave 10 to 41. The test still finds the bug that it was written for. Against the node from before ebec493b, six of seven cases fail, and five did with garbage counted.
+
+### Runs
+
+They are of 2866f6db and the commits that followed. Too few were whole to rule out a test that fails once in twenty.
+
+| form | runs (failed) | with delays (failed) |
+| --- | --- | --- |
+| `./test` | 4 (0) | 4 (1) |
+| `./test`, slow | 3 (0) | |
+| The same without the seven heaviest tests | 7 (1) | 1 (0) |
+| `./test`, race | 1 (0 but for a misnamed binary) | |
+| `client` | 2 (0), and 3 (0) with race | 6 (0) |
+| `internal/backup` | 2 (0) | 6 (0) |
+| The newest tests of those three packages | 3 (0) | 3 (1) |
+| tools | 1 (0), and 13 (0) of its newest tests | 1 (0) |
+| packages | 4 (0), and 30 (0) of each one's own tests | |
+| `make test-open` | 2 (0) | |
+
+The delays came from an uncommitted build. Its turns and syncs slept at random for up to 25, 200 or 250 ms, or a third of its nodes took 60 to 120 ms for each sync of Pebble. Run singly, the open bugs' scripts showed their bug in 38 runs of 39, and one was not staged.
+
+`TestCommands` is unchanged, though it failed twice. It found no moment with a clean status while the delays went on. It did the same, and lost a lease of 3 s, in an abandoned run under the race detector with 15 runnable threads for each core.
