@@ -18,4 +18,4 @@ The first version had the clearing of a disk's damage wait for the refill, which
 
 **Cost.** Such a node reads its older records once after each start, at the pace of repair, until its `*.orphaned-*` files are deleted. It reads a shard twice if it has found anything there. Stubs that were copied into a log wait for `--pack-after`.
 
-**What it doesn't cover.** A peer forgets the warning if it restarts before its pass has ended. Until a pass ends, a read at that node still says that history begins after those events.
+**What it doesn't cover.** [Disks that keep their identity](raft-logs-lost-disks-keep-their-purges.md) and [a peer that restarts](restarted-node-keeps-copied-stubs.md) were mended later. Until a pass ends, a read at that node still says that history begins after those events.

@@ -1,9 +1,11 @@
 # A node that restarted kept the stubs that it had copied from a put-back disk
 
-**Open.** Rank 103: After `recover`, a node that copies the stubs of a lost trim from a disk that was put back, and restarts while it is catching up, never gets those events. Status is clean. Restart no node until all have caught up.
+**Found by** an independent test of [the fix for disks that are put back](put-back-disk-keeps-its-purges.md). An empty node copied a lost deletion's stubs while the survivor restarted, and was restarted next. It never got those events, and status was clean.
 
-**Found by** an independent test of [the fix for disks that are put back](put-back-disk-keeps-its-purges.md).
+**Cause.** The peer's warning was kept only in memory.
 
-**Cause.** The peer's warning is kept only in memory.
+**Fix.** [Every node owes a pass](raft-logs-lost-disks-keep-their-purges.md) unless its disk says that one has ended. Repair takes that back, and waits for the sync, before it stores records from before the loss that come with a warning.
 
-**Test.** `TestANodeThatRestartsAfterCopyingStubsGetsThePurgedEvents` is expected to fail.
+**Tests.** `TestANodeThatRestartsAfterCopyingStubsGetsThePurgedEvents` and `TestADiskThatIsMendedWithStubsLooksForPurgedEventsAgain`.
+
+**Cost.** One small synced write for each shard in which that happens.

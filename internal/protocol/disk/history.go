@@ -46,6 +46,11 @@ type History interface {
 	// Refill puts records in the place of their stubs or holes, unless the last Removal removes them, and syncs that. They
 	// must be held, and in order of offset. If done is given false, it may have left some out, and a later call may succeed.
 	Refill(shard record.ShardID, entries []record.Entry, done func(all bool))
+	// SaveRefilled replaces the node's account of its refills, and syncs that. A disk without room is left
+	// with none, rather than wait. One save is under way at most.
+	SaveRefilled(data []byte, done func())
+	// Refilled returns the account that the disk had when it opened, or nil if it had no good one.
+	Refilled() []byte
 	// Streams gives the first names that may have an event in q's range which q's Removal spares, in order. It may give some that
 	// have none, and fewer than the limit. It has left out none up to through, which is empty if there are no more.
 	Streams(q StreamQuery, done func(names []string, through string, ok bool))

@@ -26,7 +26,7 @@ func (s *Shard) isIncomplete() bool {
 	if open := s.Info().Open(); !s.IsHome() || !s.replica.Progress().IsReplica && len(open.Replicas) < shardmap.Copies {
 		return true
 	}
-	gaps, more := s.gaps()
+	gaps, more := s.likelyGaps()
 	if slices.ContainsFunc(gaps, func(g gap) bool { return !s.isKnownLost(g) }) {
 		return true
 	}

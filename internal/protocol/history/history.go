@@ -8,6 +8,7 @@
 //	repair.go     copy what a home should hold and doesn't
 //	packs.go      and do that by whole files, where a peer has them
 //	refill.go     copy records over the stubs that a history which was given up has left
+//	refilled.go   remember that this is done
 //	complete.go   say whether this node has all that it should
 //	losses.go     remember what no member has
 //	retention.go  move the horizons, and let the disk drop what is below them
@@ -87,6 +88,7 @@ type History struct {
 	lastFetch  uint64
 	repair     repair
 	refilling  bool
+	passes     passBook
 	archiver   archiver
 	excessLog  excessLog
 	keeping    keeping
@@ -128,7 +130,9 @@ type Shard struct {
 
 // New returns a History without shards, for a node that has a map.
 func New(c Config, h *host.Host, d *detector.Detector) *History {
-	return &History{Config: c, Host: h, detector: d, lastFetch: c.FirstFetch, excessLog: excessLog{asked: map[record.ShardID]record.Offset{}}}
+	history := &History{Config: c, Host: h, detector: d, lastFetch: c.FirstFetch, excessLog: excessLog{asked: map[record.ShardID]record.Offset{}}}
+	history.loadPasses()
+	return history
 }
 
 // Add adds the next of the map's shards.

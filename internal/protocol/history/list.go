@@ -142,7 +142,7 @@ func (s *Shard) holds(r record.Range) bool {
 	if p := s.replica.Progress(); p.IsReplica {
 		known = max(known, min(p.Synced, p.Commit))
 	}
-	gaps, more := s.gaps()
+	gaps, more := s.likelyGaps()
 	lacking := func(g gap) bool { return g.From < r.To && r.From < g.To }
 	return r.From >= r.To || s.IsHome() && !s.hasEvictedFrom(r.From) && r.To <= known && !more && !slices.ContainsFunc(gaps, lacking)
 }

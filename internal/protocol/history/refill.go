@@ -13,8 +13,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// A disk that is put back after a loss may have obeyed a trim or a floor that was then given up. It holds those offsets,
-// so repair finds no gap, but it has only stubs and holes there. So its node reads all that it has from before the loss,
+// Any disk that outlives a loss may have obeyed a trim or a floor that was then given up. It holds those offsets,
+// so repair finds no gap, but it has only stubs and holes there. So every node reads all that it has from before the loss,
 // asks every member for the removed records that nothing explains, and has the disk put them back. Until then it is
 // catching up. So is a node that has copied from it meanwhile. Records that no member has stay removed, and are no loss.
 
@@ -23,8 +23,11 @@ const refillBytes = 4 << 20
 
 // A refill is one pass through a shard.
 type refill struct {
-	// copied is set if repair may have brought such stubs from a peer. Each time that it does, it sets changed too.
-	copied bool
+	// after is what calls for the pass, and asides counts the logs that the disk had taken back when it began.
+	after  setback
+	asides int
+	// suspect is set if the disk was put back, repair may have brought such stubs from a peer, or a pass has found some.
+	suspect bool
 	// next is how far the pass has got, and restUntil is when it may go on.
 	next      record.Offset
 	restUntil time.Duration
@@ -34,23 +37,53 @@ type refill struct {
 	unasked []shardmap.NodeID
 }
 
-// unrefilled returns the offsets that the pass has yet to go through.
+// lastSetback returns that, and where the records from before it end. A move of the cluster gives nothing up.
+func (s *Shard) lastSetback() (last setback, end record.Offset) {
+	info := s.Info()
+	last.ForkedIn, end = info.Fork.Epoch, info.Fork.At
+	for i, h := range s.all.Map.Histories {
+		if h.LastTerm != 0 {
+			continue
+		}
+		if last.History = h.ID; i < len(info.Branches) {
+			end = max(end, info.Branches[i].To)
+		}
+	}
+	return last, end
+}
+
+// unrefilled returns the offsets that the pass has yet to go through. After a setback it begins another.
 func (s *Shard) unrefilled() (left record.Range) {
-	if s.all.Disk.SetsAside() == 0 && !s.refill.copied {
+	last, end := s.lastSetback()
+	if end == 0 {
+		return left
+	}
+	if asides := s.all.Disk.SetsAside(); last != s.refill.after || asides != s.refill.asides {
+		s.refill = refill{after: last, asides: asides, suspect: asides > 0 || s.refill.suspect}
+		// Each start may take back more of a log that was set aside.
+		if ended := s.all.passes.ended[s.ID]; ended.After == last && asides == 0 {
+			s.refill.next = ended.To
+		}
+	}
+	// Until peers warn of strays, no pass could be the last.
+	if !s.refill.suspect && s.all.Map.ClusterVersion() < api.ClusterVersionCertain {
 		return left
 	}
 	info := s.Info()
-	if left.To = info.Fork.At; len(info.Branches) > 0 {
-		left.To = max(left.To, info.Branches[len(info.Branches)-1].To)
-	}
-	left.From, left.To = max(s.refill.next, s.Horizon(), info.OnDisksFrom()), min(left.To, info.Open().Start)
-	return left
+	return record.Range{From: max(s.refill.next, s.Horizon(), info.OnDisksFrom()), To: min(end, info.Open().Start)}
 }
 
 // awaitsRefill reports whether the disk may have stubs or holes in place of records that a member in reach has.
 func (s *Shard) awaitsRefill() bool {
 	left := s.unrefilled()
 	return left.From < left.To || s.owesAnotherPass()
+}
+
+// likelyGaps is gaps, but counts a pass only if there is a sign of strays. Otherwise a recovery
+// would leave no node that is ready, or that lists streams, until one had read all its history.
+func (s *Shard) likelyGaps() (gaps []gap, more bool) {
+	gaps, more = s.unheld()
+	return gaps, more || s.IsHome() && s.awaitsRefill() && s.refill.suspect
 }
 
 func (s *Shard) owesAnotherPass() bool {
@@ -68,14 +101,14 @@ func (h *History) continueRefill(now time.Duration) {
 		if h.refilling || h.Repairing() || now < h.repair.readyAt {
 			return
 		}
-		if !s.awaitsRefill() || !s.IsHome() || !s.KnowsEpochs() || now < s.refill.restUntil || !s.HasRoomToRepair(h.Disk.Usage()) {
+		if !s.awaitsRefill() || !s.IsHome() || !s.KnowsEpochs() || now < s.refill.restUntil {
 			continue
 		}
 		if left := s.unrefilled(); left.From >= left.To {
-			s.refill = refill{copied: s.refill.copied}
+			s.refill.next, s.refill.changed, s.refill.unasked = 0, false, nil
 		}
 		h.refilling = true
-		step := &refillStep{Shard: s, left: s.unrefilled(), found: map[record.Offset]record.Entry{}}
+		step := &refillStep{Shard: s, after: s.refill.after, asides: s.refill.asides, left: s.unrefilled(), found: map[record.Offset]record.Entry{}}
 		step.read()
 	}
 }
@@ -83,9 +116,11 @@ func (h *History) continueRefill(now time.Duration) {
 // A refillStep goes through one page, or on from there for as long as it finds records and has room for them.
 type refillStep struct {
 	*Shard
-	left  record.Range
-	found map[record.Offset]record.Entry
-	bytes int
+	after  setback
+	asides int
+	left   record.Range
+	found  map[record.Offset]record.Entry
+	bytes  int
 }
 
 // nextHeld returns the first stretch of committed records that is left and on the disk.
@@ -207,13 +242,19 @@ func (r *refillStep) finish(ok bool) {
 		r.all.refilling = false
 		if !ok || !stored {
 			r.refill.restUntil = r.all.Now() + timing.RefillRest
-		} else {
-			r.refill.next = r.left.From
+		} else if r.after == r.refill.after && r.asides == r.refill.asides {
+			r.refill.next = min(r.left.From, r.left.To)
+			r.noteEndedPass()
 		}
 		r.all.ContinueRepair(r.all.Now())
 	}
 	if len(r.found) == 0 {
 		end(true)
+		return
+	}
+	r.refill.suspect = true
+	if !r.HasRoomToRepair(r.all.Disk.Usage()) {
+		end(false)
 		return
 	}
 	var entries []record.Entry

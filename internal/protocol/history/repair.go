@@ -380,10 +380,7 @@ func (h *History) repairPage(r *shardRepair) {
 		q.MaxRecords = min(q.MaxRecords, saturatedPageRecords)
 	}
 	h.repair.copying = true
-	s.fetchPreferring(r.source, peer.Fetch{Query: q, Lacks: r.lacks()}, func(answer peer.Fetched, err error) {
-		if r.inPack = answer.InPack; answer.MayHaveStrays {
-			s.refill.copied, s.refill.changed = true, true
-		}
+	take := func(answer peer.Fetched, err error) {
 		if answer.Offer != nil {
 			h.copyPack(r, *answer.Offer, answer.Age)
 			return
@@ -412,6 +409,10 @@ func (h *History) repairPage(r *shardRepair) {
 		}
 		// Waiting for the sync keeps repair from outrunning a slow disk.
 		h.Disk.Backfill(run, age, func() { h.finishPage(r, page.Next) })
+	}
+	s.fetchPreferring(r.source, peer.Fetch{Query: q, Lacks: r.lacks()}, func(answer peer.Fetched, err error) {
+		r.inPack = answer.InPack
+		s.beforeCopying(r.gaps[0].From, answer.MayHaveStrays, func() { take(answer, err) })
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
 // A refill undoes a purge. Like one, it gives a pack up only once others with all of its records are synced.
@@ -105,4 +106,34 @@ func mergeInto(left, entries []record.Entry, belongs func(record.Entry) bool) (m
 		}
 	}
 	return append(merged, left...), changed
+}
+
+// The node's account of its refills is data | checksum (4). Without it the node only searches again, so its loss is no damage.
+const refilledName = "refilled"
+
+// SaveRefilled implements disk.History.
+func (s *Store) SaveRefilled(data []byte, done func()) {
+	s.write(s.metadata, done, func() error {
+		if !s.space.isFull() && !s.dir.isBroken(refilledName) && !s.dir.isBroken(refilledName+tempSuffix) {
+			if err := s.dir.replace(refilledName, logfile.Seal(slices.Clone(data), 0, 0)); !isNoRoom(err) {
+				return err
+			}
+		}
+		if err := s.dir.remove(refilledName); err != nil {
+			return err
+		}
+		return s.dir.sync()
+	})
+}
+
+// Refilled implements disk.History.
+func (s *Store) Refilled() []byte { return s.refilledAtOpen }
+
+func (s *Store) loadRefilled() []byte {
+	if sealed, err := s.dir.readFile(refilledName); err == nil {
+		if data, ok := logfile.Unseal(sealed, 0); ok {
+			return data
+		}
+	}
+	return nil
 }

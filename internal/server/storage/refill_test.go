@@ -145,3 +145,20 @@ func TestAPowerCutAtAnyStepOfARefillLosesNothing(t *testing.T) {
 		after.stop()
 	}
 }
+
+func TestTheAccountOfRefillsOutlivesAPowerCutButNotDamage(t *testing.T) {
+	m := newMachine(t)
+	for _, want := range []string{"first", "second"} {
+		m.await(func(done func()) { m.store.SaveRefilled([]byte(want), done) })
+		m.PowerCut()
+		if got := string(m.store.Refilled()); got != want {
+			t.Fatalf("the account is %q, want %q", got, want)
+		}
+	}
+	m.stop()
+	m.flip(refilledName, 0)
+	m.start()
+	if got := m.store.Refilled(); got != nil || m.store.Damage() != 0 {
+		t.Fatalf("the account is %q, and the damage %d", got, m.store.Damage())
+	}
+}

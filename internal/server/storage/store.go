@@ -8,6 +8,7 @@
 //	identity.0, identity.1  format version, node id and cluster id, twice
 //	cluster-ID              an empty file that says whose data this is, should both be lost
 //	scrubbed                when each log file was last checked (scrubtimes.go)
+//	refilled                which shards have been searched for the stubs of a lost history (refill.go)
 //	sound                   absent while the disk has damage that is not mended
 //	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
@@ -151,14 +152,15 @@ var defaultTuning = tuning{
 // are for the node's turns, it has Stats, which any goroutine may call.
 type Store struct {
 	*env
-	lock        io.Closer
-	lockedDir   string
-	maxBytes    uint64
-	identity    *identity
-	records     *recordLog
-	checkpoints *checkpoints
-	raft        *raftLog
-	raftAtOpen  [][]byte
+	lock           io.Closer
+	lockedDir      string
+	maxBytes       uint64
+	identity       *identity
+	records        *recordLog
+	checkpoints    *checkpoints
+	raft           *raftLog
+	raftAtOpen     [][]byte
+	refilledAtOpen []byte
 
 	appender                                     *appender
 	readers, checkpointers, metadata, backfiller *pool
@@ -273,7 +275,7 @@ func (s *Store) load() (err error) {
 	if s.raft, err = openRaftLog(s.env); err != nil {
 		return err
 	}
-	s.raftAtOpen = s.raft.snapshot()
+	s.raftAtOpen, s.refilledAtOpen = s.raft.snapshot(), s.loadRefilled()
 	return nil
 }
 

@@ -43,11 +43,12 @@ type Driver interface {
 
 // A Disk implements disk.Disk on an Image, for one boot.
 type Disk struct {
-	image   *Image
-	volume  *Volume
-	driver  Driver
-	drew    bool // This boot drew the identity.
-	raftLog [][]byte
+	image    *Image
+	volume   *Volume
+	driver   Driver
+	drew     bool // This boot drew the identity.
+	raftLog  [][]byte
+	refilled []byte
 	// marks counts the calls of MarkDamaged that the image has yet to get.
 	marks int
 
@@ -73,7 +74,7 @@ var _ disk.Disk = (*Disk)(nil)
 
 // Open starts a boot on image. An image without an identity draws one from random.
 func Open(image *Image, volume *Volume, driver Driver, random *rand.Rand) *Disk {
-	d := &Disk{image: image, volume: volume, driver: driver, raftLog: slices.Clone(image.raft)}
+	d := &Disk{image: image, volume: volume, driver: driver, raftLog: slices.Clone(image.raft), refilled: image.refilled}
 	if image.identity.Node == 0 {
 		image.identity.Node, d.drew = random.Uint64()|1, true
 		image.serial = cmp.Or(image.serial, image.identity.Node)

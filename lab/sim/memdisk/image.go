@@ -36,8 +36,9 @@ type Image struct {
 	// asides has the checkpoints of earlier members. They never change.
 	asides []map[record.ShardID]checkpoint
 	// Retired counts the checkpoints that were kept for an operator.
-	Retired int
-	raft    [][]byte
+	Retired  int
+	raft     [][]byte
+	refilled []byte
 	// damageFound counts the times that a read or a scrub has met damage, or the node has
 	// marked some. damageCleared is what it was at the last ClearDamage.
 	damageFound, damageCleared int

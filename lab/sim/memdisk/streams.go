@@ -44,6 +44,18 @@ func (d *Disk) Refill(shard record.ShardID, entries []record.Entry, done func(al
 	}, func() { done(true) })
 }
 
+// SaveRefilled implements disk.History.
+func (d *Disk) SaveRefilled(data []byte, done func()) {
+	d.save(Small, 0, func() {
+		if d.image.refilled = nil; d.hasRoom(uint64(len(data))) {
+			d.image.refilled = data
+		}
+	}, done)
+}
+
+// Refilled implements disk.History.
+func (d *Disk) Refilled() []byte { return d.refilled }
+
 func (im *Image) refill(run *record.Run, entries []record.Entry) (changed bool) {
 	for _, e := range entries {
 		if e.Epoch != run.Epoch || e.Offset < run.First || e.Offset >= run.End() || run.Records[e.Offset-run.First].Kind() != record.Removed {

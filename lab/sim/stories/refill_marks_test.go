@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -16,8 +15,11 @@ func expireOrders(s *story, _ uint64) {
 }
 
 // loseAPurgeWithTheRaftLogs is loseAPurge, but the two disks lose only their Raft logs, and run on.
-func loseAPurgeWithTheRaftLogs(t *testing.T) (s *story, survivor *sim.Node) {
+func loseAPurgeWithTheRaftLogs(t *testing.T, prepare ...func(s *story, survivor *sim.Node)) (s *story, survivor *sim.Node) {
 	s, survivor, lost := purgeAndCrash(t, 3, expireOrders)
+	for _, f := range prepare {
+		f(s, survivor)
+	}
 	for _, n := range lost {
 		n.Disk.DamageRaftLog(1 << 20)
 		n.Start()
@@ -29,9 +31,6 @@ func loseAPurgeWithTheRaftLogs(t *testing.T) (s *story, survivor *sim.Node) {
 }
 
 func TestDisksThatLostTheirRaftLogsGetThePurgedEventsBack(t *testing.T) {
-	if knownbug.Expect(t, "raft-logs-lost-disks-keep-their-purges", "lacks the events, and status is clean") {
-		return
-	}
 	s, _ := loseAPurgeWithTheRaftLogs(t)
 	s.Settle()
 	for _, n := range s.Nodes {
@@ -39,17 +38,18 @@ func TestDisksThatLostTheirRaftLogsGetThePurgedEventsBack(t *testing.T) {
 	}
 }
 
-func TestANodeThatRestartsAfterCopyingStubsGetsThePurgedEvents(t *testing.T) {
-	if knownbug.Expect(t, "restarted-node-keeps-copied-stubs", "lacks the events, and status is clean") {
-		return
-	}
-	s, survivor, lost := loseAPurge(t, 3, trimOrders)
-	purged, empty := lost[0], lost[1]
-	s.withholdRefills(survivor, 4)
-	s.Drop(all(from(empty), to(survivor), func(m sim.Message) bool {
+func (s *story) withholdFetches(asker, source *sim.Node) {
+	s.Drop(all(from(asker), to(source), func(m sim.Message) bool {
 		m.Fetches = nil
 		return false
 	}))
+}
+
+func TestANodeThatRestartsAfterCopyingStubsGetsThePurgedEvents(t *testing.T) {
+	s, survivor, lost := loseAPurge(t, 3, trimOrders)
+	purged, empty := lost[0], lost[1]
+	s.withholdRefills(survivor, 4)
+	s.withholdFetches(empty, survivor)
 	putBack(purged)
 	replaceDisks(empty)
 	s.until(func() bool { return empty.Disk.HasEvent(0, orders, 5) })
@@ -59,4 +59,53 @@ func TestANodeThatRestartsAfterCopyingStubsGetsThePurgedEvents(t *testing.T) {
 	s.Heal()
 	s.Settle()
 	s.expect(empty.Disk.HasEvent(0, orders, 2), "it lacks the events, and status is clean")
+}
+
+func TestANodeLooksForPurgedEventsOnlyOnceAfterARecovery(t *testing.T) {
+	s, survivor := loseAPurgeWithTheRaftLogs(t)
+	s.Settle()
+	s.confirmRecovery()
+	s.Settle()
+	n := s.Others(survivor)[0]
+	n.Kill()
+	n.Disk.DamageRun(0, 1, 2) // Any pass would meet this.
+	found := n.Disk.DamageFound()
+	n.Start()
+	s.Run(30 * time.Second)
+	s.expect(n.Disk.DamageFound() == found && n.Status().RepairShards == 0, "%v has read its old records again", n)
+}
+
+func TestADiskThatLooksForPurgedEventsIsCatchingUpButServes(t *testing.T) {
+	s, survivor := loseAPurgeWithTheRaftLogs(t, func(s *story, survivor *sim.Node) { s.withholdRefills(survivor, 4) })
+	s.Run(30 * time.Second)
+	for _, n := range s.Others(survivor) {
+		status := n.Status()
+		s.expect(status.RepairShards == 1 && status.Incomplete == "", "%v is behind in %d shards, and says %q", n, status.RepairShards, status.Incomplete)
+	}
+	s.confirmRecovery()
+	s.Writer(0).Kill()
+	s.client = s.NewClient()
+	s.client.Append(orders, "after a failover").Must()
+}
+
+func TestADiskThatIsMendedWithStubsLooksForPurgedEventsAgain(t *testing.T) {
+	s, survivor, lost := loseAPurge(t, 3, trimOrders)
+	purged, mended := lost[0], lost[1]
+	s.withholdRefills(survivor, 4)
+	s.withholdFetches(mended, purged)
+	putBack(purged)
+	replaceDisks(mended)
+	s.Run(time.Minute)
+	s.expect(mended.Disk.HasEvent(0, orders, 2) && mended.Status().RepairShards == 0, "it has not caught up")
+	s.Heal()
+	s.withholdRefills(survivor, 4)
+	s.withholdFetches(mended, survivor)
+	mended.Disk.DamageRun(0, 1, 2)
+	mended.Disk.Scrub()
+	s.Run(30 * time.Second)
+	s.expect(mended.Disk.Intact(0, 1).Has(2) && !mended.Disk.HasEvent(0, orders, 2), "it has not copied the stubs")
+	mended.Restart()
+	s.Heal()
+	s.Settle()
+	s.expect(mended.Disk.HasEvent(0, orders, 2), "it lacks the events, and status is clean")
 }
