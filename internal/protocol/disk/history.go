@@ -46,6 +46,9 @@ type History interface {
 	// Refill puts records in the place of their stubs or holes, unless the last Removal removes them, and syncs that. They
 	// must be held, and in order of offset. If done is given false, it may have left some out, and a later call may succeed.
 	Refill(shard record.ShardID, entries []record.Entry, done func(all bool))
+	// Reconcile refills, below an offset, the records that the disk has twice: once whole, and once as a stub or a hole.
+	// A crash may leave such, and the disk may find them at any time until Checks has nothing Doubted. done is as for Refill.
+	Reconcile(shard record.ShardID, below record.Offset, done func(all bool))
 	// SaveRefilled replaces the node's account of its refills, and syncs that. A disk without room is left
 	// with none, rather than wait. One save is under way at most.
 	SaveRefilled(data []byte, done func())

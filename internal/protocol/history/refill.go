@@ -28,6 +28,8 @@ type refill struct {
 	asides int
 	// suspect is set if the disk was put back, repair may have brought such stubs from a peer, or a pass has found some.
 	suspect bool
+	// Below reconciled, all of the disk's copies of a record agree. A read sees only one, and a crash may have left two.
+	reconciled record.Offset
 	// next is how far the pass has got, and restUntil is when it may go on.
 	next      record.Offset
 	restUntil time.Duration
@@ -52,8 +54,15 @@ func (s *Shard) lastSetback() (last setback, end record.Offset) {
 	return last, end
 }
 
-// unrefilled returns the offsets that the pass has yet to go through. After a setback it begins another.
-func (s *Shard) unrefilled() (left record.Range) {
+// unrefilled returns the offsets that the pass has yet to go through.
+func (s *Shard) unrefilled() record.Range {
+	left := s.refillable()
+	left.From = max(left.From, s.refill.next)
+	return left
+}
+
+// refillable returns the offsets of a whole pass. After a setback it begins another.
+func (s *Shard) refillable() (left record.Range) {
 	last, end := s.lastSetback()
 	if end == 0 {
 		return left
@@ -70,13 +79,13 @@ func (s *Shard) unrefilled() (left record.Range) {
 		return left
 	}
 	info := s.Info()
-	return record.Range{From: max(s.refill.next, s.Horizon(), info.OnDisksFrom()), To: min(end, info.Open().Start)}
+	return record.Range{From: max(s.Horizon(), info.OnDisksFrom()), To: min(end, info.Open().Start)}
 }
 
 // awaitsRefill reports whether the disk may have stubs or holes in place of records that a member in reach has.
 func (s *Shard) awaitsRefill() bool {
-	left := s.unrefilled()
-	return left.From < left.To || s.owesAnotherPass()
+	all := s.refillable()
+	return all.From < all.To && min(s.refill.next, s.refill.reconciled) < all.To || s.owesAnotherPass()
 }
 
 // likelyGaps is gaps, but counts a pass only if there is a sign of strays. Otherwise a recovery
@@ -104,13 +113,34 @@ func (h *History) continueRefill(now time.Duration) {
 		if !s.awaitsRefill() || !s.IsHome() || !s.KnowsEpochs() || now < s.refill.restUntil {
 			continue
 		}
+		if h.Disk.Checks().Doubted > 0 { // The disk may yet take up files that a crash has left.
+			return
+		}
+		if h.refilling = true; s.refill.reconciled < s.refillable().To {
+			s.reconcile()
+			return
+		}
 		if left := s.unrefilled(); left.From >= left.To {
 			s.refill.next, s.refill.changed, s.refill.unasked = 0, false, nil
 		}
-		h.refilling = true
 		step := &refillStep{Shard: s, after: s.refill.after, asides: s.refill.asides, left: s.unrefilled(), found: map[record.Offset]record.Entry{}}
 		step.read()
 	}
+}
+
+// reconcile comes first after each start, even if the pass has ended: a crash can bring back the stubs that it had replaced.
+func (s *Shard) reconcile() {
+	to, after, asides := s.refillable().To, s.refill.after, s.refill.asides
+	s.all.Disk.Reconcile(s.ID, to, func(all bool) {
+		s.all.refilling = false
+		s.refills++
+		if !all {
+			s.refill.restUntil = s.all.Now() + timing.RefillRest
+		} else if s.refill.after == after && s.refill.asides == asides {
+			s.refill.reconciled = to
+		}
+		s.all.ContinueRepair(s.all.Now())
+	})
 }
 
 // A refillStep goes through one page, or on from there for as long as it finds records and has room for them.

@@ -72,7 +72,7 @@ func (s *Shard) beforeCopying(from record.Offset, mayHaveStrays bool, store func
 		store()
 		return
 	}
-	s.unrefilled() // It may begin a pass, which must not forget what follows.
+	s.refillable() // It may begin a pass, which must not forget what follows.
 	s.refill.suspect, s.refill.changed = true, true
 	b := &s.all.passes
 	if _, ended := b.ended[s.ID]; ended {

@@ -15,7 +15,8 @@ import (
 
 // A pack that the manifest lacks may be the only copy of its records, so it is never deleted, but adopted. It
 // may be newer than the manifest, or have come back after a crash, or be in a directory that was set aside.
-// In each case its records are true, and if they are no longer needed they soon go again.
+// In each case its records are true, and if they are no longer needed they soon go again. But it may have
+// stubs that a refill had replaced (reconcile.go).
 
 var errPacksMissing = errors.New("some packs are missing")
 

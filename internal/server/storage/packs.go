@@ -25,6 +25,7 @@ import (
 //	packcopy.go     gives and takes whole packs, for repair
 //	purge.go        writes them again without the records that are removed
 //	refill.go       and with records that should not have been
+//	reconcile.go    and with those that another pack has whole
 //	streams.go      lists and measures the streams in them and in the log
 //	packdrop.go     deletes them
 //	packcheck.go    finds damage, and keeps what it has spared

@@ -34,8 +34,7 @@ func (s *Store) refill(shard record.ShardID, entries []record.Entry) (all bool) 
 		}
 	}
 	slices.SortFunc(due, func(a, b packInfo) int { return cmp.Compare(a.first.offset, b.first.offset) })
-	// Repair has a pace of its own, so this only yields.
-	c := &cutter{packer: &packer{Store: s, pace: throttle{env: s.env, hurried: true}}}
+	c := s.refillCutter()
 	all = !slices.ContainsFunc(entries, func(e record.Entry) bool {
 		_, _, packed := packs.find(shard, position{e.Epoch, e.Offset})
 		return !packed
@@ -44,6 +43,11 @@ func (s *Store) refill(shard record.ShardID, entries []record.Entry) (all bool) 
 		all = c.refill(info, floorOf(*floors, shard), entries) && all
 	}
 	return all
+}
+
+// refillCutter returns one that only yields, since repair has a pace of its own.
+func (s *Store) refillCutter() *cutter {
+	return &cutter{packer: &packer{Store: s, pace: throttle{env: s.env, hurried: true}}}
 }
 
 // refill replaces a pack by some that have any of the entries in place of its stubs and holes. It needs the cutting lock.
@@ -67,6 +71,9 @@ func (c *cutter) refill(info packInfo, floor disk.Floor, entries []record.Entry)
 	})
 	if !changed {
 		return true
+	}
+	if c.space.isFull() {
+		return false
 	}
 	// A thin pack may stand for many full ones.
 	for part := (record.Range{From: stretches[0].Range.From}); len(left) > 0; part.From = part.To {

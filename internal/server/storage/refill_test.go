@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 
@@ -110,10 +111,10 @@ func TestAStubInTheLogIsRefilledOnceItIsPacked(t *testing.T) {
 	m.checkRefilled()
 }
 
-func TestAPowerCutAtAnyStepOfARefillLosesNothing(t *testing.T) {
+// cutsOfARefill returns what a power cut would leave at each write of a refill, and after the last.
+func cutsOfARefill(t *testing.T) (cuts []*vfs.MemFS) {
 	m := purgedMachine(t)
 	var mu sync.Mutex
-	var cuts []*vfs.MemFS
 	mem := m.fs.(*vfs.MemFS)
 	m.stop()
 	injecting(func(op errorfs.Op) error {
@@ -129,7 +130,11 @@ func TestAPowerCutAtAnyStepOfARefillLosesNothing(t *testing.T) {
 	m.store.Drop(nil)
 	m.refill(eventsBetween(0, purgedRecords))
 	m.stop()
-	for _, cut := range cuts {
+	return append(cuts, mem.CrashClone(vfs.CrashCloneCfg{}))
+}
+
+func TestAPowerCutAtAnyStepOfARefillLosesNothing(t *testing.T) {
+	for _, cut := range cutsOfARefill(t) {
 		after := newMachine(t, withPacks, func(m *machine) { m.fs, m.tuning.packBytes = cut, math.MaxInt32 })
 		after.checkSurvivors()
 		after.awaitStartCheck() // It adopts any old packs that the power cut has brought back.
@@ -143,6 +148,53 @@ func TestAPowerCutAtAnyStepOfARefillLosesNothing(t *testing.T) {
 			t.Fatal("a refill that was cut short was taken for damage")
 		}
 		after.stop()
+	}
+}
+
+// copies returns the offsets that any pack has whole, and those at which any has a stub or a hole.
+func (m *machine) copies() (whole, removed record.Ranges) {
+	packs := m.store.records.packs
+	packs.cutting.Lock()
+	defer packs.cutting.Unlock()
+	c := m.store.refillCutter()
+	for info := range packs.of(0) {
+		entries, ok := c.wholeRecords(info)
+		if !ok {
+			m.t.Fatalf("pack %d can't be read", info.id)
+		}
+		var own record.Ranges
+		for _, e := range entries {
+			one := record.Range{From: e.Offset, To: e.Offset + 1}
+			own, whole = own.Add(one), whole.Add(one)
+		}
+		for _, s := range packs.stretchesOf(info) {
+			for _, gap := range own.Gaps(s.Range) {
+				removed = removed.Add(gap)
+			}
+		}
+	}
+	return whole, removed
+}
+
+func TestNoStubThatAPowerCutBringsBackHidesARefilledEvent(t *testing.T) {
+	hidden := 0
+	for i, cut := range cutsOfARefill(t) {
+		m := newMachine(t, withPacks, func(m *machine) { m.fs = cut })
+		m.awaitStartCheck()
+		m.store.Drop(nil)
+		refilled, removed := m.copies()
+		if slices.ContainsFunc(removed, refilled.Overlaps) {
+			hidden++
+		}
+		all := false
+		m.await(func(done func()) { m.store.Reconcile(0, purgedRecords, func(ok bool) { all = ok; done() }) })
+		if whole, removed := m.copies(); !all || !slices.Equal(whole, refilled) || slices.ContainsFunc(removed, whole.Overlaps) {
+			t.Fatalf("after cut %d the packs had %v whole, and now have %v whole and %v removed (all: %t)", i, refilled, whole, removed, all)
+		}
+		m.stop()
+	}
+	if hidden == 0 {
+		t.Fatal("no cut has left a record both whole and removed")
 	}
 }
 

@@ -276,7 +276,7 @@ func (d *Disk) ScrubEvery(period time.Duration) { d.scrubPeriod = period }
 
 // Checks implements disk.Disk.
 func (d *Disk) Checks() disk.Checks {
-	return disk.Checks{Oldest: d.volume.UncheckedFor, Period: d.scrubPeriod}
+	return disk.Checks{Doubted: d.volume.Doubted, Oldest: d.volume.UncheckedFor, Period: d.scrubPeriod}
 }
 
 func (d *Disk) LostRecords() bool { return d.image.lostRecords }

@@ -38,6 +38,8 @@ type Volume struct {
 	RanOut bool
 	// UncheckedFor is the age of the oldest check that the disk reports.
 	UncheckedFor time.Duration
+	// Doubted is how many files the disk says that it has yet to check after its start.
+	Doubted int
 }
 
 // Reserve returns the free room below which the disk is full.

@@ -44,6 +44,39 @@ func (d *Disk) Refill(shard record.ShardID, entries []record.Entry, done func(al
 	}, func() { done(true) })
 }
 
+// Reconcile implements disk.History.
+func (d *Disk) Reconcile(shard record.ShardID, below record.Offset, done func(all bool)) {
+	d.save(Backfills, 0, func() {
+		for _, e := range d.image.epochs {
+			if e.shard == shard && d.image.reconcile(e, below) {
+				e.thinnedBy = nil
+			}
+		}
+	}, func() { done(true) })
+}
+
+func (im *Image) reconcile(e *storedEpoch, below record.Offset) (changed bool) {
+	var stored uint64
+	for _, run := range e.runs {
+		stored += uint64(len(run.Records))
+	}
+	if stored == e.held.Count() {
+		return false
+	}
+	var whole []record.Entry
+	for _, run := range e.runs {
+		for at := run.First; at < min(run.End(), below) && !run.damaged; at++ {
+			if r := run.Records[at-run.First]; r.Kind() != record.Removed {
+				whole = append(whole, record.Entry{Epoch: run.Epoch, Offset: at, Record: r})
+			}
+		}
+	}
+	for i := range e.runs {
+		changed = im.refill(&e.runs[i].Run, whole) || changed
+	}
+	return changed
+}
+
 // SaveRefilled implements disk.History.
 func (d *Disk) SaveRefilled(data []byte, done func()) {
 	d.save(Small, 0, func() {

@@ -109,3 +109,17 @@ func TestADiskThatIsMendedWithStubsLooksForPurgedEventsAgain(t *testing.T) {
 	s.Settle()
 	s.expect(mended.Disk.HasEvent(0, orders, 2), "it lacks the events, and status is clean")
 }
+
+// A real disk takes up the packs that a crash has left only at the end of its check, and those may have the stubs again.
+func TestADiskVouchesForNoOldRecordsUntilItHasCheckedItsFiles(t *testing.T) {
+	s, survivor := loseAPurgeWithTheRaftLogs(t)
+	s.Settle()
+	n := s.Others(survivor)[0]
+	n.Kill()
+	n.Volume.Doubted = 1
+	n.Start()
+	s.Run(30 * time.Second)
+	s.expect(n.Status().RepairShards == 1, "%v has not waited for the check", n)
+	n.Volume.Doubted = 0
+	s.Settle()
+}
