@@ -1,6 +1,6 @@
 # A Python program never exited if a task appended while `asyncio.run` ended
 
-**Fixed.** Once `_roam` or `_sweep` has been cancelled, the client ends its members, fails its pending appends and refuses later ones, as `CANCELLED`. Other calls go on at the present node, so that locks and members can still leave.
+**Fixed.** Once others have cancelled `_roam`, `_sweep` or `_send`, the client ends its members, fails its pending appends and refuses later ones, as `CANCELLED`. Other calls go on at the present node, so that locks and members can still leave.
 
 **Found by** an independent test of the clients.
 

@@ -1,6 +1,6 @@
 # Python counted interrupted events as failed when its tasks were cancelled one by one
 
-**Fixed.** A handler whose own task is cancelled has been interrupted, whoever did that. If only a task that it awaited was cancelled, or it raises something else as it tidies up, the event fails only if that happens twice in a row. A member ends as cancelled when any of its own tasks or its client's is.
+**Fixed.** A handler whose own task is cancelled has been interrupted, whoever did that. If only a task that it awaited was cancelled, or it raises something else as it tidies up, the event fails only if that happens twice in a row. A member ends as cancelled when any of its own tasks or its client's is. Handlers that use a second client or a lock needed [a further fix](python-still-blames-events-at-shutdown.md).
 
 **Found by** an independent test of the clients.
 

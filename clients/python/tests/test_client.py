@@ -559,6 +559,62 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 await asyncio.wait([member])
                 self.assertEqual(data, b"interrupted")
 
+    async def test_an_event_does_not_fail_if_another_clients_tasks_are_cancelled(self):
+        def halt(client):
+            [sweep] = [task for task in client._cluster._tasks if task.get_coro().__name__ == "_sweep"]
+            sweep.cancel()
+            return asyncio.wait([sweep])
+
+        async def refused(sink):
+            await halt(sink)
+            await sink.append(self.name, "copy")
+
+        async def pending(sink):
+            with sink._cluster.producer.hold(lambda _: True):
+                await asyncio.gather(sink.append(self.name, "copy"), halt(sink))
+
+        async def wrapped(sink):
+            try:
+                await refused(sink)
+            except RefusedError as error:
+                raise OSError("no copy was made") from error
+
+        async def grouped(sink):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(refused(sink))
+
+        async def handle(copy, arrived, event):
+            arrived.put_nowait(event.data)
+            async with Tideline(timeout=60) as sink:
+                await copy(sink)
+
+        for copy in refused, pending, wrapped, grouped:
+            with self.subTest(copy.__name__), self.assertLogs("tideline"):
+                group, arrived = f"{self.name}/{copy.__name__}", asyncio.Queue()
+                await self.client.append(f"{group}/s", "interrupted", "next", "third")
+                handler = partial(handle, copy, arrived)
+                member = asyncio.create_task(self.client.consume(group, f"{group}/", handler, park_after=1, ttl=600))
+                seen = [await asyncio.wait_for(arrived.get(), 120) for _ in range(3)]
+                member.cancel()
+                await asyncio.wait([member])
+                self.assertEqual(seen, [b"interrupted"] * 3)
+
+    async def test_an_event_does_not_fail_if_the_task_that_renews_its_lock_is_cancelled(self):
+        await self.client.append(f"{self.name}/s", "interrupted", "next")
+        arrived = asyncio.Queue()
+
+        async def handle(event):
+            async with self.client.lock(f"{self.name}/{uuid.uuid4()}", ttl=600) as lock:
+                arrived.put_nowait((event.data, lock._lease._keeper))
+                await asyncio.Future()
+
+        member = asyncio.create_task(self.client.consume(self.name, f"{self.name}/", handle, park_after=1, ttl=600))
+        (await asyncio.wait_for(arrived.get(), 120))[1].cancel()
+        data, _ = await asyncio.wait_for(arrived.get(), 120)
+        member.cancel()
+        await asyncio.wait([member])
+        self.assertEqual(data, b"interrupted")
+
     async def test_an_event_fails_if_its_handler_keeps_raising_a_cancellation(self):
         await self.client.append(f"{self.name}/s", "bad", "good")
         passed = asyncio.Event()
@@ -587,6 +643,17 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 await asyncio.wait([member], timeout=120)
                 self.assertTrue(member.cancelled() or member.exception().code == "CANCELLED")
                 await self.assert_refused("CANCELLED", client.consume(group, f"{group}/", arrived.put))
+
+    async def test_an_append_is_refused_once_the_task_that_sends_it_is_cancelled(self):
+        senders = []
+        while not senders:  # There is none between two nodes.
+            await self.client.append(self.name, "before")
+            senders = [task for task in self.client._cluster._tasks if task.get_coro().__name__ == "_send"]
+            senders = [task for task in senders if not task.cancelling() and task.cancel()]
+        await asyncio.wait(senders)
+        with self.assertRaises(RefusedError) as caught:
+            await self.client.append(self.name, "after")
+        self.assertEqual(caught.exception.code, "CANCELLED")
 
     async def test_an_append_is_refused_once_the_end_of_its_loop_has_begun(self):
         program = await asyncio.create_subprocess_exec(sys.executable, "-c", LAST_WORDS, stdout=asyncio.subprocess.PIPE)

@@ -105,6 +105,10 @@ class Cluster:
                 end()
             self.producer.expire(math.inf, halted_error)
 
+    def _halt_if_cancelled(self, sending: asyncio.Task[None]) -> None:
+        if sending.cancelling():  # Not `cancelled`, which it also is if gRPC raises that for a call that has ended.
+            self._halt(sending)
+
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Starts a task that ends with the client."""
         return _track(work, self._tasks)
@@ -210,10 +214,13 @@ class Cluster:
         watchdog = Watchdog(silence, lambda: node.close(f"{addr} is silent"))
         with contextlib.closing(watchdog), node.pipeline() as call:
             sending = self.spawn(self._send(call))
+            sending.add_done_callback(self._halt_if_cancelled)
             try:
                 await self._receive(node, call, watchdog, clock)
             except TidelineError as error:
                 why = error
+            if not sending.cancelling():
+                sending.remove_done_callback(self._halt_if_cancelled)
             sending.cancel()
         self._move(None, why)
         node.close(why.message)

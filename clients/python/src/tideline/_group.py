@@ -1,7 +1,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from time import monotonic
 from typing import Any
 
@@ -61,6 +61,18 @@ async def _await_leave(running: asyncio.Task[TidelineError]) -> None:
     await running
 
 
+def _errors_in(error: BaseException) -> Iterator[TidelineError]:
+    """Yields this package's errors among an exception, those that led to it, and those that it groups."""
+    left: list[BaseException | None] = [error]
+    seen: set[int] = set()
+    while left:
+        if (one := left.pop()) is not None and id(one) not in seen:
+            seen.add(id(one))
+            left += [one.__cause__, one.__context__, *(one.exceptions if isinstance(one, BaseExceptionGroup) else ())]
+            if isinstance(one, TidelineError):
+                yield one
+
+
 class _Receiver(asyncio.Task[None]):
     """The task that has a member's call. To cancel it only ends the member, which can't leave once the call is gone.
 
@@ -102,6 +114,7 @@ class _Member:
         self._unfinished: list[api.AcknowledgeRequest.Failure] = []
         # By stream, the offset of an event whose handler has ended by a cancellation that may have been its own doing.
         self._suspects: dict[str, int] = {}
+        self._warned = False
 
     async def run(self, cluster: Cluster) -> TidelineError:
         """Returns why the member has ended, once no handler runs."""
@@ -218,11 +231,16 @@ class _Member:
                 rest.handled += 1
                 await asyncio.sleep(0)  # A handler that never waits must not keep the acknowledgements from going out.
         except (Exception, asyncio.CancelledError) as error:
-            task = asyncio.current_task()
+            task, causes = asyncio.current_task(), list(_errors_in(error))
             cancelled, raised = bool(task and task.cancelling()), isinstance(error, asyncio.CancelledError)
             failed = self._may_work() and not (cancelled and raised)  # An interruption is no fault of the event's.
-            # A task that it awaited was cancelled, or it raised as it tidied up. That is a failure only if it recurs.
-            if failed and (raised or (cancelled and isinstance(error.__context__, asyncio.CancelledError))):
+            if failed and any(halted_error().message in cause.message for cause in causes):
+                failed = False  # It used another client, which will refuse every event alike.
+                await self._hold_back(error)
+            # A task that it awaited, or that kept its lock, was cancelled. Or it raised as it tidied up.
+            # That is a failure only if it recurs.
+            unlocked = any(isinstance(cause, LeaseLostError) and cause.code == "CANCELLED" for cause in causes)
+            if failed and (raised or unlocked or (cancelled and isinstance(error.__context__, asyncio.CancelledError))):
                 self._suspects[stream] = event.offset
                 failed = suspect == event.offset
             if failed:
@@ -232,3 +250,11 @@ class _Member:
             self._handled.append(batch.id)
         else:
             self._unfinished.append(rest)
+
+    async def _hold_back(self, error: BaseException) -> None:
+        """Keeps an event that is not to blame from coming again at once."""
+        if not self._warned:
+            self._warned = True
+            log.warning("a handler of %s uses a client that has ended", self._request.group, exc_info=error)
+        with contextlib.suppress(asyncio.CancelledError):
+            await pause(FIRST_BACKOFF)
