@@ -52,6 +52,10 @@ func (n *distantNode) Send(r *api.Request) {
 	case r.Lookup.GetCommand().GetOperation() == api.OpGetGroup:
 		answer.Result = n.group
 	}
+	n.answer(answer)
+}
+
+func (n *distantNode) answer(answer *api.Response) {
 	time.AfterFunc(20*time.Millisecond, func() {
 		select {
 		case n.answers <- answer:

@@ -224,15 +224,21 @@ func (c *Client) GroupStatus(ctx context.Context, name string) (GroupStatus, err
 
 // groupStatus needs the room for its lag to be prepaid.
 func (c *Client) groupStatus(ctx context.Context, name string) (status GroupStatus, _ error) {
-	g, err := c.findGroup(ctx, name)
-	if err != nil {
-		return status, err
+	for tried := uint64(0); ; {
+		g, err := c.findGroup(ctx, name)
+		if err != nil {
+			return GroupStatus{}, err
+		}
+		status.Group = groupOf(g)
+		if status.Members, err = c.members(ctx, g); err == nil {
+			status.Lag, err = c.lag(access.WithRoom(ctx, nil), g)
+		}
+		// A conflict means that the group has been reset or deleted since it was found.
+		if !errors.Is(err, ErrConflict) || g.Generation == tried {
+			return status, err
+		}
+		tried = g.Generation
 	}
-	status.Group = groupOf(g)
-	if status.Members, err = c.members(ctx, g); err == nil {
-		status.Lag, err = c.lag(access.WithRoom(ctx, nil), g)
-	}
-	return status, err
 }
 
 // GroupStatuses returns that of each group whose name starts with prefix, in order of name.
