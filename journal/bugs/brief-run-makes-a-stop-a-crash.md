@@ -1,11 +1,11 @@
-# A brief run between two clean stops passes for a crash
+# A brief run between two clean stops passed for a crash
 
-**Open.** Rank 375: If a stopped node is started and stopped again within about 0.1 s, in the 20 s after other nodes started, dead leases can expire `--away-after` late. They are marked unheard on time. Start that node again.
+**How it showed.** An independent test of [the fix for a joining node](stop-while-joining-delays-an-expiry.md) found it, in 19 of 147 tries on real nodes, and at a2e46cfa too. A stopped node was started and stopped again within about 0.1 s, in the 20 s after other nodes had started. Dead leases were then marked on time, but held for `absent_node`.
 
-**Found by** an independent test of [the fix for a joining node](stop-while-joining-delays-an-expiry.md), in 19 of 147 tries on real nodes, and at a2e46cfa too.
+**Cause.** By a reading of the code: one node's sweep fell within the run, and it told those that had lately started when it had lost the node. The writer's sweeps missed the run, so it kept its own earlier date, and took the later one for a second run after the stop.
 
-**Cause.** By a reading of the code: one node's sweep falls within the run, and it tells those that have lately started when it lost the node. The writer's sweeps miss the run, so it keeps its own earlier date, and takes the later one for a second run after the stop.
+**Fix.** Every boot stays for three sweeps after it has its map, as a joining node did already, so each roll has it present. The other way was to leave such an absence out of the reports, but [changes to those](stop-unseen-by-a-node-that-was-cut-off.md) have lost live leases.
 
-**What was tried.** Keeping every boot for three sweeps before it retires, as a joining node is kept, makes the story pass. It came after the last change to the protocol.
+**Cost.** A node that is stopped just after its start takes up to 0.3 s longer to exit.
 
-**Test.** `TestANodeThatRunsBrieflyBetweenTwoCleanStopsDelaysNoExpiry` is expected to fail. `TestANodeThatRunsForSomeSweepsBetweenTwoCleanStopsDelaysNoExpiry` is its control.
+**Test.** `TestANodeThatRunsBrieflyBetweenTwoCleanStopsDelaysNoExpiry` failed before.

@@ -34,8 +34,8 @@ func (s *Store) join(member peer.Sender, standing peer.RaftStatus, m *shardmap.M
 // StopJoining keeps a node that has no map from asking to be added. It still takes up a map that names it.
 func (s *Store) StopJoining() { s.joinsNoMore = true }
 
-// Joining reports whether a new node has just asked to be added, or has just been. The others may then
-// count it as a member that they have yet to see at work.
+// Joining reports whether a new node has just asked to be added, or this boot has just taken up its map.
+// The others may then count it as a member that they have yet to see at work.
 func (s *Store) Joining() bool { return s.host.Now() < s.joiningUntil }
 
 // meant reports whether m, which came from addr, is of the cluster that --join
@@ -62,9 +62,7 @@ func (s *Store) enter(m *shardmap.Map) {
 	s.host.From.Cluster = m.Cluster
 	if s.publish(m); s.host.Map != nil {
 		s.host.Log.Info("member of a cluster", "cluster", fmt.Sprintf("%016x", m.Cluster), "members", len(m.Members), "shards", len(m.Shards))
-		if s.joiningUntil != 0 {
-			s.joiningUntil = s.host.Now() + timing.FirstAttendance
-		}
+		s.joiningUntil = s.host.Now() + timing.FirstAttendance
 		s.lastAsk = 0
 		s.check()
 	}

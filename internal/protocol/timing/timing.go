@@ -315,7 +315,7 @@ const (
 	HelpLimit = 3500 * time.Millisecond
 	// AdmissionWait is how long after asking to join a new node that is told to stop waits for its map.
 	AdmissionWait = time.Second
-	// FirstAttendance is how long it then stays, so that each other node's roll has had it present.
+	// FirstAttendance is how long any boot stays once it has its map, so that each other node's roll has had it present.
 	FirstAttendance = 3 * Sweep
 	// FarewellTimeout is how long a stopping voter waits for its disk, and for the keeper of its farewell.
 	FarewellTimeout = time.Second

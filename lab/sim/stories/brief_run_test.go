@@ -4,15 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
 // Whether a run falls between two of the writer's sweeps depends on its phase, so these try many.
 func TestANodeThatRunsBrieflyBetweenTwoCleanStopsDelaysNoExpiry(t *testing.T) {
-	if knownbug.Expect(t, "brief-run-makes-a-stop-a-crash", `L1: .* is live after`) {
-		return
-	}
 	runBetweenStops(t, 30*time.Millisecond)
 }
 
