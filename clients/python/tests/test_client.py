@@ -667,6 +667,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     async def test_a_member_leaves_if_its_own_handler_closes_the_client(self):
         unary = Connection.unary
         self.enterContext(mock.patch("tideline._cluster.LONGEST_FAREWELL", 600))
+        self.enterContext(mock.patch("tideline._group.LEAVE_TIMEOUT", 120))
 
         async def note_leaves(node, method, request, *rest):
             if method == "Acknowledge" and request.leave and request.member.startswith(group) and begun.is_set():
@@ -686,14 +687,25 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             finally:
                 await at_once(event)
 
+        async def at_the_last(handle, event):
+            if event.data == b"last":
+                await handle(event)
+
+        async def has_left_one_event():
+            [found] = (await self.client.call("Groups", api.GroupsRequest(group=group), api.GroupsResponse)).groups
+            return (len(found.members), found.lag.events) == (0, 1)
+
         for handle in at_once, when_cancelled:
             with self.subTest(handle.__name__), mock.patch.object(Connection, "unary", note_leaves):
                 client, group = Tideline(timeout=60), f"{self.name}/{handle.__name__}"
                 begun, leaves = asyncio.Event(), asyncio.Queue()
-                await client.append(f"{group}/s", "x")
-                member = asyncio.create_task(client.consume(group, f"{group}/", handle, ttl=600))
+                await client.append(f"{group}/s", "one", "two", "last")
+                member = asyncio.create_task(client.consume(group, f"{group}/", partial(at_the_last, handle), ttl=600))
                 self.assertEqual(await asyncio.wait_for(leaves.get(), 120), "connected")
                 await asyncio.gather(member, client.close(), return_exceptions=True)
+                async with asyncio.timeout(120):
+                    while not await has_left_one_event():  # noqa: ASYNC110 (only the cluster can tell)
+                        await asyncio.sleep(0.05)
 
     async def test_a_member_that_cannot_acknowledge_says_so_and_backs_off(self):
         unary, joined, enough = Connection.unary, {}, asyncio.Event()
