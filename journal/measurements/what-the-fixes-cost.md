@@ -109,3 +109,22 @@ Three more pairs followed, by the same method on a fresh machine. The host was n
 Each of these runs also acknowledged all of its appends, with no violation and no live lease lost.
 
 Waits as long as 521 and 2,994 ms did not recur on ac492701, but SIGKILL was again worse in two pairs. Both of those waits, 216 and 218 ms, were at 80 s, the second of the restart. The fault had 274 to 315 changes of epoch on ac492701, and 279 to 285 on a2e46cfa. Over all six pairs, SIGKILL was worse on ac492701 in four, with a median of 217 ms against 132. None of this is traced, and these runs neither show a regression nor rule one out.
+
+## ea849c47
+
+The same method, after a check was added to conditional appends, and the Go client began to count late answers to renewals. Later commits change neither the append path nor failover. The host withheld twice as much CPU in ea849c47's first run as in any other. Waits are in ms.
+
+| | a2e46cfa | ea849c47 |
+| --- | --- | --- |
+| CPU that the host withheld, s | 17, 4, 8 | 34, 9, 5 |
+| Longest append wait: silent node | 214, 107, 97 | 937, 90, 75 |
+| Leader frozen | 222, 148, 234 | 514, 155, 119 |
+| SIGKILL | 195, 102, 163 | 141, 201, 175 |
+| SIGTERM | 88, 63, 81 | 80, 83, 91 |
+| Whole run | 257, 314, 335 | 1,170, 201, 182 |
+| Calm median | 15.3, 11.5, 14.3 | 13.0, 12.9, 13.6 |
+| Calm p99 | 84, 38, 168 | 579, 48, 79 |
+| Server cores | 11.8, 11.3, 11.0 | 11.1, 11.3, 11.1 |
+| Changes of epoch when calm | 314, 333, 282 | 263, 271, 290 |
+
+Each run acknowledged all of its 21 million appends, with no violation and no live lease lost. The first run's longest waits were all between 31 and 38 s, and are not traced. SIGKILL was worse in two pairs, with a median of 175 ms against 163.
