@@ -17,11 +17,7 @@ import (
 
 // strayRange returns the retained offsets that another history may have purged. It is empty unless there has been a loss.
 func (s *Shard) strayRange() record.Range {
-	info := s.Info()
-	end := info.Fork.At
-	if len(info.Branches) > 0 {
-		end = max(end, info.Branches[len(info.Branches)-1].To)
-	}
+	_, end := s.lastSetback()
 	return record.Range{From: s.Horizon(), To: end}
 }
 

@@ -130,3 +130,54 @@ func TestTheArchiveGetsBackPurgedEventsThatTheDisksKeep(t *testing.T) {
 	s.Run(2 * time.Minute)
 	s.expect(s.bucketHas(events[0]), "the archive lacks the events, and status is clean")
 }
+
+// evictBesideADeadNode has a short retention leave holes among events that are archived. Then something
+// happens to the whole cluster, which returns its nodes, and one of those dies before the disks' five minutes are over.
+func evictBesideADeadNode(t *testing.T, happen func(*story) []*sim.Node) {
+	config := archiving(5 * time.Minute)
+	config.Retention = 24 * time.Hour
+	s := begin(t, config)
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "brief/", Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 5000}, Confirm: true})
+	for range 12 {
+		s.client.Append("brief/a", s.client.Unique()).Must()
+		s.save(s.client.Unique())
+	}
+	s.Run(time.Minute)
+	nodes := happen(s)
+	s.Run(time.Minute)
+	nodes[0].Kill()
+	s.Run(7 * time.Minute)
+	s.expect(s.evicted() >= 24, "eviction has stopped at %d records", s.evicted())
+}
+
+func TestEvictionGoesOnBesideADeadNodeAfterAMove(t *testing.T) {
+	evictBesideADeadNode(t, func(s *story) []*sim.Node {
+		old := slices.Clone(s.Nodes)
+		for _, n := range old {
+			n.Stop()
+		}
+		s.Run(10 * time.Second)
+		moved := s.move(old...)
+		s.untilMoved(moved...)
+		return moved
+	})
+}
+
+func TestEvictionGoesOnBesideADeadNodeAfterARecovery(t *testing.T) {
+	if knownbug.Expect(t, "eviction-waits-for-a-dead-node-after-a-recovery", "eviction has stopped") {
+		return
+	}
+	evictBesideADeadNode(t, func(s *story) []*sim.Node {
+		s.WaivePromises()
+		lost := s.Others(s.Replicas(0)[2])
+		for _, n := range lost {
+			n.Kill()
+		}
+		s.Run(3 * time.Second)
+		s.recover(lost...)
+		replaceDisks(lost...)
+		s.Settle()
+		s.confirmRecovery()
+		return lost
+	})
+}
