@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -57,10 +58,16 @@ type shardView struct {
 
 func (v *shardView) Serving() bool { return v.serving }
 
+type trouble struct {
+	// With blinks, a shard now and then doesn't serve for a sweep, so that its writer begins its survey again.
+	blinks bool
+	// With noRounds, the writers know of none, like those of cluster version 2.
+	noRounds bool
+}
+
 // keptByATrim fills a namespace past its quota within a few seconds, and returns what its writers then leave.
 // They sweep out of step, and the last shard of each is empty, or nearly, and slow to count.
-// With blinks, a shard now and then doesn't serve for a sweep, so that its writer begins its survey again.
-func keptByATrim(random *rand.Rand, quota, full uint64, blinks bool) (kept uint64) {
+func keptByATrim(random *rand.Rand, quota, full uint64, with trouble) (kept uint64) {
 	const writers, count, tick = 3, 12, 10 * time.Millisecond
 	const ticksPerSweep = int(timing.Sweep / tick)
 	m := shardmap.Found(1, []shardmap.Member{{ID: 1}, {ID: 2}, {ID: 3}}, count, shardmap.Settings{Retention: time.Hour})
@@ -99,13 +106,17 @@ func keptByATrim(random *rand.Rand, quota, full uint64, blinks bool) (kept uint6
 				continue
 			}
 			meters[w].Follow(m, now)
-			views[w][count-writers+w].(*shardView).serving = !blinks || i > 600 || random.IntN(10) > 0
+			views[w][count-writers+w].(*shardView).serving = !with.blinks || i > 600 || random.IntN(10) > 0
 			if report := meters[w].Sweep(now, m, views[w]); report != nil {
+				report.InRounds = !with.noRounds
 				l.Hear(now, shardmap.NodeID(w+1), report)
 			}
 		}
 		if random.IntN(ticksPerSweep) == 0 {
 			l.Answer(now, m, func(to shardmap.NodeID, totals *peer.UseTotals) {
+				if with.noRounds {
+					totals.Totals[0].Round = 0
+				}
 				apply(shardmap.Command{Trims: meters[to-1].Hear(now, totals, m, views[to-1])})
 			})
 		}
@@ -120,7 +131,7 @@ func keptByATrim(random *rand.Rand, quota, full uint64, blinks bool) (kept uint6
 func TestWritersThatCountAtDifferentMomentsLeaveFifteenSixteenths(t *testing.T) {
 	const quota = 4_000_000
 	for seed := range uint64(1000) {
-		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, quota/100*(101+seed/2%10), seed%2 == 1); kept < quota/16*15 || kept > quota {
+		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, quota/100*(101+seed/2%10), trouble{blinks: seed%2 == 1}); kept < quota/16*15 || kept > quota {
 			t.Errorf("with seed %d, a trim left %d bytes of a quota of %d", seed, kept, quota)
 		}
 	}
@@ -161,8 +172,20 @@ func TestEveryWriterTakesItsPartOfATrim(t *testing.T) {
 	const quota = 4_000_000
 	for seed := range uint64(200) {
 		// A write has at most 0.75%. Each writer may round up by one, and one more may follow the round's start.
-		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, quota+1, false); kept > quota/16*15+4*quota/400*3 {
+		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, quota+1, trouble{}); kept > quota/16*15+4*quota/400*3 {
 			t.Errorf("with seed %d, a trim left %d bytes of a quota of %d", seed, kept, quota)
+		}
+	}
+}
+
+func TestWritersWithoutRoundsLeaveFifteenSixteenths(t *testing.T) {
+	if knownbug.Expect(t, "quota-trims-too-much-during-an-upgrade", "a trim left too little") {
+		return
+	}
+	const quota = 4_000_000
+	for seed := range uint64(200) {
+		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, quota/100*102, trouble{noRounds: true}); kept < quota/16*15 {
+			t.Fatalf("with seed %d, a trim left too little: %d bytes of a quota of %d", seed, kept, quota)
 		}
 	}
 }
