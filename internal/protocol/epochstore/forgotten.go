@@ -3,6 +3,7 @@ package epochstore
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -33,6 +34,7 @@ func (s *Store) hasPartedFrom(m *shardmap.Map) bool {
 func (s *Store) noteWord() {
 	if self, _ := s.host.Map.Member(s.host.ID()); self.Voter && len(s.awaited()) > 0 && s.farewell == nil {
 		s.word = &peer.Word{Term: cmp.Or(s.fence, s.highestTerm()) + 1, UnixSeconds: s.host.VouchedAt}
+		s.keepWord(s.word)
 	}
 }
 
@@ -40,17 +42,43 @@ func (s *Store) awaitsLeap(w *peer.Word) bool {
 	return w != nil && s.host.Map.LeaptIn < w.Term && s.host.Map.ClusterVersion() >= api.ClusterVersionCertain
 }
 
-// leapFor has a leader make every shard leap. Replicas can prove where an epoch ended, but not that the store has
-// forgotten no later one. The word comes with the vote, so the leap is ahead of any close that this leader takes.
-func (s *Store) leapFor(w *peer.Word) {
-	if !s.awaitsLeap(w) || s.raft == nil || s.awaitsPromotion() {
-		return
+// keepWord remembers a word, or nil, since the election that it came with may be won only later.
+func (s *Store) keepWord(w *peer.Word) {
+	if s.awaitsLeap(w) && !slices.Contains(s.words, *w) {
+		s.words = append(s.words, *w)
+	}
+}
+
+// dueWord returns a word for which this node, as the leader, has yet to propose a leap, or nil.
+func (s *Store) dueWord() *peer.Word {
+	s.words = slices.DeleteFunc(s.words, func(w peer.Word) bool { return !s.awaitsLeap(&w) })
+	if len(s.words) == 0 || s.raft == nil {
+		return nil
 	}
 	status := s.raft.BasicStatus()
-	if term := status.GetTerm(); status.RaftState == raft.StateLeader && term >= w.Term && term > s.leaptIn {
-		leap := s.withHandovers(shardmap.Command{LeapTo: shardmap.FloorAbove(w.UnixSeconds, 0), LeapSince: w.Term})
-		if s.raft.Propose(codec.Append(nil, leap)) == nil {
-			s.leaptIn = term
+	if status.RaftState != raft.StateLeader || status.GetTerm() <= s.leaptIn {
+		return nil
+	}
+	var due *peer.Word
+	for _, w := range s.words {
+		if w.Term <= status.GetTerm() && (due == nil || w.Term > due.Term) {
+			due = &w
 		}
+	}
+	return due
+}
+
+// proposeLeap has a leader make every shard leap, if a word calls for it. Replicas can prove where an epoch ended, but not
+// that the store has forgotten no later one, whose offsets a close without a leap would give out again. A voter sends
+// its word with its vote, and appendCommand appends nothing while one is due, so the leap is ahead of every close.
+func (s *Store) proposeLeap() {
+	w := s.dueWord()
+	if w == nil || s.awaitsPromotion() {
+		return
+	}
+	leap := s.withHandovers(shardmap.Command{LeapTo: shardmap.FloorAbove(w.UnixSeconds, 0), LeapSince: w.Term})
+	err := s.raft.Propose(codec.Append(nil, leap))
+	if err == nil {
+		s.leaptIn = s.raft.BasicStatus().GetTerm()
 	}
 }
