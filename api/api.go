@@ -27,8 +27,10 @@ const (
 	ClusterVersionHeaders ClusterVersion = 2
 	// ClusterVersionCertain has the records and commands that keep a guess or a late request from destroying data.
 	ClusterVersionCertain ClusterVersion = 3
+	// ClusterVersion4 has the records, commands and messages that release 0.4.0 doesn't know.
+	ClusterVersion4 ClusterVersion = 4
 	// NewestClusterVersion is the newest that this release knows, at which it founds a cluster.
-	NewestClusterVersion = ClusterVersionCertain
+	NewestClusterVersion = ClusterVersion4
 )
 
 // Limits on what a client may send.
