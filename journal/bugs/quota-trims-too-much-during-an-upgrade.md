@@ -1,11 +1,11 @@
 # A quota trims too much while a node runs a2e46cfa
 
-**Open.** Rank 108: While any node still runs a2e46cfa, a quota that trims can drop events that fit, most of all if it fills within seconds. Raise such quotas until every node is upgraded.
+While any node still ran a2e46cfa, a quota that trims could drop events that fit, most of all if it filled within seconds.
 
 **Found by** an independent test of [the quota's fixes](quota-trims-by-a-sum-that-changes.md), on a cluster with both releases. A quota that filled in seconds was left with 62% at the least, and one that filled in a minute with 91%. With every node upgraded, none of about 800 trims left too little.
 
 **Cause.** That release has no rounds, and trims by estimates. An upgraded node goes along with it, and makes its ladders anew for each report.
 
-**Why it stays.** No fix was tried. The older nodes can't be changed, and an older leader and writer trim without any upgraded node. Upgraded nodes could refuse to take part, but the namespace would then pass its quota for as long as the upgrade takes.
+**Fix.** The older nodes can't be changed, so this release doesn't run beside them. The branch for writers without rounds is deleted, with the test that played them.
 
-**Test.** `TestWritersWithoutRoundsLeaveFifteenSixteenths` is expected to fail. It shows only the share of this release's code, and runs no older program.
+**What had to stay.** Reports still carry `InRounds`. A leader of 5a5ee95c takes a report without it for one of the last round, and would answer with the wrong place to trim at.

@@ -85,7 +85,7 @@ type Health struct {
 	Margin        uint64 `cbor:"84,keyasint,omitempty"`
 	MarginOfLimit bool   `cbor:"130,keyasint,omitempty"`
 	Low           bool   `cbor:"131,keyasint,omitempty"`
-	// MarginUsed is how much of the Margin is gone, which may be more than all. Cluster version 2's binaries don't say.
+	// MarginUsed is how much of the Margin is gone, which may be more than all.
 	MarginUsed uint64 `cbor:"132,keyasint,omitempty"`
 }
 

@@ -14,7 +14,7 @@ type UseReport struct {
 	Shards   []record.ShardID `cbor:"3,keyasint,omitempty"`
 	// Uses has one for each namespace with a quota or a rate, in order.
 	Uses []Use `cbor:"4,keyasint"`
-	// InRounds is unset by cluster version 2's binaries, which know of none.
+	// InRounds is always set. Only a leader of release 0.4.0 reads it, and without it would take a ladder for the last round's.
 	InRounds bool `cbor:"5,keyasint,omitempty"`
 }
 
@@ -30,7 +30,7 @@ type Use struct {
 	// Round is the one that Newer is for, and Recounting says that more shards are about to be added to it.
 	Round      uint64 `cbor:"5,keyasint,omitempty"`
 	Recounting bool   `cbor:"6,keyasint,omitempty"`
-	// Uncounted is how many shards Counting is about. Cluster version 2's binaries don't say.
+	// Uncounted is how many shards Counting is about.
 	Uncounted int `cbor:"7,keyasint,omitempty"`
 	// Believed is one more than what the writer takes the namespace to hold in all, or 0 if it has yet to learn that.
 	Believed uint64 `cbor:"8,keyasint,omitempty"`
@@ -57,7 +57,7 @@ type UseTotal struct {
 	// Round names the Survey. It began after the leader had heard the receiver's report whose At is Before.
 	Round  uint64        `cbor:"6,keyasint,omitempty"`
 	Before time.Duration `cbor:"7,keyasint,omitempty"`
-	// Lacking is for a Partial total of a namespace that refuses. Cluster version 2's binaries don't say.
+	// Lacking is for a Partial total of a namespace that refuses.
 	Lacking Lacking `cbor:"8,keyasint,omitzero"`
 }
 

@@ -112,7 +112,7 @@ func (l *Ledger) add(now time.Duration, m *shardmap.Map, limited shardmap.Namesp
 	l.surveys, l.revision = map[int]*rounds{}, m.TableRevision
 	for _, i := range l.toSurvey(now, over) {
 		l.surveys[i] = cmp.Or(surveyed[i], &rounds{})
-		l.surveys[i].advance(now, m, limited[i].Quota, current, i)
+		l.surveys[i].advance(now, limited[i].Quota, current, i)
 	}
 	return totals
 }
@@ -133,15 +133,11 @@ func lacking(m *shardmap.Map, reports []heardReport, i int) peer.Lacking {
 	l := peer.Lacking{Which: 1, Shards: len(m.Shards)}
 	for _, r := range reports {
 		use := r.Uses[i]
-		progress := uint64(use.Uncounted)
-		if use.Counting && use.Uncounted == 0 {
-			progress = use.Bytes + 1
-		}
 		l.Shards, l.Believed = l.Shards-len(r.Shards), max(l.Believed, use.Believed)
 		for _, id := range r.Shards {
 			var both [16]byte
 			binary.LittleEndian.PutUint64(both[:], uint64(id))
-			binary.LittleEndian.PutUint64(both[8:], progress)
+			binary.LittleEndian.PutUint64(both[8:], uint64(use.Uncounted))
 			l.Which += xxhash.Sum64(both[:])
 		}
 	}

@@ -102,8 +102,7 @@ func (m *Meter) Follow(sm *shardmap.Map, now time.Duration) {
 		if i, known := old.Find(n.Prefix); known {
 			a = oldAccounts[i]
 		}
-		// Older writers don't say what they take a namespace to hold, so there is nothing to wait for.
-		a.set(n, len(sm.Members), m.hasServed || sm.ClusterVersion() == api.ClusterVersionHeaders, now)
+		a.set(n, len(sm.Members), m.hasServed, now)
 		if m.table, m.accounts = append(m.table, n), append(m.accounts, a); n.HasLimits() {
 			m.limited = append(m.limited, a)
 		}

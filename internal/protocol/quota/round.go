@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -30,14 +29,12 @@ type round struct {
 type rounds struct{ present, last round }
 
 // advance adds up the ladders that the reports have for the namespace with this index, and begins the next round once all are in.
-func (r *rounds) advance(now time.Duration, m *shardmap.Map, quota uint64, reports []heardReport, index int) {
+func (r *rounds) advance(now time.Duration, quota uint64, reports []heardReport, index int) {
 	var newer ladder
 	complete := true
 	for _, report := range reports {
 		use := report.Uses[index]
 		switch {
-		case !report.InRounds && m.ClusterVersion() < api.ClusterVersionCertain:
-			newer = newer.add(use.Newer)
 		case use.Round == r.present.id && use.Round != 0:
 			newer, complete = newer.add(use.Newer), complete && !use.Recounting
 		case now-r.present.began < 2*timing.UseReportTimeout: // Later, it can't be hearing the answers.
@@ -70,10 +67,10 @@ func (r *rounds) answer(total *peer.UseTotal, report *heardReport, index int) {
 
 // of returns the round that a report's ladder is for, or nil.
 func (r *rounds) of(report *heardReport, index int) *round {
-	switch id := report.Uses[index].Round; {
-	case id == r.last.id || !report.InRounds:
+	switch report.Uses[index].Round {
+	case r.last.id:
 		return &r.last
-	case id == r.present.id:
+	case r.present.id:
 		return &r.present
 	}
 	return nil
@@ -91,7 +88,6 @@ func (r *rounds) halfDone(reports []heardReport, index int) bool {
 // A survey is a writer's side of a round. The zero survey is none.
 type survey struct {
 	asked bool
-	// round is 0 under a leader of cluster version 2, which has none.
 	round uint64
 	// Only events below these offsets count, and only if they were still there since then.
 	below []record.Offset
@@ -120,13 +116,11 @@ func (m *Meter) followSurvey(a *Account, now time.Duration, total peer.UseTotal)
 	}
 	a.survey.counted = map[part]bool{}
 	i := slices.IndexFunc(m.reported[:], func(report moment) bool { return report.at == total.Before && report.applied != nil })
-	switch {
-	case total.Round == 0:
-	case i < 0:
+	if i < 0 {
 		a.survey.abandon() // It can't tell what it had then.
-	default:
-		a.survey.below = m.reported[i].applied
+		return
 	}
+	a.survey.below = m.reported[i].applied
 }
 
 // noteReport remembers how far the shards had got at a report.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -61,8 +60,6 @@ func (v *shardView) Serving() bool { return v.serving }
 type trouble struct {
 	// With blinks, a shard now and then doesn't serve for a sweep, so that its writer begins its survey again.
 	blinks bool
-	// With noRounds, the writers know of none, like those of cluster version 2.
-	noRounds bool
 }
 
 // keptByATrim fills a namespace past its quota within a few seconds, and returns what its writers then leave.
@@ -108,15 +105,11 @@ func keptByATrim(random *rand.Rand, quota, full uint64, with trouble) (kept uint
 			meters[w].Follow(m, now)
 			views[w][count-writers+w].(*shardView).serving = !with.blinks || i > 600 || random.IntN(10) > 0
 			if report := meters[w].Sweep(now, m, views[w]); report != nil {
-				report.InRounds = !with.noRounds
 				l.Hear(now, shardmap.NodeID(w+1), report)
 			}
 		}
 		if random.IntN(ticksPerSweep) == 0 {
 			l.Answer(now, m, func(to shardmap.NodeID, totals *peer.UseTotals) {
-				if with.noRounds {
-					totals.Totals[0].Round = 0
-				}
 				apply(shardmap.Command{Trims: meters[to-1].Hear(now, totals, m, views[to-1])})
 			})
 		}
@@ -174,18 +167,6 @@ func TestEveryWriterTakesItsPartOfATrim(t *testing.T) {
 		// A write has at most 0.75%. Each writer may round up by one, and one more may follow the round's start.
 		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, quota+1, trouble{}); kept > quota/16*15+4*quota/400*3 {
 			t.Errorf("with seed %d, a trim left %d bytes of a quota of %d", seed, kept, quota)
-		}
-	}
-}
-
-func TestWritersWithoutRoundsLeaveFifteenSixteenths(t *testing.T) {
-	if knownbug.Expect(t, "quota-trims-too-much-during-an-upgrade", "a trim left too little") {
-		return
-	}
-	const quota = 4_000_000
-	for seed := range uint64(200) {
-		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, quota/100*102, trouble{noRounds: true}); kept < quota/16*15 {
-			t.Fatalf("with seed %d, a trim left too little: %d bytes of a quota of %d", seed, kept, quota)
 		}
 	}
 }
