@@ -14,7 +14,7 @@ import (
 // A restore gives events new positions, so only their order and data must be the old ones.
 func TestAReleasedBackupRestores(t *testing.T) {
 	t.Parallel()
-	forEachFixture(t, []string{"backup"}, func(t *testing.T, dir string, m Manifest) {
+	forEachFixture(t, []string{"backup", "merged"}, func(t *testing.T, dir string, m Manifest) {
 		restored := restore(t, filepath.Join(dir, BackupFile))
 		ctx := deadline(t)
 
@@ -43,9 +43,63 @@ func TestAReleasedBackupRestores(t *testing.T) {
 	})
 }
 
+// The cluster was far ahead of the clock, so a restore that went by the clock alone would give its tokens again.
+func TestTheBackupOfARecoveredClusterRestoresAboveItsOffsets(t *testing.T) {
+	t.Parallel()
+	forEachFixture(t, []string{"recovered"}, func(t *testing.T, dir string, m Manifest) {
+		restored := restore(t, filepath.Join(dir, BackupFile), "--unsure=drop")
+		for stream, want := range m.State.Streams {
+			got, err := ReadStream(deadline(t), restored, stream, "")
+			check(t, err)
+			expectSame(t, "stream "+stream, withoutPositions(got), withoutPositions(want))
+			ack, err := restored.Append(deadline(t), stream, nil)
+			check(t, err)
+			if last := want[len(want)-1].Offset; ack.Offset <= last {
+				t.Errorf("a new event of %s has offset %d, and an old one had %d", stream, ack.Offset, last)
+			}
+		}
+	})
+}
+
+// A restore that merged shards left each saved cursor with an offset in every shard. In more shards, such a one may repeat events.
+func TestCursorsFromAMergingRestoreSkipNothingInMoreShards(t *testing.T) {
+	t.Parallel()
+	forEachFixture(t, []string{"merged"}, func(t *testing.T, dir string, m Manifest) {
+		restored := restoreInto(t, 3*Shards, filepath.Join(dir, BackupFile))
+		ctx := deadline(t)
+		_, err := restored.Append(ctx, "billing/invoices", []byte("new"))
+		check(t, err)
+		for _, cursor := range m.Cursors {
+			if cursor.SavedAs == "" {
+				continue
+			}
+			after, err := restored.LoadCursor(ctx, cursor.SavedAs)
+			check(t, err)
+			watcher, err := restored.WatchStream(ctx, cursor.Stream, client.WatchOptions{After: after})
+			check(t, err)
+			var got []Record
+			for {
+				e, err := watcher.Next(ctx)
+				check(t, err)
+				if string(e.Data) == "new" {
+					break
+				}
+				if e.Type == client.Appended {
+					got = append(got, RecordOf(e))
+				}
+			}
+			watcher.Close()
+			repeated := max(len(got)-len(cursor.Rest), 0)
+			expectSame(t, "a watch from "+cursor.SavedAs, withoutPositions(got[repeated:]), withoutPositions(cursor.Rest))
+		}
+	})
+}
+
 // restore returns a client of a new cluster, into which the command has restored a source.
-func restore(t *testing.T, source ...string) *client.Client {
-	c := clustertest.Start(t, localcluster.Config{Shards: Shards})
+func restore(t *testing.T, source ...string) *client.Client { return restoreInto(t, Shards, source...) }
+
+func restoreInto(t *testing.T, shards int, source ...string) *client.Client {
+	c := clustertest.Start(t, localcluster.Config{Shards: shards})
 	args := append([]string{"restore", "--addr", strings.Join(c.Addrs(), ","), "--timeout", patience.String()}, source...)
 	if output, err := exec.CommandContext(deadline(t), c.Binary(), args...).CombinedOutput(); err != nil {
 		t.Fatalf("restore: %v\n%s", err, output)

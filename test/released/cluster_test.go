@@ -29,7 +29,7 @@ type upgraded struct {
 
 func TestAReleasedClusterOpensWithEverythingInPlace(t *testing.T) {
 	t.Parallel()
-	forEachFixture(t, []string{"stopped", "killed", "rebuilt"}, func(t *testing.T, dir string, m Manifest) {
+	forEachFixture(t, []string{"stopped", "killed", "rebuilt", "recovered", "merged"}, func(t *testing.T, dir string, m Manifest) {
 		awaitPorts(t, m.Port)
 		c := clustertest.Start(t, localcluster.Config{Dir: dir, Port: m.Port, Secure: true})
 		u := upgraded{c, m, t, connect(t, c, m.Tokens["root"]), connect(t, c, m.Tokens["billing"])}
@@ -149,9 +149,7 @@ func (u upgraded) cursorsResume() {
 	t, ctx := u.t, deadline(u.t)
 	for _, c := range u.Cursors {
 		if c.SavedAs != "" {
-			var err error
-			c.Text, err = u.billing.LoadCursor(ctx, c.SavedAs)
-			check(t, err)
+			c.Text = u.load(c)
 		}
 		rest, err := ReadStream(ctx, u.root, c.Stream, c.Text)
 		check(t, err)
@@ -174,6 +172,21 @@ func (u upgraded) cursorsResume() {
 	watcher, err := u.root.WatchPrefix(ctx, "", client.WatchOptions{After: u.PrefixCursor})
 	check(t, err)
 	expectSame(t, "a watch of every service", take(t, watcher, len(u.PrefixChanges)), u.PrefixChanges)
+}
+
+// load returns a saved cursor. One that a recovery had left unsure must still say so, and then go on at its place.
+func (u upgraded) load(c Cursor) client.Cursor {
+	loaded, err := u.billing.LoadCursor(deadline(u.t), c.SavedAs)
+	check(u.t, err)
+	if u.State.SavedCursors[c.SavedAs] == c.Text {
+		return loaded
+	}
+	_, err = u.root.Read(deadline(u.t), c.Stream, client.ReadOptions{After: loaded})
+	gap, ok := errors.AsType[*client.GapError](err)
+	if !ok {
+		u.t.Fatalf("a read from the unsure cursor %s gave %v", c.SavedAs, err)
+	}
+	return gap.Resume
 }
 
 func (u upgraded) keysAreRemembered() {
@@ -207,7 +220,7 @@ func (u upgraded) tokensKeepTheirRights() {
 	_, err = reader.Read(ctx, "orders/1", client.ReadOptions{})
 	u.expectError("reading with an old token that was just revoked", err, client.ErrDenied)
 
-	// The old release recorded no makers.
+	// Before 5a5ee95c no makers were recorded, so the rights decide.
 	var made []string
 	if refusal, ok := errors.AsType[*client.DescendantsError](u.root.RevokeToken(ctx, "billing-admin")); ok {
 		for _, token := range refusal.Tokens {
@@ -269,9 +282,11 @@ func (u upgraded) expectError(doing string, err, want error) {
 }
 
 func (u upgraded) upgradeFinishes() {
-	t, ctx, from := u.t, deadline(u.t), api.ClusterVersionHeaders
+	t, ctx, from := u.t, deadline(u.t), api.ClusterVersionCertain
 	if strings.Contains(t.Name(), "b18acb5") {
 		from = api.FirstClusterVersion
+	} else if strings.Contains(t.Name(), "a2e46cfa") {
+		from = api.ClusterVersionHeaders
 	}
 	status, err := u.root.Status(ctx)
 	check(t, err)

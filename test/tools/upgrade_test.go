@@ -14,7 +14,7 @@ import (
 )
 
 // lastRelease is the commit whose nodes can run beside today's. The test needs a clone that has it.
-const lastRelease = "a2e46cfa"
+const lastRelease = "5a5ee95c"
 
 // buildLastRelease returns a copy of its source, with its programs in bin.
 func buildLastRelease(t *testing.T) (repo string) {
@@ -30,8 +30,7 @@ func TestTheLastReleasesClientsKeepEveryPromiseThroughARollingUpgrade(t *testing
 		"-upgrade-from", filepath.Join(repo, "bin/tideline"), "go='"+filepath.Join(repo, "bin/audit")+"' go-driver")
 }
 
-// That release keeps no doubts, and would serve a value that has gone back.
-func TestNoNodeGoesBackToTheLastReleaseAfterARecovery(t *testing.T) {
+func TestNodesGoBackToTheLastReleaseOnlyUntilTheUpgradeIsFinished(t *testing.T) {
 	released, today := filepath.Join(buildLastRelease(t), "bin/tideline"), clustertest.Binary(t)
 	installed := filepath.Join(t.TempDir(), "tideline")
 	check(t, os.Symlink(released, installed))
@@ -39,36 +38,32 @@ func TestNoNodeGoesBackToTheLastReleaseAfterARecovery(t *testing.T) {
 	check(t, err)
 	defer c.Close()
 	check(t, c.Boot(t.Context()))
-	stopAndInstall := func(binary string) {
+	restartWith := func(binary string) {
 		check(t, c.Stop(t.Context()))
 		check(t, os.Remove(installed))
 		check(t, os.Symlink(binary, installed))
+		for _, n := range c.Nodes() {
+			check(t, n.Start())
+		}
 	}
 	tideline := func(args ...string) func() string {
-		return func() string { return attempt(t, today, append(args, "--addr", strings.Join(c.Addrs(), ","))...) }
+		return func() string { return attempt(t, installed, append(args, "--addr", strings.Join(c.Addrs(), ","))...) }
 	}
 
-	stopAndInstall(today)
-	for _, n := range c.Nodes() {
-		check(t, n.Start())
+	var events []string
+	for i, binary := range []string{today, released, today} {
+		restartWith(binary)
+		check(t, c.WaitRepaired(t.Context()))
+		await(t, tideline("status"), "cluster version 3")
+		events = append(events, fmt.Sprint("event-", i))
+		run(t, installed, "append", "orders", events[i], "--addr", strings.Join(c.Addrs(), ","))
+		await(t, tideline("read", "orders"), events...)
 	}
-	check(t, c.WaitRepaired(t.Context()))
-	await(t, tideline("status"), "cluster version 2")
-	lost := c.Nodes()[1:]
-	localcluster.CutPower(c.Nodes()...)
-	for _, n := range lost {
-		check(t, os.RemoveAll(n.Dir))
-	}
-	for _, n := range c.Nodes() {
-		check(t, n.Start())
-	}
-	await(t, tideline("recover", "--json", "--lost", lost[0].Addr+","+lost[1].Addr), `"history"`)
-	check(t, c.WaitRepaired(t.Context()))
-	await(t, tideline("kv", "get", "key"), "confirm-recovery")
 
-	stopAndInstall(released)
+	await(t, tideline("upgrade", "finish"), "version 4")
+	check(t, c.WaitRepaired(t.Context()))
+	restartWith(released)
 	for _, n := range c.Nodes() {
-		check(t, n.Start())
-		await(t, func() string { return fmt.Sprint(n.Crash(), n.LogTail()) }, "exit status", "is at version 3")
+		await(t, func() string { return fmt.Sprint(n.Crash(), n.LogTail()) }, "exit status", "is at version 4")
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/harborline/tideline/test/released"
 )
 
-func init() { makeArchived = archived }
+func init() { laterKinds["archived"] = archived }
 
 // archived starts one cluster three times, so that its rounds of writes end in the archive alone, in packs too, and in the logs alone.
 func archived(config localcluster.Config, out string) {

@@ -27,8 +27,8 @@ const retention = 50 * 365 * 24 * time.Hour
 
 var ctx = context.Background()
 
-// makeArchived is nil in the tree of a version that has no archive.
-var makeArchived func(config localcluster.Config, out string)
+// laterKinds has those that only some versions can make. Each is added by a file of its own.
+var laterKinds = map[string]func(config localcluster.Config, out string){}
 
 type maker struct {
 	*localcluster.Cluster
@@ -40,7 +40,7 @@ type maker struct {
 func main() {
 	binary := flag.String("binary", "", "the old tideline program")
 	dir := flag.String("dir", "", "where the cluster keeps its files")
-	kind := flag.String("kind", "", "stopped, killed, rebuilt, backup or archived")
+	kind := flag.String("kind", "", "stopped, killed, rebuilt, backup, archived, recovered or merged")
 	port := flag.Int("port", 0, "the first node's port")
 	out := flag.String("out", "", "the zip file to write")
 	flag.Parse()
@@ -48,8 +48,8 @@ func main() {
 	log.SetFlags(log.Lshortfile)
 
 	config := localcluster.Config{Binary: *binary, Dir: *dir, Port: *port, Shards: released.Shards, Retention: retention, Secure: true}
-	if *kind == "archived" {
-		makeArchived(config, *out)
+	if write := laterKinds[*kind]; write != nil {
+		write(config, *out)
 		return
 	}
 	m := &maker{Cluster: must(localcluster.Start(ctx, config))}
@@ -57,7 +57,7 @@ func main() {
 	m.Port = *port
 	m.writeHistory()
 
-	files := []string{released.ManifestFile, "node0", "node1", "node2"}
+	files := []string{"node0", "node1", "node2"}
 	switch *kind {
 	case "stopped":
 		m.readBack()
@@ -73,21 +73,30 @@ func main() {
 	case "backup":
 		m.readBack()
 		m.command("backup", filepath.Join(*dir, released.BackupFile), "--ca", m.CA(), "--token", m.Tokens["root"])
-		files = []string{released.ManifestFile, released.BackupFile}
+		files = []string{released.BackupFile}
 	default:
 		log.Fatal("no such kind")
 	}
-	check(os.WriteFile(filepath.Join(*dir, released.ManifestFile), must(json.MarshalIndent(m.Manifest, "", "\t")), 0o644))
-	pack(*out, *dir, files)
+	m.save(*out, *dir, files...)
 }
 
-// writeHistory leaves something of every kind both in the checkpoints and in the log after them.
-func (m *maker) writeHistory() {
+// save packs the manifest with some of dir's entries.
+func (m *maker) save(out, dir string, files ...string) {
+	check(os.WriteFile(filepath.Join(dir, released.ManifestFile), must(json.MarshalIndent(m.Manifest, "", "\t")), 0o644))
+	pack(out, dir, append(files, released.ManifestFile))
+}
+
+func (m *maker) makeFirstTokens() {
 	m.Tokens = map[string]string{"root": must(m.CreateToken(ctx, "root", client.Rights{Admin: []string{""}}))}
 	m.root = m.connect("root")
 	m.Tokens["billing-admin"] = must(m.root.CreateToken(ctx, "billing-admin", client.Rights{Admin: []string{"billing/"}}))
 	m.Tokens["billing"] = must(m.connect("billing-admin").CreateToken(ctx, "billing", client.Rights{Read: []string{"billing/"}, Write: []string{"billing/"}}))
 	m.billing = m.connect("billing")
+}
+
+// writeHistory leaves something of every kind both in the checkpoints and in the log after them.
+func (m *maker) writeHistory() {
+	m.makeFirstTokens()
 
 	// Enough changes of the map that the Raft log is cut down to a snapshot.
 	for i := range 150 {
@@ -110,8 +119,10 @@ func (m *maker) writeHistory() {
 	time.Sleep(35 * time.Second) // Every replica saves a checkpoint within 30 s of a write.
 	m.write()
 	m.addKeyed()
+	m.makeLastTokens() // These are in the Raft log, after its snapshot.
+}
 
-	// These are in the Raft log, after its snapshot.
+func (m *maker) makeLastTokens() {
 	m.Tokens["reader"] = must(m.root.CreateToken(ctx, "reader", client.Rights{Read: []string{"orders/"}}))
 	m.Revoked = must(m.root.CreateToken(ctx, "leaked", client.Rights{Admin: []string{""}}))
 	check(m.root.RevokeToken(ctx, "leaked"))
