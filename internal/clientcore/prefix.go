@@ -144,18 +144,22 @@ func (u *PrefixSubscription) gatherSoon() { u.s.timers.set(&u.gather, u.s.world.
 
 // bundleHomeless subscribes for the homeless parts, and tells the nodes which parts have left them.
 // A part that finds no link is resumed when there is one.
+//
+// While the window is full, only parts whose start is not yet fixed subscribe, and they get no credit.
+// A reader may wait for every shard's first answer before it consumes anything, and would wait for ever.
 func (u *PrefixSubscription) bundleHomeless() {
 	for _, b := range u.bundles {
 		b.reportDropped()
-	}
-	if u.full() {
-		return
 	}
 	homeless := u.homeless
 	u.homeless = nil
 	slices.SortFunc(homeless, func(a, b *part) int { return cmp.Compare(a.shard.id, b.shard.id) })
 	var fresh []*bundle
 	for _, p := range homeless {
+		if p.started && u.full() {
+			u.homeless = append(u.homeless, p)
+			continue
+		}
 		p.homeless = false
 		n, l := u.s.choose(p.shard, u.choice, p.rotation)
 		if l == nil {
@@ -176,7 +180,11 @@ func (u *PrefixSubscription) bundleHomeless() {
 
 func (b *bundle) subscribe() {
 	u := b.u
-	b.owner, b.credit, u.bundles = b, u.bundleWindow(), append(u.bundles, b)
+	b.owner = b
+	u.bundles = append(u.bundles, b)
+	if !u.full() {
+		b.credit = u.bundleWindow()
+	}
 	m := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(b.credit), CountsHeaders: true, Pages: true}
 	for _, p := range b.parts {
 		from, history := p.from()
@@ -372,7 +380,7 @@ func (p *part) end(cause error) { p.u.end(cause) }
 func (p *part) sweep() {
 	switch b, s := p.bundle, p.u.s; {
 	case b == nil:
-	case s.expectsMarks(b.link, b.credit) && p.missMark():
+	case s.expectsMarks(b.link, b.credit > 0 || !p.started) && p.missMark():
 		p.move()
 		s.widen()
 	case b.sweptAt != s.sweep.at:

@@ -135,7 +135,7 @@ func (t *seat) detach() {
 }
 
 func (t *seat) sweep() {
-	if s := t.m.s; s.expectsMarks(t.link, 1) {
+	if s := t.m.s; s.expectsMarks(t.link, true) {
 		if t.missed++; t.missed > missedMarks {
 			t.close()
 			t.resume()

@@ -244,14 +244,16 @@ func (l *link) backedUp(now time.Duration) bool {
 type swept interface{ sweep() }
 
 func (u *Subscription) sweep() {
-	if u.s.expectsMarks(u.link, u.credit) && u.missMark() {
+	if u.s.expectsMarks(u.link, u.credit > 0) && u.missMark() {
 		u.move()
 		u.s.widen()
 	}
 }
 
-func (s *Session) expectsMarks(l *link, credit int) bool {
-	return l != nil && credit > 0 && !l.backedUp(s.world.Now())
+// expectsMarks reports whether a subscription's silence on l says something against its node.
+// mayAnswer is false while it waits for credit, which a first answer doesn't need.
+func (s *Session) expectsMarks(l *link, mayAnswer bool) bool {
+	return l != nil && mayAnswer && !l.backedUp(s.world.Now())
 }
 
 func (s *Session) armSweep() {

@@ -133,3 +133,50 @@ func TestAShardThatLeavesAPrefixTakesNoCreditWithIt(t *testing.T) {
 	_, cost := received()
 	s.expect(cost >= credit, "the node stopped after %d bytes, of a credit of %d", cost, credit)
 }
+
+// The call that opens a watch returns once every shard has answered, so until then nobody reads it.
+func TestABusyPrefixBeginsInAFailoverThoughNobodyReadsIt(t *testing.T) {
+	const shards, window = 16, 100
+	for name, config := range map[string]clientcore.PrefixConfig{
+		"at the writers":   {Filter: &api.Filter{Kind: api.Filter_STREAMS}, Window: window},
+		"at the followers": {Filter: &api.Filter{Kind: api.Filter_STREAMS}, Window: window, Follower: true},
+		"of services":      {Filter: &api.Filter{Kind: api.Filter_PREFIX}, Window: window},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 3, Shards: shards})
+			reader, writer := s.NewClient(), s.NewClient()
+			reader.Append(s.NameIn(0), reader.Unique()).Must()
+			load := func() {
+				for shard := range record.ShardID(shards) {
+					writer.Append(s.NameIn(shard), writer.Unique())
+					writer.Register(s.NameIn(shard), writer.Unique(), time.Hour)
+				}
+				s.Run(10 * time.Millisecond)
+			}
+			load()
+
+			frozen := s.Writer(0)
+			frozen.Pause()
+			watches := reader.SubscribePrefix(config, func(record.ShardID) *uint64 { return nil })
+			for _, w := range watches {
+				w.Stall()
+			}
+			for range 20 {
+				load()
+			}
+			s.Run(time.Second)
+			held := 0
+			for shard, w := range watches {
+				s.expect(w.Started, "shard %d has not answered", shard)
+				held += len(w.Entries)
+			}
+			s.expect(held > 0 && held < shards/2, "a window of three entries was sent %d", held)
+
+			frozen.Resume()
+			for _, w := range watches {
+				w.Resume()
+			}
+			s.untilCurrent(watches)
+		})
+	}
+}
