@@ -917,6 +917,9 @@ type Write struct {
 	// max_revision is from a gateway's caller, who shares the producer with others. So the
 	// producer's own writes count too, and the answer is CONFLICT in place of OVERTAKEN.
 	Relayed bool `protobuf:"varint,73,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// With relayed and cursor: that caller named nothing, and wants a free name. So only a deletion
+	// that the shard remembers is beyond max_revision. A writer that doesn't know this field refuses more.
+	Unstated bool `protobuf:"varint,123,opt,name=unstated,proto3" json:"unstated,omitempty"`
 	// With events: another attempt may yet take effect, so only a final answer can end the write. From cluster
 	// version 3, a namespace's limit then gives OVER_QUOTA or OVER_RATE in place of FULL.
 	InDoubt bool `protobuf:"varint,74,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
@@ -1120,6 +1123,13 @@ func (x *Write) GetMaxRevision() uint64 {
 func (x *Write) GetRelayed() bool {
 	if x != nil {
 		return x.Relayed
+	}
+	return false
+}
+
+func (x *Write) GetUnstated() bool {
+	if x != nil {
+		return x.Unstated
 	}
 	return false
 }
@@ -5141,7 +5151,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xe6\b\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\x82\t\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -5169,7 +5179,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x04H\x04R\brevision\x88\x01\x01\x12\x1f\n" +
 	"\breplaces\x18\x15 \x01(\x04H\x05R\breplaces\x88\x01\x01\x12&\n" +
 	"\fmax_revision\x18\x16 \x01(\x04H\x06R\vmaxRevision\x88\x01\x01\x12\x18\n" +
-	"\arelayed\x18I \x01(\bR\arelayed\x12\x19\n" +
+	"\arelayed\x18I \x01(\bR\arelayed\x12\x1a\n" +
+	"\bunstated\x18{ \x01(\bR\bunstated\x12\x19\n" +
 	"\bin_doubt\x18J \x01(\bR\ainDoubt\x12\x17\n" +
 	"\x04seen\x18H \x01(\x04H\aR\x04seen\x88\x01\x01\x12(\n" +
 	"\x05fence\x18\x17 \x01(\v2\x12.tideline.v1.FenceR\x05fence\x12;\n" +

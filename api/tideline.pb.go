@@ -31,13 +31,14 @@
 // is unknown: the write takes effect at most once, perhaps later. Calling again
 // is a new write, unless it has the same idempotency key, or producer and sequence.
 //
-// REVISIONS. A call that you gave up may still arrive, after your next one. So a write says
-// what it replaces: Update and SaveCursor name a revision, and Register an incarnation. If
-// that is no longer the present one, the code is FAILED_PRECONDITION, and the status's
-// details have a Conflict, which says what is. Call again with that if you still want to.
-// Without a revision, an update is taken only as its incarnation's first, and a cursor only
-// moves forwards. A Register with neither replaces nor a key replaces any incarnation, so
-// one that is late can end your next one's lease.
+// REVISIONS. A call that you gave up may still arrive, after your next one. So a write that
+// would replace or delete something must say what: a revision, an incarnation, if_last or seen.
+// If it says nothing, or names what is no longer there, the code is FAILED_PRECONDITION, and
+// the status's details have a Conflict, which says what is. Call again with that if you still
+// want to. A write that takes a free name needs none of this.
+//
+// FORCE. With force, a write needs to name nothing, and applies to whatever is there when it
+// arrives. So if you give it up, it can undo your later writes. Any condition still holds.
 //
 // SEEN. A call with the field seen changes nothing that was written after you learned that number, so it is
 // harmless however late it arrives. Begin with 0. If the name may have been written since, the code is
@@ -88,12 +89,13 @@
 // at any rate. Each is stored at most once, and in order within its stream, and a
 // resent one gets its first position. A producer has one call at a time:
 //
-//   1. Name it at random, as with a UUID. Never use the name again once you have lost
-//      count, as after a restart. It is private to your token, so resend with that token.
+//   1. Name it at random, as with a UUID, and anew after a restart: under a name that has
+//      been used, new appends fail until they pass its old sequences. It is private to your
+//      token, so resend with that token.
 //   2. Wait for the node's first mark, and keep the newest that any node has sent.
 //   3. Give each append the next sequence, from 1, and note the mark that you hold.
-//   4. Send each append with its own mark, every time. With a newer one it could be
-//      stored twice. Say in each message which is the oldest append without an outcome.
+//   4. Send each append with its own mark, every time. With another it counts as another
+//      append, and could be stored twice. Say in each message which is the oldest append without an outcome.
 //   5. When you leave a call, read no more from it. Begin the next with the appends that
 //      have no outcome, unchanged and in order, in messages that say resent.
 //
@@ -105,7 +107,7 @@
 // So hold new appends back while you are some thousands above your floor.
 //
 // THE PULSE. On a pipeline the node sends a message at once, and then at least every
-// 100 ms. After 400 ms without one, or one with cut_off, cancel all your calls to that
+// 100 ms. After 400 ms without one, or one with cut_off and without still_serves, cancel all your calls to that
 // node, and send what has no outcome to another, in order: see PRODUCERS. If you have
 // tried every node in vain, allow twice the silence, up to 1.6 s. Take a renewal that has
 // failed, or waited a sixth of its TTL, to another node, however well yours looks. A node
@@ -554,7 +556,9 @@ type FenceRequest struct {
 	Guards isFenceRequest_Guards `protobuf_oneof:"guards"`
 	Fence  *FencingToken         `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	// For RemoveFence: see SEEN above.
-	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	Seen *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +630,13 @@ func (x *FenceRequest) GetSeen() uint64 {
 		return *x.Seen
 	}
 	return 0
+}
+
+func (x *FenceRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type isFenceRequest_Guards interface {
@@ -1026,9 +1037,12 @@ type Outcomes struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// The pulse has stopped: the node is stuck or slow, can't reach a shard that you wait
-	// for, or has lost touch with most of the cluster and has not served you lately. Move
-	// to another. It still serves what it can, in case none is better.
+	// for, or has lost touch with most of the cluster. Move to another, unless there is
+	// still_serves. The node goes on with what it can, in case none is better.
 	CutOff bool `protobuf:"varint,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// With cut_off: the node has lost most of the cluster, but has served this call lately, and reaches
+	// every shard that it waits for. Stay, since the other side of the split may not reach those.
+	StillServes bool `protobuf:"varint,3,opt,name=still_serves,json=stillServes,proto3" json:"still_serves,omitempty"`
 	// Set soon after an AppendPipeline begins, and then every 5 s. It is opaque, has a few
 	// bytes for each shard, and works on every node. See PRODUCERS above.
 	Mark []byte `protobuf:"bytes,80,opt,name=mark,proto3" json:"mark,omitempty"`
@@ -1080,6 +1094,13 @@ func (x *Outcomes) GetOutcomes() []*Outcome {
 func (x *Outcomes) GetCutOff() bool {
 	if x != nil {
 		return x.CutOff
+	}
+	return false
+}
+
+func (x *Outcomes) GetStillServes() bool {
+	if x != nil {
+		return x.StillServes
 	}
 	return false
 }
@@ -1771,7 +1792,9 @@ type DeleteStreamRequest struct {
 	// As in AppendRequest. With it, a call that is repeated or late can't delete newer events.
 	IfLast *string `protobuf:"bytes,2,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
 	// See SEEN above.
-	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	Seen *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1825,6 +1848,13 @@ func (x *DeleteStreamRequest) GetSeen() uint64 {
 		return *x.Seen
 	}
 	return 0
+}
+
+func (x *DeleteStreamRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type WatchRequest struct {
@@ -2510,7 +2540,9 @@ type RegisterRequest struct {
 	// The only live incarnation that this call may replace, or 0 for none. See REVISIONS above.
 	Replaces *uint64 `protobuf:"varint,21,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
 	// See SEEN above.
-	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	Seen *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2587,6 +2619,13 @@ func (x *RegisterRequest) GetSeen() uint64 {
 	return 0
 }
 
+func (x *RegisterRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type RegisterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Renew, Update and Deregister need this.
@@ -2647,7 +2686,9 @@ type DrainInstanceRequest struct {
 	// Leave it to the holder again.
 	Undo bool `protobuf:"varint,3,opt,name=undo,proto3" json:"undo,omitempty"`
 	// See SEEN above.
-	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	Seen *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2710,13 +2751,21 @@ func (x *DrainInstanceRequest) GetSeen() uint64 {
 	return 0
 }
 
+func (x *DrainInstanceRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type EvictInstanceRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Instance string                 `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
-	// The one to end. Unset is whichever is live when the call arrives, unless that holds a lock, waits for
-	// one or is a group's member. The call is then FAILED_PRECONDITION, and its Conflict has the incarnation.
-	Incarnation   *uint64 `protobuf:"varint,3,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	// The one to end. Without this or force, the call is FAILED_PRECONDITION, and its Conflict has the incarnation.
+	Incarnation *uint64 `protobuf:"varint,3,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2770,6 +2819,13 @@ func (x *EvictInstanceRequest) GetIncarnation() uint64 {
 		return *x.Incarnation
 	}
 	return 0
+}
+
+func (x *EvictInstanceRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type LeaseRequest struct {
@@ -2936,7 +2992,9 @@ type UpdateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its service, instance and incarnation say which. Its TTL is ignored. Its revision is
 	// the one that it replaces, and may be left out of an incarnation's first update.
-	Registration  *Registration `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	Registration *Registration `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2976,6 +3034,13 @@ func (x *UpdateRequest) GetRegistration() *Registration {
 		return x.Registration
 	}
 	return nil
+}
+
+func (x *UpdateRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type DiscoverRequest struct {
@@ -3231,14 +3296,19 @@ func (x *DiscoverResponse) GetRemoved() []string {
 type SaveCursorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Empty deletes it, which takes a revision.
+	// Empty deletes it.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The revision that it replaces, or 0 for none. Unset, the cursor only moves forwards.
+	// The revision that it replaces, or 0 for none.
 	Revision *uint64 `protobuf:"varint,20,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	// See FENCES above.
 	Fence *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
 	// See SEEN above.
-	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	Seen *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// See FORCE above.
+	Force bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
+	// In place of revision, seen and force: replace any earlier cursor of the same shards, and refuse to move back
+	// or to delete. If you give the call up, it can pass a cursor that you have since moved back.
+	OnlyForwards  bool `protobuf:"varint,24,opt,name=only_forwards,json=onlyForwards,proto3" json:"only_forwards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3306,6 +3376,20 @@ func (x *SaveCursorRequest) GetSeen() uint64 {
 		return *x.Seen
 	}
 	return 0
+}
+
+func (x *SaveCursorRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *SaveCursorRequest) GetOnlyForwards() bool {
+	if x != nil {
+		return x.OnlyForwards
+	}
+	return false
 }
 
 type LoadCursorRequest struct {
@@ -4491,7 +4575,9 @@ type Group struct {
 	// An event that has failed so often is set aside, and its stream goes on. With 0 it is retried for ever.
 	ParkAfter uint32 `protobuf:"varint,4,opt,name=park_after,json=parkAfter,proto3" json:"park_after,omitempty"`
 	// See SEEN above.
-	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	Seen *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4561,6 +4647,13 @@ func (x *Group) GetSeen() uint64 {
 	return 0
 }
 
+func (x *Group) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type GroupChanged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4599,7 +4692,8 @@ func (*GroupChanged) Descriptor() ([]byte, []int) {
 
 type ConsumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These four are as in CreateGroup.
+	// These four are as in CreateGroup. But a call with "now" is refused if the group doesn't exist, since
+	// you couldn't tell when its start was fixed. Call CreateGroup first.
 	Group     string  `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	Streams   *string `protobuf:"bytes,2,opt,name=streams,proto3,oneof" json:"streams,omitempty"`
 	From      string  `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
@@ -5334,8 +5428,10 @@ type ParkedRequest struct {
 	// Only those of this stream, and with offset only that one.
 	Stream string  `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
 	Offset *uint64 `protobuf:"varint,3,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
-	// For RetryParked and DiscardParked: see SEEN above. It needs stream, and is good only for that one.
-	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// For RetryParked and DiscardParked: see SEEN above. It needs stream, and is good only for that one. All streams at once take force.
+	Seen *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5396,6 +5492,13 @@ func (x *ParkedRequest) GetSeen() uint64 {
 		return *x.Seen
 	}
 	return 0
+}
+
+func (x *ParkedRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type ParkedResponse struct {
@@ -5693,11 +5796,13 @@ type PutRequest struct {
 	//	*PutRequest_Value
 	//	*PutRequest_Text
 	Data isPutRequest_Data `protobuf_oneof:"data"`
-	// The revision that it replaces, or 0 for none. Unset replaces any.
+	// The revision that it replaces, or 0 for none.
 	Revision *uint64       `protobuf:"varint,4,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	Fence    *FencingToken `protobuf:"bytes,5,opt,name=fence,proto3" json:"fence,omitempty"`
 	// See SEEN above.
-	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	Seen *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5785,6 +5890,13 @@ func (x *PutRequest) GetSeen() uint64 {
 	return 0
 }
 
+func (x *PutRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type isPutRequest_Data interface {
 	isPutRequest_Data()
 }
@@ -5807,7 +5919,9 @@ type DeleteRequest struct {
 	Revision *uint64                `protobuf:"varint,2,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	Fence    *FencingToken          `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	// See SEEN above.
-	Seen          *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	Seen *uint64 `protobuf:"varint,22,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5868,6 +5982,13 @@ func (x *DeleteRequest) GetSeen() uint64 {
 		return *x.Seen
 	}
 	return 0
+}
+
+func (x *DeleteRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type GetRequest struct {
@@ -6254,10 +6375,13 @@ type SetNamespaceRequest struct {
 	WhenFull   WhenFull `protobuf:"varint,6,opt,name=when_full,json=whenFull,proto3,enum=tideline.v1.WhenFull" json:"when_full,omitempty"`
 	// Gives its streams back to the enclosing namespace. Set nothing else but confirm.
 	Remove bool `protobuf:"varint,7,opt,name=remove,proto3" json:"remove,omitempty"`
-	// Without this and revision, a change that would drop events sooner is FAILED_PRECONDITION.
+	// Without this, and revision or force, a change that would drop events sooner is FAILED_PRECONDITION.
 	Confirm bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// That of all namespaces, from Namespaces or a Conflict. If any has changed since, the call is FAILED_PRECONDITION.
-	Revision      *uint64 `protobuf:"varint,9,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	// Changing or removing a namespace takes this or force.
+	Revision *uint64 `protobuf:"varint,9,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	// See FORCE above.
+	Force         bool `protobuf:"varint,23,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6364,6 +6488,13 @@ func (x *SetNamespaceRequest) GetRevision() uint64 {
 		return *x.Revision
 	}
 	return 0
+}
+
+func (x *SetNamespaceRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type isSetNamespaceRequest_Retention interface {
@@ -7406,13 +7537,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\fregistration\x18\x03 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12#\n" +
 	"\rfencing_token\x18\x05 \x01(\x04R\ffencingToken\x12\x12\n" +
-	"\x04seen\x18\x06 \x01(\x04R\x04seen\"\xa8\x01\n" +
+	"\x04seen\x18\x06 \x01(\x04R\x04seen\"\xbe\x01\n" +
 	"\fFenceRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12!\n" +
 	"\vcursor_name\x18\x02 \x01(\tH\x00R\n" +
 	"cursorName\x12/\n" +
 	"\x05fence\x18\x03 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
-	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\b\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\b\n" +
 	"\x06guardsB\a\n" +
 	"\x05_seen\"+\n" +
 	"\x11ListFencesRequest\x12\x16\n" +
@@ -7442,10 +7574,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05floor\x18R \x01(\x04R\x05floor\x12\x16\n" +
 	"\x06resent\x18S \x01(\bR\x06resentB\n" +
 	"\n" +
-	"\b_sent_ms\"\x9c\x01\n" +
+	"\b_sent_ms\"\xbf\x01\n" +
 	"\bOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.tideline.v1.OutcomeR\boutcomes\x12\x17\n" +
-	"\acut_off\x18\x02 \x01(\bR\x06cutOff\x12\x12\n" +
+	"\acut_off\x18\x02 \x01(\bR\x06cutOff\x12!\n" +
+	"\fstill_serves\x18\x03 \x01(\bR\vstillServes\x12\x12\n" +
 	"\x04mark\x18P \x01(\fR\x04mark\x12\x18\n" +
 	"\acluster\x18Q \x01(\tR\acluster\x12\x17\n" +
 	"\aunix_ms\x18R \x01(\x03R\x06unixMs\"\x7f\n" +
@@ -7496,11 +7629,12 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06unsure\x18\x05 \x01(\bR\x06unsure\"C\n" +
 	"\x11TrimStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\tR\x06before\"y\n" +
+	"\x06before\x18\x02 \x01(\tR\x06before\"\x8f\x01\n" +
 	"\x13DeleteStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1c\n" +
 	"\aif_last\x18\x02 \x01(\tH\x00R\x06ifLast\x88\x01\x01\x12\x17\n" +
-	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\n" +
 	"\n" +
 	"\b_if_lastB\a\n" +
 	"\x05_seen\"\xb6\x03\n" +
@@ -7589,29 +7723,32 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_linger_ms\"\xfa\x01\n" +
+	"_linger_ms\"\x90\x02\n" +
 	"\x0fRegisterRequest\x12=\n" +
 	"\fregistration\x18\x01 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x12\x1b\n" +
 	"\tif_absent\x18\x02 \x01(\bR\bifAbsent\x12'\n" +
 	"\x0fidempotency_key\x18F \x01(\tR\x0eidempotencyKey\x12\x12\n" +
 	"\x04mark\x18\x14 \x01(\fR\x04mark\x12\x1f\n" +
 	"\breplaces\x18\x15 \x01(\x04H\x00R\breplaces\x88\x01\x01\x12\x17\n" +
-	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\v\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\v\n" +
 	"\t_replacesB\a\n" +
 	"\x05_seen\"f\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +
-	"\x05write\x18\x02 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\x82\x01\n" +
+	"\x05write\x18\x02 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\x98\x01\n" +
 	"\x14DrainInstanceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x12\n" +
 	"\x04undo\x18\x03 \x01(\bR\x04undo\x12\x17\n" +
-	"\x04seen\x18\x16 \x01(\x04H\x00R\x04seen\x88\x01\x01B\a\n" +
-	"\x05_seen\"\x83\x01\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x00R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\a\n" +
+	"\x05_seen\"\x99\x01\n" +
 	"\x14EvictInstanceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12%\n" +
-	"\vincarnation\x18\x03 \x01(\x04H\x00R\vincarnation\x88\x01\x01B\x0e\n" +
+	"\vincarnation\x18\x03 \x01(\x04H\x00R\vincarnation\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\x0e\n" +
 	"\f_incarnation\"\x82\x01\n" +
 	"\fLeaseRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
@@ -7623,9 +7760,10 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x10RenewManyRequest\x121\n" +
 	"\x06leases\x18\x01 \x03(\v2\x19.tideline.v1.LeaseRequestR\x06leases\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"N\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"d\n" +
 	"\rUpdateRequest\x12=\n" +
-	"\fregistration\x18\x01 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\"\x83\x03\n" +
+	"\fregistration\x18\x01 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05force\"\x83\x03\n" +
 	"\x0fDiscoverRequest\x12\x1a\n" +
 	"\aservice\x18\x01 \x01(\tH\x00R\aservice\x12\x18\n" +
 	"\x06prefix\x18\x02 \x01(\tH\x00R\x06prefix\x12:\n" +
@@ -7648,13 +7786,15 @@ const file_api_tideline_proto_rawDesc = "" +
 	"expiryHeld\x12,\n" +
 	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x12\"\n" +
 	"\fonly_changes\x18\x8e\x01 \x01(\bR\vonlyChanges\x12\x19\n" +
-	"\aremoved\x18\x8f\x01 \x03(\tR\aremoved\"\xc0\x01\n" +
+	"\aremoved\x18\x8f\x01 \x03(\tR\aremoved\"\xfb\x01\n" +
 	"\x11SaveCursorRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1f\n" +
 	"\brevision\x18\x14 \x01(\x04H\x00R\brevision\x88\x01\x01\x12/\n" +
 	"\x05fence\x18\x15 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
-	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\v\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05force\x12#\n" +
+	"\ronly_forwards\x18\x18 \x01(\bR\fonlyForwardsB\v\n" +
 	"\t_revisionB\a\n" +
 	"\x05_seen\"'\n" +
 	"\x11LoadCursorRequest\x12\x12\n" +
@@ -7816,14 +7956,15 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0estate_in_doubt\x18\x05 \x01(\bR\fstateInDoubt\x12!\n" +
 	"\funsure_state\x18% \x03(\tR\vunsureState\x12#\n" +
 	"\rhalf_restored\x18& \x01(\bR\fhalfRestoredB\x06\n" +
-	"\x04part\"\x9d\x01\n" +
+	"\x04part\"\xb3\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
 	"\astreams\x18\x02 \x01(\tH\x00R\astreams\x88\x01\x01\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
 	"park_after\x18\x04 \x01(\rR\tparkAfter\x12\x17\n" +
-	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\n" +
 	"\n" +
 	"\b_streamsB\a\n" +
 	"\x05_seen\"\x0e\n" +
@@ -7898,12 +8039,13 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1a\n" +
-	"\bretrying\x18\x05 \x01(\bR\bretrying\"\x87\x01\n" +
+	"\bretrying\x18\x05 \x01(\bR\bretrying\"\x9d\x01\n" +
 	"\rParkedRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x1b\n" +
 	"\x06offset\x18\x03 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x17\n" +
-	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\t\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\t\n" +
 	"\a_offsetB\a\n" +
 	"\x05_seen\"B\n" +
 	"\x0eParkedResponse\x120\n" +
@@ -7925,7 +8067,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\fstaleness_ms\x18\x02 \x01(\x04R\vstalenessMs\x1a4\n" +
 	"\x06Holder\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xd5\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xeb\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
@@ -7933,15 +8075,17 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04text\x18\x03 \x01(\tH\x00R\x04text\x12\x1f\n" +
 	"\brevision\x18\x04 \x01(\x04H\x01R\brevision\x88\x01\x01\x12/\n" +
 	"\x05fence\x18\x05 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
-	"\x04seen\x18\x16 \x01(\x04H\x02R\x04seen\x88\x01\x01B\x06\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x02R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\x06\n" +
 	"\x04dataB\v\n" +
 	"\t_revisionB\a\n" +
-	"\x05_seen\"\xa2\x01\n" +
+	"\x05_seen\"\xb8\x01\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x00R\brevision\x88\x01\x01\x12/\n" +
 	"\x05fence\x18\x03 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12\x17\n" +
-	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01B\v\n" +
+	"\x04seen\x18\x16 \x01(\x04H\x01R\x04seen\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\v\n" +
 	"\t_revisionB\a\n" +
 	"\x05_seen\"\x1e\n" +
 	"\n" +
@@ -7976,7 +8120,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x11refused_for_quota\x18\v \x01(\x04R\x0frefusedForQuota\x12(\n" +
 	"\x10refused_for_rate\x18\f \x01(\x04R\x0erefusedForRate\x12\x1d\n" +
 	"\n" +
-	"as_founded\x18\r \x01(\bR\tasFounded\"\xe7\x02\n" +
+	"as_founded\x18\r \x01(\bR\tasFounded\"\xfd\x02\n" +
 	"\x13SetNamespaceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12#\n" +
 	"\fretention_ms\x18\x02 \x01(\x04H\x00R\vretentionMs\x12\x1a\n" +
@@ -7987,7 +8131,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\twhen_full\x18\x06 \x01(\x0e2\x15.tideline.v1.WhenFullR\bwhenFull\x12\x16\n" +
 	"\x06remove\x18\a \x01(\bR\x06remove\x12\x18\n" +
 	"\aconfirm\x18\b \x01(\bR\aconfirm\x12\x1f\n" +
-	"\brevision\x18\t \x01(\x04H\x03R\brevision\x88\x01\x01B\v\n" +
+	"\brevision\x18\t \x01(\x04H\x03R\brevision\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x17 \x01(\bR\x05forceB\v\n" +
 	"\tretentionB\x0e\n" +
 	"\f_quota_bytesB\a\n" +
 	"\x05_rateB\v\n" +

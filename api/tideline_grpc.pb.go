@@ -31,13 +31,14 @@
 // is unknown: the write takes effect at most once, perhaps later. Calling again
 // is a new write, unless it has the same idempotency key, or producer and sequence.
 //
-// REVISIONS. A call that you gave up may still arrive, after your next one. So a write says
-// what it replaces: Update and SaveCursor name a revision, and Register an incarnation. If
-// that is no longer the present one, the code is FAILED_PRECONDITION, and the status's
-// details have a Conflict, which says what is. Call again with that if you still want to.
-// Without a revision, an update is taken only as its incarnation's first, and a cursor only
-// moves forwards. A Register with neither replaces nor a key replaces any incarnation, so
-// one that is late can end your next one's lease.
+// REVISIONS. A call that you gave up may still arrive, after your next one. So a write that
+// would replace or delete something must say what: a revision, an incarnation, if_last or seen.
+// If it says nothing, or names what is no longer there, the code is FAILED_PRECONDITION, and
+// the status's details have a Conflict, which says what is. Call again with that if you still
+// want to. A write that takes a free name needs none of this.
+//
+// FORCE. With force, a write needs to name nothing, and applies to whatever is there when it
+// arrives. So if you give it up, it can undo your later writes. Any condition still holds.
 //
 // SEEN. A call with the field seen changes nothing that was written after you learned that number, so it is
 // harmless however late it arrives. Begin with 0. If the name may have been written since, the code is
@@ -88,12 +89,13 @@
 // at any rate. Each is stored at most once, and in order within its stream, and a
 // resent one gets its first position. A producer has one call at a time:
 //
-//   1. Name it at random, as with a UUID. Never use the name again once you have lost
-//      count, as after a restart. It is private to your token, so resend with that token.
+//   1. Name it at random, as with a UUID, and anew after a restart: under a name that has
+//      been used, new appends fail until they pass its old sequences. It is private to your
+//      token, so resend with that token.
 //   2. Wait for the node's first mark, and keep the newest that any node has sent.
 //   3. Give each append the next sequence, from 1, and note the mark that you hold.
-//   4. Send each append with its own mark, every time. With a newer one it could be
-//      stored twice. Say in each message which is the oldest append without an outcome.
+//   4. Send each append with its own mark, every time. With another it counts as another
+//      append, and could be stored twice. Say in each message which is the oldest append without an outcome.
 //   5. When you leave a call, read no more from it. Begin the next with the appends that
 //      have no outcome, unchanged and in order, in messages that say resent.
 //
@@ -105,7 +107,7 @@
 // So hold new appends back while you are some thousands above your floor.
 //
 // THE PULSE. On a pipeline the node sends a message at once, and then at least every
-// 100 ms. After 400 ms without one, or one with cut_off, cancel all your calls to that
+// 100 ms. After 400 ms without one, or one with cut_off and without still_serves, cancel all your calls to that
 // node, and send what has no outcome to another, in order: see PRODUCERS. If you have
 // tried every node in vain, allow twice the silence, up to 1.6 s. Take a renewal that has
 // failed, or waited a sixth of its TTL, to another node, however well yours looks. A node
@@ -216,7 +218,7 @@ type TidelineClient interface {
 	// once each, and with no gap but after a RESYNC. It outlasts failovers. If the
 	// call itself breaks, call any node with the last cursor that you handled.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Event], error)
-	// Register starts a lease on an instance's name, and replaces any earlier one.
+	// Register starts a lease on an instance's name. To replace a live one, see REVISIONS above.
 	Register(ctx context.Context, in *RegisterRequest, opts ...grpc.CallOption) (*RegisterResponse, error)
 	// Renew keeps a lease for at least its TTL, counted from when you sent the
 	// call. Renew about every third of the TTL.
@@ -272,6 +274,7 @@ type TidelineClient interface {
 	// Groups lists groups, with their members and lag.
 	Groups(ctx context.Context, in *GroupsRequest, opts ...grpc.CallOption) (*GroupsResponse, error)
 	// CreateGroup does nothing if the group exists. It is FAILED_PRECONDITION if that has other streams or another park_after.
+	// Like ResetGroup, it returns once the start is fixed: a group from "now" gets every append that is made afterwards.
 	CreateGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error)
 	// UpdateGroup changes only park_after.
 	UpdateGroup(ctx context.Context, in *Group, opts ...grpc.CallOption) (*GroupChanged, error)
@@ -294,7 +297,7 @@ type TidelineClient interface {
 	GetLock(ctx context.Context, in *GetLockRequest, opts ...grpc.CallOption) (*LockQueue, error)
 	WatchLock(ctx context.Context, in *GetLockRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LockQueue], error)
 	// Put gives a key a value, which stays until it is replaced or deleted. A saved cursor is a value too.
-	// Without seen or a revision other than 0, a Put or Delete that you have given up may still take effect after your next.
+	// To replace or delete a value, see REVISIONS above.
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Get is linearizable. It is NOT_FOUND if the key has no value.
@@ -846,7 +849,7 @@ type TidelineServer interface {
 	// once each, and with no gap but after a RESYNC. It outlasts failovers. If the
 	// call itself breaks, call any node with the last cursor that you handled.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[Event]) error
-	// Register starts a lease on an instance's name, and replaces any earlier one.
+	// Register starts a lease on an instance's name. To replace a live one, see REVISIONS above.
 	Register(context.Context, *RegisterRequest) (*RegisterResponse, error)
 	// Renew keeps a lease for at least its TTL, counted from when you sent the
 	// call. Renew about every third of the TTL.
@@ -902,6 +905,7 @@ type TidelineServer interface {
 	// Groups lists groups, with their members and lag.
 	Groups(context.Context, *GroupsRequest) (*GroupsResponse, error)
 	// CreateGroup does nothing if the group exists. It is FAILED_PRECONDITION if that has other streams or another park_after.
+	// Like ResetGroup, it returns once the start is fixed: a group from "now" gets every append that is made afterwards.
 	CreateGroup(context.Context, *Group) (*GroupChanged, error)
 	// UpdateGroup changes only park_after.
 	UpdateGroup(context.Context, *Group) (*GroupChanged, error)
@@ -924,7 +928,7 @@ type TidelineServer interface {
 	GetLock(context.Context, *GetLockRequest) (*LockQueue, error)
 	WatchLock(*GetLockRequest, grpc.ServerStreamingServer[LockQueue]) error
 	// Put gives a key a value, which stays until it is replaced or deleted. A saved cursor is a value too.
-	// Without seen or a revision other than 0, a Put or Delete that you have given up may still take effect after your next.
+	// To replace or delete a value, see REVISIONS above.
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
 	// Get is linearizable. It is NOT_FOUND if the key has no value.
