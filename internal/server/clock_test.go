@@ -1,8 +1,10 @@
 package server
 
 import (
+	"fmt"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,7 +14,17 @@ import (
 	"github.com/harborline/tideline/internal/server/certs"
 )
 
-func TestOneNodesClockEndsNoTokenByJumpingAhead(t *testing.T) {
+func TestClocksThatJumpAheadEndNoTokenAndDateNoEvent(t *testing.T) {
+	for _, c := range []struct{ wrong, nodes int }{{1, 3}, {2, 5}, {3, 3}} {
+		t.Run(fmt.Sprint(c.wrong, " of ", c.nodes), func(t *testing.T) {
+			t.Parallel()
+			jumpClocks(t, c.wrong, c.nodes)
+		})
+	}
+}
+
+// jumpClocks sets the first nodes' clocks ahead and right again, while a caller with a token that expires uses the first.
+func jumpClocks(t *testing.T, wrong, nodes int) {
 	authority, err := certs.OpenAuthority(t.TempDir())
 	check(t, err)
 	dir := t.TempDir()
@@ -23,10 +35,13 @@ func TestOneNodesClockEndsNoTokenByJumpingAhead(t *testing.T) {
 	check(t, err)
 
 	var ahead atomic.Int64
-	addrs := []string{freeAddr(t), freeAddr(t), freeAddr(t)}
+	var addrs []string
+	for range nodes {
+		addrs = append(addrs, freeAddr(t))
+	}
 	for i, addr := range addrs {
-		config, result := Config{Dir: t.TempDir(), Listen: addr, Certs: dir, Log: slog.New(slog.DiscardHandler), Node: node.Config{Join: addrs, Shards: 1}}, make(chan error)
-		if i == 0 {
+		config, result := Config{Dir: t.TempDir(), Listen: addr, Certs: dir, Log: slog.New(slog.DiscardHandler), Node: node.Config{Join: addrs, Shards: 8}}, make(chan error)
+		if i < wrong {
 			config.timeOfDay = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
 		}
 		go func() { result <- Run(t.Context(), config) }()
@@ -45,8 +60,21 @@ func TestOneNodesClockEndsNoTokenByJumpingAhead(t *testing.T) {
 	for _, lead := range []time.Duration{0, 24 * time.Hour, 0} {
 		ahead.Store(int64(lead))
 		time.Sleep(1500 * time.Millisecond) // The guard looks at the clock each second.
-		if _, err := caller.Append(t.Context(), "app/s", nil); err != nil {
-			t.Errorf("with the clock %v ahead: %v", lead, err)
+		for i := range 16 {
+			stream := fmt.Sprint("app/", i)
+			if _, err := caller.Append(t.Context(), stream, nil); err != nil {
+				t.Fatalf("with the clocks %v ahead: %v", lead, err)
+			}
+			page, err := operator.Read(t.Context(), stream, client.ReadOptions{})
+			check(t, err)
+			if at := page.Events[len(page.Events)-1].Time; time.Until(at) > time.Minute {
+				t.Errorf("with the clocks %v ahead, an event is dated %v", lead, at)
+			}
+		}
+		status, err := operator.Status(t.Context())
+		check(t, err)
+		if lead != 0 && !strings.Contains(fmt.Sprint(status.Nodes), "time synchronization") {
+			t.Errorf("status says nothing of the clocks: %v", status.Nodes)
 		}
 	}
 }

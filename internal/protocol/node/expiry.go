@@ -31,13 +31,13 @@ func (n *Node) DateToken(t *access.Token, lifetimeMs uint64) error {
 	return nil
 }
 
-// expireTokens goes by the bounded clock, so that one machine whose clock is far ahead can't end every token.
+// expireTokens leaves a token that wrong clocks may have ended to the guards, which take it again once those are set right.
 func (n *Node) expireTokens(now time.Duration) {
 	if n.store.Leader() != n.host.ID() {
 		return
 	}
 	for i := range n.host.Map.Tokens.Live {
-		if t := &n.host.Map.Tokens.Live[i]; t.HasExpired(n.timeOfDay.bounded + now.Milliseconds()) {
+		if t := &n.host.Map.Tokens.Live[i]; t.ExpiresMs != 0 && n.timeOfDay.hasSurelyPassed(t.ExpiresMs, now) {
 			n.ChangeTokens(access.Change{Revoke: t.Serial, Descendants: access.KeepDescendants}, access.NoToken)
 		}
 	}
@@ -49,7 +49,7 @@ func (n *Node) describeExpiries(status *api.NodeStatus) {
 			continue
 		}
 		status.NextTokenExpiryMs = min(cmp.Or(status.NextTokenExpiryMs, t.ExpiresMs), t.ExpiresMs)
-		if t.HasExpired(n.timeOfDay.read().Add(timing.TokenExpiryNotice).UnixMilli()) {
+		if t.HasExpired(n.agreedTime().Add(timing.TokenExpiryNotice).UnixMilli()) {
 			status.Advice = append(status.Advice, fmt.Sprintf("token %q expires at %s", t.Name, time.UnixMilli(t.ExpiresMs).UTC().Format(time.RFC3339)))
 		}
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,36 +13,124 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// The time of day labels events, and ends the tokens that expire. Nothing else is decided by it.
+// The time of day labels events, ends the tokens that expire, and says where a leap lands.
 //
-// Times never go back within a shard, so one writer whose clock showed next year would hold
-// them there until then. A node therefore runs at most timing.ClockLead ahead of some other member.
+// A reading that is ahead does lasting harm: times never go back within a shard, and a revoked token stays so.
+// A node therefore goes by its own clock only within timing.ClockLead of the median of the members' clocks,
+// and otherwise by that median. If that jumps ahead, the node runs on from before the jump for timing.ClockJump.
 
 // timeOfDay keeps clocks as the Unix time, in milliseconds, at which the node's monotonic clock showed 0.
 type timeOfDay struct {
 	// read is World.TimeOfDay.
 	read func() time.Time
-	// own is this machine's clock as of the last tick, and bounded is what events get.
-	own, bounded int64
+	// own is this machine's clock as of the last tick, median is the members', and bounded is what the node goes by.
+	own, median, bounded int64
 	// fraction is what own has been rounded down by. Without it an event could seem older than its append.
 	fraction time.Duration
 	others   map[shardmap.NodeID]int64
+	sorted   []int64
+	// steady is what most members' clocks have shown since steadySince, which is 0 until most have been heard.
+	// jumpedAt is since when they have shown something else, or 0.
+	steady                int64
+	steadySince, jumpedAt time.Duration
 }
+
+func differ(a, b int64) bool { return max(a-b, b-a) > timing.ClockLead.Milliseconds() }
 
 func (c *timeOfDay) tick(now time.Duration, members []shardmap.Member) {
 	origin := c.read().Add(-now)
 	c.own = origin.UnixMilli()
 	c.fraction = origin.Sub(time.UnixMilli(c.own))
-	c.bounded = c.own
-	heard, latest := false, int64(0)
+	c.sorted = append(c.sorted[:0], c.own)
 	for _, m := range members {
-		if other, ok := c.others[m.ID]; ok && (!heard || other > latest) {
-			heard, latest = true, other
+		if other, heard := c.others[m.ID]; heard {
+			c.sorted = append(c.sorted, other)
 		}
 	}
-	if heard {
-		c.bounded = min(c.own, latest+timing.ClockLead.Milliseconds())
+	slices.Sort(c.sorted)
+	c.median = c.sorted[(len(c.sorted)-1)/2] // In a tie, the earlier clock does less harm.
+	c.bounded = c.own
+	if differ(c.own, c.median) {
+		c.bounded = c.median
 	}
+	if 2*len(c.sorted) > len(members) {
+		c.followJump(now)
+	}
+	if c.jumpedAt != 0 {
+		c.bounded = min(c.bounded, c.steady)
+	}
+}
+
+// followJump keeps steady with the median, but for a jump that has yet to last.
+func (c *timeOfDay) followJump(now time.Duration) {
+	switch {
+	case c.steadySince == 0 || c.jumpedAt != 0 && now-c.jumpedAt >= timing.ClockJump:
+		c.steadySince = now
+	case differ(c.median, c.steady):
+		c.jumpedAt = cmp.Or(c.jumpedAt, now)
+		return
+	}
+	c.steady = c.median
+	c.jumpedAt = 0
+}
+
+// steadyFor returns how long most members' clocks have run without a jump.
+func (c *timeOfDay) steadyFor(now time.Duration) time.Duration {
+	if c.steadySince == 0 || c.jumpedAt != 0 {
+		return 0
+	}
+	return now - c.steadySince
+}
+
+// hasSurelyPassed reports whether something may be destroyed because a Unix time in milliseconds is past.
+// A jump of the clocks, or a start with wrong ones, passes many times at once. So they
+// must have run through that time, or have run on for long enough to have been set right.
+func (c *timeOfDay) hasSurelyPassed(unixMs int64, now time.Duration) bool {
+	ago, steady := c.bounded+now.Milliseconds()-unixMs, c.steadyFor(now)
+	return ago >= 0 && (ago < steady.Milliseconds() || steady >= timing.ClockProof)
+}
+
+// problem says how the clocks disagree, or returns "".
+func (c *timeOfDay) problem() string {
+	switch {
+	case differ(c.own, c.median):
+		return "this machine's clock is " + describeSkew(c.own-c.median) + " the median of the members' clocks, which this node goes by instead: check their time synchronization"
+	case c.jumpedAt != 0:
+		return "most members' clocks have jumped, and are " + describeSkew(c.median-c.steady) + " their earlier time: check their time synchronization." +
+			" A jump ahead is followed once it has lasted for " + timing.ClockJump.String()
+	}
+	return ""
+}
+
+func describeSkew(ms int64) string {
+	skew := (time.Duration(ms) * time.Millisecond).Round(time.Second)
+	if skew < 0 {
+		return skew.Abs().String() + " behind"
+	}
+	return skew.String() + " ahead of"
+}
+
+// tickClocks logs a disagreement when it begins and ends, since it may be over before the problems are next logged.
+func (n *Node) tickClocks(now time.Duration) {
+	c := &n.timeOfDay
+	disagree := func() bool { return differ(c.own, c.median) || c.jumpedAt != 0 }
+	before := disagree()
+	c.tick(now, n.host.Map.Members)
+	switch {
+	case !before && disagree():
+		n.host.Log.Warn(c.problem())
+	case before && !disagree():
+		n.host.Log.Info("this machine's clock agrees with the members' clocks again")
+	}
+}
+
+// agreedTime returns the time of day that the node goes by.
+func (n *Node) agreedTime() time.Time {
+	c := &n.timeOfDay
+	if c.bounded == 0 {
+		return c.read()
+	}
+	return time.UnixMilli(c.bounded).Add(c.fraction + n.host.Now())
 }
 
 // ClockBase returns the bounded clock, or 0 before the first tick.
@@ -49,7 +138,7 @@ func (n *Node) ClockBase() int64 { return n.timeOfDay.bounded }
 
 // latest returns the clock that is furthest ahead, of those that the node has heard.
 func (c *timeOfDay) latest() int64 {
-	return slices.Max(slices.AppendSeq([]int64{c.own}, maps.Values(c.others)))
+	return slices.Max(slices.AppendSeq([]int64{c.own, c.steady}, maps.Values(c.others)))
 }
 
 // tell adds this machine's clock to a heartbeat.

@@ -1,0 +1,11 @@
+package timing
+
+import "time"
+
+// How far a node believes the members' wall clocks. See node/timeofday.go.
+const (
+	// ClockJump is how long a jump of most members' clocks must last before it is believed.
+	ClockJump = time.Minute
+	// ClockProof is how long the clocks must run on without a jump before a token is revoked whose expiry they did not run through.
+	ClockProof = 6 * time.Hour
+)
