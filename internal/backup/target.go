@@ -27,7 +27,7 @@ func claimTarget(ctx context.Context, c *client.Client, cluster client.Cluster, 
 		return 0, fmt.Errorf("this cluster already has %s: restore into a new one", found)
 	}
 	// The fences' tokens have no say, since any writer may name any number.
-	givenOut := shardmap.FloorAfterBackup(record.Offset(contents.lastOffset), contents.Began.Unix(), time.Now().Unix())
+	givenOut := shardmap.FloorAfterBackup(record.Offset(contents.lastOffset), record.Offset(contents.lead), contents.Began.Unix(), time.Now().Unix())
 	floor, err := c.BeginRestore(ctx, id, max(above, uint64(givenOut)), contents.Unconfirmed)
 	if err != nil {
 		return 0, whyUnclaimed(err)

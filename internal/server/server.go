@@ -189,13 +189,6 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	}
 	defer func() { err = superseded.note(err) }()
 
-	var settleCopy func()
-	if o := (origin{c.Dir, c.Log}); o.isCopy() {
-		settleCopy = o.renew
-	} else {
-		o.renew()
-	}
-
 	// The node goes on reading the archive while it hands over, after ctx has ended.
 	archiving, stopArchiving := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopArchiving()
@@ -242,7 +235,6 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		TimeOfDay: c.timeOfDay,
 		Archive:   archive,
 
-		SettleCopy: settleCopy,
 	})
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {

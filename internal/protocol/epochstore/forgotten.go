@@ -23,7 +23,7 @@ func (s *Store) hasPartedFrom(m *shardmap.Map) bool {
 	case own == nil || m == nil || m.Cluster != own.Cluster || m.History() != own.History():
 		return false
 	case m.HasLeaptOver(own.Recorded()):
-		s.err = fmt.Errorf("%w: `tideline vouch` was given for a disk that was old, and the cluster at %s has gone on without changes that this disk has."+
+		s.err = fmt.Errorf("%w: old disks were put back or vouched for, and the cluster at %s has gone on without changes that this disk has."+
 			" Acknowledged writes may be among them", ErrSuperseded, addresses(m.Members))
 		return true
 	}
@@ -33,7 +33,7 @@ func (s *Store) hasPartedFrom(m *shardmap.Map) bool {
 // noteWord remembers if a voter's restart check is passing only because its disk is vouched for.
 func (s *Store) noteWord() {
 	if self, _ := s.host.Map.Member(s.host.ID()); self.Voter && len(s.awaited()) > 0 && s.farewell == nil {
-		s.word = &peer.Word{Term: cmp.Or(s.fence, s.highestTerm()) + 1, UnixSeconds: s.host.VouchedAt}
+		s.word = &peer.Word{Term: cmp.Or(s.fence, s.highestTerm()) + 1, UnixSeconds: s.host.UnixSeconds()}
 		s.keepWord(s.word)
 	}
 }
@@ -73,10 +73,10 @@ func (s *Store) dueWord() *peer.Word {
 // its word with its vote, and appendCommand appends nothing while one is due, so the leap is ahead of every close.
 func (s *Store) proposeLeap() {
 	w := s.dueWord()
-	if w == nil || s.awaitsPromotion() {
+	if w == nil || s.awaitsPromotion() || !s.host.Map.MayLeapAt(s.host.UnixSeconds()) {
 		return
 	}
-	leap := s.withHandovers(shardmap.Command{LeapTo: shardmap.FloorAbove(w.UnixSeconds, 0), LeapSince: w.Term})
+	leap := s.withHandovers(shardmap.Command{LeapTo: shardmap.FloorAbove(s.host.UnixSeconds(), 0), LeapSince: w.Term})
 	err := s.raft.Propose(codec.Append(nil, leap))
 	if err == nil {
 		s.leaptIn = s.raft.BasicStatus().GetTerm()

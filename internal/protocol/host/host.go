@@ -19,10 +19,10 @@ type Host struct {
 	peer.Outbox
 	// Map is the newest map that the node knows, or nil until it is a member.
 	Map *shardmap.Map
-	// VouchedAt is the Unix time now, in seconds, once an operator has said that this boot's disk is not an old copy, or 0.
-	VouchedAt int64
-	// CopiedAt is the same while the disk is a copy, and some epoch from before that is open, or 0.
-	CopiedAt int64
+	// Vouched is set once an operator has said that this boot's disk is not an old copy.
+	Vouched bool
+	// TimeOfDay goes by most members' clocks.
+	TimeOfDay func() time.Time
 
 	Now   func() time.Duration
 	Rand  *rand.Rand
@@ -43,12 +43,15 @@ func (h *Host) ID() shardmap.NodeID { return h.From.Node }
 // Self returns the name that a segment would have for this node.
 func (h *Host) Self() shardmap.Replica { return h.From.Replica() }
 
+// UnixSeconds returns the time of day. It is never 0.
+func (h *Host) UnixSeconds() int64 { return max(1, h.TimeOfDay().Unix()) }
+
 // DiskDamaged reports whether the disk is known to have lost something, and is not yet mended.
 func (h *Host) DiskDamaged() bool { return h.Disk.Damage() != 0 }
 
 // DiskTrusted reports whether what the disk lacks may be taken as never written. An
 // operator can't know of damage beforehand, so damage overrules the operator's word.
-func (h *Host) DiskTrusted() bool { return h.VouchedAt != 0 && !h.DiskDamaged() }
+func (h *Host) DiskTrusted() bool { return h.Vouched && !h.DiskDamaged() }
 
 // ToNode returns the envelope to put messages for a member in, this node included.
 func (h *Host) ToNode(id shardmap.NodeID, lane peer.Lane) *peer.Envelope {

@@ -54,7 +54,11 @@ func (s *Session) raiseFloor(r *api.Request) {
 	case s.node.host.Map.IsAbove(floor):
 		s.Send(&api.Response{Id: r.Id, Next: uint64(floor)})
 	default:
-		s.propose(shardmap.Command{Floor: floor})
+		raise := shardmap.Command{Floor: floor}
+		if s.node.host.Map.ClusterVersion() >= api.ClusterVersion4 {
+			raise.LeadAt = r.Admin.UnixSeconds
+		}
+		s.propose(raise)
 		s.fail(r, api.Code_RETRY, "some shards have yet to go on above the floor")
 	}
 }

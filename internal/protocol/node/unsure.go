@@ -42,7 +42,7 @@ func (s *shard) mayHaveGoneBack(revision uint64) bool {
 
 // doubtsHead reports whether lost records may have had later events of a stream, so that a stale condition would hold.
 func (s *shard) doubtsHead(h head) bool {
-	return s.doubtsState() && s.Info().Lost.Overlaps(record.Range{From: h.next, To: s.Next()})
+	return s.doubtsState() && s.Info().HasLoss(record.Range{From: h.next, To: s.Next()})
 }
 
 // isUnsureValue is also true, for good, of a value that an unsure record wrote.

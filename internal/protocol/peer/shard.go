@@ -83,7 +83,7 @@ type Sealed struct {
 	Ready bool `cbor:"5,keyasint,omitempty"`
 	// Trusted means that the sender's disk has all that the epoch's replica synced, by its machine's note or an operator's word.
 	Trusted bool `cbor:"6,keyasint,omitempty"`
-	// DoubtedAt is a Unix time of this boot, in seconds, if the disk has no proof, and is vouched for or known to be a copy.
+	// DoubtedAt is a Unix time of this boot, in seconds, if the replica has restarted, and its disk has no proof. Only 0.4.0 goes by its value.
 	DoubtedAt int64 `cbor:"211,keyasint,omitempty"`
 	// Damaged is as in RaftStatus, and LostRecords means that the sender's log of records was hit.
 	Damaged     bool `cbor:"65,keyasint,omitempty"`

@@ -20,6 +20,9 @@ func (s *Shard) proposeClose() {
 	if len(replicas) < 2 {
 		return
 	}
+	if s.leapTo() != 0 && !s.log.Map.MayLeapAt(s.log.UnixSeconds()) {
+		return
+	}
 	s.require(r.safe(), "a close is proposed only when its tail is on two disks")
 	s.countReplicas(replicas)
 	if len(s.log.closes) == 0 {

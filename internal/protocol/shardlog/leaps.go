@@ -9,12 +9,16 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// leapTo returns where the shard must go on because the replies rest on an operator's word or on copies, or 0. See shardmap/leaps.go.
+// leapTo returns where the shard must go on because the replies rest on disks that may be old, or 0. See shardmap/leaps.go.
+// It goes by this node's time of day, since one that answered may not yet have heard the other members' clocks.
 func (s *Shard) leapTo() record.Offset {
 	if s.log.Map.ClusterVersion() < api.ClusterVersionCertain {
 		return 0
 	}
-	return leapAfter(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has)
+	if !mayEndTooEarly(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has) {
+		return 0
+	}
+	return shardmap.FloorAbove(s.log.UnixSeconds(), 0)
 }
 
 // hasSealedWriter reports whether knownCommit includes the writer's own commit point, which is then final.
@@ -23,22 +27,18 @@ func (s *Shard) hasSealedWriter() bool {
 		slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
 }
 
-// leapAfter takes ChooseEnd's arguments. One doubted disk is enough, since the other with a record may be lost.
-func leapAfter(segment shardmap.Segment, committed record.Offset, replies []Reply, isMember func(shardmap.NodeID) bool) (floor record.Offset) {
+// mayEndTooEarly takes ChooseEnd's arguments. One doubted disk is enough, since the other with a record may be lost.
+func mayEndTooEarly(segment shardmap.Segment, committed record.Offset, replies []Reply, isMember func(shardmap.NodeID) bool) bool {
+	if !slices.ContainsFunc(replies, func(r Reply) bool { return r.DoubtedAt != 0 }) {
+		return false
+	}
 	unvouched := slices.Clone(replies)
 	for i, reply := range unvouched {
-		if reply.DoubtedAt != 0 {
-			floor, unvouched[i].Trusted = max(floor, shardmap.FloorAbove(reply.DoubtedAt, 0)), false
-		}
+		unvouched[i].Trusted = reply.Trusted && reply.DoubtedAt == 0
 	}
-	if floor == 0 {
-		return 0
-	}
-	// Every disk is not enough, since the map too may be only as good as that word.
-	if _, evidence := ChooseEnd(segment, committed, unvouched, isMember); evidence == AllButOne || evidence == TheWriter {
-		return 0
-	}
-	return floor
+	// Every disk is not enough, since all may be old, and the map with them.
+	_, evidence := ChooseEnd(segment, committed, unvouched, isMember)
+	return evidence != AllButOne && evidence != TheWriter
 }
 
 // LeaptOver says so if this disk has records beyond an end that rests on an operator's word, or returns "". It looks at the leaps

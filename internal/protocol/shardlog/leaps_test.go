@@ -23,8 +23,8 @@ func TestAnEndThatRestsOnOneCopyLeaps(t *testing.T) {
 	} {
 		replicas := []shardmap.Replica{running(1, 12).From, running(2, 12).From, running(3, 12).From}
 		segment := shardmap.Segment{Start: 10, Replicas: replicas[:test.replicas]}
-		if floor := leapAfter(segment, 0, test.replies, isMember); (floor != 0) != test.leaps {
-			t.Errorf("%s: the floor is %d", test.name, floor)
+		if leaps := mayEndTooEarly(segment, 0, test.replies, isMember); leaps != test.leaps {
+			t.Errorf("%s: the shard leaps: %t", test.name, leaps)
 		}
 	}
 }

@@ -58,8 +58,8 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 			Trusted: s.log.DiskTrusted() || s.isProvedIn(at.Epoch),
 			Damaged: s.log.DiskDamaged(),
 		}
-		if since := max(s.log.VouchedAt, s.log.CopiedAt); since != 0 && !current && !s.isProvedIn(at.Epoch) {
-			sealed.DoubtedAt = since
+		if !current && !s.isProvedIn(at.Epoch) {
+			sealed.DoubtedAt = s.log.UnixSeconds() // Nothing on a disk tells a restart from a snapshot that was put back.
 		}
 		sealed.LostRecords = s.log.Disk.LostRecords()
 		sealed.Sure = current || s.foundEpoch != 0 && s.foundEpoch <= at.Epoch

@@ -11,7 +11,7 @@ import (
 // map or a backup may lack tokens that were given out since, and skipping a fixed distance could land
 // below those. Only the operator's clock, or the operator, can know of them. So a recovery, an accepted
 // loss and a restore each raise the map's Floor, which rises faster with the time of day than a shard is
-// written, and numbers go on from there. With a clock that is behind them, the fixed distances apply.
+// written, and numbers go on from there, or from as far beyond it as they have been before (lead.go).
 const (
 	floorOrigin    = 1_767_225_600 // The start of 2026.
 	floorPerSecond = 1 << 22       // This keeps numbers exact in JSON for 68 years.
@@ -20,8 +20,9 @@ const (
 // Offsets up to clockSlack beyond a clock's floor are with that clock: another second, or another machine, explains them.
 // They skip only a little, since whatever gets ahead of the time of day is above a later floor.
 //
-// Offsets that are further ahead skip fixed distances. Each is beyond several of those that it may have forgotten:
-// a recovery beyond leaps, and a restore beyond both.
+// Offsets are further ahead than the clock and the lead only if the clocks are behind, or the map or the backup is from
+// before the lead was noted, as any of cluster version 3 is. They skip fixed distances. Each is beyond several of those
+// that it may have forgotten: a recovery beyond leaps, and a restore beyond both.
 const (
 	clockSlack      = 64 * floorPerSecond
 	recoveryIfAhead = 4 * leapCycle
@@ -34,10 +35,10 @@ func isAhead(offset, clock record.Offset) bool {
 }
 
 // FloorAfterBackup returns an offset above any that a cluster has given out since a backup, whose highest is last.
-// The times are Unix seconds.
-func FloorAfterBackup(last record.Offset, taken, now int64) record.Offset {
+// lead is that cluster's, and the times are Unix seconds.
+func FloorAfterBackup(last, lead record.Offset, taken, now int64) record.Offset {
 	const margin = 2 * floorPerSecond // For a leap or a recovery in this very second.
-	then, clock := FloorAbove(min(taken, now), 0), FloorAbove(now, 0)
+	then, clock := FloorAbove(min(taken, now), 0)+lead, FloorAbove(now, 0)+lead
 	if isAhead(last+margin, then) {
 		last += restoreIfAhead
 	}
@@ -45,10 +46,10 @@ func FloorAfterBackup(last record.Offset, taken, now int64) record.Offset {
 }
 
 // ClockPasses returns the Unix second from which a recovery goes on from the clock, and skips no fixed distance, if a restore
-// has taken a shard from a floor to an end. It returns 0 if that floor is ahead of the clock, so that no wait would help.
+// has taken a shard from a floor to an end. A floor that is ahead of the clock has given the cluster its lead.
 func ClockPasses(floor, end record.Offset, now int64) int64 {
 	if isAhead(floor, FloorAbove(now, 0)) {
-		return 0
+		return now + int64((end-floor+floorPerSecond/2)/floorPerSecond)
 	}
 	return floorOrigin + int64((end+floorPerSecond/2)/floorPerSecond) + 1
 }

@@ -52,6 +52,9 @@ func (m *Map) moveHorizon(s *Shard) {
 	s.floors = m.floorsOf(s)
 	s.prune(s.Base())
 	s.dropExpiredVolumes()
+	if m.ClusterVersion() >= api.ClusterVersion4 {
+		s.dropOldLeaps()
+	}
 }
 
 func (m *Map) floorsOf(s *Shard) record.Floors {

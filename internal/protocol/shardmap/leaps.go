@@ -7,8 +7,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// An end that rests on an operator's word, or on copied directories, is too early if those were old, and the map may
-// then lack later epochs too.
+// An end that rests on disks without a proof, as after a power cut or `tideline vouch`, is too early if those were
+// old, and the map may then lack later epochs too.
 // So the shard leaps over every offset and epoch that may have been given out. Readers pass a leap in
 // silence, since as a rule nothing is lost. But a cursor, a state or a map from inside one proves that something is.
 //
@@ -28,11 +28,11 @@ type Leap struct {
 	Exact bool `cbor:"7,keyasint,omitempty"`
 }
 
-// leapCycle is three days of the clock's floor. That much of a clock which is behind the offsets goes into a leap, so
-// that two leaps from one end land apart. The whole of it would soon use up the numbers that are exact in JSON.
+// leapCycle is three days of the clock's floor. Where the map lacks the offsets' lead (lead.go), that much of the clock goes into
+// a leap, so that two leaps from one end land apart. The Raft logs of cluster version 3 replay through it too.
 const leapCycle = 1 << 40
 
-// landing returns where a leap from an end goes, given the clock's floor.
+// landing returns where a leap from an end goes, given the clock's floor with the lead.
 func landing(end, clock record.Offset) record.Offset {
 	if isAhead(end, clock) {
 		return end + guessedOffsets + clock%leapCycle
@@ -43,8 +43,10 @@ func landing(end, clock record.Offset) record.Offset {
 
 // awaitLeap has the next close that may skip anything go beyond the floor that c names.
 func (s *Shard) awaitLeap(c Close) {
-	s.SkipTo, s.WillLeap = max(s.SkipTo, landing(c.End, c.LeapTo)), true
-	s.SkipToEpoch = max(s.SkipToEpoch, c.Epoch+guessedEpochs, record.Epoch(c.LeapTo))
+	clock := c.LeapTo + s.Lead
+	s.WillLeap = true
+	s.SkipTo = max(s.SkipTo, landing(c.End, clock))
+	s.SkipToEpoch = max(s.SkipToEpoch, c.Epoch+guessedEpochs, record.Epoch(clock))
 }
 
 // leapAll has every shard end its open epoch, and leap.
@@ -88,6 +90,37 @@ func (m *Map) partEpochs() {
 	}
 }
 
+// lastLanding returns where the shard's last leap has landed or is about to, or 0.
+func (s *Shard) lastLanding() record.Offset {
+	switch {
+	case s.WillLeap:
+		return s.SkipTo
+	case len(s.Leaps) > 0:
+		return s.Leaps[len(s.Leaps)-1].Offsets.To
+	}
+	return 0
+}
+
+// dropOldLeaps keeps the map from growing with each restart of the cluster. Every cursor below the base gets a resync in any case,
+// unless only skipped offsets lie between them. The last leap stays for HasLeaptOver.
+func (s *Shard) dropOldLeaps() {
+	base := s.Horizon
+	if s.Remembered != nil {
+		base = min(base, s.Remembered.From) // Base may be higher, but only by way of Lost, which changes here.
+	}
+	for len(s.Leaps) > 1 && s.Leaps[0].Offsets.To <= base {
+		s.Leaps = s.Leaps[1:]
+	}
+	// A skip that adjoins a loss stays, since positions after the loss are known by where both end.
+	for _, void := range s.Skipped {
+		if void.To < base && slices.Contains(s.Lost, void) {
+			isVoid := func(r record.Range) bool { return r == void }
+			s.Skipped = slices.DeleteFunc(slices.Clone(s.Skipped), isVoid)
+			s.Lost = slices.DeleteFunc(slices.Clone(s.Lost), isVoid)
+		}
+	}
+}
+
 // LeapOver returns the leap that a cursor or a state is inside, if any. It has then passed records that the shard lacks.
 func (s *Shard) LeapOver(next record.Offset) (Leap, bool) {
 	for _, leap := range s.Leaps {
@@ -114,7 +147,10 @@ func (m *Map) HasLeaps() bool {
 func (m *Map) HasLeaptOver(other *Map) bool {
 	for id, s := range m.Shards[:min(len(m.Shards), len(other.Shards))] {
 		theirs := other.Shards[id]
-		for _, l := range s.Leaps[min(len(s.Leaps), len(theirs.Leaps)):] {
+		for _, l := range s.Leaps {
+			if l.Offsets.To <= theirs.lastLanding() {
+				continue // It has that leap, or has dropped it. Or else its own is the later, and m is the one that was forgotten.
+			}
 			tooNew := other.Version >= l.Version || other.Term > l.Term || other.Term < l.Term && l.TermBegan != 0 && other.Version >= l.TermBegan
 			if open := theirs.Open().Epoch; tooNew || l.Ended < open && open < l.Resumed {
 				return true

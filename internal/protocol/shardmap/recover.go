@@ -42,8 +42,9 @@ func scatter(history uint64) uint64 { return history % (floorPerSecond / 2) }
 func (m *Map) Recover(r Recovery) *Map {
 	m = m.atLeast(api.ClusterVersionCertain)
 	next := m.branch(r.History)
-	// The lost store may have gone on from the old Floor, and skipped fixed distances since.
-	if next.Floor = floorAt(r.UnixSeconds); isAhead(record.Offset(m.Floor), record.Offset(next.Floor)) {
+	// If the map lacks its lead, the lost store may have gone on from the old Floor, and skipped fixed distances since.
+	next.Floor = m.floorAt(r.UnixSeconds)
+	if isAhead(record.Offset(m.Floor), record.Offset(next.Floor)) {
 		next.Floor = m.Floor + recoveryIfAhead
 	} else if next.Floor <= m.Floor {
 		next.Floor = m.Floor + 2*guessedOffsets
@@ -75,6 +76,7 @@ func (m *Map) Recover(r Recovery) *Map {
 	if r.Above != 0 {
 		next.raiseFloor(record.Offset(r.Above + 1)) // For the shards that end on no guess.
 	}
+	next.noteLead(r.UnixSeconds)
 	next.awaitConfirmation(r.History)
 	next.cancelDrains()
 	next.cover()

@@ -91,6 +91,8 @@ type Shard struct {
 	SkipToEpoch record.Epoch `cbor:"211,keyasint,omitempty"`
 	WillLeap    bool         `cbor:"212,keyasint,omitempty"`
 	Leaps       []Leap       `cbor:"213,keyasint,omitempty"`
+	// Lead is how far the cluster's offsets have been ahead of the clock. It needs api.ClusterVersion4: see lead.go.
+	Lead record.Offset `cbor:"270,keyasint,omitempty"`
 	// Abandoned is an epoch that an operator lets close though its end can't be known.
 	Abandoned record.Epoch `cbor:"8,keyasint,omitempty"`
 	// RebuiltIn is the epoch that was open when the map was last rebuilt. The lost store may have closed it.
@@ -120,6 +122,11 @@ func (s *Shard) Open() Segment { return s.Segments[len(s.Segments)-1] }
 // ReplayFrom returns the first offset that can be read with the map alone. A replica
 // whose state is below it needs a newer checkpoint.
 func (s *Shard) ReplayFrom() record.Offset { return max(s.WholeFrom(), s.Start()) }
+
+// HasLoss reports whether any offset of a range was given up, and not just skipped.
+func (s *Shard) HasLoss(r record.Range) bool {
+	return slices.ContainsFunc(s.Skipped.Gaps(r), s.Lost.Overlaps)
+}
 
 // LostOrUnsure returns both kinds of offset as one set. A loss follows each range that is unsure.
 func (s *Shard) LostOrUnsure() record.Ranges {

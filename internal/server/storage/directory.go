@@ -12,9 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// LogFiles matches the files of records, within a data directory.
-const LogFiles = logDir + "/*" + logSuffix
-
 // Reasons for which Open refuses a directory.
 var (
 	ErrInUse   = errors.New("in use by another process")
