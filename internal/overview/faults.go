@@ -56,7 +56,10 @@ func nodeProblems(nodes []*api.NodeSummary) (found []*api.Problem) {
 
 func faultProblem(n *api.NodeSummary) string {
 	outcome := "its shards stay, because moving them wouldn't help or the cluster can't spare the node"
-	if n.Relieved {
+	switch {
+	case n.Relieved && n.Writes > 0:
+		outcome = fmt.Sprintf("other nodes take over its shards until it is well again, but it still writes %d", n.Writes)
+	case n.Relieved:
 		outcome = "other nodes write its shards until it is well again"
 	}
 	return fmt.Sprintf("%s has a fault (%s): %s", n.Address, Health(n), outcome)

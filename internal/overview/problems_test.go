@@ -156,6 +156,14 @@ func TestHealthIsTheLeadersOpinion(t *testing.T) {
 	expectProblems(t, s, "c has a fault (slow disk for 12s): other nodes write its shards")
 }
 
+func TestARelievedNodeIsNotSaidToHaveNoShardsWhileItWritesSome(t *testing.T) {
+	s := fiveInThreeZones()
+	writer := s.Nodes[0].Members[0]
+	writer.Fault = "slow network"
+	writer.Relieved = true
+	expectProblems(t, s, "but it still writes 1")
+}
+
 func TestAdviceOnTwoAbsentNodesSaysWhatLosesData(t *testing.T) {
 	for _, leader := range []string{"a", ""} {
 		s := fiveInThreeZones()

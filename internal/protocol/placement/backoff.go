@@ -65,11 +65,10 @@ func (b Backoff) probation() time.Duration { return b.doubled(timing.Probation) 
 // doubled doubles d for each strike after the first.
 func (b Backoff) doubled(d time.Duration) time.Duration { return d << max(b.strikes-1, 0) }
 
-// mayLeaveSlowWriter reports whether a whole probation has passed since the last strike.
-// One for a slow follower left the shard's load where it was, so it counts only once the shard
-// has left a slow writer. Otherwise the two kinds of strike could follow each other without rest.
+// mayLeaveSlowWriter damps the moves of a shard that has left a slow writer, since its own load may be what makes each writer slow.
+// It then waits a whole probation from its last strike of any kind, or the kinds could follow each other without rest.
 func (b Backoff) mayLeaveSlowWriter(now time.Duration) bool {
-	return b.strikes == 0 || (b.struckFor == shardmap.FollowerSlow && !b.leftSlowWriter) || now-b.struckAt >= b.probation()
+	return !b.leftSlowWriter || now-b.struckAt >= b.probation()
 }
 
 // ProbationLeft returns how much longer a member must be well before it may be given a

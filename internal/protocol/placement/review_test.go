@@ -63,7 +63,9 @@ type situation struct {
 	idleFor time.Duration
 	// leftBehind is said of the last follower, and struck of a shard that had to leave a moment ago.
 	leftBehind, struck bool
-	began              shardmap.Reason
+	// leftSlowWriter is like struck, with a slow writer for the reason.
+	leftSlowWriter bool
+	began          shardmap.Reason
 }
 
 func (s situation) build() (*Cluster, Shard) {
@@ -88,6 +90,9 @@ func (s situation) build() (*Cluster, Shard) {
 	shard := Shard{Shard: &shardmap.Shard{Homes: []shardmap.NodeID{1, 2, 3}, Epochs: shardmap.Epochs{Segments: []shardmap.Segment{open}}}}
 	if s.struck {
 		shard.Backoff.Note(shardmap.WriterUnreachable, now)
+	}
+	if s.leftSlowWriter {
+		shard.Backoff.Note(shardmap.WriterSlow, now)
 	}
 	shard.Writing = open.Writer().Node == s.self
 	for i, r := range open.Replicas[1:] {
@@ -126,7 +131,8 @@ func TestReview(t *testing.T) {
 		{"or there is no other", situation{self: 2, nodes: "z...", replicas: "12"}, Change{Reason: shardmap.WriterUnreachable}},
 		{"a slow writer", situation{self: 2, nodes: "s...", replicas: "123"}, Change{Reason: shardmap.WriterSlow}},
 		{"is not replaced by another", situation{self: 2, nodes: "ss..", replicas: "123"}, Change{}},
-		{"nor in a shard that has just moved", situation{self: 2, nodes: "s...", replicas: "123", struck: true}, Change{}},
+		{"nor in a shard that has just left one", situation{self: 2, nodes: "s...", replicas: "123", leftSlowWriter: true}, Change{}},
+		{"but in one that moved for another fault", situation{self: 2, nodes: "s...", replicas: "123", struck: true}, Change{Reason: shardmap.WriterSlow}},
 		{"a writer with a slow disk stays", situation{self: 2, nodes: "k...", replicas: "123"}, Change{}},
 		{"a full writer", situation{self: 2, nodes: "f...", replicas: "123"}, Change{Reason: shardmap.WriterDiskFull}},
 		{"whose followers are full too", situation{self: 1, nodes: "fff..", replicas: "123"}, Change{Reason: shardmap.WriterDiskFull, Wait: 3 * timing.Stagger}},

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
@@ -35,9 +34,6 @@ func TestShardsSoonLeaveANodeThatLosesPacketsJustAfterAnother(t *testing.T) {
 
 // The cuts earn strikes for the shards that the other node follows, though they say nothing of those shards' load.
 func TestShardsLeaveANodeThatLosesPacketsAfterAnotherWasCutOff(t *testing.T) {
-	if knownbug.Expect(t, "lossy-node-keeps-recently-moved-shards", `the lossy node still writes`) {
-		return
-	}
 	losePacketsAfterCuts(t, 4)
 }
 
