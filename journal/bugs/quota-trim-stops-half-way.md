@@ -6,6 +6,6 @@
 
 **Fix.** Once a writer has been told of a trim, the round lasts until every writer that reports for it has been told too (`halfDone` in `quota/round.go`). A writer that falls silent holds it for no longer than its report counts, which is 2 s.
 
-**Cost.** If streams are deleted just as a trim begins, the later writers still give up their part of it.
+**Cost.** If streams were deleted just as a trim began, the later writers still gave up their part of it. [A deletion now calls it off](deletion-comes-too-late-for-a-trim.md).
 
 **Test.** `TestEveryWriterTakesItsPartOfATrim`. Of 1,000 seeds, 86 failed without the fix, and the worst left 99.9%. None fails with it, and the test keeps the first 200.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -72,8 +73,24 @@ type StreamQuery struct {
 	Range         record.Range
 	Limit         int
 	// Rough lets Sizes count all of a long history's records as the namespace's, and so read nothing.
-	Rough   bool
-	Removal *record.Removal
+	Rough bool
+	// RoundUp has Sizes err on the high side, where it doesn't count exactly.
+	RoundUp bool
+	// Uncommitted has records that the disk holds from beyond their epochs' closed ends. Sizes leaves them out.
+	Uncommitted []record.Stretch
+	Removal     *record.Removal
+}
+
+// IsUncommitted reports whether a record is among Uncommitted.
+func (q *StreamQuery) IsUncommitted(e record.Entry) bool {
+	return slices.ContainsFunc(q.Uncommitted, func(s record.Stretch) bool {
+		return s.Epoch == e.Epoch && s.Range.From <= e.Offset && e.Offset < s.Range.To
+	})
+}
+
+// MayHaveUncommitted reports whether any of Uncommitted lies in a range of offsets.
+func (q *StreamQuery) MayHaveUncommitted(r record.Range) bool {
+	return slices.ContainsFunc(q.Uncommitted, func(s record.Stretch) bool { return s.Range.From < r.To && r.From < s.Range.To })
 }
 
 // Spread adds to sizes, which is an answer to Sizes, the part of a stream's events that counts. They have

@@ -73,6 +73,7 @@ func (s *Shard) sizes(q disk.StreamQuery, done func(parts []sizedPart, ok bool))
 		}
 	}
 	evicted, local := s.splitAtEviction(q)
+	local.Uncommitted = s.uncommitted(local.Range)
 	s.all.Disk.Sizes(local, func(onDisk []uint64) {
 		var archived []uint64
 		var err error
@@ -92,4 +93,16 @@ func (s *Shard) sizes(q disk.StreamQuery, done func(parts []sizedPart, ok bool))
 			archive.Go(func() { archived, err = archive.Sizes(of, evicted) }, finish)
 		}
 	})
+}
+
+// uncommitted returns the records in a range that the disk holds from beyond their epochs' closed ends, as after its writer crashed.
+func (s *Shard) uncommitted(r record.Range) (found []record.Stretch) {
+	for _, held := range s.all.Disk.HeldFrom(s.ID, 0) {
+		end, known := startAfter(s.Info(), s.index, held.Epoch)
+		beyond := held.Range.Within(record.Range{From: max(r.From, end), To: r.To})
+		if known && end < r.To && beyond.From < beyond.To {
+			found = append(found, record.Stretch{Epoch: held.Epoch, Range: beyond})
+		}
+	}
+	return found
 }

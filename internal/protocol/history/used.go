@@ -22,6 +22,10 @@ type tally struct {
 	series
 	// stale is set if the disk should be asked again, estimated while its answer is in the series, and rough if that may count any record.
 	stale, measuring, estimated, rough bool
+	// roundedUp is set if the last estimate was asked to err on the high side.
+	roundedUp bool
+	// removedAt is when a trim or a deletion of one of its streams was last applied.
+	removedAt time.Duration
 	// No estimate is made before measureAt, nor before exactUntil, since a quota needs better.
 	measureAt, exactUntil time.Duration
 	// The last recount ran from measuredAt to recountedAt, and covered the records below measuredTo.
@@ -45,7 +49,9 @@ func (s *Shard) Count(e record.Entry) {
 	all := s.talliesAt(e.Offset)
 	if all.next++; e.Record.Kind() != record.Event {
 		if e.Record.RemovesEvents() {
-			all.each[all.floors.Index(e.Record.Name())].stale = true
+			t := all.each[all.floors.Index(e.Record.Name())]
+			t.stale = true
+			t.removedAt = s.all.Now()
 		}
 		return
 	}
@@ -91,17 +97,29 @@ func (all *tallies) regroup(floors record.Floors) {
 
 // UsedFrom returns about how many bytes of records a namespace's retained events take in the shard, from an offset on. It takes
 // the prefix of one of the floors. known is unset on a node that is no replica, and until the disk has been measured.
-func (s *Shard) UsedFrom(prefix string, from record.Offset) (bytes uint64, known bool) {
+// With roundUp an estimate errs on the high side: one that is too low would never start the exact count that a trim needs.
+func (s *Shard) UsedFrom(prefix string, from record.Offset, roundUp bool) (bytes uint64, known bool) {
 	t, floor := s.tallyOf(prefix)
 	if t == nil {
 		return 0, false
 	}
 	from = max(from, floor)
 	known = t.samples[0].offset <= from
-	if (!known || t.stale) && !t.measuring && s.all.Now() >= max(t.measureAt, t.exactUntil) {
+	outdated := t.stale || t.estimated && t.roundedUp != roundUp
+	if (!known || outdated) && !t.measuring && s.all.Now() >= max(t.measureAt, t.exactUntil) {
+		t.roundedUp = roundUp
 		s.measure(t, floor)
 	}
 	return t.from(from), known
+}
+
+// RemovedAt returns when a trim or a deletion last took events from a namespace in the shard, or 0 if this replica knows of none.
+func (s *Shard) RemovedAt(prefix string) time.Duration {
+	t, _ := s.tallyOf(prefix)
+	if t == nil {
+		return 0
+	}
+	return t.removedAt
 }
 
 func (s *Shard) tallyOf(prefix string) (t *tally, floor record.Offset) {
@@ -134,6 +152,7 @@ func (s *Shard) measure(t *tally, floor record.Offset) {
 	next, total, began := s.tallies.next, t.total, s.all.Now()
 	q := disk.StreamQuery{Shard: s.ID, Prefix: t.prefix, Range: record.Range{From: min(floor, next), To: next}, Limit: 2 * samplesPerTally, Removal: s.Hidden()}
 	q.Rough = s.mayCountRoughly()
+	q.RoundUp = t.roundedUp
 	t.measuring, t.stale, t.rough = true, false, q.Rough
 	s.all.Sync(func() {
 		_, local := s.splitAtEviction(q)

@@ -20,11 +20,14 @@ type quotas struct {
 }
 
 // UsedFrom implements quota.Shard.
-func (s *shard) UsedFrom(entry string, from record.Offset) (uint64, bool) {
-	return s.History.UsedFrom(entry, from)
+func (s *shard) UsedFrom(entry string, from record.Offset, roundUp bool) (uint64, bool) {
+	return s.History.UsedFrom(entry, from, roundUp)
 }
 
-// Cuts implements quota.Shard.
+// RemovedAt implements quota.Shard.
+func (s *shard) RemovedAt(entry string) time.Duration { return s.History.RemovedAt(entry) }
+
+// CountExactly implements quota.Shard.
 func (s *shard) CountExactly(entry string, r record.Range) history.Count {
 	return s.History.CountExactly(entry, r)
 }

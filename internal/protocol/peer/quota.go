@@ -34,6 +34,8 @@ type Use struct {
 	Uncounted int `cbor:"7,keyasint,omitempty"`
 	// Believed is one more than what the writer takes the namespace to hold in all, or 0 if it has yet to learn that.
 	Believed uint64 `cbor:"8,keyasint,omitempty"`
+	// Outdated says that a trim or a deletion has since removed some of what Newer counts. A leader of release 0.4.0 ignores it.
+	Outdated bool `cbor:"9,keyasint,omitempty"`
 }
 
 // UseTotals answers a UseReport.

@@ -75,6 +75,8 @@ type shardLadder struct {
 	ladder
 	part
 	cuts []history.Cut
+	// countedAt is a moment at which the shard had all that the cuts count.
+	countedAt time.Duration
 }
 
 // countLadders gives a namespace's survey the ladder of each shard that this node writes.
@@ -106,7 +108,7 @@ func (m *Meter) countLadders(a *Account, now time.Duration, sm *shardmap.Map, sh
 			if v.counted[p] = true; len(cuts) < 2 {
 				continue
 			}
-			l := shardLadder{ladder{0}, p, cuts}
+			l := shardLadder{ladder{0}, p, cuts, count.At}
 			for i := len(cuts) - 1; i > 0; l.ladder = append(l.ladder, cuts[i].Bytes) {
 				age := ageOfRung(len(l.ladder))
 				older := m.timeline.reached(l.shard, now, age)

@@ -41,7 +41,7 @@ func (a *Account) measure(sm *shardmap.Map, shards []Shard) {
 			if a.Trims() { // What has been given up only waits for a checkpoint.
 				from = sm.Shards[id].AgedIn(entry)
 			}
-			used, known := s.UsedFrom(table[entry].Prefix, from)
+			used, known := s.UsedFrom(table[entry].Prefix, from, a.Trims())
 			sum.bytes, counted = sum.bytes+used, counted && known
 		}
 		if sum.known = sum.known && counted; counted {

@@ -16,8 +16,10 @@ type Shard interface {
 	// Serving reports whether this node is its writer.
 	Serving() bool
 	Applied() record.Offset
-	// UsedFrom estimates the bytes of an entry's retained events from an offset on.
-	UsedFrom(entry string, from record.Offset) (bytes uint64, known bool)
+	// UsedFrom estimates the bytes of an entry's retained events from an offset on. With roundUp it errs on the high side.
+	UsedFrom(entry string, from record.Offset, roundUp bool) (bytes uint64, known bool)
+	// RemovedAt is when a stream of the entry was last trimmed or deleted.
+	RemovedAt(entry string) time.Duration
 	// CountExactly counts those in a range.
 	CountExactly(entry string, r record.Range) history.Count
 	// TimeOfDay is by the clock that its events are stamped with.
@@ -41,7 +43,9 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 	m.measureSome(sm, shards)
 	gap := timing.UseReportGap
 	for _, a := range m.limited {
-		if m.review(a, now, sm); a.awaitsTotal() {
+		m.review(a, now, sm)
+		outdated := a.survey.noteRemovals(sm, shards)
+		if outdated || a.awaitsTotal() {
 			gap = 0
 		}
 	}
@@ -72,6 +76,7 @@ func (m *Meter) Sweep(now time.Duration, sm *shardmap.Map, shards []Shard) *peer
 			if use.Bytes, use.Counting = bytes, !known; a.survey.asked {
 				m.countLadders(a, now, sm, shards)
 				use.Newer, use.Round, use.Recounting = a.survey.sum, a.survey.round, !a.survey.complete
+				use.Outdated = a.survey.outdated
 			}
 		}
 	}

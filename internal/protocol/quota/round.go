@@ -13,6 +13,11 @@ import (
 // Exact counts from different moments can add up to more than there ever was: one writer counts a stream
 // that is then deleted, and another counts the stream that follows it. So the leader begins a round at some
 // moment, and each writer counts only events that it had before that moment and still has after it.
+//
+// A deletion after a writer's count may have made room, so it calls the round off. Where streams are deleted all the
+// time that would stop all trimming, so a round that follows maxCalledOff such rounds stands.
+
+const maxCalledOff = 2
 
 // A round is the leader's side of that, for one namespace. The zero round is none.
 type round struct {
@@ -23,6 +28,26 @@ type round struct {
 	keep   float64
 	// told has the keep that each writer was last sent.
 	told map[shardmap.NodeID]float64
+	// outdated is set once a writer has said so of its count, and follows is how many rounds in a row before this one were.
+	outdated bool
+	follows  int
+}
+
+func (r *round) isCalledOff() bool { return r.outdated && r.follows < maxCalledOff }
+
+// noteRemovals has the rounds whose counts are outdated trim nothing more.
+func (r *rounds) noteRemovals(reports []heardReport, index int) {
+	for i := range reports {
+		if of := r.of(&reports[i], index); of != nil && reports[i].Uses[index].Outdated {
+			of.outdated = true
+		}
+	}
+	if r.last.outdated {
+		r.present.follows = r.last.follows + 1
+	}
+	if r.last.isCalledOff() {
+		r.last.keep = 0
+	}
 }
 
 // rounds has a namespace's present round, and the last, whose result some writers have yet to hear.
@@ -30,6 +55,7 @@ type rounds struct{ present, last round }
 
 // advance adds up the ladders that the reports have for the namespace with this index, and begins the next round once all are in.
 func (r *rounds) advance(now time.Duration, quota uint64, reports []heardReport, index int) {
+	r.noteRemovals(reports, index)
 	var newer ladder
 	complete := true
 	for _, report := range reports {
@@ -42,10 +68,11 @@ func (r *rounds) advance(now time.Duration, quota uint64, reports []heardReport,
 		}
 	}
 	// A missing ladder only makes the others trim less. The slack spares the map a change for each append.
-	if r.present.keep = 0; newer.rung(rungs) > quota {
+	r.present.keep = 0
+	if newer.rung(rungs) > quota && !r.present.isCalledOff() {
 		r.present.keep = newer.placeOf(quota - quota/16)
 	}
-	if !complete && r.present.id != 0 {
+	if !complete && r.present.id != 0 && !r.present.isCalledOff() {
 		return
 	}
 	r.last, r.present = r.present, round{id: max(uint64(now), r.present.id+1), began: now, before: map[shardmap.NodeID]time.Duration{}}
@@ -98,6 +125,19 @@ type survey struct {
 	complete bool
 	// counted has the parts that have had a count.
 	counted map[part]bool
+	// outdated is set once a trim or a deletion has removed events from a part that has a ladder.
+	outdated bool
+}
+
+// noteRemovals reports whether the survey has just become outdated.
+func (v *survey) noteRemovals(sm *shardmap.Map, shards []Shard) bool {
+	if v.outdated {
+		return false
+	}
+	v.outdated = slices.ContainsFunc(v.ladders, func(l shardLadder) bool {
+		return shards[l.shard].RemovedAt(sm.Table[l.entry].Prefix) >= l.countedAt
+	})
+	return v.outdated
 }
 
 // abandon has the writer count and trim nothing more in this round.

@@ -23,9 +23,11 @@ type countedShard struct {
 
 func (s *countedShard) Applied() record.Offset { return record.Offset(len(s.sizes)) }
 
+func (s *countedShard) RemovedAt(string) time.Duration { return 0 }
+
 func (s *countedShard) TimeOfDay() time.Time { return time.Time{} }
 
-func (s *countedShard) UsedFrom(_ string, from record.Offset) (bytes uint64, known bool) {
+func (s *countedShard) UsedFrom(_ string, from record.Offset, _ bool) (bytes uint64, known bool) {
 	for _, size := range s.sizes[from:] {
 		bytes += size
 	}
@@ -115,7 +117,7 @@ func keptByATrim(random *rand.Rand, quota, full uint64, with trouble) (kept uint
 		}
 	}
 	for id, s := range shards {
-		bytes, _ := s.UsedFrom("", m.Shards[id].AgedIn(0))
+		bytes, _ := s.UsedFrom("", m.Shards[id].AgedIn(0), false)
 		kept += bytes
 	}
 	return kept
@@ -142,7 +144,7 @@ func TestRoundingDoesNotAddUpOverTheAnswersOfARound(t *testing.T) {
 				s.sizes = append(s.sizes, 1+random.Uint64N(100))
 			}
 			cuts := s.CountExactly("", record.Range{To: history.Unbounded}).Cuts
-			l := shardLadder{ladder{0, cuts[0].Bytes}, part{shard: record.ShardID(id)}, cuts}
+			l := shardLadder{ladder{0, cuts[0].Bytes}, part{shard: record.ShardID(id)}, cuts, 0}
 			a.survey.ladders, a.survey.sum = append(a.survey.ladders, l), a.survey.sum.add(l.ladder)
 			whole[id], shards = s, append(shards, &shardView{s, true})
 		}
@@ -152,7 +154,7 @@ func TestRoundingDoesNotAddUpOverTheAnswersOfARound(t *testing.T) {
 		a.decideTrims(keep, shards)
 		var kept uint64
 		for id, s := range whole {
-			bytes, _ := s.UsedFrom("", a.decided[part{shard: record.ShardID(id)}])
+			bytes, _ := s.UsedFrom("", a.decided[part{shard: record.ShardID(id)}], false)
 			kept += bytes
 		}
 		if want := a.survey.sum.at(keep); kept < want {

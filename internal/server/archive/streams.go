@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/pack"
 )
 
@@ -50,18 +51,54 @@ func (a *Archive) Streams(of history.ArchivedShard, q disk.StreamQuery) (pages [
 	return pages, err
 }
 
-// Sizes implements history.Archive.
+// Sizes implements history.Archive. An index has only the sum of a stream's events in each pack, and they may differ widely
+// in size. So it reads those that a stream's own trim has left. A floor divides all streams at once, which are too many to read.
 func (a *Archive) Sizes(of history.ArchivedShard, q disk.StreamQuery) ([]uint64, error) {
 	sizes := make([]uint64, q.Limit)
-	return sizes, a.eachTable(of, q, func(table pack.Directory) error {
+	var trimmed []record.Query
+	err := a.eachTable(of, q, func(table pack.Directory) error {
 		sums := slices.Clone(sizes)
+		var toRead []record.Query
 		err := table.Streams(q.Prefix, "", q.Range.From, func(stream []byte, x pack.Extent) bool {
-			q.Spread(sums, stream, x.Range, x.Bytes)
+			start := q.Removal.StartOf(stream)
+			left := x.Range.Within(q.Range).Within(record.Range{From: start, To: x.To})
+			switch {
+			case left.From >= left.To || !q.Counts(stream):
+			case x.From < start && q.Removal.Floors.Of(stream) < start:
+				toRead = append(toRead, record.Query{Shard: q.Shard, Range: left, Filter: record.Filter{Class: record.Stream, Name: string(stream)}})
+			case q.RoundUp:
+				q.Spread(sums, stream, left, x.Bytes)
+			default:
+				q.Spread(sums, stream, x.Range, x.Bytes)
+			}
 			return true
 		})
 		if err == nil {
 			copy(sizes, sums)
+			trimmed = append(trimmed, toRead...)
 		}
 		return err
 	})
+	for i := 0; err == nil && i < len(trimmed); i++ {
+		err = a.addExactSizes(of, q, trimmed[i], sizes)
+	}
+	return sizes, err
+}
+
+// addExactSizes adds the events that read finds to an answer to q.
+func (a *Archive) addExactSizes(of history.ArchivedShard, q disk.StreamQuery, read record.Query, sizes []uint64) error {
+	read.MaxRecords, read.MaxBytes = history.PageBytes, history.PageBytes
+	for read.Range.From < read.Range.To {
+		page, err := a.Read(of, read)
+		if err != nil {
+			return err
+		}
+		for _, e := range page.Entries {
+			if e.Record.Kind() == record.Event {
+				q.SpreadFrom(sizes, 0, record.Range{From: e.Offset, To: e.Offset + 1}, uint64(len(e.Record)))
+			}
+		}
+		read = read.Rest(page.Next)
+	}
+	return nil
 }

@@ -276,3 +276,33 @@ func TestATrimmedEventIsNotMeasuredWithALaterOneOfItsStream(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordsPastAClosedEndAreNotMeasured(t *testing.T) {
+	m := newMachine(t, withPacks)
+	event := func(bytes int) record.Record {
+		return record.New(record.Event, "job/1", record.Origin{Producer: 1, Sequence: 1}, false, make([]byte, bytes))
+	}
+	first, stranded, last := event(10), event(5000), event(20)
+	m.store.Append(record.Run{Epoch: 1, First: 0, Records: []record.Record{first, stranded}})
+	m.appendEvents(2, 10)
+	m.store.Append(record.Run{Epoch: 2, First: 1, Records: []record.Record{last}})
+	m.await(m.store.Sync)
+	q := disk.StreamQuery{
+		Prefix: "job/", Range: record.Range{To: 2}, Limit: 1,
+		Uncommitted: []record.Stretch{{Epoch: 1, Range: record.Range{From: 1, To: 2}}},
+		Removal:     &record.Removal{Floors: record.Floors{{}, {Prefix: "job/"}}},
+	}
+	for _, packed := range []bool{false, true} {
+		if packed {
+			m.awaitPacks()
+		}
+		m.await(func(done func()) {
+			m.store.Sizes(q, func(sizes []uint64) {
+				if want := uint64(len(first) + len(last)); len(sizes) != 1 || sizes[0] != want {
+					t.Errorf("packed %t: measured %v bytes, and the committed events have %d", packed, sizes, want)
+				}
+				done()
+			})
+		})
+	}
+}

@@ -66,7 +66,7 @@ func (s *Store) Sizes(q disk.StreamQuery, done func(bytes []uint64)) {
 			for _, x := range whole {
 				switch from := max(x.From, counted); {
 				case from >= x.To || !q.Counts(stream):
-				case x.From < from || x.From < start && start < x.To:
+				case x.From < from || x.From < start && start < x.To || q.MayHaveUncommitted(x.Range):
 					cut = append(cut, namedExtent{string(stream), pack.Extent{Range: record.Range{From: max(from, start), To: x.To}}})
 				default:
 					q.Spread(sizes, stream, x.Range, uint64(x.Bytes))
@@ -127,7 +127,7 @@ func (l *recordLog) addSizesOf(q disk.StreamQuery, stream string, in record.Stre
 			return errUnlisted
 		}
 		for _, e := range page.Entries {
-			if e.Record.Kind() == record.Event {
+			if e.Record.Kind() == record.Event && !q.IsUncommitted(e) {
 				q.SpreadFrom(sizes, 0, record.Range{From: e.Offset, To: e.Offset + 1}, uint64(len(e.Record)))
 			}
 		}

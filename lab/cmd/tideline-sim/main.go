@@ -80,7 +80,7 @@ func replay(seed uint64) error {
 
 func playSeeds(first, count uint64, maxFailures int) error {
 	fmt.Printf("playing %d seeds from %d\n", count, first)
-	began, played, failed, open := time.Now(), 0, 0, 0
+	began, played, failed := time.Now(), 0, 0
 	times, seeds := map[string]int{}, map[string]int{}
 	for outcome := range scenario.Sweep(first, count) {
 		if played++; played%10_000 == 0 {
@@ -90,10 +90,7 @@ func playSeeds(first, count uint64, maxFailures int) error {
 			times[branch] += n
 			seeds[branch]++
 		}
-		if outcome.IsOpenBug() {
-			open++
-			fmt.Printf("SEED=%d fails as expected, for an open bug\n", outcome.Seed)
-		} else if outcome.Err != nil {
+		if outcome.Err != nil {
 			headline, _, _ := strings.Cut(outcome.Err.Error(), "\n")
 			fmt.Printf("FAIL SEED=%d %s\n", outcome.Seed, headline)
 			if failed++; failed == maxFailures {
@@ -113,7 +110,7 @@ func playSeeds(first, count uint64, maxFailures int) error {
 			unreached = append(unreached, branch)
 		}
 	}
-	fmt.Printf("%d seeds passed in %v\n", played-open, time.Since(began).Round(time.Second))
+	fmt.Printf("%d seeds passed in %v\n", played, time.Since(began).Round(time.Second))
 	if len(unreached) > 0 && count >= enoughSeeds {
 		return fmt.Errorf("no seed reached %v", unreached)
 	}

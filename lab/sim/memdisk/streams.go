@@ -185,7 +185,9 @@ func (d *Disk) Sizes(q disk.StreamQuery, done func(bytes []uint64)) {
 	sizes := make([]uint64, q.Limit)
 	d.driver.Perform(Reads, func() bool {
 		for _, e := range d.image.events(q) {
-			q.Spread(sizes, e.Record.Name(), record.Range{From: e.Offset, To: e.Offset + 1}, uint64(len(e.Record)))
+			if !q.IsUncommitted(e) {
+				q.Spread(sizes, e.Record.Name(), record.Range{From: e.Offset, To: e.Offset + 1}, uint64(len(e.Record)))
+			}
 		}
 		return true
 	}, func() { done(sizes) })

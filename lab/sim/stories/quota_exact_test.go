@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -105,9 +104,6 @@ func (s *story) strandABatch(bytes uint64) {
 }
 
 func TestAQuotaRefusesNothingForEventsThatWereNeverCommitted(t *testing.T) {
-	if knownbug.Expect(t, "refusing-quota-counts-uncommitted-events", `at 55% of the quota, an append gives .*full`) {
-		return
-	}
 	s := begin(t, sim.Config{})
 	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: quotaBytes})
 	s.strandABatch(*quotaBytes * 48 / 100)

@@ -30,3 +30,39 @@ func TestAQuotaAddsUpNoBytesThatWereNeverThereTogether(t *testing.T) {
 		s.expectList(s.client.Read(fmt.Sprint("busy/kept/", i)), fmt.Sprint(i))
 	}
 }
+
+// One writer has counted a stream, which is deleted while another writer is still counting.
+func TestADeletionCallsOffATrimThatIsStillBeingCounted(t *testing.T) {
+	for wait := 500 * time.Millisecond; wait <= 1200*time.Millisecond; wait += 100 * time.Millisecond {
+		t.Run(wait.String(), func(t *testing.T) { deleteWhileCounting(t, wait) })
+	}
+}
+
+func deleteWhileCounting(t *testing.T, wait time.Duration) {
+	const each = quotaEvents * 7 / 10
+	s := begin(t, sim.Config{Shards: 3})
+	streamIn := func(shard uint32, kind string) string {
+		for i := 0; ; i++ {
+			if name := fmt.Sprint("busy/", kind, i); api.ShardOf(name, 3) == shard {
+				return name
+			}
+		}
+	}
+	kept, deleted := streamIn(0, "kept"), streamIn(1, "deleted")
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/"})
+	s.appendKilobytes(kept, each)
+	s.appendKilobytes(deleted, each)
+	s.Run(time.Minute) // Until the events have left the writers' memory.
+	s.Writer(0).ReadTime = 700 * time.Millisecond
+	s.client.Delete(streamIn(0, "other"), nil).Must() // That shard's count must now read its events again.
+	s.trimAtTheQuota()
+	s.Run(wait)
+	s.client.Delete(deleted, nil).Must()
+	s.Run(250 * time.Millisecond)
+	trimmed := s.Map().Shards[0].AgedIn(1)
+	s.expect(trimmed == 0, "the trim came before the deletion, so this story shows nothing")
+	s.Run(10 * time.Second)
+	s.setReadTime(0)
+	left := len(s.client.Read(kept))
+	s.expect(left == each, "%d of %d events are left", left, each)
+}

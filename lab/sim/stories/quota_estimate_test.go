@@ -1,0 +1,73 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// evictUnevenly leaves one pack, which only the archive has, with small events of "busy/a" and then large ones, or the
+// reverse. Its index gives only their sum. It returns the offset between the two kinds.
+func (s *story) evictUnevenly(large int, largeFirst bool) (between uint64) {
+	small := func() {
+		events := make([]string, 1000)
+		for i := range events {
+			events[i] = s.client.Unique()
+		}
+		s.client.Append("busy/a", events...).Must()
+	}
+	first, second := small, func() { s.appendKilobytes("busy/a", large) }
+	if largeFirst {
+		first, second = second, first
+	}
+	first()
+	between = uint64(len(s.Log(0)))
+	second()
+	s.until(func() bool { return int(s.archived()) >= len(s.Log(0)) })
+	s.untilEvicted()
+	return between
+}
+
+func beginWithLargePacks(t *testing.T) *story {
+	config := archiving(time.Second)
+	config.PackRecords, config.ArchiveAfter = 10_000, 10*time.Second
+	return begin(t, config)
+}
+
+func TestAQuotaTrimsThoughATrimDividesAStreamInTheArchive(t *testing.T) {
+	s := beginWithLargePacks(t)
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/"})
+	between := s.evictUnevenly(2*quotaEvents, false)
+	s.client.Trim("busy/a", between).Must()
+	s.restartEach()
+	s.trimAtTheQuota()
+	s.Run(10 * time.Second)
+	left := len(s.client.Read("busy/a"))
+	s.expect(quotaEvents*9/10 <= left && left <= quotaEvents, "%d events are left", left)
+}
+
+func TestAQuotaRefusesNothingForTrimmedEventsInTheArchive(t *testing.T) {
+	s := beginWithLargePacks(t)
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/"})
+	between := s.evictUnevenly(2*quotaEvents, true)
+	s.client.Trim("busy/a", between).Must()
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: quotaBytes})
+	s.Run(3 * time.Second)
+	err := s.appendKilobyte("busy/a").Wait().Err
+	s.expect(err == nil, "with a third of the quota used, an append gives %v", err)
+}
+
+// The floor of the first trim divides the stream's pack, and the next writer has only the archive's index to go by.
+func TestAQuotaGoesOnTrimmingAfterItsFloorHasDividedAPack(t *testing.T) {
+	s := beginWithLargePacks(t)
+	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/"})
+	s.evictUnevenly(2*quotaEvents, false)
+	s.trimAtTheQuota()
+	s.Run(2 * time.Second)
+	s.restartEach()
+	s.appendKilobytes("busy/a", quotaEvents/4)
+	s.Run(5 * time.Second)
+	left := len(s.client.Read("busy/a"))
+	s.expect(quotaEvents*9/10 <= left && left <= quotaEvents, "%d events are left", left)
+}
