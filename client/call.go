@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -32,7 +33,7 @@ func (c *Client) begin(ctx context.Context) (deadline time.Duration, err error) 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if trouble := c.session.Trouble(); trouble != nil {
+	if trouble := cmp.Or(c.session.Trouble(), c.config.dialer.LookUpTrouble(c.config.Addrs[0])); trouble != nil {
 		return 0, fmt.Errorf("no cluster at %v (%v): %w", c.config.Addrs, trouble, ctx.Err())
 	}
 	return 0, fmt.Errorf("no answer from %v: %w", c.config.Addrs, ctx.Err())

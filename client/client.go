@@ -99,6 +99,8 @@ func New(config Config) (*Client, error) {
 		Close:     c.closeLink,
 		LastByte:  func(id clientcore.LinkID) time.Duration { return time.Duration(c.link(id).lastByte.Load()) },
 		Resending: func(id clientcore.LinkID) bool { return c.link(id).conn.Resending() },
+
+		LookUpTrouble: config.dialer.LookUpTrouble,
 	}
 	c.session = clientcore.New(c.useLocalNode(clientcore.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, world))
 	return c, nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/input"
+	"github.com/harborline/tideline/internal/netdial"
 )
 
 // Config says how to reach a cluster. Only Addrs is required.
@@ -57,12 +58,15 @@ type Config struct {
 	// Token is from `tideline token create`, or CreateToken. If it is wrong or
 	// revoked, calls and watches end with ErrDenied.
 	Token string
-	// Dial makes a connection to a node, under any TLS. The default is TCP.
+	// Dial makes a connection to a node, under any TLS. The default is TCP. It tries all of a name's
+	// addresses, and keeps the last good ones for when the name servers fail.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Logger is told when a connection fails or is in doubt, and when requests go through
 	// another node. It is called under the client's lock. The default logs nothing.
 	Logger *slog.Logger
 
+	// dialer is the default of Dial.
+	dialer netdial.Dialer
 	// local is set by NewLocal.
 	local clientcore.LocalDialer
 }
@@ -90,9 +94,7 @@ func (c *Config) complete() error {
 	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, 32<<20)
 	if c.Dial == nil {
-		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
-		}
+		c.Dial = c.dialer.Dial
 	}
 	return nil
 }

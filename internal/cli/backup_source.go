@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/netdial"
 )
 
 // headerPatience is how long a node's advertised address gets to show that it leads to the cluster.
@@ -89,6 +90,7 @@ func dialGateway(in invocation, node string) (*grpc.ClientConn, error) {
 	}
 	return grpc.NewClient("passthrough:///"+node,
 		grpc.WithTransportCredentials(transport),
+		grpc.WithContextDialer(new(netdial.Dialer).Dial),
 		grpc.WithNoProxy(), // The command's session uses none, and a backup must go no further than that does.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}))
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+
+	"github.com/harborline/tideline/internal/netdial"
 )
 
 // A healthCheck returns nil if an instance can take traffic.
@@ -24,7 +26,7 @@ func parseHealthCheck(text string) (healthCheck, error) {
 }
 
 func checkTCP(ctx context.Context, addr string) error {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := new(netdial.Dialer).Dial(ctx, addr)
 	if err != nil {
 		return err
 	}
@@ -37,8 +39,10 @@ func checkHTTP(ctx context.Context, target string) error {
 	if err != nil {
 		return err
 	}
+	// The dial ends with the check. The context that the transport gives it would outlive that.
+	dial := func(_ context.Context, _, addr string) (net.Conn, error) { return new(netdial.Dialer).Dial(ctx, addr) }
 	checker := http.Client{
-		Transport:     &http.Transport{DisableKeepAlives: true},
+		Transport:     &http.Transport{DisableKeepAlives: true, DialContext: dial, ForceAttemptHTTP2: true},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	response, err := checker.Do(request)

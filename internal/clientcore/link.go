@@ -212,6 +212,11 @@ func (l *link) onWelcome(routes *api.Routes) {
 		s.failAdmin(l.node, &Error{Cause: fmt.Errorf("%w: %w", ErrInvalid, err)})
 		return
 	}
+	if l.isAstray(routes) {
+		s.mergeRoutes(routes)
+		s.fail(l, fmt.Errorf("the node that answers there is %s", l.member))
+		return
+	}
 	wasCutOff := s.healthyLinks() == 0
 	l.enter(up, nil)
 	s.mergeRoutes(routes)
@@ -221,6 +226,12 @@ func (l *link) onWelcome(routes *api.Routes) {
 		}
 	}
 	l.becomeUp()
+}
+
+// isAstray reports whether one member has answered at another's name, whose address has passed to it.
+// Such a link would stay healthy, and the named member's shards would be turned away on it for good.
+func (l *link) isAstray(routes *api.Routes) bool {
+	return l.member != l.node.addr && slices.Contains(routes.Nodes, l.member) && slices.Contains(routes.Nodes, l.node.addr)
 }
 
 func (l *link) becomeUp() {
@@ -277,7 +288,7 @@ func (l *link) onCheck() {
 	silence := now - l.silentSince
 	switch l.state {
 	case dialling:
-		s.fail(l, errSilent)
+		s.fail(l, s.whyUnanswered(l.node))
 	case starting:
 		l.checkStarting(now, silence)
 	case up:

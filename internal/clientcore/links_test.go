@@ -250,3 +250,16 @@ func TestAWriterThatRestartsIsDialledAfresh(t *testing.T) {
 	s.failOver("a")
 	equal(t, "the node that took the write", s.take("a").wire.addr, "a")
 }
+
+func TestALinkThatReachesAnotherMemberIsDialledAgain(t *testing.T) {
+	s := newUnconnectedStory(t)
+	s.answersAt = map[string]string{"a": "b"}
+	s.pass(ms)
+	equal(t, "the number of shards, as the wrong node gave it", s.Shards(), 1)
+	equal(t, "the connections to a's name", len(s.open("a")), 0)
+
+	s.answersAt = nil
+	s.pass(time.Second)
+	s.append(time.Minute)
+	equal(t, "the way of a's write", s.await("a", time.Second).wire.addr, "a")
+}

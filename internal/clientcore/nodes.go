@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -138,6 +139,14 @@ func (s *Session) dial(n *node) {
 	l.sendProbe()
 	patience := min(dialTimeout+time.Duration(n.failures)*dialTimeout/2, dialTimeoutMax)
 	s.timers.set(&l.check, s.world.Now()+patience)
+}
+
+// whyUnanswered is the error of a dial that has run out of time.
+func (s *Session) whyUnanswered(n *node) error {
+	if s.world.LookUpTrouble == nil {
+		return errSilent
+	}
+	return cmp.Or(s.world.LookUpTrouble(n.addr), errSilent)
 }
 
 // needsInformant reports whether too few links hear of new routes.

@@ -54,6 +54,8 @@ type World struct {
 	// Resending, if set, says whether the network is losing what is sent on a
 	// link. It is asked only of a link that has been answered.
 	Resending func(id LinkID) bool
+	// LookUpTrouble, if set, says why addr's name has no address to dial, or returns nil if it has one.
+	LookUpTrouble func(addr string) error
 }
 
 // Config says which cluster to talk to.

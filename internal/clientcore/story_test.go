@@ -40,6 +40,8 @@ type story struct {
 	cutOff bool
 	// unready is set while a new connection finds a node that has not joined the cluster.
 	unready bool
+	// answersAt names the node that a new connection to another's address finds.
+	answersAt map[string]string
 }
 
 type wire struct {
@@ -140,6 +142,7 @@ func (s *story) answerProbes(w *wire) {
 			answer.Code = api.Code_RETRY
 		} else if r.Hello != nil {
 			answer.Routes = s.routes()
+			answer.Writer = s.answersAt[w.addr]
 		}
 		s.Receive(w.id, answer)
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/harborline/tideline/internal/netdial"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -30,11 +31,18 @@ func newGRPCServer(g *guard.Guard) *grpc.Server {
 
 // dialGRPC is gateway.Gateway.DialNode.
 func (c Config) dialGRPC(ctx context.Context, addr string) (net.Conn, error) {
-	dialer := c.dialer()
-	if c.clientTLS == nil {
-		return dialer.DialContext(ctx, "tcp", addr)
+	conn, err := (&netdial.Dialer{Socket: c.dialer()}).Dial(ctx, addr)
+	if err != nil || c.clientTLS == nil {
+		return conn, err
 	}
 	config := c.clientTLS().Clone()
-	config.NextProtos, config.Certificates = []string{"h2"}, nil // The caller's token is its only credential.
-	return (&tls.Dialer{NetDialer: &dialer, Config: config}).DialContext(ctx, "tcp", addr)
+	config.ServerName, _, _ = net.SplitHostPort(addr)
+	config.NextProtos = []string{"h2"}
+	config.Certificates = nil // The caller's token is its only credential.
+	secure := tls.Client(conn, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return secure, nil
 }

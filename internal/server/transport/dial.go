@@ -8,64 +8,20 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/harborline/tideline/internal/netdial"
 )
 
 const (
 	dialTimeout    = 2 * time.Second
 	redialInterval = 100 * time.Millisecond
-	// extraAttempts bounds those that a dial keeps open beside its first. A node
-	// that has lost touch with many others would otherwise run out of descriptors.
-	extraAttempts = 2
 )
 
-// dial connects to addr. The kernel waits a second before it repeats a lost SYN,
-// and one short timeout would never reach a distant node, so dial overlaps its
-// attempts: a new one each redialInterval, until one of them ends. It keeps the first
-// and the newest few, and calls slow whenever it adds one.
+// dial connects to addr, and calls slow for each 100 ms that this takes.
 func dial(ctx context.Context, d *net.Dialer, addr string, slow func()) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-
-	type result struct {
-		conn net.Conn
-		err  error
-	}
-	first := make(chan result)
-	attempt := func(own context.Context) {
-		conn, err := d.DialContext(own, "tcp", addr)
-		if err != nil && own.Err() != nil {
-			return // It was given up.
-		}
-		select {
-		case first <- result{conn, err}:
-		case <-ctx.Done():
-			if err == nil {
-				conn.Close()
-			}
-		}
-	}
-
-	again := time.NewTicker(redialInterval)
-	defer again.Stop()
-	var giveUp []context.CancelFunc
-	go attempt(ctx)
-	for {
-		select {
-		case r := <-first:
-			return r.conn, r.err
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-again.C:
-			slow()
-		}
-		if len(giveUp) == extraAttempts {
-			giveUp[0]()
-			giveUp = giveUp[1:]
-		}
-		own, cancel := context.WithCancel(ctx)
-		giveUp = append(giveUp, cancel)
-		go attempt(own)
-	}
+	return (&netdial.Dialer{Socket: *d, Repeat: true, Slow: slow}).Dial(ctx, addr)
 }
 
 // secure returns what to read and write for a connection to addr.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -16,6 +17,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/harborline/tideline/internal/netdial"
 )
 
 // The endpoint and the keys are always given. There is no default host and no search for credentials,
@@ -86,7 +89,15 @@ func (c *s3Config) open(ctx context.Context) (*s3, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // One read may ask for dozens of packs at once.
+	transport.DialContext = dialBucket
 	return c.openWith(ctx, transport)
+}
+
+// dialBucket has its own timeout, since a transport lets a dial outlive its request.
+func dialBucket(ctx context.Context, _, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return new(netdial.Dialer).Dial(ctx, addr)
 }
 
 func (c *s3Config) openWith(ctx context.Context, transport http.RoundTripper) (*s3, error) {

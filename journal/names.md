@@ -1,0 +1,35 @@
+# One rule for names
+
+Every TCP dial of the Go client, the commands and the nodes goes through `internal/netdial`, whose package comment states the rule.
+
+## The problem
+
+A review replayed three reports from other systems, with a network namespace for each machine and two name servers. All three applied.
+
+| situation | before | cause |
+| --- | --- | --- |
+| One machine is lost, with a node and the first name server | No new process was served in 20 s | A look-up takes the resolver's 5 s to pass the dead server. It counted against a dial's 1 to 3 s, was cancelled with the dial, and began again at the dead server. |
+| One name lists all nodes, and the first address is dead | A Go client was never served, and a new node never joined | `net.Dialer` tries addresses in turn, and gives the first at least 2 s. Each dial began at the first again. |
+| A pod's name is missing | 95 queries a second from each node | Every link redialled after 100 ms, and with Kubernetes's search list a look-up is ten queries. |
+
+So the loss of one machine stopped the main job, which no test had seen: ours all dial IP addresses.
+
+## The choices
+
+- **One table for the process**, not one for each client or link. A node has six lanes and a gRPC connection to each peer, and the bound on queries is for all of them together. A command also makes short-lived clients, each of which would otherwise wait out the dead server.
+- **A look-up gets 50 ms before kept addresses are dialled.** The review proposed dialling them at once. But a client may not have dialled a name for days, and in Kubernetes the address may be another pod's by then. With sound name servers the head start gives the old behaviour, and with dead ones it costs one dial 50 ms.
+- **"No such host" keeps the old addresses too.** A name server that has just restarted says that of names that exist. The cost is that a missing pod's old address is dialled until its name returns.
+- **So the caller must check who has answered.** Nodes [already did](bugs/wrong-node-at-a-name.md). The Go client did not: a link to one member's name that reached another member stayed healthy, and was never dialled again. It now takes the routes from such a link, closes it, and says who answered. TLS checks the name, as before. A bucket on plain HTTP, and `--check`, can't check: while look-ups fail or take over 50 ms, they trust the name's last address.
+- **A look-up at most once a second**, with no back-off. A pod that returns at a new address is found up to a second later than before. A longer gap would delay that more, and a shorter one exceeds 20 queries a second.
+- **Only nodes repeat a SYN every 100 ms** (`Dialer.Repeat`), as they did. All clients of a dead node dial it at once, and a distant client would open three connections for each that it needs. A dial now keeps its first attempt at every address open: with only the newest two, a distant node behind a dead first address would never be reached.
+- A longer timeout for dials would have passed the first case, but slows every failover, and mends neither of the others.
+
+The bucket had a milder form of the second fault, by reading: its library's 30 s were split among the addresses, so each new connection lost 10 to 15 s to a dead one, of a request's 15 s.
+
+## Results
+
+RESULTS
+
+## Tests
+
+`internal/netdial`'s tests start a name server of their own. `TestAnErrorSaysThatNoNameServerAnswers` and `TestALinkThatReachesAnotherMemberIsDialledAgain` are the client's.
