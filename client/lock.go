@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -153,8 +152,8 @@ func (c *Client) hold(ctx context.Context, name string, lease *Lease) (*Lock, er
 
 // AwaitTurn waits until every earlier contender for a lock has ended. It fails with ErrNoLease if this one has.
 func (c *Client) AwaitTurn(ctx context.Context, lock string, incarnation uint64) error {
-	for queue, err := range c.WatchLock(ctx, lock) {
-		switch place := slices.IndexFunc(queue, func(h Holder) bool { return h.Token == incarnation }); {
+	for state, err := range c.WatchLockState(ctx, lock) {
+		switch place := slices.IndexFunc(state.Queue, func(h Holder) bool { return h.Token == incarnation }); {
 		case err != nil:
 			return err
 		case place < 0:
@@ -210,15 +209,4 @@ func (c *Client) LockQueue(ctx context.Context, name string) ([]Holder, error) {
 	}
 	listing, err := c.Discover(ctx, api.QueueOf(name), DiscoverOptions{IncludeUnheard: true})
 	return queueOf(listing.Instances), err
-}
-
-// WatchLock is WatchLockState with only the changes. It can't tell a quiet lock from a cluster that is out of reach.
-func (c *Client) WatchLock(ctx context.Context, name string) iter.Seq2[[]Holder, error] {
-	return func(yield func([]Holder, error) bool) {
-		for state, err := range c.WatchLockState(ctx, name) {
-			if !state.repeated && !yield(state.Queue, err) {
-				return
-			}
-		}
-	}
 }

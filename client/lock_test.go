@@ -18,8 +18,8 @@ func TestALockGoesToThoseWhoWaitInTheOrderOfTheirArrival(t *testing.T) {
 	ctx, c := connect(t, client.Config{})
 	name := newName()
 	untilQueued := func(n int) {
-		for queue, err := range c.WatchLock(ctx, name) {
-			if len(must(queue, err)) == n {
+		for state, err := range c.WatchLockState(ctx, name) {
+			if len(must(state, err).Queue) == n {
 				return
 			}
 		}

@@ -19,8 +19,6 @@ type LockState struct {
 	// Staleness and AsOf are as in a Listing.
 	Staleness time.Duration
 	AsOf      time.Time
-
-	repeated bool
 }
 
 // WatchLockState yields a lock's state now and after it changes, as to follow an election. While that is over
@@ -69,7 +67,7 @@ func (s *LockState) awaitRepeat(ctx context.Context, view *View, changed <-chan 
 		if !same || ctx.Err() != nil {
 			return false
 		}
-		s.AsOf, s.Staleness, s.repeated = asOf, time.Since(asOf), true
+		s.AsOf, s.Staleness = asOf, time.Since(asOf)
 		if wasStale || s.Staleness >= LockStaleAfter {
 			return true
 		}

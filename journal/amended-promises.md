@@ -164,6 +164,18 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **New:** If a record after the cursor that it would have delivered is gone, the watch gives an explicit resync before anything later, and a registry watch then an exact snapshot. (B, G) *Check:* P3a, P3d with a short retention.
 - **Why:** a watcher of events that has missed nothing needs no resync ([removing records](removing-records.md)).
 
+## 43: a lock's command, as another user
+
+- **Old:** … unless a process of the command becomes another user or makes a new group that a starved supervisor can't see; …
+- **New:** … unless its supervisor is starved, and a process of the command makes a new group or, under the root of a user namespace, becomes another user; …
+- **Why:** stronger: [a lock's command can't become a user whom its supervisor may not signal](bugs/another-users-process-outlives-the-lock.md).
+
+## 48: a node's exits
+
+- **Old:** No node exits unless it is asked to, is removed, or has a failed sync or a file that it can't open.
+- **New:** No node exits unless it is asked to, is removed, is superseded by another history, or has a failed sync or a file that it can't open.
+- **Why:** weaker, and it can't be restored without losing writes. A superseded node that serves on acknowledges writes which the surviving history never gets, as [real nodes showed](bugs/given-up-voters-serve-on.md). One that stays up and serves nothing would keep the old words, but not their meaning: every path that answers would need a guard, and it would hold its address until an operator came. Such a node has been given up by an operator's `recover`, `vouch` or move, much as a removed one has. [The decision](one-history-serves.md) has the options. The line changed in 0.4.0, and was not recorded here then.
+
 ## Exceptions that were noted after failing runs
 
 These lines stand as they were, so the runs count as breaches. Only the pages have changed, to say what an independent check measured.

@@ -67,8 +67,13 @@ type heldLock struct {
 
 // holdLock runs a script in a new directory. In it, "worker" runs a process that never ends.
 func holdLock(t *testing.T, c cluster, name, ttl, script string, terminal *os.File, wrapper ...string) heldLock {
+	return holdName(t, c, true, name, ttl, script, terminal, wrapper...)
+}
+
+// holdName is holdLock for a registration that need not be a lock.
+func holdName(t *testing.T, c cluster, isLock bool, name, ttl, script string, terminal *os.File, wrapper ...string) heldLock {
 	l := heldLock{dir: t.TempDir()}
-	args := append(wrapper, c.Binary(), "register", name, "lock", "--addr", c.addrs[0], "--timeout", "1m", "--endpoint", "here:0", "--ttl", ttl, "--if-absent",
+	args := append(wrapper, c.Binary(), "register", name, "lock", "--addr", c.addrs[0], "--timeout", "1m", "--endpoint", "here:0", "--ttl", ttl, fmt.Sprint("--if-absent=", isLock),
 		"--", "sh", "-c", `worker() { "$@" sh -c 'echo $$ >worker; exec sleep 120' & wait; }; (sleep 2; echo $PPID >supervisor) & `+script)
 	l.holder = exec.Command(args[0], args[1:]...)
 	l.holder.Dir, l.holder.SysProcAttr = l.dir, &syscall.SysProcAttr{Setsid: true, Setctty: terminal != nil}
@@ -289,7 +294,7 @@ func TestAHolderThatOwnsItsCgroupEndsAProcessThatHasBecomeAnotherUser(t *testing
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l := holdLock(t, c, name, "8s", script, nil, delegate(t)...)
+			l := holdName(t, c, false, name, "8s", script, nil, delegate(t)...)
 			worker, err := os.FindProcess(l.pid(t, "worker"))
 			check(t, err)
 			defer worker.Kill()
@@ -298,11 +303,27 @@ func TestAHolderThatOwnsItsCgroupEndsAProcessThatHasBecomeAnotherUser(t *testing
 	}
 }
 
-func TestAProcessThatHasBecomeAnotherUserIsFenced(t *testing.T) {
+func TestALocksCommandBecomesAnotherUserOnlyIfItsHolderCanEndThat(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
-	l := holdLock(t, c, "other", "8s", "setpriv --reuid 65533 "+fencedWorker(c, "other"), nil, asOrdinaryUser(":", "")...)
-	l.expectWorkerToBeFenced(t, c, "other")
+	const makeSetuid = `cp "$(command -v setpriv)" become; chown 65533 become; chmod 4755 become`
+	for name, test := range map[string]struct {
+		isLock  bool
+		wrapper []string
+		program string
+		becomes bool
+	}{
+		"by-a-setuid-program":   {isLock: true, wrapper: asOrdinaryUser(makeSetuid, ""), program: "./become"},
+		"by-an-inherited-right": {isLock: true, wrapper: asOrdinaryUser(":", ""), program: "setpriv"},
+		"as-root-without-kill":  {isLock: true, wrapper: []string{"setpriv", "--bounding-set", "-kill", "--inh-caps", "-kill"}, program: "setpriv"},
+		"as-root":               {isLock: true, program: "setpriv", becomes: true},
+		"without-a-lock":        {wrapper: asOrdinaryUser(makeSetuid, ""), program: "./become", becomes: true},
+	} {
+		l := holdName(t, c, test.isLock, name, "1m", test.program+" --reuid 65533 true; echo $? >status; worker", nil, test.wrapper...)
+		if status := l.pid(t, "status"); (status == 0) != test.becomes {
+			t.Errorf("%s: the change of user exited %d", name, status)
+		}
+	}
 }
 
 // inSessions is a script that starts so many idle workers, each in its own session, and lets the supervisor look round.

@@ -27,7 +27,8 @@ COMMAND is stopped before the lock can pass on: without a renewal it gets SIGTER
 three quarters of the TTL, and SIGKILL after nine tenths. Then lock fails. Nothing can
 stop it in time on a machine that is frozen whole, so give what the lock protects the
 fencing token in $TIDELINE_INCARNATION, as append --fence NAME=TOKEN takes it. On Linux,
-without the right to raise priorities, COMMAND runs at nice 19.`,
+without the right to raise priorities, COMMAND runs at nice 19. Unless lock runs as root,
+COMMAND can't become another user, so put sudo before tideline, not before COMMAND.`,
 		Example: `  tideline lock jobs/nightly -- ./nightly-job
   tideline lock scheduler --value "$HOSTNAME:8080" -- ./scheduler
   tideline lock scheduler   # who leads?`,

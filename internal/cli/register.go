@@ -52,7 +52,8 @@ and SIGKILL after nine tenths. Then register fails. Nothing can stop a command i
 time on a machine that is frozen whole, so give what the lock protects the fencing
 token that COMMAND finds in $TIDELINE_INCARNATION, as append --fence and watch --fence
 take it. On Linux, without the right to raise priorities, COMMAND runs at nice 19, so
-that it can't delay its own end.`,
+that it can't delay its own end. Unless register runs as root, COMMAND can't become
+another user, so put sudo before tideline, not before COMMAND.`,
 		Example: `  tideline register billing billing-1 --endpoint 10.0.0.7:8080 --meta zone=a -- ./billing
 
   # Only one at a time:

@@ -11,6 +11,7 @@ import (
 // Only a privileged process may signal another user's. But whoever owns a cgroup may move any process
 // in it to a new one, and kill all that are there. The command is not started in a cgroup of its own,
 // since programs look for their limits of memory and CPU in theirs, and a new one shows none.
+// This is for a batch's command or a plain registration's. A lock's can't change its user: see keepUser.
 
 // killByCgroup does nothing unless this process's cgroup is its user's, and Linux is 5.14 or later.
 func killByCgroup(pid int) {

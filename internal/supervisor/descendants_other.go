@@ -17,6 +17,8 @@ func orphanKiller(bool) func() { return func() {} }
 
 func outweighDescendants() {}
 
+func keepUser() error { return nil }
+
 func removeKillingCgroup() {}
 
 func terminateDescendants(command *os.Process) {

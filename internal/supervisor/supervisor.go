@@ -137,7 +137,7 @@ func (s *supervisor) start(command []string) error {
 	if err := adoptOrphans(); err != nil {
 		return err
 	}
-	// Linux sends the parent-death signal when the thread that forked exits.
+	// Linux sends the parent-death signal when the thread that forked exits, and keepUser acts on one thread.
 	runtime.LockOSThread()
 	child := exec.Command(command[0], command[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
@@ -146,6 +146,9 @@ func (s *supervisor) start(command []string) error {
 		child.SysProcAttr.Setpgid = true // Or a signal to its own group would pass for a service manager's.
 		s.fuses, s.unlit = newFuses(child.SysProcAttr, never)
 	} else if s.deadline != never {
+		if err := keepUser(); err != nil {
+			return fmt.Errorf("not started: %w", err)
+		}
 		s.fuses, s.unlit = newFuses(child.SysProcAttr, s.deadline)
 	}
 	if s.unlit != nil {

@@ -1,12 +1,12 @@
-# Go's `WatchLock` states no staleness
+# Go's `WatchLock` stated no staleness
 
-**Open.** Rank 146: Go's `WatchLock` is silent while the cluster can't be reached. Use `WatchLockState`.
+**Fixed.** The method is deleted. `WatchLockState` gives the same queue with its staleness, and repeats it while the cluster can't be reached.
 
-**How it showed.** It is what is left of the same bug [over gRPC and HTTP](watch-lock-is-stale-in-silence.md) and [in the packages](packages-watched-lists-state-no-staleness.md).
+**How it showed.** An independent check of every promise found it. It was what was left of the same bug [over gRPC and HTTP](watch-lock-is-stale-in-silence.md) and [in the packages](packages-watched-lists-state-no-staleness.md): a program that followed an election kept its leader through an outage, with no sign.
 
-**Cause.** It yields a `[]Holder` and an error, and the last release promised only changes, and silence in an outage.
+**Cause.** It yielded a `[]Holder` and an error, and promised only changes, and silence in an outage.
 
-**Why no fix keeps those programs working.** A sign could be in only three places.
+**Options.** A sign could be in only three places, and each breaks the programs that it is meant to keep.
 
 | where | what breaks |
 | --- | --- |
@@ -14,8 +14,8 @@
 | The slice | An empty one has no room. A new field in `Holder` makes one holder unequal to itself, which is how programs notice a new leader. |
 | A repeat | It has no age, so it would pass a stale queue off as news. |
 
-Removing the method is the fix, in a release that may break programs.
+So the bug stayed open for as long as no release could break a program. A deleted method at least fails at compile time. `AwaitTurn`, its one caller here, acts only on a turn that has come or a contender that has gone. Both are final, so staleness can only delay them.
 
-**Test.** `TestABareWatchOfALockIsNotStaleInSilence` is expected to fail.
+**Cost.** A program that calls `WatchLock` must call `WatchLockState`, read `Queue`, and expect repeats.
 
-**Found by** an independent check of every promise.
+**Test.** `TestAGoWatchOfALockIsNotStaleInSilence`.

@@ -1,6 +1,6 @@
 # A process that becomes another user can outlast an `--if-absent` lock
 
-**Fixed.** By [a fence](../fences.md), and a narrower promise. The process still outlives the lock, since nothing can end it, but its fenced writes are refused once the next holder has written.
+**Fixed.** By [a fence](../fences.md), and a narrower promise. The process still outlives the lock, since nothing can end it, but its fenced writes are refused once the next holder has written. Later, [a lock's command was kept from becoming another user](another-users-process-outlives-the-lock.md).
 
 **How it showed.** An independent review found it by reading. In the test, an ordinary user's `register` runs a worker that changes its user, as one under `sudo` does. `register` was killed, the lease expired, and the worker still ran. With the user left unchanged, the same test passed.
 
@@ -25,4 +25,4 @@ The last row was tried. The others are the kernel's rules. A process that has be
 Run `register` as root, or as the user that does the work: `sudo tideline register ... -- job`, and not `tideline register ... -- sudo job`. Give the fencing token in `$TIDELINE_INCARNATION` to whatever the lock protects.
 
 **Tests.** `TestAHolderThatOwnsItsCgroupEndsAProcessThatHasBecomeAnotherUser` (slow, as root) failed before. Where no cgroup can be made, it gives the holder `CAP_KILL` instead.
-`TestAProcessThatHasBecomeAnotherUserIsFenced` (slow, as root) has no cgroup. Its holder has the right to change users, which stands in for `sudo`. It replaces a test that wanted the worker to have ended.
+A second test, without a cgroup, showed the fence until such a process could no longer be made.

@@ -16,7 +16,6 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/calls"
 	"github.com/harborline/tideline/internal/server/guard"
@@ -257,23 +256,21 @@ func TestAnAnswerWithoutRoomMakesNoPartialList(t *testing.T) {
 	})
 }
 
-func TestABareWatchOfALockIsNotStaleInSilence(t *testing.T) {
-	if knownbug.Expect(t, "bare-lock-watches-state-no-staleness", `the watch was silent for a minute`) {
-		return
-	}
+func TestAGoWatchOfALockIsNotStaleInSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := &fakeQueue{snapshot: contenders(1, time.Minute)}
 		c := clientOf(t, func(conn fakeConn) clientcore.LocalConn { return cutOffConn{queueConn{conn, q}} })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		signs := 0
-		for range c.WatchLock(ctx, "job") {
-			if ctx.Err() == nil {
-				signs++
+		began := time.Now()
+		var last client.LockState
+		for state, err := range c.WatchLockState(ctx, "job") {
+			if err == nil {
+				last = state
 			}
 		}
-		if signs == 1 {
-			t.Error("the watch was silent for a minute")
+		if silence := time.Since(began); last.Staleness < silence-api.ProgressInterval {
+			t.Errorf("after %v without a word from the cluster, the watch last said that it was %v old", silence, last.Staleness)
 		}
 	})
 }
