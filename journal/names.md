@@ -28,7 +28,13 @@ The bucket had a milder form of the second fault, by reading: its library's 30 s
 
 ## Results
 
-RESULTS
+The review's own scripts, once each, on three busy cores:
+
+| situation | after |
+| --- | --- |
+| A node and the first name server are lost | A running Go client waited at most 0.08 s, and kept its lease. A new one was served after one look-up, in 5 s. |
+| The first of a name's addresses is dead | A new Go client was served in 0.1 s, and the new node joined. |
+| A pod's name is missing | 10 queries a second from each node |
 
 ## Tests
 
