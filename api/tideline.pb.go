@@ -1035,7 +1035,10 @@ type Outcomes struct {
 	// Set with each mark. See ONE CLUSTER above.
 	Cluster string `protobuf:"bytes,81,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The node's time of day, set in an AppendPipeline's messages that have no outcomes. See ReadRequest.asked_unix_ms.
-	UnixMs        int64 `protobuf:"varint,82,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,82,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The node's own address, set in a pipeline's first message. By it, a caller behind one address can
+	// tell whether two connections have reached the same node. Release 0.4.0 leaves it empty.
+	Node          string `protobuf:"bytes,190,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,6 +1106,13 @@ func (x *Outcomes) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *Outcomes) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
 }
 
 // An Outcome is how one append or renewal ended.
@@ -7442,13 +7452,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05floor\x18R \x01(\x04R\x05floor\x12\x16\n" +
 	"\x06resent\x18S \x01(\bR\x06resentB\n" +
 	"\n" +
-	"\b_sent_ms\"\x9c\x01\n" +
+	"\b_sent_ms\"\xb1\x01\n" +
 	"\bOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.tideline.v1.OutcomeR\boutcomes\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\bR\x06cutOff\x12\x12\n" +
 	"\x04mark\x18P \x01(\fR\x04mark\x12\x18\n" +
 	"\acluster\x18Q \x01(\tR\acluster\x12\x17\n" +
-	"\aunix_ms\x18R \x01(\x03R\x06unixMs\"\x7f\n" +
+	"\aunix_ms\x18R \x01(\x03R\x06unixMs\x12\x13\n" +
+	"\x04node\x18\xbe\x01 \x01(\tR\x04node\"\x7f\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +

@@ -158,3 +158,16 @@ func TestAPipelinedAppendToASilentShardHasItsOutcomeByItsTimeout(t *testing.T) {
 		})
 	}
 }
+
+// The packages send each batch of renewals so, and compare the names to keep their connections on different nodes.
+func TestAPipelineThatIsClosedAtOnceStillNamesItsNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call, err := serveInMemory(t, slowGateway(t, time.Hour, node.Reach{})).RenewPipeline(t.Context())
+		check(t, err)
+		check(t, call.Send(new(api.RenewManyRequest)))
+		check(t, call.CloseSend())
+		if first, err := call.Recv(); first.GetNode() != nodeAddr {
+			t.Errorf("the first message was %v, %v", first, err)
+		}
+	})
+}

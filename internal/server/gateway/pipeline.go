@@ -146,6 +146,8 @@ type pipeline struct {
 	cantStart error
 	// stuckAt is when that happened, or an outcome was last sent since. Only the sender uses it.
 	stuckAt time.Time
+	// introduced is set once a message has named the node. Only the sender uses it.
+	introduced bool
 
 	mu      sync.Mutex // guards the rest
 	started uint64
@@ -198,7 +200,7 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 	pulse := time.NewTimer(0)
 	defer pulse.Stop()
 	var receiveErr error
-	for receiveErr == nil || !p.idle() {
+	for receiveErr == nil || !p.idle() || !p.introduced {
 		pulseDue := false
 		var mark []byte
 		select {
@@ -456,6 +458,10 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	}
 
 	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: cutOff, Mark: mark}
+	if !p.introduced {
+		message.Node = p.gateway.addr
+		p.introduced = true
+	}
 	if mark != nil { // Marks begin after connect.
 		message.Cluster = api.ClusterName(p.cluster.ID)
 	}
