@@ -176,6 +176,12 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **New:** No node exits unless it is asked to, is removed, is superseded by another history, or has a failed sync or a file that it can't open.
 - **Why:** weaker, and it can't be restored without losing writes. A superseded node that serves on acknowledges writes which the surviving history never gets, as [real nodes showed](bugs/given-up-voters-serve-on.md). One that stays up and serves nothing would keep the old words, but not their meaning: every path that answers would need a guard, and it would hold its address until an operator came. Such a node has been given up by an operator's `recover`, `vouch` or move, much as a removed one has. [The decision](one-history-serves.md) has the options. The line changed in 0.4.0, and was not recorded here then.
 
+## 79: what a failing event holds up
+
+- **Old:** A failing event or a dead member holds up only its own streams, while fewer than 4,096 of a shard's have unacknowledged events.
+- **New:** The same, while the group is also within its share of a node's 1,572,864.
+- **Why:** weaker, and not restored. The old line lets one tenant's groups hold 53 GB on a node, against promise 68, and a node that runs out of memory holds up every stream ([the bug](bugs/groups-with-members-hold-uncharged-memory.md)). Keeping both would take a dispatcher that keeps its waiting streams on disk. A group that is alone meets the new bound at 393,216 such streams on a node, which is more than the old one allows while that node writes fewer than 96 shards. The line changed in 0.4.0, and was not recorded here then.
+
 ## Exceptions that were noted after failing runs
 
 These lines stand as they were, so the runs count as breaches. Only the pages have changed, to say what an independent check measured.
