@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -25,3 +26,6 @@ func (n *Node) leapProblem() string {
 	return "the members' clocks show " + n.agreedTime().UTC().Format(time.DateOnly) + ", which would put offsets and fencing tokens beyond 2^53." +
 		" A shard whose replicas have all restarted stays down until the clocks are set right"
 }
+
+// PastSkipped implements watch.Log. A reader just before a leap has missed nothing, though the horizon has passed that.
+func (s *shard) PastSkipped(offset record.Offset) record.Offset { return s.Info().Skipped.Reach(offset) }

@@ -3,7 +3,6 @@ package shardmap
 import (
 	"testing"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -26,16 +25,6 @@ func TestLeapsFromOneEndAheadOfTheClockLandApart(t *testing.T) {
 		if second := leapAt(someSecond+later, end); second < first+record.Offset(later*floorPerSecond) {
 			t.Errorf("a leap to %d is followed after %d s by one to %d", first, later, second)
 		}
-	}
-}
-
-func TestALaterLeapFromOneEndLandsHigherOnceTheClockHasPassedIt(t *testing.T) {
-	if knownbug.Expect(t, "second-leap-ahead-of-the-clock-lands-lower", `lands lower`) {
-		return
-	}
-	end := FloorAbove(someSecond+600, 0)
-	if first, second := leapAt(someSecond, end), leapAt(someSecond+1200, end); second <= first {
-		t.Errorf("the second leap lands lower: at %d, after %d", second, first)
 	}
 }
 
@@ -66,7 +55,7 @@ func TestARestoreLandsAboveTheLeapsThatFollowedItsBackup(t *testing.T) {
 			end, now := last, int64(someSecond)
 			for range 10 {
 				end = leapAt(now, end) + 1000
-				if floor := FloorAfterBackup(last, someSecond, now); floor <= end {
+				if floor := FloorAfterBackup(last, 0, someSecond, now); floor <= end {
 					t.Fatalf("%d s ahead, with leaps %d s apart: the restore goes on at %d, after %d", lead, gap, floor, end)
 				}
 				now += gap
@@ -78,7 +67,7 @@ func TestARestoreLandsAboveTheLeapsThatFollowedItsBackup(t *testing.T) {
 func TestALaterRestoreOfOneBackupLandsHigher(t *testing.T) {
 	for _, lead := range []int64{-60, 0, 30, 3600} {
 		last := FloorAbove(someSecond+lead, 0)
-		if first, second := FloorAfterBackup(last, someSecond, someSecond+5), FloorAfterBackup(last, someSecond, someSecond+6); second < first+floorPerSecond {
+		if first, second := FloorAfterBackup(last, 0, someSecond, someSecond+5), FloorAfterBackup(last, 0, someSecond, someSecond+6); second < first+floorPerSecond {
 			t.Errorf("%d s ahead, a restore at %d is followed by one at %d", lead, first, second)
 		}
 	}

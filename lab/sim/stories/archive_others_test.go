@@ -59,7 +59,7 @@ func TestAClaimAfterARecoveryKeepsWhatTheLostNodesArchived(t *testing.T) {
 			s.Isolate(survivor)
 			for range uploads {
 				s.client.Append("late", otherSecret).Must()
-				s.until(func() bool { return int(s.archived()) >= len(s.Log(0)) })
+				s.until(func() bool { return s.archived() >= s.logEnd() })
 			}
 			events, _ := s.salvageEra(era)
 			survivor.Restart()

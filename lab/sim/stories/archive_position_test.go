@@ -27,7 +27,7 @@ func (s *story) putJob(value string) {
 }
 
 func (s *story) untilAllArchived() {
-	s.RunUntil(5*time.Minute, func() bool { return int(s.archived()) >= len(s.Log(0)) })
+	s.RunUntil(5*time.Minute, func() bool { return s.archived() >= s.logEnd() })
 }
 
 // keepLong sets a namespace, which has each shard save a snapshot.

@@ -30,7 +30,7 @@ func (s *story) archiveMany(uploads int) (events []string) {
 			events = append(events, s.client.Unique())
 			s.save(events[len(events)-1])
 		}
-		s.until(func() bool { return int(s.archived()) >= len(s.Log(0)) })
+		s.until(func() bool { return s.archived() >= s.logEnd() })
 		if epoch := s.Epoch(0); i%3 == 1 {
 			s.Seal(0)
 			s.untilClosed(epoch)
@@ -122,7 +122,7 @@ func TestAFaultOfTheBucketFailsOldReadsAndNothingElse(t *testing.T) {
 			s.expect(s.evicted() <= archived && len(s.Losses()) == 0, "%d records are evicted, of %d, with the losses %v", s.evicted(), archived, s.Losses())
 
 			s.Bucket.BucketFaults = sim.BucketFaults{}
-			s.until(func() bool { return int(s.archived()) >= len(s.Log(0)) })
+			s.until(func() bool { return s.archived() >= s.logEnd() })
 			s.expectList(s.client.Read(orders), events...)
 			s.until(func() bool {
 				return !slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return len(n.Status().Problems) > 0 })

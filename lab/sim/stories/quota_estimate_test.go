@@ -24,7 +24,7 @@ func (s *story) evictUnevenly(large int, largeFirst bool) (between uint64) {
 	first()
 	between = uint64(len(s.Log(0)))
 	second()
-	s.until(func() bool { return int(s.archived()) >= len(s.Log(0)) })
+	s.until(func() bool { return s.archived() >= s.logEnd() })
 	s.untilEvicted()
 	return between
 }

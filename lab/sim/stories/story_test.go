@@ -146,10 +146,19 @@ func (s *story) closeWithout(stale *sim.Node) {
 	s.expect(stale.Map().Shards[0].Open().Epoch <= epoch, "%v knows of the close", stale)
 }
 
+// logEnd returns the offset after the last record of shard 0, which a leap puts beyond their number.
+func (s *story) logEnd() record.Offset {
+	log := s.Log(0)
+	if len(log) == 0 {
+		return 0
+	}
+	return log[len(log)-1].Offset + 1
+}
+
 // untilTrimmed waits until the records of shard 0 so far are gone from every node's log.
 func (s *story) untilTrimmed() {
 	s.t.Helper()
-	end := record.Offset(len(s.Log(0)))
+	end := s.logEnd()
 	s.until(func() bool { return s.Map().Shards[0].Horizon >= end })
 	s.Run(2 * time.Second)
 }
