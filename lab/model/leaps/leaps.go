@@ -6,7 +6,7 @@
 //     Unless the writer has restarted, the shard keeps none of the writer's records at those.
 //
 // Followers learn of commits only from the writer and the map, so the writer's commit point stands for all that was seen.
-// Where the leap lands is left to shardmap's tests.
+// When a shard leaps, and where it lands, is in landing.go.
 package leaps
 
 import (
@@ -43,12 +43,15 @@ const (
 	sealedWriterCommits
 )
 
-// Searches has that of the real rule, and then one for each flaw.
+// Searches has those of the real rules, and one for each flaw.
 var Searches = []model.Search{
 	none.search("three-records"),
 	tailIsKept.search("flaw/the-tail-is-kept"),
 	restartedWriterIsBelieved.search("flaw/a-restarted-writer-is-believed"),
 	sealedWriterCommits.search("flaw/a-sealed-writer-commits"),
+	soundLanding.search("snapshots"),
+	coldStartGoesOn.search("flaw/a-cold-start-goes-on"),
+	leadIsForgotten.search("flaw/the-lead-is-forgotten"),
 }
 
 func (f flaw) search(name string) model.Search {
