@@ -36,6 +36,7 @@ var (
 	ProblemArchiveDamaged      = problemKind("archive_damaged", Critical, "TidelineCriticalProblem")
 	ProblemRecordsLeftOut      = problemKind("records_left_out", Warning, "TidelineProblem")
 	ProblemRestoring           = problemKind("restoring", Warning, "TidelineProblem")
+	ProblemWritesStopped       = problemKind("writes_stopped", Warning, "TidelineProblem")
 	ProblemNodeAbsent          = problemKind("node_absent", Warning, "TidelineNodeDown")
 	ProblemNotReady            = problemKind("not_ready", Warning, "TidelineNodeDown")
 	ProblemNodeFault           = problemKind("node_fault", Warning, "TidelineNodeLimping")

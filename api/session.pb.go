@@ -387,6 +387,8 @@ const (
 	Response_NO_LIMIT Response_Limit = 0
 	Response_QUOTA    Response_Limit = 1
 	Response_RATE     Response_Limit = 2
+	// An operator has stopped all writes.
+	Response_STOPPED Response_Limit = 3
 )
 
 // Enum value maps for Response_Limit.
@@ -395,11 +397,13 @@ var (
 		0: "NO_LIMIT",
 		1: "QUOTA",
 		2: "RATE",
+		3: "STOPPED",
 	}
 	Response_Limit_value = map[string]int32{
 		"NO_LIMIT": 0,
 		"QUOTA":    1,
 		"RATE":     2,
+		"STOPPED":  3,
 	}
 )
 
@@ -2290,7 +2294,11 @@ type Admin struct {
 	SwapHomes []*ShardStatus `protobuf:"bytes,140,rep,name=swap_homes,json=swapHomes,proto3" json:"swap_homes,omitempty"`
 	// Says that no copy of the cluster needs its archive. It is the hold in this node's ArchiveStatus.
 	// The answer is RETRY until the node's map has no hold, and CONFLICT if it has another.
-	ClaimArchive  uint64 `protobuf:"fixed64,230,opt,name=claim_archive,json=claimArchive,proto3" json:"claim_archive,omitempty"`
+	ClaimArchive uint64 `protobuf:"fixed64,230,opt,name=claim_archive,json=claimArchive,proto3" json:"claim_archive,omitempty"`
+	// These stop all writes but the registry's, and resume them. Each is the finish in an ArchiveStatus. The answer
+	// is RETRY until the node's map has the change, and CONFLICT if a later order has overtaken it. OK has the new finish as its revision.
+	FinishArchive *uint64 `protobuf:"varint,232,opt,name=finish_archive,json=finishArchive,proto3,oneof" json:"finish_archive,omitempty"`
+	ResumeWrites  *uint64 `protobuf:"varint,233,opt,name=resume_writes,json=resumeWrites,proto3,oneof" json:"resume_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2524,6 +2532,20 @@ func (x *Admin) GetSwapHomes() []*ShardStatus {
 func (x *Admin) GetClaimArchive() uint64 {
 	if x != nil {
 		return x.ClaimArchive
+	}
+	return 0
+}
+
+func (x *Admin) GetFinishArchive() uint64 {
+	if x != nil && x.FinishArchive != nil {
+		return *x.FinishArchive
+	}
+	return 0
+}
+
+func (x *Admin) GetResumeWrites() uint64 {
+	if x != nil && x.ResumeWrites != nil {
+		return *x.ResumeWrites
 	}
 	return 0
 }
@@ -3130,7 +3152,7 @@ type Response struct {
 	RationedBy string `protobuf:"bytes,40,opt,name=rationed_by,json=rationedBy,proto3" json:"rationed_by,omitempty"`
 	// With the answer to a Want, from a node that rations: credit for appends of this cost.
 	Granted *uint32 `protobuf:"varint,41,opt,name=granted,proto3,oneof" json:"granted,omitempty"`
-	// With FULL: the limit of its namespace that refused an append.
+	// With FULL: the limit that refused a write, unless that is a disk's.
 	Limit Response_Limit `protobuf:"varint,130,opt,name=limit,proto3,enum=tideline.v1.Response_Limit" json:"limit,omitempty"`
 	// The answer to list_namespaces.
 	Namespaces *NamespaceTable `protobuf:"bytes,132,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
@@ -5298,7 +5320,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\b_historyB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xc7\t\n" +
+	"\b_history\"\xc4\n" +
+	"\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -5331,9 +5354,13 @@ const file_api_session_proto_rawDesc = "" +
 	"\rset_namespace\x18\x83\x01 \x01(\v2\x1c.tideline.v1.NamespaceChangeR\fsetNamespace\x128\n" +
 	"\n" +
 	"swap_homes\x18\x8c\x01 \x03(\v2\x18.tideline.v1.ShardStatusR\tswapHomes\x12$\n" +
-	"\rclaim_archive\x18\xe6\x01 \x01(\x06R\fclaimArchiveB\x14\n" +
+	"\rclaim_archive\x18\xe6\x01 \x01(\x06R\fclaimArchive\x12+\n" +
+	"\x0efinish_archive\x18\xe8\x01 \x01(\x04H\x02R\rfinishArchive\x88\x01\x01\x12)\n" +
+	"\rresume_writes\x18\xe9\x01 \x01(\x04H\x03R\fresumeWrites\x88\x01\x01B\x14\n" +
 	"\x12_raise_floor_aboveB\x12\n" +
-	"\x10_list_namespaces\"\x8b\x01\n" +
+	"\x10_list_namespacesB\x11\n" +
+	"\x0f_finish_archiveB\x10\n" +
+	"\x0e_resume_writes\"\x8b\x01\n" +
 	"\x0fNamespaceChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x00R\brevision\x88\x01\x01\x12:\n" +
@@ -5391,7 +5418,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xda\x0e\n" +
+	"\x06_maker\"\xe7\x0e\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5452,11 +5479,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"*\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"7\n" +
 	"\x05Limit\x12\f\n" +
 	"\bNO_LIMIT\x10\x00\x12\t\n" +
 	"\x05QUOTA\x10\x01\x12\b\n" +
-	"\x04RATE\x10\x02B\n" +
+	"\x04RATE\x10\x02\x12\v\n" +
+	"\aSTOPPED\x10\x03B\n" +
 	"\n" +
 	"\b_grantedJ\x04\b\\\x10]\"\xe1\x02\n" +
 	"\x05Entry\x12+\n" +

@@ -1666,6 +1666,20 @@ func (m *Admin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumeWrites != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ResumeWrites))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.FinishArchive != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FinishArchive))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ClaimArchive != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClaimArchive))
@@ -5076,6 +5090,12 @@ func (m *Admin) SizeVT() (n int) {
 	}
 	if m.ClaimArchive != 0 {
 		n += 10
+	}
+	if m.FinishArchive != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.FinishArchive))
+	}
+	if m.ResumeWrites != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ResumeWrites))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10709,6 +10729,46 @@ func (m *Admin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClaimArchive = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishArchive", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FinishArchive = &v
+		case 233:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeWrites", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumeWrites = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21768,6 +21828,46 @@ func (m *Admin) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClaimArchive = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishArchive", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FinishArchive = &v
+		case 233:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeWrites", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumeWrites = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6535,7 +6535,12 @@ type ArchiveStatus struct {
 	// The era in which this node writes to it, or 0 until it may. Each start of the whole cluster begins one.
 	Era uint64 `protobuf:"fixed64,8,opt,name=era,proto3" json:"era,omitempty"`
 	// Not 0 while older objects are kept for any copy of the cluster, which is until `tideline archive claim`.
-	Hold          uint64 `protobuf:"fixed64,9,opt,name=hold,proto3" json:"hold,omitempty"`
+	Hold uint64 `protobuf:"fixed64,9,opt,name=hold,proto3" json:"hold,omitempty"`
+	// Names the last `tideline archive finish`, or is 0. Its writes_stopped lasts until `tideline archive resume`.
+	Finish        uint64 `protobuf:"varint,10,opt,name=finish,proto3" json:"finish,omitempty"`
+	WritesStopped bool   `protobuf:"varint,11,opt,name=writes_stopped,json=writesStopped,proto3" json:"writes_stopped,omitempty"`
+	// Every shard has its final marker, so a restore would have all that was acknowledged.
+	Finished      bool `protobuf:"varint,12,opt,name=finished,proto3" json:"finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6631,6 +6636,27 @@ func (x *ArchiveStatus) GetHold() uint64 {
 		return x.Hold
 	}
 	return 0
+}
+
+func (x *ArchiveStatus) GetFinish() uint64 {
+	if x != nil {
+		return x.Finish
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetWritesStopped() bool {
+	if x != nil {
+		return x.WritesStopped
+	}
+	return false
+}
+
+func (x *ArchiveStatus) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
 }
 
 type BackupPart_Header struct {
@@ -6968,7 +6994,9 @@ type BackupPart_Page struct {
 	LeftOut []*BackupPart_Floor `protobuf:"bytes,11,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// Streams whose first events are gone, each with the offset after such an event or after its deletion.
 	// A prefix is that of a namespace whose floor has risen.
-	Removed       []*BackupPart_Floor `protobuf:"bytes,12,rep,name=removed,proto3" json:"removed,omitempty"`
+	Removed []*BackupPart_Floor `protobuf:"bytes,12,rep,name=removed,proto3" json:"removed,omitempty"`
+	// The loss is of whatever followed the end of an archive that was not finished, which may be nothing.
+	OpenEnded     bool `protobuf:"varint,232,opt,name=open_ended,json=openEnded,proto3" json:"open_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7085,6 +7113,13 @@ func (x *BackupPart_Page) GetRemoved() []*BackupPart_Floor {
 		return x.Removed
 	}
 	return nil
+}
+
+func (x *BackupPart_Page) GetOpenEnded() bool {
+	if x != nil {
+		return x.OpenEnded
+	}
+	return false
 }
 
 // A Floor is where the events of a stream begin, or with is_prefix those of a namespace.
@@ -7750,7 +7785,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +
 	"\rBackupRequest\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\"\x8d\x0e\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"\xad\x0e\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -7785,7 +7820,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05Place\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1c\n" +
-	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x1a\xf3\x03\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\x1a\x93\x04\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x18\n" +
@@ -7800,7 +7835,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x10namespace_floors\x18\n" +
 	" \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\x0fnamespaceFloors\x128\n" +
 	"\bleft_out\x18\v \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\aleftOut\x127\n" +
-	"\aremoved\x18\f \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\aremoved\x1aj\n" +
+	"\aremoved\x18\f \x03(\v2\x1d.tideline.v1.BackupPart.FloorR\aremoved\x12\x1e\n" +
+	"\n" +
+	"open_ended\x18\xe8\x01 \x01(\bR\topenEnded\x1aj\n" +
 	"\x05Floor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_prefix\x18\x02 \x01(\bR\bisPrefix\x12\x16\n" +
@@ -7999,7 +8036,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\v2\x16.tideline.v1.NamespaceR\n" +
 	"namespaces\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x8e\x02\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xe9\x02\n" +
 	"\rArchiveStatus\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05packs\x18\x02 \x01(\x04R\x05packs\x12\x19\n" +
@@ -8011,7 +8048,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"failedJobs\x12!\n" +
 	"\ffailed_reads\x18\a \x01(\x04R\vfailedReads\x12\x10\n" +
 	"\x03era\x18\b \x01(\x06R\x03era\x12\x12\n" +
-	"\x04hold\x18\t \x01(\x06R\x04hold*5\n" +
+	"\x04hold\x18\t \x01(\x06R\x04hold\x12\x16\n" +
+	"\x06finish\x18\n" +
+	" \x01(\x04R\x06finish\x12%\n" +
+	"\x0ewrites_stopped\x18\v \x01(\bR\rwritesStopped\x12\x1a\n" +
+	"\bfinished\x18\f \x01(\bR\bfinished*5\n" +
 	"\bWhenFull\x12\x13\n" +
 	"\x0fWHEN_FULL_UNSET\x10\x00\x12\n" +
 	"\n" +

@@ -26,6 +26,8 @@ type Contents struct {
 	// Losses counts the stretches of which the cluster itself had no copy left,
 	// and Unaccepted those of them that no operator had given up.
 	Losses, Unaccepted int
+	// OpenEnded counts the shards that end in one more loss, since they come from an archive that was not finished.
+	OpenEnded int
 	// Overtaken counts the shards whose oldest events retention removed while they were being copied.
 	Overtaken int
 	// Unsure counts the events that may never have been acknowledged. See client.Event.
@@ -158,7 +160,12 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 	}
 	c.lastOffset = max(c.lastOffset, shard.keptFrom, page.End)
 	if page.LostUntil != 0 {
-		c.Losses, shard.losses = c.Losses+1, append(shard.losses, page.LostUntil)
+		shard.losses = append(shard.losses, page.LostUntil)
+		if page.OpenEnded {
+			c.OpenEnded++
+		} else {
+			c.Losses++
+		}
 	}
 	if page.LossUnaccepted && !page.Overtaken {
 		if c.Unaccepted++; page.LostUntil == 0 { // It lacks only heads.

@@ -20,10 +20,10 @@ import (
 
 func newArchiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "archive claim|discard",
-		Short: "Say which history of the cluster the archive is for",
+		Use:   "archive claim|discard|finish|resume",
+		Short: "Finish the archive, or say which history of the cluster it is for",
 		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return usagef("say claim or discard") },
+		RunE:  func(*cobra.Command, []string) error { return usagef("say claim, discard, finish or resume") },
 	}
 	new(clientFlags).add(cmd)
 	var yes bool
@@ -48,7 +48,7 @@ Without --yes it only says whether the archive is held.`,
 	// what a stopped original needs: give it only on the real cluster (journal/archive-eras.md).
 	claim.Flags().BoolVar(&yes, "yes", false, "really claim it")
 	withoutEnv(claim, "yes")
-	cmd.AddCommand(claim, newDiscardEraCommand())
+	cmd.AddCommand(claim, newDiscardEraCommand(), newFinishArchiveCommand(), newResumeWritesCommand())
 	return cmd
 }
 

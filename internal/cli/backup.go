@@ -132,6 +132,9 @@ func printContents(out *output, file string, c *backup.Contents) error {
 	if c.Unaccepted > 0 {
 		out.note("Warning: %d stretches of records could not be read, so the backup lacks them.", c.Unaccepted)
 	}
+	if c.OpenEnded > 0 {
+		out.note("Warning: the archive was not finished with `tideline archive finish`, so it may lack the last writes. %d shards end in a loss, of which their readers are told.", c.OpenEnded)
+	}
 	if c.Overtaken > 0 {
 		out.note("Warning: retention removed the oldest events of %d shards before the backup had copied them, so it begins later there.", c.Overtaken)
 	}
@@ -162,8 +165,8 @@ func printContents(out *output, file string, c *backup.Contents) error {
 	cluster, began := fmt.Sprintf("%016x", c.Cluster), c.Began.UTC().Format(time.RFC3339)
 	return out.result(map[string]any{
 		"type": "backup", "file": file, "cluster": cluster, "began": began, "shards": c.Shards,
-		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "losses": c.Losses, "overtaken_shards": c.Overtaken, "unsure_events": c.Unsure,
-		"spared_streams": append([]string{}, c.Spared...), "unconfirmed": c.Unconfirmed, "unsure_state": append([]string{}, c.UnsureState...),
+		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "losses": c.Losses + c.OpenEnded, "overtaken_shards": c.Overtaken, "unsure_events": c.Unsure,
+		"spared_streams": append([]string{}, c.Spared...), "open_ended_shards": c.OpenEnded, "unconfirmed": c.Unconfirmed, "unsure_state": append([]string{}, c.UnsureState...),
 	}, "%s holds %d events (%s) and %d saved cursors or values, from the %d shards of cluster %s at %s",
 		file, c.Events, humanize.IBytes(c.Bytes), len(c.Cursors), c.Shards, cluster, began)
 }

@@ -95,7 +95,7 @@ func (s *archiveSource) parts(ctx context.Context, out *output, except uint64) (
 // archivedParts is salvagedParts, but also says where the archive ends, once it has first been read through.
 func archivedParts(ctx context.Context, out *output, remains *salvage.Remains) backup.Parts {
 	sayEnd := sync.OnceFunc(func() {
-		if earliest, latest := remains.LastEvents(); !latest.IsZero() {
+		if earliest, latest := remains.LastEvents(); !latest.IsZero() && remains.OpenEnded() {
 			out.note("The shards' last archived events are from between %s and %s. Whatever each shard took after its own is missing.",
 				earliest.UTC().Format(time.RFC3339), latest.UTC().Format(time.RFC3339))
 		}

@@ -53,7 +53,11 @@ type overLimit string
 func (e overLimit) Error() string { return string(e) }
 func (overLimit) Unwrap() error   { return ErrFull }
 
-var limits = map[api.Response_Limit]error{api.Response_QUOTA: ErrOverQuota, api.Response_RATE: ErrOverRate}
+var limits = map[api.Response_Limit]error{
+	api.Response_QUOTA:   ErrOverQuota,
+	api.Response_RATE:    ErrOverRate,
+	api.Response_STOPPED: overLimit("the cluster is read-only"),
+}
 
 var causes = map[api.Code]error{
 	api.Code_FORGOTTEN: errForgotten,

@@ -34,15 +34,24 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.Er
 	}
 	r.known.Histories, r.namespaces, r.unconfirmed = newest.Histories, newest.Namespaces, newest.Unconfirmed
 	r.halfRestored = newest.HalfRestored
+	voided, err := a.Voided(cluster)
+	if err != nil {
+		return nil, err
+	}
 	for id := range r.shards {
 		s := &r.shards[id]
 		if *s, err = archived[id].remains(newest.Ends[id]); err != nil {
 			return nil, fmt.Errorf("shard %d: %w", id, err)
 		}
-		r.Backlog.add(archived[id], s.end)
+		final := archived[id].Snapshot.Final
+		s.openEnded = final == 0 || voided[final] > 0
+		if s.openEnded {
+			r.Backlog.add(archived[id], s.end)
+		}
 		if err := l.folders[id].CheckSnapshot(r.known.Eras, l.begunBy(record.ShardID(id))); err != nil {
 			// Without its newest snapshot, nothing says that this is all of the shard. So a loss follows all that is known.
 			s.end = max(s.end, r.known.Shards[id].Horizon, r.known.Shards[id].Lost.End()) + 1
+			s.openEnded = false // That loss is the last.
 			r.Unread = append(r.Unread, fmt.Errorf("shard %d: %w", id, err))
 		}
 	}

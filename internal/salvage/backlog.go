@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -43,4 +44,9 @@ func (r *Remains) LastEvents() (earliest, latest time.Time) {
 		}
 	}
 	return earliest, latest
+}
+
+// OpenEnded reports whether some shard may lack its last writes.
+func (r *Remains) OpenEnded() bool {
+	return slices.ContainsFunc(r.shards, func(s shardRemains) bool { return s.openEnded })
 }

@@ -54,6 +54,8 @@ type shardRemains struct {
 	unreached record.Range
 	// uploadedSince has the offsets that come from an archive's packs which are newer than the disks' map.
 	uploadedSince record.Ranges
+	// openEnded says that the cluster may have acknowledged writes beyond the end, as with any archive that has no final marker.
+	openEnded bool
 	// lastEventMs is the time of the newest event that has been copied.
 	lastEventMs int64
 }
@@ -211,10 +213,14 @@ func (c *copying) turn(id record.ShardID, round int) error {
 	return nil
 }
 
-// finish reports what only the copying has shown.
+// finish reports the losses that follow all events, or that only the copying has shown.
 func (c *copying) finish(id record.ShardID) error {
 	if purged := c.states[id].purgedSince; purged.To > 0 {
 		return c.sendPage(id, c.lack(id, purged, "have been thinned out in the archive since the disks were last written"))
+	}
+	if info := c.known.Shards[id]; c.shards[id].openEnded {
+		end := info.Lost.Reach(max(c.endOf(id), info.Horizon))
+		return c.sendPage(id, &api.BackupPart_Page{LostUntil: uint64(end) + 1, OpenEnded: true})
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 
 // CheckSalvage checks rule A5 on a copy of the bucket, as it is and then with more and more lasting damage.
 // A restore of any era has only committed events. It has all up to its end, and the state there, or refuses. The present era's goes as far as the archive.
+// A shard that ends in no loss has every event that was ever committed.
 func (c *Cluster) CheckSalvage() {
 	if c.checker.Waived() || len(c.Bucket.Objects) == 0 {
 		return
@@ -105,11 +106,15 @@ func (c *Cluster) checkSalvage(b *Bucket, era shardmap.EraID) error {
 	}
 	refused, restored := false, make([]record.Ranges, len(c.newest.Shards))
 	var state []string
+	openEnded := make([]bool, len(c.newest.Shards))
 	ends := make([]record.Offset, len(c.newest.Shards))
 	for part, err := range remains.Parts() {
 		page := part.GetPage()
 		state, ends[page.GetShard()] = appendState(state, part), max(ends[page.GetShard()], record.Offset(page.GetEnd()))
 		refused = refused || err != nil || page.GetLossUnaccepted()
+		if page.GetOpenEnded() {
+			openEnded[page.Shard] = true
+		}
 		log := c.Log(record.ShardID(page.GetShard()))
 		for _, e := range page.GetEvents() {
 			offset := record.Offset(e.Offset)
@@ -126,6 +131,9 @@ func (c *Cluster) checkSalvage(b *Bucket, era shardmap.EraID) error {
 		end := ends[id]
 		if era == c.newest.Eras.Present() {
 			end = max(end, s.Archived().To)
+		}
+		if !openEnded[id] {
+			end = shardmap.NoEnd
 		}
 		for _, e := range c.Log(record.ShardID(id)) {
 			if e.Record.Kind() == record.Event && e.Offset < end && e.Offset >= s.Horizon && !restored[id].Has(e.Offset) && !c.checker.IsRemoved(record.ShardID(id), e.Offset) {

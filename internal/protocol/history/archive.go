@@ -41,6 +41,8 @@ type Archive interface {
 	Enter(Place) error
 	// MarkSeen leaves word in the bucket that this node sees it, unless it is the wrong one.
 	MarkSeen(Place) error
+	// VoidMarkers has every restore ignore the final markers of a shardmap.Finish. It reports whether another node has done so in this bucket.
+	VoidMarkers(p Place, finish uint64) (shared bool, _ error)
 	// Confirm reads the first packs that end within a range, whole, from a bucket that all
 	// the witnesses have seen. It returns how far they are sound, even if it also fails.
 	Confirm(of ArchivedShard, span record.Range, witnesses []shardmap.Member) (record.Offset, error)

@@ -32,6 +32,7 @@ type archiver struct {
 	// markAt is when the node next looks for its marker, unless it is marking now.
 	markAt  time.Duration
 	marking bool
+	voiding voiding
 
 	reads, waitingReads           []*archiveRead
 	failedReads, failedJobs       uint64
@@ -82,6 +83,9 @@ type shardArchiver struct {
 	snapshotFloors record.Floors
 	// snapshotOf is the shard as that snapshot's map had it.
 	snapshotOf ArchivedShard
+	// writesEnd is as this node, being the writer, first saw it in the Finish whose ID is writesEndOf.
+	writesEnd   shardmap.WritesEnd
+	writesEndOf uint64
 }
 
 // SweepArchive starts the jobs that are due, and tells the map of those that are done.
@@ -93,6 +97,7 @@ func (h *History) SweepArchive(now time.Duration) {
 		h.expireArchiveReads(now)
 		h.followEras(now)
 		h.markSeen(now)
+		h.voidMarkers(now)
 		h.startArchiveJobs(now)
 	}
 	// If admissions waited, a quick rolling restart would stop the last keeper, and so end the era.
@@ -100,12 +105,13 @@ func (h *History) SweepArchive(now time.Duration) {
 		return
 	}
 	report := shardmap.ArchiveReport{Node: h.ID(), Flags: shardmap.ArchiveFlags{On: h.Archive != nil, Local: h.Local}, Boot: h.From.Boot, Begin: h.newEra(now)}
+	report.Finish = h.finishReport()
 	for _, s := range h.shards {
 		if step := s.archiver.step; step != nil {
 			report.Steps = append(report.Steps, *step)
 		}
 	}
-	if self, isMember := h.Map.Member(h.ID()); isMember && (self.Archive != report.Flags || len(report.Steps) > 0 || h.owesEraReport(now)) {
+	if self, isMember := h.Map.Member(h.ID()); isMember && (self.Archive != report.Flags || len(report.Steps) > 0 || report.Finish != nil || h.owesEraReport(now)) {
 		h.Propose(shardmap.Command{Archiving: &report})
 	}
 	h.archiver.proposeAt = now + timing.LongestMarkGap

@@ -24,6 +24,8 @@ func (h *History) ArchiveStatus() *api.ArchiveStatus {
 	if others := h.otherHistories(); status.Hold == 0 && len(others) > 0 {
 		status.Hold = uint64(others[0])
 	}
+	status.Finish, status.WritesStopped = h.Map.Finish.ID, h.Map.Finish.RefusesWrites()
+	status.Finished = status.WritesStopped && h.Map.Unmarked() == 0
 	var lag time.Duration
 	for _, s := range h.shards {
 		for _, v := range s.Info().Archive.Volumes {
@@ -42,7 +44,7 @@ func (h *History) ArchiveStatus() *api.ArchiveStatus {
 
 // ArchiveProblems says what an operator should know about the archive.
 func (h *History) ArchiveProblems() []*api.Problem {
-	problems := api.ProblemSettings.Each(h.archiveFlagsProblem())
+	problems := append(api.ProblemSettings.Each(h.archiveFlagsProblem()), api.ProblemWritesStopped.Each(h.finishProblem())...)
 	if h.Archive == nil {
 		return problems
 	}

@@ -13,9 +13,9 @@ import (
 
 // These jobs tend what is archived already: they delete garbage, purge removed records, and mend damage.
 
-// hasArchived reports whether the bucket should have anything of the shard. If all its records expired before any upload, that is only a snapshot.
+// hasArchived reports whether the bucket should have anything of the shard. If it has had no upload, that is only a snapshot.
 func (s *Shard) hasArchived() bool {
-	return s.archiver.seen.NextChange > 0 || s.Info().ArchiveFloor() > 0
+	return s.archiver.seen.NextChange > 0 || s.Info().ArchiveFloor() > 0 || s.Info().Archive.Final.Ended
 }
 
 // collectionIsDue spreads the shards' first collections over a period.

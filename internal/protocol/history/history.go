@@ -22,6 +22,7 @@
 //	archiver.go   share the work on the archive among the homes
 //	eras.go       get leave to write to it, which no copy of the disks has
 //	upload.go     send it records, and then let the disks give them up
+//	finish.go     mark it as having every write, while an operator has stopped those
 //	whole.go      see that it has the records which a history that was given up had purged
 //
 // Package shardlog decides what is committed, and is seen from here only as a Replica. Like
@@ -55,6 +56,8 @@ type Config struct {
 	Propose func(shardmap.Command)
 	// Sync calls done once all that the node has appended is on its disk.
 	Sync func(done func())
+	// SavedCommit returns a version of the map that this node's disk is sure to have.
+	SavedCommit func() uint64
 	ArchiveConfig
 }
 
@@ -75,6 +78,9 @@ type Progress struct {
 	IsReplica, Ready bool
 	// Synced is how much of the open epoch is on this node's disk.
 	Synced, Commit, Applied record.Offset
+	// Serving is set on the writer, whose next record gets the offset Next.
+	Serving bool
+	Next    record.Offset
 }
 
 // A History holds the history of all shards, as one node sees it.

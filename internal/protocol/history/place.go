@@ -14,13 +14,15 @@ type Place struct {
 	Cluster uint64
 	Shards  int
 	Node    shardmap.NodeID
-	// IsFixed is set once the disks rely on what is archived. Until then, an empty bucket is simply filled again.
+	// IsFixed is set once the disks rely on what is archived, and while that has a final marker. Otherwise an empty bucket is simply filled again.
 	IsFixed bool
 }
 
 func (h *History) place() Place {
 	evicts := h.Map.LocalRetention() > 0
-	isReliedOn := func(s *Shard) bool { return evicts && len(s.Info().Archive.Volumes) > 0 || s.hasEvictedFrom(0) }
+	isReliedOn := func(s *Shard) bool {
+		return evicts && len(s.Info().Archive.Volumes) > 0 || s.hasEvictedFrom(0) || s.Info().Archive.Final.Marked
+	}
 	return Place{Cluster: h.Map.Cluster, Shards: len(h.shards), Node: h.ID(), IsFixed: slices.ContainsFunc(h.shards, isReliedOn)}
 }
 

@@ -27,6 +27,8 @@ type Snapshot struct {
 	Unconfirmed bool `cbor:"8,keyasint,omitempty"`
 	// HalfRestored says that a restore into the cluster had not ended.
 	HalfRestored bool `cbor:"10,keyasint,omitempty"`
+	// Final is the shard's final marker, or 0. See shardmap/finish.go.
+	Final uint64 `cbor:"12,keyasint,omitempty"`
 }
 
 // ErrNoState refuses a snapshot that would lack the effects of removed records, and displace one that has them.
@@ -38,11 +40,11 @@ type snapshotBasis struct {
 	era                       shardmap.EraID
 	lostEnd                   record.Offset
 	halfRestored              bool
-	doubt                     uint64
+	doubt, final              uint64
 }
 
 func (s *Shard) snapshotBasis() snapshotBasis {
-	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End(), s.all.Map.IsBeingRestored(), s.Info().Doubts.State}
+	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End(), s.all.Map.IsBeingRestored(), s.Info().Doubts.State, s.all.Map.FinalMarker(s.Info())}
 }
 
 func (s *Shard) snapshotIsStale(now time.Duration) bool {
@@ -81,6 +83,7 @@ func (s *Shard) afterSnapshot(job func()) {
 		m, basis := s.all.Map, s.snapshotBasis()
 		snapshot := Snapshot{MapVersion: m.Version, Histories: m.Histories, Shard: s.Info(), Floors: s.Info().Floors(), Eras: m.Eras, Unconfirmed: m.UnconfirmedRecovery() != 0}
 		snapshot.HalfRestored = basis.halfRestored
+		snapshot.Final = basis.final
 		if m.TableRevision > 0 {
 			snapshot.Namespaces = m.Namespaces()
 		}

@@ -63,7 +63,7 @@ func (s *Shard) uploadIsDue(now time.Duration) bool {
 		return false
 	}
 	a.backlogSince = cmp.Or(a.backlogSince, now)
-	if a.dueSince == 0 && (s.snapshotIsAhead() || (now-a.backlogSince)/2 >= s.all.PackAfter || s.packedFrom(backlog.From, 0) > backlog.From) {
+	if a.dueSince == 0 && (s.snapshotIsAhead() || s.holdsUpFinish() || (now-a.backlogSince)/2 >= s.all.PackAfter || s.packedFrom(backlog.From, 0) > backlog.From) {
 		a.dueSince = now
 	}
 	// No other node knows that this one's snapshot waits for the packs.

@@ -35,6 +35,10 @@ func (s *Session) admin(r *api.Request) {
 		s.finishUpgrade(r)
 	case m.ClaimArchive != 0:
 		s.claimArchive(r)
+	case m.FinishArchive != nil:
+		s.finishArchive(r)
+	case m.ResumeWrites != nil:
+		s.resumeWrites(r)
 	case m.ConfirmRecovery != 0:
 		s.confirmRecovery(r)
 	case m.ConfirmState != 0 || m.ConfirmLocks != 0:

@@ -21,6 +21,7 @@ func init() { // A check can handle its request again, so these can't be initial
 		(*shard).checkLoss,
 		(*shard).checkDedupRoom,
 		(*shard).checkKey, // Before the rest, so that a repeat gets its first answer whatever has changed since.
+		(*shard).checkFinish,
 		(*shard).checkFence,
 		(*shard).checkDoubts,
 		(*shard).checkTarget,
@@ -51,6 +52,8 @@ const (
 	// sayQuota and sayRate have it say which limit of a namespace is reached.
 	sayQuota
 	sayRate
+	// sayStopped has it say that an operator has stopped all writes.
+	sayStopped
 	// handleAgain says that the check has arranged for the request to be handled again.
 	handleAgain
 )
@@ -76,6 +79,9 @@ func (s *shard) admit(w *write) verdict {
 	v := s.firstVerdict(admission, w)
 	if v.refusal == 0 {
 		return v
+	}
+	if w.repeatsStored && w.Fence != nil && s.node.host.Map.Finish.RefusesWrites() {
+		return turnAway(api.Code_RETRY, writesStopped) // The repeat could raise the fence.
 	}
 	given := *w
 	defer func() { *w = given }()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -15,5 +16,49 @@ func (s *Session) claimArchive(r *api.Request) {
 		s.fail(r, api.Code_RETRY, "the map does not have the claim yet")
 	default:
 		s.fail(r, api.Code_CONFLICT, "the cluster has restarted, or found another copy's objects, since its status was read")
+	}
+}
+
+const writesStopped = "`tideline archive finish` has stopped all writes, until `tideline archive resume`"
+
+// checkFinish lets only the registry go on while the archive is finished, since no restore has that. See shardmap/finish.go.
+func (s *shard) checkFinish(w *write) verdict {
+	if s.node.host.Map.Finish.RefusesWrites() && w.op.Machine != registry.Definition {
+		return verdict{code: api.Code_FULL, message: writesStopped, then: sayStopped}
+	}
+	return admitted
+}
+
+// finishArchive stops the writes. The status tells when the archive has them all.
+func (s *Session) finishArchive(r *api.Request) {
+	switch m, seen := s.node.host.Map, *r.Admin.FinishArchive; {
+	case m.ClusterVersion() < api.ClusterVersion4:
+		s.fail(r, api.Code_INVALID, "the archive can't be finished until the cluster's upgrade is: run `tideline upgrade finish`")
+	case !m.HasArchive():
+		s.fail(r, api.Code_INVALID, "no node was started with --archive")
+	case m.Finish.ID < seen:
+		s.fail(r, api.Code_RETRY, "this node does not have that version of the map")
+	case m.Finish.State == shardmap.Stopping, m.Finish.State == shardmap.Stopped:
+		s.Send(&api.Response{Id: r.Id, Revision: m.Finish.ID})
+	case m.Finish.ID > seen:
+		s.fail(r, api.Code_CONFLICT, "writes have been stopped and resumed since the status was read")
+	default:
+		s.propose(shardmap.Command{Finish: &shardmap.FinishChange{After: seen}})
+		s.fail(r, api.Code_RETRY, "the map does not have the change yet")
+	}
+}
+
+// resumeWrites undoes finishArchive. The status tells when writes are taken again.
+func (s *Session) resumeWrites(r *api.Request) {
+	switch finish, seen := s.node.host.Map.Finish, *r.Admin.ResumeWrites; {
+	case finish.ID < seen:
+		s.fail(r, api.Code_RETRY, "this node does not have that version of the map")
+	case finish.State == shardmap.Writing, finish.State == shardmap.Resuming:
+		s.Send(&api.Response{Id: r.Id})
+	case finish.ID > seen:
+		s.fail(r, api.Code_CONFLICT, "writes have been stopped again since the status was read")
+	default:
+		s.propose(shardmap.Command{Finish: &shardmap.FinishChange{After: seen, Resume: true}})
+		s.fail(r, api.Code_RETRY, "the map does not have the change yet")
 	}
 }

@@ -61,6 +61,8 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 		session.Send(&api.Response{Id: r.Id, Code: v.code, Message: v.message, Limit: api.Response_QUOTA})
 	case v.then == sayRate:
 		session.Send(&api.Response{Id: r.Id, Code: v.code, Message: v.message, Limit: api.Response_RATE})
+	case v.then == sayStopped:
+		session.Send(&api.Response{Id: r.Id, Code: v.code, Message: v.message, Limit: api.Response_STOPPED})
 	case v.code != api.Code_OK:
 		session.fail(r, v.code, v.message)
 	default:

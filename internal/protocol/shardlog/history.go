@@ -11,7 +11,7 @@ import (
 type replica struct{ *Shard }
 
 func (s replica) Progress() history.Progress {
-	return history.Progress{IsReplica: s.isReplica, Ready: s.Ready(), Synced: s.synced, Commit: s.commit, Applied: s.state.applied}
+	return history.Progress{IsReplica: s.isReplica, Ready: s.Ready(), Synced: s.synced, Commit: s.commit, Applied: s.state.applied, Serving: s.Serving(), Next: s.Next()}
 }
 
 func (s replica) Recent(q record.Query) record.Page { return s.window.read(q) }

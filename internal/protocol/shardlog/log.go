@@ -70,6 +70,7 @@ type App interface {
 
 // An EpochStore takes proposals for the map.
 type EpochStore interface {
+	SavedCommit() uint64
 	Available() bool
 	HasDetour() bool
 	ExpectsLeader() bool
@@ -162,7 +163,7 @@ func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp 
 	tables := &dedup.Config{Entries: c.DedupEntries, MaxKeys: c.MaxKeys, KeyLifetime: c.KeyLifetime, Seed: seed, Now: h.Now, Count: h.Count}
 	l.History = history.New(history.Config{
 		PageRecords: c.PageRecords, RepairBytesPerSecond: c.RepairBytesPerSecond, FirstFetch: seed,
-		Propose: store.Propose, Sync: l.sync, RepairPace: l.repairPace,
+		Propose: store.Propose, SavedCommit: store.SavedCommit, Sync: l.sync, RepairPace: l.repairPace,
 	}, h, d)
 	l.dirty.bit, l.untold.bit, l.asking.bit, l.committed.bit = 1, 2, 4, 8
 	for id := range h.Map.Shards {

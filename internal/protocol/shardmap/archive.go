@@ -61,6 +61,8 @@ type Archive struct {
 	Foreign record.Ranges `cbor:"7,keyasint,omitempty"`
 	// Shared is the first change whose objects may be deleted while the archive is held.
 	Shared uint64 `cbor:"8,keyasint,omitempty"`
+	// Final is set while writes are stopped. See finish.go.
+	Final Final `cbor:"9,keyasint,omitzero"`
 }
 
 // ArchiveFlags is how a member was started.
@@ -72,11 +74,12 @@ type ArchiveFlags struct {
 
 // An ArchiveReport is a node's flags, and the steps that it has taken.
 type ArchiveReport struct {
-	Node  NodeID        `cbor:"1,keyasint"`
-	Flags ArchiveFlags  `cbor:"2,keyasint"`
-	Steps []ArchiveStep `cbor:"3,keyasint,omitempty"`
-	Boot  Boot          `cbor:"4,keyasint,omitempty"`
-	Begin *NewEra       `cbor:"5,keyasint,omitempty"`
+	Node   NodeID        `cbor:"1,keyasint"`
+	Flags  ArchiveFlags  `cbor:"2,keyasint"`
+	Steps  []ArchiveStep `cbor:"3,keyasint,omitempty"`
+	Boot   Boot          `cbor:"4,keyasint,omitempty"`
+	Begin  *NewEra       `cbor:"5,keyasint,omitempty"`
+	Finish *FinishReport `cbor:"6,keyasint,omitempty"`
 }
 
 // An ArchiveStep has one of Stage, Accept, Reject, Evict and Found.
@@ -105,7 +108,8 @@ func (s *Shard) Archived() record.Range {
 // OnDisksFrom returns where the records begin that the shard's homes must hold.
 func (s *Shard) OnDisksFrom() record.Offset { return max(s.ArchiveFloor(), s.Archive.Evicted) }
 
-func (m *Map) hasArchive() bool {
+// HasArchive reports whether any member has one.
+func (m *Map) HasArchive() bool {
 	return slices.ContainsFunc(m.Members, func(n Member) bool { return n.Archive.On })
 }
 
@@ -145,6 +149,9 @@ func (m *Map) noteArchiving(r ArchiveReport) {
 		m.Members[i].Archive = r.Flags
 	}
 	m.noteBoot(r)
+	if r.Finish != nil {
+		m.noteFinish(r.Node, *r.Finish)
+	}
 	for _, step := range r.Steps {
 		if !m.WantsStep(r.Node, step) {
 			continue

@@ -60,6 +60,8 @@ type Command struct {
 	Archiving *ArchiveReport `cbor:"230,keyasint,omitempty"`
 	// ClaimArchive is the hold that an operator ends. There is none before the first Archiving.
 	ClaimArchive uint64 `cbor:"231,keyasint,omitempty"`
+	// Finish needs api.ClusterVersion4.
+	Finish *FinishChange `cbor:"232,keyasint,omitempty"`
 }
 
 // Heeds reports whether c may take effect at all. The node that proposed it has checked
@@ -133,7 +135,7 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	if c.Member != nil {
 		next.changeMember(*c.Member)
 	}
-	if c.Namespace != nil {
+	if c.Namespace != nil && !m.Finish.RefusesWrites() {
 		next.changeNamespace(*c.Namespace)
 	}
 	for _, t := range c.Trims {
@@ -190,6 +192,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	if c.ClaimArchive != 0 {
 		next.claimArchive(c.ClaimArchive)
+	}
+	if c.Finish != nil {
+		next.changeFinish(*c.Finish)
 	}
 	if c.Swap != nil {
 		next.swap(*c.Swap)

@@ -132,6 +132,8 @@ type Map struct {
 	Pins []RetentionPin `cbor:"64,keyasint,omitempty"`
 	// Eras keep copies of the cluster apart in the archive. See eras.go.
 	Eras Eras `cbor:"230,keyasint,omitzero"`
+	// Finish stops the writes, so that the archive can get them all. See finish.go.
+	Finish Finish `cbor:"232,keyasint,omitzero"`
 
 	// recorded is the map that this one is ahead of, or nil. See handover.go.
 	recorded *Map

@@ -100,7 +100,7 @@ func (m *Map) mayShortenWith(table Namespaces) bool {
 	case slices.ContainsFunc(table[1:], func(n Namespace) bool { return !n.Removed }):
 		return false
 	case table[0].WhenFull == api.WhenFull_WHEN_FULL_UNSET:
-		return !m.mayHaveTenants() && table[0].Retention != api.Forever && !m.hasArchive()
+		return !m.mayHaveTenants() && table[0].Retention != api.Forever && !m.HasArchive()
 	}
 	return table[0].WhenFull == api.WhenFull_TRIM
 }

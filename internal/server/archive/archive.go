@@ -20,6 +20,7 @@
 //	mend.go     makes a damaged volume again
 //	others.go   tells the objects of the cluster's other histories, and discards them for an operator
 //	place.go    tells the cluster's bucket from a wrong one
+//	finish.go   voids the final markers, so that writes can resume
 //	remains.go  finds what is left of a cluster whose map is lost
 //
 // Package bucket has the two kinds of Bucket.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/salvage"
@@ -57,12 +56,9 @@ func beginWithHalfUploadedBacklog(t *testing.T) *story {
 }
 
 func TestAHalfUploadedBacklogCountsAsALoss(t *testing.T) {
-	if knownbug.Expect(t, "half-uploaded-archive-restores-with-success", `a restore would have \d+ events, and 0 losses`) {
-		return
-	}
 	s := beginWithHalfUploadedBacklog(t)
 	_, contents := s.salvageArchive()
-	s.expect(contents.Events < 7*53 && contents.Unaccepted == 1, "a restore would have %d events, and %d losses", contents.Events, contents.Unaccepted)
+	s.expect(contents.Events < 7*53 && contents.OpenEnded == 1, "a restore would have %d events, and %d losses", contents.Events, contents.OpenEnded)
 }
 
 func TestARestoreNoticesThatAnOldBacklogIsHalfUploaded(t *testing.T) {
