@@ -1,12 +1,14 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/archivetest"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
@@ -88,7 +90,36 @@ func TestARestoreDoesNotGuessWhetherAnEraIsADrills(t *testing.T) {
 	target.start("backup", file, "--from-archive", url).fails("--era")
 	target.run("restore", "--check", file+".era-"+second)
 	target.run("restore", "--from-archive", url, "--era", first)
-	if events := target.read("orders"); len(events) != 1 {
-		t.Errorf("the first era has the events %v", events)
+	if events := target.start("read", "orders").finish(1); len(events) != 1 {
+		t.Errorf("before its loss, the first era has the events %v", events)
+	}
+}
+
+func TestAnArchiveEndsInALossOnceWritesHaveResumed(t *testing.T) {
+	t.Parallel()
+	url := "file://" + t.TempDir()
+	source := startCluster(t, localcluster.Config{Args: []string{"--archive", url}})
+	source.run("append", "orders", "archived")
+	source.start("archive", "finish").fails("add --yes")
+	source.run("archive", "finish", "--yes")
+	source.start("append", "orders", "refused").fails("tideline archive resume")
+	source.run("archive", "resume")
+	source.run("append", "orders", "never archived")
+	localcluster.Kill(source.Nodes()...)
+
+	target := startCluster(t, localcluster.Config{})
+	restore := target.start("restore", "--from-archive", url)
+	restore.finish(0)
+	for _, want := range []string{"last archived events are from between", "shards end in a loss"} {
+		if strings.Count(restore.stderr.String(), want) != 1 {
+			t.Errorf("the restore should say %q once:\n%s", want, &restore.stderr)
+		}
+	}
+	events := target.start("read", "orders").finish(1)
+	if len(events) != 1 || events[0].Data != "archived" {
+		t.Fatalf("the events before the loss are %v", events)
+	}
+	if _, err := target.ownClient().ReadLast(deadline(t), "orders", 1, 0); !errors.Is(err, client.ErrLost) {
+		t.Errorf("the stream's head was given, with the error %v", err)
 	}
 }

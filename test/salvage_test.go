@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -182,15 +181,12 @@ func TestALostClusterIsRestoredFromItsArchive(t *testing.T) {
 	}
 	source := startCluster(t, config)
 	expectRestored := fillToSalvage(t, source)
-	untilArchived(source)
+	source.run("archive", "finish", "--yes")
 	localcluster.Kill(source.Nodes()...)
 	objects, _ := filepath.Glob(filepath.Join(dir, "*/*/*"))
 
 	target := startCluster(t, config)
-	restore := target.start("restore", "--from-archive", "file://"+dir)
-	if restore.finish(0); strings.Count(restore.stderr.String(), "last archived events are from between") != 1 {
-		t.Errorf("the restore should say once where the archive ends:\n%s", &restore.stderr)
-	}
+	target.run("restore", "--from-archive", "file://"+dir)
 	expectRestored(target)
 	untilArchived(target)
 	target.start("restore", "--check", "--from-archive", "file://"+dir).fails("name one with --cluster")

@@ -157,7 +157,10 @@ func salvageAs(t *testing.T, cluster *localcluster.Cluster, archive, suffix stri
 		}
 	} else {
 		args = append(args, "--from-archive", archive)
-		untilArchived(t, cluster)
+		finish := exec.CommandContext(t.Context(), clustertest.Binary(t), "archive", "finish", "--yes", "--addr", cluster.Addrs()[0])
+		if output, err := finish.CombinedOutput(); err != nil {
+			t.Fatalf("finishing the archive gave %v: %s", err, output)
+		}
 	}
 	localcluster.Kill(cluster.Nodes()...)
 	if output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), args...).CombinedOutput(); (err != nil) != (suffix != "") {

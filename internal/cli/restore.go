@@ -53,6 +53,7 @@ With --from-archive in place of FILE, it restores what a lost cluster had archiv
 reads that, so the new cluster may have the same --archive. If objects are missing or
 damaged it refuses, and 'tideline backup --from-archive' saves the rest in a file.
 If the archive may have more than one history, it lists their eras and wants --era.
+Each shard ends in a loss, unless the old cluster had run 'tideline archive finish'.
 
 Registrations don't come back: their holders must register again. Offsets, and so
 fencing tokens, go on from this machine's time of day, and above every offset and fence

@@ -8,7 +8,7 @@
 
 **Tried.** The restore refused if the map's marks showed unarchived records older than three times `--pack-after`. That always refused the sound archive of a slow bucket (`TestAnUploadTakesNothingThatExpiredSinceItsSnapshot`). And an outage that lasts until the loss leaves no trace in the bucket: it looks like a cluster that was lost earlier.
 
-**Fix.** `restore` and `backup` say of an archive how old the shards' last events are, which the operator can compare with the time of the loss. They also count the committed records that a snapshot shows to be missing. They still succeed, since every archive lacks its shards' ends, and no other copy is to be had. [That part is open](half-uploaded-archive-restores-with-success.md).
+**Fix.** `restore` and `backup` say of an archive how old the shards' last events are, which the operator can compare with the time of the loss. They also count the committed records that a snapshot shows to be missing. They still succeed, since every archive lacks its shards' ends, and no other copy is to be had. [Each shard now ends in a loss](half-uploaded-archive-restores-with-success.md).
 
 **Cost.** None. The earliest time may be that of a shard which was only idle. A file that was saved from an archive doesn't repeat this.
 

@@ -1,7 +1,9 @@
 package released
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -47,7 +49,7 @@ func TestAReleasedClusterOpensWithItsPacksAndArchive(t *testing.T) {
 		u.expectError("reading with a revoked token", err, client.ErrDenied)
 		_, err = u.root.AppendWith(ctx, "billing/fenced", client.AppendOptions{Fence: client.Fence{Lock: "billing/leader", Token: 1}}, nil)
 		u.expectError("appending with an old fencing token", err, client.ErrFenced)
-		expectTheGroupToGet(t, u.root, a.OnDisks.Unhandled)
+		expectTheGroupToGet(t, u.root, a.OnDisks.Unhandled, false)
 		for _, s := range a.OnDisks.Streams {
 			_, err := u.root.AppendIf(ctx, s.Name, s.Last, []byte("new"))
 			check(t, err)
@@ -64,11 +66,35 @@ func TestAReleasedArchiveAndItsBackupRestoreAlike(t *testing.T) {
 		} {
 			t.Run(name, func(t *testing.T) {
 				restored := restore(t, source...)
-				expectContents(t, renumbered(readContents(t, restored)), renumbered(a.Saved))
-				expectTheGroupToGet(t, restored, a.Saved.Unhandled)
+				read := readWhole
+				if name == "archive" {
+					read = readToLoss // No release has finished its archive.
+				}
+				got, err := readContentsBy(deadline(t), restored, read)
+				check(t, err)
+				expectContents(t, renumbered(got), renumbered(a.Saved))
+				expectTheGroupToGet(t, restored, a.Saved.Unhandled, name == "archive")
 			})
 		}
 	})
+}
+
+// readToLoss fails unless a loss follows the stream's events.
+func readToLoss(ctx context.Context, c *client.Client, name string) (Stream, error) {
+	stream := Stream{Name: name}
+	for after := client.Cursor(""); ; {
+		page, err := c.Read(ctx, name, client.ReadOptions{After: after})
+		for _, e := range page.Events {
+			stream.Events = append(stream.Events, Event{e.Offset, string(e.Data), e.UnixMs(), e.Headers})
+		}
+		switch {
+		case errors.Is(err, client.ErrLost):
+			return stream, nil
+		case err != nil || !page.More:
+			return stream, fmt.Errorf("%s ends in no loss, but with the error %v", name, err)
+		}
+		after = page.Cursor()
+	}
 }
 
 func forEachArchived(t *testing.T, test func(t *testing.T, dir string, m Manifest, a Archived)) {
@@ -114,8 +140,8 @@ func renumbered(c Contents) Contents {
 	return c
 }
 
-// expectTheGroupToGet acknowledges as many different events as it wants. A failover may repeat one.
-func expectTheGroupToGet(t *testing.T, c *client.Client, want []string) {
+// expectTheGroupToGet acknowledges as many different events as it wants, and a resync only after a loss. A failover may repeat one.
+func expectTheGroupToGet(t *testing.T, c *client.Client, want []string, afterLoss bool) {
 	t.Helper()
 	ctx := deadline(t)
 	member, err := c.Join(ctx, Group, GroupStreams, client.ConsumeOptions{})
@@ -125,7 +151,7 @@ func expectTheGroupToGet(t *testing.T, c *client.Client, want []string) {
 	for len(got) < len(want) {
 		batch, err := member.Next(ctx, 1)
 		check(t, err)
-		if data := string(batch.Events[0].Data); !slices.Contains(got, data) {
+		if data := string(batch.Events[0].Data); !slices.Contains(got, data) && !(afterLoss && batch.Events[0].Type == client.Resync) {
 			got = append(got, data)
 		}
 		batch.Ack()

@@ -87,9 +87,13 @@ type Namespace struct {
 }
 
 // ReadContents needs a client that has every right.
-func ReadContents(ctx context.Context, c *client.Client) (all Contents, _ error) {
+func ReadContents(ctx context.Context, c *client.Client) (Contents, error) {
+	return readContentsBy(ctx, c, readWhole)
+}
+
+func readContentsBy(ctx context.Context, c *client.Client, read func(context.Context, *client.Client, string) (Stream, error)) (all Contents, _ error) {
 	for _, name := range ArchivedStreams {
-		stream, err := readWhole(ctx, c, name)
+		stream, err := read(ctx, c, name)
 		if err != nil {
 			return all, err
 		}
