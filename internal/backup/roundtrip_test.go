@@ -171,16 +171,6 @@ func salvageAs(t *testing.T, cluster *localcluster.Cluster, archive, suffix stri
 	return file
 }
 
-func untilArchived(t *testing.T, cluster *localcluster.Cluster) {
-	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
-		statuses := cluster.Statuses(t.Context())
-		if len(statuses) == len(cluster.Nodes()) && !slices.ContainsFunc(statuses, func(s *api.NodeStatus) bool { return s.GetArchive().GetUnarchivedRecords() > 0 }) {
-			return
-		}
-	}
-	t.Fatal("some records are never archived")
-}
-
 func TestARestoreGivesAStateThatTheClusterHadDuringTheBackup(t *testing.T) {
 	t.Parallel()
 	for seed, test := range []struct {
