@@ -75,6 +75,7 @@ workloads/README.md describes the files and the report.`,
 	// a cluster that will use --certs (journal/plain-switches.md).
 	f.BoolVar(&c.Secure, "secure", false, "turn on TLS and tokens in the bench's own cluster")
 	f.StringVar(&c.Dir, "data", "", "keep the data and logs of the bench's own cluster in `DIR`")
+	f.StringVar(&c.NodeBinary, "node-binary", "", "run its nodes from this `PROGRAM`, such as an earlier release (default: this one)")
 	f.StringVar(&b.nodeFlags, "node-flags", "", "more `FLAGS` for each of its nodes, like '--pprof --log-level debug'")
 	// Finds records that repair left with fewer than three copies, which no client can see. Off unless
 	// an event calls for it, since it reads every disk: turn it on after a change to repair (journal/plain-switches.md).
@@ -87,6 +88,7 @@ workloads/README.md describes the files and the report.`,
 	f.BoolVar(&c.Followers, "followers", false, "watch replicas other than the writer")
 	f.DurationVar(&c.MaxStaleness, "max-staleness", 0, "let any replica answer look-ups and replays, if it is at most this stale")
 	f.IntVar(&c.Workers, "workers", 0, "how many processes play the clients (default: as many as they need)")
+	f.IntVar(&c.WorkerProcs, "worker-procs", 0, "the GOMAXPROCS of each of them (default: by their load)")
 	f.StringVar(&c.ProfileDir, "profile", "", "write a CPU and a heap profile of each of them into `DIR`")
 	f.StringVar(&b.part, "part", "", "play only part `I/N` of the machines, counted from 1")
 	f.StringVar(&b.start, "start", "", "the `TIME` at which all parts start, in RFC 3339")
@@ -98,6 +100,7 @@ workloads/README.md describes the files and the report.`,
 	f.BoolVar(&c.Floor, "floor", false, "play against the floor, a server that does the least possible; implies --calm and --api thin")
 	cmd.MarkFlagsRequiredTogether("part", "start", "records")
 	cmd.MarkFlagsMutuallyExclusive("addr", "secure")
+	cmd.MarkFlagsMutuallyExclusive("addr", "node-binary")
 	withoutEnv(cmd, "addr", "data", "part", "start", "records")
 	cmd.AddCommand(newBenchMergeCommand())
 	return cmd
@@ -108,6 +111,9 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 	c.Progress, c.NodeArgs = cmd.ErrOrStderr(), strings.Fields(b.nodeFlags)
 	if c.Scale == 0 {
 		return usagef("--scale must be positive")
+	}
+	if c.WorkerProcs < 0 {
+		return usagef("--worker-procs can't be negative")
 	}
 	c.GRPC, c.Thin = b.api == "grpc", b.api == "thin" || c.Floor
 	if c.Floor && c.GRPC {

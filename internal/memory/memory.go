@@ -38,11 +38,14 @@ const (
 // to finish in time. For tens of milliseconds that stalls the very goroutines that
 // others wait for. A collection that begins far from the limit should need less
 // help, though with thousands of goroutines it did not (journal/rounds.md).
-func Tune(room int, period time.Duration) (stop func()) { return TuneAhead(room, period, 0) }
+func Tune(room int, period time.Duration) (stop func()) {
+	return TuneAhead(room, period, 0, runtime.GC)
+}
 
 // TuneAhead is Tune for a process that can afford to wait, before it starts, until so many bytes of its
 // heap are ready. A virtual machine may provide only a few hundred megabytes of fresh pages a second.
-func TuneAhead(room int, period time.Duration, ready int) (stop func()) {
+// Each collection is a call of gc, which must call runtime.GC.
+func TuneAhead(room int, period time.Duration, ready int, gc func()) (stop func()) {
 	limit, err := memlimit.FromCgroup()
 	limited := err == nil
 	if limited {
@@ -63,11 +66,11 @@ func TuneAhead(room int, period time.Duration, ready int) (stop func()) {
 		debug.SetMemoryLimit(int64(limit / 4 * 3)) // Sockets and the page cache count too.
 	}
 	stopping := make(chan struct{})
-	go collect(uint64(room), period, pages, stopping)
+	go collect(uint64(room), period, pages, gc, stopping)
 	return func() { close(stopping) }
 }
 
-func collect(room uint64, period time.Duration, pages *reservation, stopping <-chan struct{}) {
+func collect(room uint64, period time.Duration, pages *reservation, gc func(), stopping <-chan struct{}) {
 	ticker := time.NewTicker(checkEvery)
 	defer ticker.Stop()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/scan/heap:bytes"}}
@@ -96,7 +99,7 @@ func collect(room uint64, period time.Duration, pages *reservation, stopping <-c
 			garbage = max(leastGarbage, min(scannable, live))
 		}
 		if before = used; used > live+garbage {
-			runtime.GC()
+			gc()
 			collected, share = time.Now(), randomShare()
 			continue
 		}

@@ -51,6 +51,8 @@ type Config struct {
 	Floor bool
 	// Workers is how many processes play the clients. 0 is as many as they need.
 	Workers int
+	// WorkerProcs is the GOMAXPROCS of each. 0 goes by their load.
+	WorkerProcs int
 	// ProfileDir gets a CPU profile of each worker, from the end of warm-up, and a heap profile.
 	ProfileDir string
 	// GRPC, Thin, Balancer, Followers and MaxStaleness are as in load.Plan.
@@ -242,6 +244,7 @@ func (r *run) direct(ctx context.Context, workers []*worker) (problems []error, 
 	if r.CountAllocations {
 		helpers.Go(func() (err error) { r.allocations, err = countAllocations(ctx, r.own); return err })
 	}
+	helpers.Go(func() error { announceQuiet(workers); return nil })
 	for _, w := range workers {
 		helpers.Go(w.wait)
 	}

@@ -6,11 +6,13 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/harborline/tideline/internal/memory"
+	"github.com/harborline/tideline/lab/bench/history"
 	"github.com/harborline/tideline/lab/bench/load"
 )
 
@@ -32,24 +34,55 @@ const (
 	// The workers collect in turn, from twice collectAhead until collectAhead before an event, unless another was within eventsApart.
 	collectAhead = time.Second
 	eventsApart  = 10 * time.Second
+	// collectEvery comes before the two minutes after which Go would collect by itself, unrecorded.
+	collectEvery = 110 * time.Second
+	// A collection counts from collectionMargin before it until as long after, for the requests that are under way
+	// and those that it has held up. It is recorded collectionNotice before that, ahead of any of their records.
+	collectionMargin = 50 * time.Millisecond
+	collectionNotice = 150 * time.Millisecond
 )
 
-func tuneHeap(o orders) (stop func()) {
-	machine, _ := memlimit.FromSystem() // Or go with leastRoom.
-	room := max(min(int(o.Plan.Workload.Appends.Rate)*roomPerRate, int(machine/memoryParts))/o.Share.Of, leastRoom)
-	var last, longest time.Duration
-	for _, at := range append(collections(o.Plan), o.Plan.End()) {
-		last, longest = at, max(longest, at-last)
-	}
-	ready := int(o.Plan.Workload.Appends.Rate*longest.Seconds()) * garbagePerAppend / o.Share.Of
+// A workerHeap makes a worker's collections, and records them, so that no wait which they lengthen counts as calm.
+type workerHeap struct {
+	run  atomic.Pointer[load.Config] // Nil until the run begins.
+	stop func()
+}
+
+func tuneHeap(o orders) *workerHeap {
+	room, ready := heapSizes(o.Plan, o.Share.Of)
 	if o.Probe {
 		room, ready = leastRoom, 0
 	}
-	stop = memory.TuneAhead(room, time.Hour, ready) // Go itself collects every two minutes.
+	h := new(workerHeap)
+	h.stop = memory.TuneAhead(room, collectEvery, ready, h.collect)
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(room)+baseMemory+2*load.TotalPendingBytes/int64(o.Share.Of)))
 	}
-	return stop
+	return h
+}
+
+// heapSizes returns how much garbage each of so many workers has room for, and how much of that it will use.
+func heapSizes(p *load.Plan, workers int) (room, ready int) {
+	machine, _ := memlimit.FromSystem() // Or go with leastRoom.
+	room = max(min(int(p.Workload.Appends.Rate)*roomPerRate, int(machine/memoryParts))/workers, leastRoom)
+	var last, longest time.Duration
+	for _, at := range append(collections(p), p.End()) {
+		last, longest = at, max(longest, at-last)
+	}
+	return room, min(int(p.Workload.Appends.Rate*longest.Seconds())*garbagePerAppend/workers, room)
+}
+
+func (h *workerHeap) collect() {
+	c := h.run.Load()
+	if c == nil {
+		runtime.GC()
+		return
+	}
+	from := c.Clock.Now() + collectionNotice
+	c.Recorder.Lane(0).Add(&history.Record{Op: history.Collecting, Sent: from, Got: history.Never})
+	time.Sleep(collectionNotice + collectionMargin)
+	runtime.GC()
+	c.Recorder.Lane(0).Add(&history.Record{Op: history.Collecting, Sent: from, Got: c.Clock.Now() + collectionMargin})
 }
 
 // collections returns the times of the events that the workers collect before.
@@ -67,11 +100,11 @@ func collections(p *load.Plan) (apart []time.Duration) {
 	return apart
 }
 
-func collectBeforeEvents(ctx context.Context, c load.Config) {
+func (h *workerHeap) collectBeforeEvents(ctx context.Context, c load.Config) {
 	ahead := collectAhead + collectAhead*time.Duration(c.Share.Index)/time.Duration(c.Share.Of)
 	for _, at := range collections(c.Plan) {
-		if c.Clock.SleepUntil(ctx, at-ahead) {
-			runtime.GC()
+		if c.Clock.SleepUntil(ctx, at-ahead-collectionNotice-collectionMargin) {
+			h.collect()
 		}
 	}
 }

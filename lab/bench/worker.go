@@ -30,9 +30,18 @@ const (
 	// appendsPerWorker keeps each worker's heap, and so its collections, small.
 	appendsPerWorker = 30_000
 	maxFiles         = 20_000
+	// A worker uses a processor for about 10,000 appends a second, with their deliveries. It gets one for each
+	// appendsPerProc, or its pacers would queue behind hundreds of goroutines while the machine has idle cores.
+	appendsPerProc = 4000
+	// It gets fewestProcs for any load, and at most mostProcs, since its collector takes all that it has.
+	fewestProcs, mostProcs = 4, 8
 )
 
-// orders are what a worker reads from its standard input. It writes one byte once it is ready, and then reads the run's origin.
+// writingDescriptor is a pipe that a worker holds open until its requests have had their outcomes.
+const writingDescriptor = 3
+
+// orders are what a worker reads from its standard input. It writes one byte once it is ready, and then reads
+// the run's origin. A third value says that every worker has closed its writingDescriptor.
 type orders struct {
 	Plan        *load.Plan
 	Share       load.Share
@@ -42,7 +51,7 @@ type orders struct {
 	Profile     string
 	// Probe makes the worker play the probe instead of a share of the machines.
 	Probe bool
-	// Procs keeps a worker's garbage collector from taking every idle core from the nodes.
+	// Procs is its GOMAXPROCS.
 	Procs int
 }
 
@@ -51,6 +60,13 @@ type worker struct {
 	cmd     *exec.Cmd
 	input   *json.Encoder
 	history io.ReadCloser
+	writing io.ReadCloser // See writingDescriptor.
+}
+
+// workerProcs returns the GOMAXPROCS of each of so many workers, which share a rate of appends and some CPUs.
+func workerProcs(workers int, rate float64, cpus int) int {
+	forRate := min(int(math.Ceil(rate/float64(workers)/appendsPerProc)), mostProcs)
+	return min(cpus, max(fewestProcs, cpus/2/workers, forRate))
 }
 
 // workerCount returns how many processes this run's machines need.
@@ -79,7 +95,7 @@ func (r *run) workerOrders() (all []orders) {
 	for i := range count {
 		o := common
 		o.Share = load.Share{Index: part.Index + i*part.Of, Of: count * part.Of}
-		o.Procs = min(runtime.GOMAXPROCS(0), max(4, runtime.GOMAXPROCS(0)/2/count))
+		o.Procs = cmp.Or(r.WorkerProcs, workerProcs(count, r.plan.Workload.Appends.Rate/float64(part.Of), runtime.GOMAXPROCS(0)))
 		if r.ProfileDir != "" {
 			o.Profile = filepath.Join(r.ProfileDir, fmt.Sprintf("worker%d.pprof", i))
 		}
@@ -114,7 +130,13 @@ func (r *run) startWorker(ctx context.Context, o orders) (*worker, error) {
 		return nil, err
 	}
 	defer output.Close()
+	writing, held, err := os.Pipe()
+	if err != nil {
+		return nil, errors.Join(err, history.Close())
+	}
+	defer held.Close()
 	cmd := exec.CommandContext(ctx, r.Binary, WorkerCommand)
+	cmd.ExtraFiles = []*os.File{held}
 	cmd.Stdout, cmd.Stderr = output, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is for this process to handle.
 	input, err := cmd.StdinPipe()
@@ -122,12 +144,23 @@ func (r *run) startWorker(ctx context.Context, o orders) (*worker, error) {
 		err = cmd.Start()
 	}
 	if err != nil {
-		return nil, errors.Join(err, history.Close())
+		return nil, errors.Join(err, history.Close(), writing.Close())
 	}
 	// If this fails, the worker has died, and wait will say how.
-	w := &worker{cmd, json.NewEncoder(input), history}
+	w := &worker{cmd, json.NewEncoder(input), history, writing}
 	_ = w.input.Encode(o)
 	return w, nil
+}
+
+// announceQuiet tells the workers when the last of them has stopped writing, or has ended.
+func announceQuiet(workers []*worker) {
+	for _, w := range workers {
+		_, _ = io.Copy(io.Discard, w.writing)
+		w.writing.Close()
+	}
+	for _, w := range workers {
+		_ = w.input.Encode("quiet") // If it has died, wait will say how.
+	}
 }
 
 func (w *worker) wait() error {
@@ -146,7 +179,8 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		return fmt.Errorf("reading orders: %w", err)
 	}
 	runtime.GOMAXPROCS(o.Procs)
-	defer tuneHeap(o)()
+	heap := tuneHeap(o)
+	defer heap.stop()
 	var origin history.Origin
 	if _, err := out.Write([]byte{0}); err != nil {
 		return err
@@ -156,8 +190,12 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	quiet := make(chan struct{})
 	go func() {
-		_, _ = io.Copy(io.Discard, in)
+		if input.Decode(new(string)) == nil {
+			close(quiet)
+			_, _ = io.Copy(io.Discard, in)
+		}
 		cancel()
 	}()
 
@@ -170,12 +208,22 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	config := load.Config{
 		Plan: o.Plan, Share: o.Share, Addrs: o.Addrs, Credentials: o.Credentials,
 		Dial: dialer.Dial, Clock: clock, Recorder: history.NewRecorder(out, clock),
+		AwaitOthers: func(ctx context.Context) {
+			os.NewFile(writingDescriptor, "writing").Close()
+			select {
+			case <-quiet:
+			case <-ctx.Done():
+			}
+		},
+	}
+	if !o.Probe { // It delays none of the workload's requests.
+		heap.run.Store(&config)
 	}
 
 	var helpers sync.WaitGroup
 	var profileErr error
 	helpers.Go(func() { meter(ctx, config, history.Watcher, ownUsage) })
-	helpers.Go(func() { collectBeforeEvents(ctx, config) })
+	helpers.Go(func() { heap.collectBeforeEvents(ctx, config) })
 	if o.Profile != "" {
 		helpers.Go(func() { profileErr = profile(ctx, config, o.Profile) })
 	}

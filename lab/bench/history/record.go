@@ -90,6 +90,9 @@ const (
 	// Member says that the node with the index in Offset has the address in Text.
 	// The records come in the order of the indexes.
 	Member
+	// Collecting says that from Sent to Got, a worker's garbage collection may delay requests. It is
+	// recorded before Sent, with a Got of Never, and again with the same Sent once it is over.
+	Collecting
 )
 
 // Indexes into the Members of a Usage record.

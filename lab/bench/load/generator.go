@@ -39,6 +39,9 @@ type Config struct {
 	Dial        func(ctx context.Context, addr string) (net.Conn, error) // Optional.
 	Clock       history.Clock
 	Recorder    *history.Recorder
+	// AwaitOthers, if set, is called once this process's requests have had their outcomes, and returns
+	// once those of the others have too. Watchers that stopped sooner would be owed the later writes.
+	AwaitOthers func(context.Context)
 }
 
 // A generator is one process's machines, and what they have in common.
@@ -87,7 +90,10 @@ func Run(ctx context.Context, config Config) error {
 		return ctx.Err()
 	}
 	g.Recorder.Lane(0).Add(&history.Record{Op: history.Tally, Offset: uint64(g.unanswered()), Got: g.Clock.Now()})
-	g.quiet.Store(int64(g.Clock.Now() + time.Second)) // Other processes may be a little behind.
+	if g.AwaitOthers != nil {
+		g.AwaitOthers(ctx)
+	}
+	g.quiet.Store(int64(g.Clock.Now() + time.Second)) // The other parts of a run may be a little behind.
 	g.await(ctx, catchUpWait, func() bool { return g.lagging.Load() == 0 })
 	return ctx.Err()
 }

@@ -20,6 +20,8 @@ type Collector struct {
 	timeline
 	report Report // The counts so far.
 
+	collections collections
+
 	calm      waits
 	calmParts parts
 	lag       histogram
@@ -113,6 +115,8 @@ func (c *Collector) Observe(r *history.Record) {
 		}
 	case history.Member:
 		c.members = append(c.members, r.Text)
+	case history.Collecting:
+		c.collections.add(r)
 	case history.Usage:
 		c.onUsage(r)
 	}
@@ -190,7 +194,9 @@ func (c *Collector) addPart(part int, due, wait time.Duration) {
 		return
 	}
 	if c.isCalm(due, due) {
-		c.calmParts[part].add(wait)
+		if !c.collections.excuse(due, wait < history.Never/2) {
+			c.calmParts[part].add(wait)
+		}
 		return
 	}
 	for _, e := range c.events {
@@ -222,6 +228,12 @@ func (c *Collector) addWait(kind int, due, got time.Duration) {
 		c.series.addWait(due, wait)
 	}
 	if c.isCalm(due, due) {
+		if c.collections.excuse(due, got != history.Never) {
+			if kind == appendWait {
+				c.report.AppendsInCollections++
+			}
+			return
+		}
 		c.calm[kind].add(wait)
 		if kind == appendWait {
 			c.addCalmBeforeBursts(due, wait)

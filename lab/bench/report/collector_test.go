@@ -140,3 +140,32 @@ func TestTheReportHasTheKeysThatScriptsRelyOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitInTheGeneratorsOwnCollectionIsNotCalm(t *testing.T) {
+	c := newTestCollector(t)
+	appendAt := func(due, wait time.Duration, outcome history.Outcome) {
+		due += warmup
+		c.Observe(&history.Record{Op: history.Write, Kind: history.Event, Outcome: outcome, Due: due, Sent: due, Got: due + wait})
+		c.Delivery(history.Event, due, due+wait)
+	}
+	collecting := func(from, to time.Duration) {
+		c.Observe(&history.Record{Op: history.Collecting, Sent: warmup + from, Got: to})
+	}
+	collecting(3*sec, history.Never)
+	collecting(2*sec, history.Never) // Another worker's.
+	collecting(3*sec, warmup+4*sec)
+	appendAt(1*sec, 2*ms, history.Acked)
+	appendAt(2*sec, 70*ms, history.Acked)
+	appendAt(4*sec, 80*ms, history.Acked)
+	collecting(2*sec, warmup+5*sec)
+	appendAt(5*sec, 3*ms, history.Acked)
+	r := c.Report(check.Result{})
+	if r.AppendP999 != 3 || r.DeliveryP99 != 3 || r.ClientAppendP99 != 3 || r.AppendsInCollections != 2 || r.LongestAppendWait != 80 {
+		t.Errorf("got %+v", r)
+	}
+
+	appendAt(3*sec, 1*ms, history.Unknown)
+	if r := c.Report(check.Result{}); r.AppendP999 != NeverMs || r.ClientAppendP99 != NeverMs {
+		t.Errorf("a collection excused a failure: %+v", r)
+	}
+}

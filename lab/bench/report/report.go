@@ -43,6 +43,9 @@ type Report struct {
 	Undelivered     int64          `json:"undelivered"`
 	Errors          map[string]int `json:"errors,omitempty"`
 
+	// AppendsInCollections would have been calm, but fell due while the bench collected its own garbage.
+	AppendsInCollections int64 `json:"appends_in_generator_collections"`
+
 	AppendP50  float64 `json:"append_p50_ms"`
 	AppendP999 float64 `json:"append_p999_ms"`
 	P99s

@@ -1,0 +1,48 @@
+package bench
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
+)
+
+// The first worker is frozen from before the end of the load until well after it, and then sends what fell due meanwhile.
+func TestNoDeliveryIsOwedBecauseOneWorkerEndsLate(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	script := fmt.Sprintf(`#!/bin/sh
+if mkdir %q 2>/dev/null; then
+	(sleep 3; kill -STOP $$; sleep 5; kill -CONT $$) >/dev/null 2>&1 3>&- &
+fi
+exec %q "$@"
+`, filepath.Join(dir, "first"), clustertest.Binary(t))
+	late := filepath.Join(dir, "late")
+	// Another test may fork while this one has the file open, which would keep it from being run. So another process writes it.
+	if err := writeExecutable(late, script); err != nil {
+		t.Fatal(err)
+	}
+	w := smallWorkload(t, "")
+	w.Registrations[0].TTL *= 30 // The frozen worker's leases must live.
+	w.Registrations[0].Abandon = 0
+	r, err := Run(t.Context(), Config{Binary: late, NodeBinary: clustertest.Binary(t), Workers: 2, Progress: t.Output(), Workload: w})
+	requirePass(t, r, err)
+}
+
+func writeExecutable(path, text string) error {
+	return exec.Command("sh", "-c", `printf %s "$1" >"$0" && chmod +x "$0"`, path, text).Run()
+}
+
+func TestABusyWorkerHasProcessorsToSpare(t *testing.T) {
+	for _, c := range []struct {
+		workers    int
+		rate       float64
+		cpus, want int
+	}{{5, 150_000, 32, 8}, {7, 195_000, 32, 7}, {8, 0, 32, 4}, {1, 7500, 32, 16}, {1, 30_000, 2, 2}} {
+		if got := workerProcs(c.workers, c.rate, c.cpus); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
