@@ -8,6 +8,12 @@ import (
 // A CPUSet lists CPUs by the operating system's numbers.
 type CPUSet []int
 
+// AllowedCPUs returns those that this process may use, or none where the system doesn't say.
+func AllowedCPUs() CPUSet {
+	cores, _ := allowedCores()
+	return slices.Concat(cores...)
+}
+
 // DivideCores gives each of some nodes physical cores of its own, out of those that
 // this process may use, and returns the CPUs that are left, of which there is at
 // least one. A node gets one CPU of each of its cores. That CPU's hyperthread

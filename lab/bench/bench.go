@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/lab/bench/faults"
 	"github.com/harborline/tideline/lab/bench/history"
 	"github.com/harborline/tideline/lab/bench/load"
@@ -90,7 +91,8 @@ type run struct {
 	plan     *load.Plan
 	injector *faults.Injector // Nil unless the cluster is the bench's own.
 	observer *client.Client
-	members  []string // The nodes' addresses, in the order that the report numbers them.
+	members  []string            // The nodes' addresses, in the order that the report numbers them.
+	cpus     localcluster.CPUSet // The nodes' and the clients'.
 	// releaseCores is nil unless this process is kept off the nodes' cores.
 	releaseCores func() error
 	packed       uint64  // Bytes.
@@ -132,8 +134,8 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 		result.AllocationsPerAppend = r.allocations / float64(result.AppendsAcked)
 	}
 	if r.injector != nil {
-		if err := r.addLoggedSteps(result); err != nil {
-			r.say("the steps lack what the nodes logged: %v", err)
+		if err := r.addNodesAccounts(result); err != nil {
+			r.say("the report lacks what only the nodes know: %v", err)
 		}
 	}
 	if r.injector != nil && r.VerifyCopies {
@@ -147,7 +149,7 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 }
 
 func newRun(config Config) (*run, error) {
-	r := &run{Config: config}
+	r := &run{Config: config, cpus: localcluster.AllowedCPUs()}
 	r.Scale, r.Progress = cmp.Or(r.Scale, 1), cmp.Or(r.Progress, io.Discard)
 	if r.Binary == "" {
 		var err error
@@ -236,6 +238,7 @@ func (r *run) play(ctx context.Context, j *judge) (problems []error, err error) 
 func (r *run) direct(ctx context.Context, workers []*worker) (problems []error, err error) {
 	var helpers errgroup.Group
 	helpers.Go(func() error { meter(ctx, r.own, history.Auditor, ownUsage); return nil })
+	helpers.Go(func() error { meterMachine(ctx, r.own, r.cpus, r.injector != nil); return nil })
 	if r.injector != nil {
 		helpers.Go(func() error { meter(ctx, r.own, history.Servers, r.injector.Cluster().Usage); return nil })
 		helpers.Go(func() error { r.packed = countPacked(ctx, r.own, r.injector.Cluster()); return nil })

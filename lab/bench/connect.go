@@ -72,6 +72,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if w.Appends.Size.Max > api.DefaultMaxEventBytes {
 		args = []string{"--max-event-bytes", strconv.Itoa(w.Appends.Size.Max)}
 	}
+	r.touchMemory()
 	cpus, err := r.divideCores()
 	if err != nil {
 		return fmt.Errorf("node_cores: %w", err)

@@ -9,17 +9,17 @@ import (
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
-// The first worker is frozen from before the end of the load until well after it, and then sends what fell due meanwhile.
+// One worker is frozen from before the end of the load until well after it, and then sends what fell due meanwhile.
 func TestNoDeliveryIsOwedBecauseOneWorkerEndsLate(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	script := fmt.Sprintf(`#!/bin/sh
-if mkdir %q 2>/dev/null; then
+	script := fmt.Sprintf(`#!/usr/bin/env bash
+read -r orders
+if [[ $orders == *'"Share":{"Index":1,'* ]]; then
 	(sleep 3; kill -STOP $$; sleep 5; kill -CONT $$) >/dev/null 2>&1 3>&- &
 fi
-exec %q "$@"
-`, filepath.Join(dir, "first"), clustertest.Binary(t))
-	late := filepath.Join(dir, "late")
+exec %q "$@" < <(printf '%%s\n' "$orders"; exec cat 3>&-)
+`, clustertest.Binary(t))
+	late := filepath.Join(t.TempDir(), "late")
 	// Another test may fork while this one has the file open, which would keep it from being run. So another process writes it.
 	if err := writeExecutable(late, script); err != nil {
 		t.Fatal(err)

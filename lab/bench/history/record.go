@@ -93,6 +93,16 @@ const (
 	// Collecting says that from Sent to Got, a worker's garbage collection may delay requests. It is
 	// recorded before Sent, with a Got of Never, and again with the same Sent once it is over.
 	Collecting
+	// Machine is what a whole machine did from Due to Got: Members has the numbers, indexed by MachineSteal and so on.
+	Machine
+)
+
+// Indexes into the Members of a Machine record.
+const (
+	MachineSteal    = iota // Nanoseconds that the host withheld from the run's CPUs.
+	MachineIdle            // Nanoseconds in which they had nothing to run.
+	MachineSegments        // TCP segments sent, or 0 if that is not known.
+	MachineFields
 )
 
 // Indexes into the Members of a Usage record.

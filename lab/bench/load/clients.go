@@ -54,7 +54,7 @@ func (c *Config) newMachineClient(p *pacer) (*machineClient, error) {
 	}
 	w := c.Plan.Workload
 	config := grpcclient.Config{
-		Sheds: w.SharedCores || w.Links != nil && w.Links.Mbit > 0,
+		Sheds: w.SharedCores || w.Links != nil && w.Links.Queue > 0,
 		Addrs: c.Addrs, Dial: c.Dial, Timeout: Timeout, Token: c.Credentials.Token,
 		Cluster: client.Cluster{ID: c.Plan.Cluster, Shards: c.Plan.Workload.Shards},
 	}

@@ -35,6 +35,7 @@ type Collector struct {
 	calmByWriter map[uint64]int // Acknowledged appends, by NodeID.
 
 	servers, clients, checker usage
+	machines                  machines
 }
 
 type minute struct {
@@ -117,6 +118,8 @@ func (c *Collector) Observe(r *history.Record) {
 		c.members = append(c.members, r.Text)
 	case history.Collecting:
 		c.collections.add(r)
+	case history.Machine:
+		c.machines.add(r)
 	case history.Usage:
 		c.onUsage(r)
 	}
@@ -366,6 +369,7 @@ func (c *Collector) Report(found check.Result) *Report {
 	cores := func(cpu, over time.Duration) float64 { return ratio(cpu.Seconds(), over.Seconds()) }
 	r.ServerCores, r.ServerRSS = cores(c.servers.cpu, duration), megabytes(c.servers.peakRSS)
 	r.ClientCores, r.CheckerCores = cores(c.clients.cpu+c.checker.cpu, duration), cores(c.checker.cpu, duration)
+	r.Machines = c.machines.report(float64(r.AppendsDue) / duration.Seconds())
 	r.DiskPerByte = ratio(float64(c.servers.written), float64(copies*c.payload))
 
 	writers, addrs := c.writers()

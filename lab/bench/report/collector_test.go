@@ -169,3 +169,21 @@ func TestAWaitInTheGeneratorsOwnCollectionIsNotCalm(t *testing.T) {
 		t.Errorf("a collection excused a failure: %+v", r)
 	}
 }
+
+func TestTheMachinesOfARunAddUpAndUnknownFiguresAreLeftOut(t *testing.T) {
+	c := newTestCollector(t)
+	text, _ := json.Marshal(c.Report(check.Result{}))
+	for _, key := range []string{"steal_cores", "idle_cores", "segments_per_append", "false_alarms"} {
+		if strings.Contains(string(text), key) {
+			t.Errorf("%s is given, though nothing measured it", key)
+		}
+	}
+	c.Observe(&history.Record{Op: history.Write, Kind: history.Event, Outcome: history.Acked, Due: warmup, Got: warmup})
+	for range 2 {
+		c.Observe(&history.Record{Op: history.Machine, Due: warmup, Got: warmup + 90*sec, Members: []uint64{0, uint64(135 * sec), 2}})
+	}
+	text, _ = json.Marshal(c.Report(check.Result{}).Machines)
+	if want := `{"steal_cores":0,"idle_cores":3,"segments_per_append":4}`; string(text) != want {
+		t.Errorf("got %s, want %s", text, want)
+	}
+}

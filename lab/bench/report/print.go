@@ -88,7 +88,7 @@ func (r *Report) Print(out io.Writer) {
 	if r.LateHolders > 0 {
 		line("\t%d of those that were lost had holders that ran late, and began no renewal within the TTL", r.LateHolders)
 	}
-	line("epochs\t%d changes when calm, %d of them after the first minute", r.CalmEpochChanges, r.LateCalmEpochChanges)
+	line("epochs\t%d changes when calm, %d of them after the first minute; %s false alarms", r.CalmEpochChanges, r.LateCalmEpochChanges, orDash("%d", r.FalseAlarms))
 	if r.BusiestAgainstMean > 0 {
 		line("writers\tthe busiest had %.2f times the mean of the calm appends: %v", r.BusiestAgainstMean, r.CalmAppendsByWriter)
 	}
@@ -99,6 +99,9 @@ func (r *Report) Print(out io.Writer) {
 	line("clients\t%.2f cores, of which the checker %.2f; generator lag p99 %s", r.ClientCores, r.CheckerCores, Wait(r.LagP99))
 	if r.LagP99 > max(lagWarningMs, r.AppendP99/2) {
 		line("\tthe generator fell behind, so the waits say more about this machine than about the cluster: try a lower --scale")
+	}
+	if r.StealCores != nil {
+		line("machine\t%s", r.Machines.describe())
 	}
 	if r.RecordsVerified > 0 {
 		line("disks\t%d records read, %d with fewer than three good copies", r.RecordsVerified, r.RecordsShort)

@@ -69,6 +69,8 @@ type Report struct {
 	CalmEpochChanges      int     `json:"calm_epoch_changes"`
 	// LateCalmEpochChanges leaves out the first minute, in which a new cluster finds its balance.
 	LateCalmEpochChanges int `json:"calm_epoch_changes_after_first_minute"`
+	// FalseAlarms is nil unless the nodes' logs could be read.
+	FalseAlarms *int `json:"false_alarms,omitempty"`
 
 	// Nodes has the addresses by index, which is the order of every list by writer.
 	Nodes               []string `json:"nodes"`
@@ -83,6 +85,7 @@ type Report struct {
 	BytesPacked  uint64  `json:"bytes_packed"`
 	FsyncP99     float64 `json:"fsync_p99_ms"`
 	LagP99       float64 `json:"generator_lag_p99_ms"`
+	Machines
 	// AllocationsPerAppend is the nodes', for all their work. It is 0 unless they were counted.
 	AllocationsPerAppend float64 `json:"server_allocations_per_append,omitempty"`
 

@@ -36,7 +36,8 @@ func (w *Workload) validate() error {
 	p.require(w.NodeCores >= 0, "node_cores can't be negative")
 	p.require(0 <= w.Zones && w.Zones <= w.Nodes, "zones is from 0 to the number of nodes")
 	if l := w.Links; l != nil {
-		p.require(l.Mbit >= 0 && (l.Mbit > 0) == (l.Queue > 0), "links: give a positive mbit and a queue, or neither")
+		p.require(l.Mbit >= 0 && l.Packets >= 0 && (l.Mbit > 0 || l.Packets > 0) == (l.Queue > 0), "links: give a positive mbit or packets, and a queue, or none of them")
+		p.require(l.Mbit == 0 || l.Packets == 0, "links: give mbit or packets, not both")
 		p.require(len(l.ZoneDelays) == 0 || len(l.ZoneDelays) == w.Zones, "links.zone_delays needs a duration for each of the %d zones", w.Zones)
 	}
 

@@ -52,9 +52,11 @@ type Workload struct {
 	Events        []Event    `json:"events,omitempty"`
 }
 
-// Links describes every node's link, which is the same in both directions.
+// Links describes every node's link. Mbit is for each direction.
 type Links struct {
 	Mbit float64 `json:"mbit,omitempty"` // 0 is no limit.
+	// Packets is how many each node may receive in a second, as on small virtual machines. 0 is no limit.
+	Packets float64 `json:"packets,omitempty"`
 	// Queue is how long a packet may wait for the link before it is dropped.
 	Queue Duration `json:"queue,omitempty"`
 	// CongestionControl is TCP's, such as "reno". By default it is the system's.
@@ -191,6 +193,7 @@ func (w *Workload) Scaled(factor float64) *Workload {
 	if w.Links != nil {
 		s.Links = new(*w.Links)
 		s.Links.Mbit *= factor
+		s.Links.Packets *= factor
 	}
 	s.Appends.Rate *= factor
 	s.Discovery.Rate *= factor

@@ -33,6 +33,8 @@ func TestShippedWorkloadsSurviveARoundTrip(t *testing.T) {
 
 func TestParseExplainsMistakes(t *testing.T) {
 	for fields, want := range map[string]string{
+		`"links": {"packets": 10}`:                           "and a queue",
+		`"links": {"packets": 10, "mbit": 1, "queue": "1s"}`: "not both",
 		`"speed": 1`:              `unknown field "speed"`,
 		`"warmup": "soon"`:        `duration "soon"`,
 		`"appends": {"rate": 10}`: "appends.streams",
@@ -52,8 +54,9 @@ func TestParseExplainsMistakes(t *testing.T) {
 
 func TestScaledKeepsOneOfEverything(t *testing.T) {
 	w := &Workload{Machines: 10, Appends: Appends{Rate: 100}, Watchers: []Watchers{{Count: 3}, {Count: 0}}}
+	w.Links = &Links{Packets: 500}
 	s := w.Scaled(0.01)
-	if s.Machines != 1 || s.Appends.Rate != 1 || s.Watchers[0].Count != 1 || s.Watchers[1].Count != 0 {
+	if s.Links.Packets != 5 || s.Machines != 1 || s.Appends.Rate != 1 || s.Watchers[0].Count != 1 || s.Watchers[1].Count != 0 {
 		t.Errorf("scaled to %+v", s)
 	}
 	if w.Watchers[0].Count != 3 {

@@ -27,6 +27,14 @@ import (
 // burstBytes may pass at once, whatever the rate. It covers the largest packet that the kernel makes.
 const burstBytes = 128 << 10
 
+const (
+	// Where packets are limited, each is charged packetBytes whatever its size, and burstPackets may pass at once.
+	packetBytes  = 1000
+	burstPackets = 100
+	// They may then be as large as between a cloud's machines. Several that the kernel has yet to cut apart count as one.
+	usualMTU, jumboMTU = 1500, 9001
+)
+
 // A Host is a node's address and its zone. Any other address is a client's, which is in none.
 type Host struct {
 	Addr netip.Addr
@@ -46,7 +54,11 @@ func Shape(l workload.Links, hosts []Host) (_ io.Closer, err error) {
 	if !InNewNamespace() {
 		return nil, errors.New("links can be limited only in a new network namespace, as `tideline bench` makes one")
 	}
-	if err := batch("ip", "link set lo mtu 1500 up", "link add ifb0 up type ifb"); err != nil {
+	mtu := usualMTU
+	if l.Packets > 0 {
+		mtu = jumboMTU
+	}
+	if err := batch("ip", fmt.Sprintf("link set lo mtu %d up", mtu), "link add ifb0 up type ifb"); err != nil {
 		return nil, err
 	}
 	if l.CongestionControl != "" {
@@ -71,7 +83,17 @@ func Shape(l workload.Links, hosts []Host) (_ io.Closer, err error) {
 		commands = append(commands, "qdisc add dev lo root handle 1: htb", "qdisc add dev ifb0 root handle 1: htb")
 		for i, host := range hosts {
 			commands = slices.Concat(commands, queue(l, "lo", i, "src", host), queue(l, "ifb0", i, "dst", host))
-			for _, device := range entrances {
+		}
+	} else if l.Packets > 0 {
+		// The overhead takes any size below zero, and so up to the least, which is the mpu.
+		commands = append(commands, fmt.Sprintf("qdisc add dev ifb0 root handle 1: stab overhead -1000000 mpu %d mtu 2047 tsize 128 htb", packetBytes))
+		for i, host := range hosts {
+			commands = append(commands, queue(l, "ifb0", i, "dst", host)...)
+		}
+	}
+	for _, host := range hosts {
+		for _, device := range entrances {
+			if l.Queue > 0 {
 				commands = append(commands, redirect(device, 2, "dst", host, "ifb0"))
 			}
 		}
@@ -111,11 +133,14 @@ func redirect(device string, priority int, end string, host Host, to string) str
 
 // queue returns the commands that limit the packets on a device whose src or dst is the host.
 func queue(l workload.Links, device string, index int, end string, host Host) []string {
-	bits := int64(l.Mbit * 1e6)
+	bits, burst := int64(l.Mbit*1e6), int64(burstBytes)
+	if l.Packets > 0 {
+		bits, burst = int64(l.Packets*8*packetBytes), burstPackets*packetBytes
+	}
 	class := fmt.Sprintf("1:%x", index+1)
 	return []string{
-		fmt.Sprintf("class add dev %s parent 1: classid %s htb rate %dbit burst %d cburst %[4]d quantum 1514", device, class, bits, burstBytes),
-		fmt.Sprintf("qdisc add dev %s parent %s bfifo limit %d", device, class, int64(float64(bits/8)*l.Queue.D().Seconds())+burstBytes),
+		fmt.Sprintf("class add dev %s parent 1: classid %s htb rate %dbit burst %d cburst %[4]d quantum 1514", device, class, bits, burst),
+		fmt.Sprintf("qdisc add dev %s parent %s bfifo limit %d", device, class, int64(float64(bits/8)*l.Queue.D().Seconds())+burst),
 		fmt.Sprintf("filter add dev %s parent 1: protocol ip prio 1 u32 match ip %s %v classid %s", device, end, host.Addr, class),
 	}
 }
