@@ -20,6 +20,8 @@ type Collector struct {
 	timeline
 	report Report // The counts so far.
 
+	collections collections
+
 	calm      waits
 	calmParts parts
 	lag       histogram
@@ -33,6 +35,7 @@ type Collector struct {
 	calmByWriter map[uint64]int // Acknowledged appends, by NodeID.
 
 	servers, clients, checker usage
+	machines                  machines
 }
 
 type minute struct {
@@ -113,6 +116,10 @@ func (c *Collector) Observe(r *history.Record) {
 		}
 	case history.Member:
 		c.members = append(c.members, r.Text)
+	case history.Collecting:
+		c.collections.add(r)
+	case history.Machine:
+		c.machines.add(r)
 	case history.Usage:
 		c.onUsage(r)
 	}
@@ -190,7 +197,9 @@ func (c *Collector) addPart(part int, due, wait time.Duration) {
 		return
 	}
 	if c.isCalm(due, due) {
-		c.calmParts[part].add(wait)
+		if !c.collections.excuse(due, wait < history.Never/2) {
+			c.calmParts[part].add(wait)
+		}
 		return
 	}
 	for _, e := range c.events {
@@ -222,6 +231,12 @@ func (c *Collector) addWait(kind int, due, got time.Duration) {
 		c.series.addWait(due, wait)
 	}
 	if c.isCalm(due, due) {
+		if c.collections.excuse(due, got != history.Never) {
+			if kind == appendWait {
+				c.report.AppendsInCollections++
+			}
+			return
+		}
 		c.calm[kind].add(wait)
 		if kind == appendWait {
 			c.addCalmBeforeBursts(due, wait)
@@ -354,6 +369,7 @@ func (c *Collector) Report(found check.Result) *Report {
 	cores := func(cpu, over time.Duration) float64 { return ratio(cpu.Seconds(), over.Seconds()) }
 	r.ServerCores, r.ServerRSS = cores(c.servers.cpu, duration), megabytes(c.servers.peakRSS)
 	r.ClientCores, r.CheckerCores = cores(c.clients.cpu+c.checker.cpu, duration), cores(c.checker.cpu, duration)
+	r.Machines = c.machines.report(float64(r.AppendsDue) / duration.Seconds())
 	r.DiskPerByte = ratio(float64(c.servers.written), float64(copies*c.payload))
 
 	writers, addrs := c.writers()
