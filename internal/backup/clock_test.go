@@ -27,3 +27,34 @@ func TestARestoreOfLossesEndsBehindTheClock(t *testing.T) {
 		t.Errorf("offset %d is ahead of the clock's floor, %d", ack.Offset, clock)
 	}
 }
+
+// The old cluster's offsets rise more slowly than the clock, but it leaps as far ahead as ever at its next cold start.
+func TestABackupCarriesTheLead(t *testing.T) {
+	t.Parallel()
+	const above = 1 << 51
+	old, _ := start(t, 1)
+	began := time.Now().Unix()
+	_, err := old.RaiseFloor(t.Context(), above)
+	check(t, err)
+	var parts []*api.BackupPart
+	check(t, Take(t.Context(), old, func(part *api.BackupPart) error {
+		parts = append(parts, part.CloneVT())
+		return nil
+	}))
+	lead := parts[len(parts)-1].GetEnd().GetOffsetLead()
+	if least := above - uint64(shardmap.FloorAbove(time.Now().Unix(), 0)); lead < least {
+		t.Fatalf("the backup has a lead of %d, not %d", lead, least)
+	}
+
+	// The same backup, had the cluster been as far ahead a year before and idle since.
+	const year = 365 * 86_400 << 22
+	parts[len(parts)-1].GetEnd().OffsetLead += year
+	c, _ := start(t, 1)
+	_, err = restoreInto(t, c, fileOf(t, parts), quiet)
+	check(t, err)
+	ack, err := c.Append(t.Context(), "s", []byte("next"))
+	check(t, err)
+	if least := uint64(shardmap.FloorAbove(began, 0)) + lead + year; ack.Offset < least || ack.Offset > least+year/365 {
+		t.Errorf("the restored cluster goes on at %d, and the old one would at %d", ack.Offset, least)
+	}
+}

@@ -12,4 +12,4 @@
 
 **Cost.** A `chown -R` or a hard link makes a directory pass for a copy, so offsets may jump. A start looks at each log file's times.
 
-**What remains.** Rewriting only the changed files in place, as `rsync --inplace` does, is like [a snapshot](snapshots-of-all-disks-reuse-positions.md).
+**Since.** The marks and their test are gone, since [every cold start leaps](snapshots-of-all-disks-reuse-positions.md).

@@ -27,5 +27,5 @@ func (n *Node) leapProblem() string {
 		" A shard whose replicas have all restarted stays down until the clocks are set right"
 }
 
-// PastSkipped implements watch.Log. A reader just before a leap has missed nothing, though the horizon has passed that.
-func (s *shard) PastSkipped(offset record.Offset) record.Offset { return s.Info().Skipped.Reach(offset) }
+// Skipped implements watch.Log.
+func (s *shard) Skipped() record.Ranges { return s.Info().Skipped }
