@@ -24,8 +24,9 @@ A review tried the third option again. Lost checkpoints could by then be made up
 | The map grew with each restart. | A leap leaves the map once the shard's base has passed it. The horizon would be too soon: a stream's cursor is still good between the two. The last leap always stays. |
 | Two maps were compared by their number of leaps. | They are compared by where the last one landed. If both sides have leapt since they parted, the later one wins. Equal counts would have hidden that. |
 
-Leaps in every cluster showed three more places that took one for a loss, or for records:
+Leaps in every cluster showed four more places that took one for a loss, or for records:
 
 - Once retention had passed a leap, a cursor just before it got a resync or an error in a watch or a read of several streams, though it had missed nothing.
 - A conditional append was refused while a shard's state was in doubt, if only a leap followed its stream's head.
 - A group's count of unread records included the skipped offsets.
+- A cold start just after `accept-loss` ended a waiting append as unknown, since the shard forgot its producers up to the end of the leap.

@@ -56,10 +56,13 @@ func (c *timeOfDay) tick(now time.Duration, members []shardmap.Member) {
 	if 2*len(c.sorted) > len(members) {
 		c.followJump(now)
 	}
-	if c.jumpedAt != 0 {
-		c.bounded = min(c.bounded, c.steady)
+	if c.isHeldBack() {
+		c.bounded = c.steady
 	}
 }
+
+// isHeldBack reports whether the median has jumped ahead, and is not yet followed. A jump back is followed at once.
+func (c *timeOfDay) isHeldBack() bool { return c.jumpedAt != 0 && c.median > c.steady }
 
 // followJump keeps steady with the median, but for a jump that has yet to last.
 func (c *timeOfDay) followJump(now time.Duration) {
@@ -95,15 +98,15 @@ func (c *timeOfDay) problem() string {
 	switch {
 	case differ(c.own, c.median):
 		return "this machine's clock is " + describeSkew(c.own-c.median) + " the median of the members' clocks, which this node goes by instead: check their time synchronization"
-	case c.jumpedAt != 0:
+	case c.isHeldBack():
 		return "most members' clocks have jumped, and are " + describeSkew(c.median-c.steady) + " their earlier time: check their time synchronization." +
-			" A jump ahead is followed once it has lasted for " + timing.ClockJump.String()
+			" This node follows them once that has lasted for " + timing.ClockJump.String()
 	}
 	return ""
 }
 
 func describeSkew(ms int64) string {
-	skew := (time.Duration(ms) * time.Millisecond).Round(time.Second)
+	skew := time.Duration(ms/1000) * time.Second
 	if skew < 0 {
 		return skew.Abs().String() + " behind"
 	}
@@ -113,7 +116,7 @@ func describeSkew(ms int64) string {
 // tickClocks logs a disagreement when it begins and ends, since it may be over before the problems are next logged.
 func (n *Node) tickClocks(now time.Duration) {
 	c := &n.timeOfDay
-	disagree := func() bool { return differ(c.own, c.median) || c.jumpedAt != 0 }
+	disagree := func() bool { return differ(c.own, c.median) || c.isHeldBack() }
 	before := disagree()
 	c.tick(now, n.host.Map.Members)
 	switch {

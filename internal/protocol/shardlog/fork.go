@@ -34,7 +34,7 @@ func (s *Shard) skipLoss() {
 			s.state.skippedFrom = s.state.applied
 		}
 		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
-		s.dedup.ForgetProducers(s.state.applied)
+		s.dedup.ForgetProducers(s.Info().PastSkipped(s.state.applied, record.Range{}, true)) // A leap after the loss hides no write.
 		s.History.Reindex(s.state.applied)
 		s.state.savedAt, s.state.forked = 0, s.segment.Start
 		if s.Info().IsUnreached(s.state.forked) {

@@ -136,7 +136,8 @@ func TestAnEpochThatWasTrimmedAwayStillEndsInItsPlace(t *testing.T) {
 		n.Start()
 	}
 	offset := s.client.Append(orders, "sixth").Must().Response.Offset
-	s.expect(offset == 5, "the sixth event is at offset %d", offset)
+	leap := s.Map().Shards[0].Leaps[0].Offsets
+	s.expect(leap.From == 5 && record.Offset(offset) == leap.To, "the sixth event is at offset %d, after the leap %v", offset, leap)
 	s.expectReached(coverage.HeardEveryone, coverage.CheckpointLoaded)
 }
 

@@ -170,8 +170,9 @@ func TestAnAcceptedLossIsNeitherReportedAgainNorWrittenOverAfterARestart(t *test
 		n.Start()
 	}
 	next := s.client.Append(orders, "next").Must().Response
-	// At 2 is the record by which the writer leaves its fork.
-	s.expect(next.Offset == 3, "it went on at %d", next.Offset)
+	// One record before it, the writer leaves its fork.
+	written := s.Map().Shards[0].Skipped.Gaps(record.Range{To: record.Offset(next.Offset)}).Count()
+	s.expect(written == 3, "it went on at %d, after %d records", next.Offset, written)
 	entries, _ := s.surviving(orders)
 	s.expectList(payloads(entries), "first", "next")
 }
