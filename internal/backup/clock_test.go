@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -38,7 +40,7 @@ func TestABackupCarriesTheLead(t *testing.T) {
 	check(t, err)
 	var parts []*api.BackupPart
 	check(t, Take(t.Context(), old, func(part *api.BackupPart) error {
-		parts = append(parts, part.CloneVT())
+		parts = append(parts, proto.CloneOf(part))
 		return nil
 	}))
 	lead := parts[len(parts)-1].GetEnd().GetOffsetLead()
