@@ -51,6 +51,10 @@ func (s *Store) Recover(o Order, lost []string, r shardmap.Recovery) error {
 		}
 		r.Lost = append(r.Lost, member)
 	}
+	archived, err := s.surveyArchive(o, m)
+	if err != nil {
+		return err
+	}
 	answers, err := s.gatherPledges(o, m.OpenEpochs())
 	if err != nil {
 		return err
@@ -67,7 +71,9 @@ func (s *Store) Recover(o Order, lost []string, r shardmap.Recovery) error {
 	for _, a := range survivors {
 		addrs[a.from.Node] = a.from.Addr
 	}
+	s.warnOfSurvey()
 	r.History = o.ID
+	r.Archived = archived
 	next, _ := m.Recover(r).WithAddresses(addrs) // Each survivor has answered at an address of its own.
 	s.host.Log.Warn("recovering, as a new history", "history", fmt.Sprintf("%016x", o.ID), "map", m.Version, "lost", addresses(r.Lost))
 	s.begin(next.WithFound(heldBy(survivors, len(m.Shards))).Succeeding(m, r.UnixSeconds), true)

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -29,3 +30,15 @@ func (n *Node) leapProblem() string {
 
 // Skipped implements watch.Log.
 func (s *shard) Skipped() record.Ranges { return s.Info().Skipped }
+
+// highestIn returns epochstore.Config.HighestArchived for an archive, which may be nil.
+func highestIn(a history.Archive) func(uint64, record.ShardID, func(record.Offset, error)) {
+	if a == nil {
+		return nil
+	}
+	return func(cluster uint64, shard record.ShardID, done func(record.Offset, error)) {
+		var highest record.Offset
+		var err error
+		a.Go(func() { highest, err = a.Highest(history.ArchivedShard{Cluster: cluster, Shard: shard}) }, func() { done(highest, err) })
+	}
+}

@@ -22,6 +22,8 @@ type Recovery struct {
 	// UnixSeconds is the operator's time of day. Above is a number that all new offsets must exceed, or 0.
 	UnixSeconds int64
 	Above       uint64
+	// Archived is the highest offset in the archive, of any history, or 0.
+	Archived record.Offset
 	// LocksOutwaited says that no holder of a lost lock still runs.
 	LocksOutwaited bool
 }
@@ -44,12 +46,12 @@ func (m *Map) Recover(r Recovery) *Map {
 	next := m.branch(r.History)
 	// If the map lacks its lead, the lost store may have gone on from the old Floor, and skipped fixed distances since.
 	next.Floor = m.floorAt(r.UnixSeconds)
-	if isAhead(record.Offset(m.Floor), record.Offset(next.Floor)) {
-		next.Floor = m.Floor + recoveryIfAhead
+	if known := max(record.Offset(m.Floor), r.Archived); isAhead(known, record.Offset(next.Floor)) {
+		next.Floor = uint64(known) + recoveryIfAhead
 	} else if next.Floor <= m.Floor {
 		next.Floor = m.Floor + 2*guessedOffsets
 	}
-	next.Floor = max(next.Floor, r.Above+1) + scatter(r.History)
+	next.Floor = max(next.Floor, r.Above+1, uint64(r.Archived)+floorPerSecond) + scatter(r.History)
 	next.Version, next.Term = max(m.Version+raftMargin, next.Floor), max(m.Term+raftMargin, next.Floor)
 	// A token that was forgotten must be refused, not taken for one that is too new.
 	next.SkippedTokens += forgottenTokens
