@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 
 	"github.com/harborline/tideline/internal/clientcore"
 )
@@ -14,6 +15,8 @@ type Mark struct {
 	offsets clientcore.Mark
 	// only is 1 more than the one shard that it is good for, or 0 if it is for all.
 	only uint64
+	// nonce tells it from every other mark, unless it is 0. See clientcore.Tagged.
+	nonce uint64
 }
 
 // KeyMark returns a mark for calls with idempotency keys that are first sent in the next 20 s. It is
@@ -77,7 +80,18 @@ func (m Mark) Max(other Mark) Mark {
 	for i := range offsets {
 		offsets[i] = max(m.offsets[i], other.offsets[i])
 	}
-	return Mark{cluster: m.cluster, offsets: offsets}
+	later := Mark{cluster: m.cluster, offsets: offsets}
+	if other.nonce != 0 {
+		return later.Unique() // A producer can't go back to sequences without a tag.
+	}
+	return later
+}
+
+// Unique returns m with a random part. A producer's appends under it can't be taken for those of another producer
+// of the same name. Every node must know api.ClusterVersion4, or a resent append could be stored twice.
+func (m Mark) Unique() Mark {
+	m.nonce = max(rand.Uint64(), 1)
+	return m
 }
 
 // Bytes returns the form of m that Cluster.ParseMark reads.
@@ -86,8 +100,11 @@ func (m Mark) Bytes() []byte {
 	for _, offset := range m.offsets {
 		b = binary.AppendUvarint(b, offset)
 	}
-	if m.only != 0 {
+	if m.only != 0 || m.nonce != 0 {
 		b = binary.AppendUvarint(b, m.only)
+	}
+	if m.nonce != 0 {
+		b = binary.AppendUvarint(b, m.nonce)
 	}
 	return b
 }
@@ -106,7 +123,9 @@ func (c Cluster) ParseMark(b []byte) (Mark, error) {
 		}
 		m.offsets[i], b = offset, b[size:]
 	}
-	m.only, _ = binary.Uvarint(b) // It is 0 if nothing is left.
+	only, size := binary.Uvarint(b) // Each is 0 if nothing is left.
+	m.only = only
+	m.nonce, _ = binary.Uvarint(b[max(size, 0):])
 	return m, nil
 }
 

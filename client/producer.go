@@ -17,7 +17,7 @@ import (
 type Producer struct {
 	client *Client
 	writes *clientcore.Producer
-	// last is the last sequence that was taken. The client's lock guards it, and abandoned.
+	// last is the last sequence that was taken, with any tag. The client's lock guards it, and abandoned.
 	last      uint64
 	abandoned bool
 }
@@ -51,11 +51,15 @@ func (p *Producer) AppendAsync(ctx context.Context, stream string, n Numbering, 
 	if o.IdempotencyKey != "" {
 		return refused(invalid("an append has a sequence or an idempotency key, and not both"))
 	}
+	if n.Sequence > api.MaxProducerSequence {
+		return refused(invalid("a producer's sequences count from 1 to %d: go on under a new name", uint64(api.MaxProducerSequence)))
+	}
 	a, err := p.client.admit(ctx, stream, o, events)
 	if err != nil {
 		return n.unsent(err)
 	}
 	a.done = done
+	n.Sequence = clientcore.Tagged(n.Sequence, n.Mark.nonce, &a.write)
 	if err := p.start(a, n); err != nil {
 		p.client.pending.Release(a.weight)
 		return n.unsent(err)

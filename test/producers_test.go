@@ -3,6 +3,8 @@ package test
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -81,6 +83,34 @@ func TestProducers(t *testing.T) {
 		c.shell.in(t).expect("a c d", "resent")
 	})
 
+	t.Run("a name that is used again has nothing acknowledged that is not stored", func(t *testing.T) {
+		for i, reuse := range []struct{ resent, sameMark, sameEvents bool }{{}, {resent: true}, {sameMark: true}, {resent: true, sameEvents: true}} {
+			name, stream := rand.Text(), fmt.Sprint("reused-", i)
+			before, mark := open(t, 0)
+			after, newMark := open(t, 1) // So its mark is from before the first append, and proves nothing.
+			check(t, before.Send(numbered(name, mark, stream, "a", "b")))
+			outcomes(t, before, 2)
+
+			texts := []string{"x", "y", "z"}
+			if reuse.sameEvents {
+				texts = []string{"a", "b", "z"}
+			}
+			if reuse.sameMark {
+				newMark = mark
+			}
+			many := numbered(name, newMark, stream, texts...)
+			many.Resent = reuse.resent
+			check(t, after.Send(many))
+			got := outcomes(t, after, 3)
+			for index, refused := range []bool{true, true, false} {
+				if o := got[uint64(index)]; strings.Contains(o.Message, "name has been used before") != refused || (o.Code != 0) != refused {
+					t.Errorf("%+v: append %d got %v", reuse, index, o)
+				}
+			}
+			c.shell.in(t).expect("a b z", stream)
+		}
+	})
+
 	t.Run("a message that breaks the rules is not served", func(t *testing.T) {
 		for name, spoil := range map[string]func(*api.AppendManyRequest){
 			"no producer":    func(m *api.AppendManyRequest) { m.Producer = "" },
@@ -123,10 +153,14 @@ func TestAProducerIsPrivateToItsToken(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{}).in(t)
 	producer := rand.Text()
+	marks := map[string][]byte{}
 	send := func(token string) uint64 {
 		ctx, conn := c.grpc(token)
 		call, mark := openPipeline(ctx, t, conn)
-		many := numbered(producer, mark, "app/s", "a")
+		if marks[token] == nil {
+			marks[token] = mark
+		}
+		many := numbered(producer, marks[token], "app/s", "a")
 		many.Resent = true
 		check(t, call.Send(many))
 		o := outcomes(t, call, 1)[0]

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/harborline/tideline/api"
 )
 
@@ -25,14 +27,31 @@ type Mark []uint64
 
 // A Numbering is what a caller says about one of its writes.
 type Numbering struct {
-	// Sequence must rise from each write of a Producer to the next.
+	// Sequence must rise from each write of a Producer to the next. It may be from Tagged.
 	Sequence uint64
-	// Floor is the lowest sequence that the caller may yet send again.
+	// Floor is the lowest sequence that the caller may yet send again. It has no tag.
 	Floor uint64
 	// Mark is one that the caller had before it first sent the write, to anyone.
 	Mark Mark
 	// Resent says that the caller has sent the write before.
 	Resent bool
+}
+
+// Tagged returns the sequence that a shard is to know a caller's append by: see api.TagSequence. nonce is the
+// random part of the append's mark. A mark from before api.ClusterVersion4 has none, and then there is no tag.
+//
+// Every release must compute the same tag, or a resent append could be stored twice.
+func Tagged(sequence, nonce uint64, w *api.Write) uint64 {
+	if nonce == 0 {
+		return sequence
+	}
+	var sum xxhash.Digest
+	sum.ResetWithSeed(nonce)
+	_, _ = sum.WriteString(w.Name) // Neither can fail.
+	for _, event := range w.Events {
+		_, _ = sum.Write(event)
+	}
+	return api.TagSequence(sequence, sum.Sum64())
 }
 
 // A Producer is one caller's writes through this session. Several may have the same
@@ -42,6 +61,8 @@ type Producer struct {
 	id uint64
 	// queues has those that aren't empty, by shard. It is only looked up.
 	queues map[uint32]*writeQueue
+	// lastUntagged is the last sequence that it was given without a tag.
+	lastUntagged uint64
 }
 
 // Producer returns a producer with this id, which must not be 0. It needs no closing.
@@ -60,6 +81,9 @@ func (p *Producer) Write(w *api.Write, n Numbering, deadline time.Duration, done
 		sh.guests.add(q)
 	}
 	q.callerFloor = n.Floor
+	if api.UntagSequence(n.Sequence) == n.Sequence {
+		p.lastUntagged = n.Sequence
+	}
 	w.Producer, w.Sequence, w.Known = p.id, n.Sequence, n.Mark[sh.id]
 	return q.start(&write{body: w, done: done, uncertain: n.Resent}, deadline)
 }
@@ -88,7 +112,12 @@ func (q *writeQueue) floor(sequence uint64) uint64 {
 	if q.producer == nil {
 		return oldest
 	}
-	return max(min(q.callerFloor, oldest), sequence-min(sequence, api.MaxWritesInFlight))
+	own := api.UntagSequence(sequence)
+	floor := max(min(q.callerFloor, api.UntagSequence(oldest)), own-min(own, api.MaxWritesInFlight))
+	if own == sequence || floor <= q.producer.lastUntagged {
+		return floor // With a tag it would let the shard forget every write that has none.
+	}
+	return api.TagSequence(floor, 0)
 }
 
 // eachQueue visits the session's own queues for the shard, and then its producers'.

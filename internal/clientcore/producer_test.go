@@ -77,3 +77,29 @@ func TestNewAppendsDoNotWaitForRoomBehindAResentOne(t *testing.T) {
 	}
 	equal(t, "the resent writes that have ended", ends[0].times+ends[1].times, 0)
 }
+
+// The tag is in stored records, and a resend may go through a node of any later release.
+func TestTheTagOfAnAppendNeverChanges(t *testing.T) {
+	w := &api.Write{Name: "orders", Events: [][]byte{{1}, {2}}}
+	equal(t, "the sequence", Tagged(5, 9, w), 281474982385001)
+	equal(t, "the sequence under a mark of an older cluster", Tagged(5, 0, w), 5)
+	equal(t, "the last sequence, without its tag", api.UntagSequence(Tagged(api.MaxProducerSequence, 9, w)), api.MaxProducerSequence)
+}
+
+// An upgrade is finished while a producer runs. The shard must remember its earlier appends until they are settled.
+func TestAFloorHasATagOnlyOnceItsAppendHas(t *testing.T) {
+	s := newStory(t)
+	p := s.Producer(7)
+	for _, c := range []struct{ sequence, nonce, floor, want uint64 }{
+		{1, 0, 1, 1},
+		{2, 9, 1, 1},
+		{3, 9, 2, api.TagSequence(2, 0)},
+		{5000, 9, 2, api.TagSequence(5000-api.MaxWritesInFlight, 0)},
+	} {
+		w := &api.Write{Name: "orders", Events: [][]byte{{1}}}
+		p.Write(w, Numbering{Sequence: Tagged(c.sequence, c.nonce, w), Floor: c.floor, Mark: Mark{0}}, s.now+time.Minute, func(Result) {})
+		sent := s.await("a", time.Second)
+		equal(t, "the floor", sent.Write.Floor, c.want)
+		s.say(sent, api.Code_OK)
+	}
+}

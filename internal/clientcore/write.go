@@ -197,7 +197,7 @@ func (q *writeQueue) canSend() bool {
 // isInTurn reports whether nothing in the queue holds w back, once those before it have been sent.
 func (q *writeQueue) isInTurn(w *write) bool {
 	return !w.givenUp && !q.awaitsOffer() && !w.awaitsEarlier() &&
-		w.rank-q.head.rank < q.window && w.body.Sequence-q.head.body.Sequence < api.MaxWritesInFlight
+		w.rank-q.head.rank < q.window && api.SequencesAhead(w.body.Sequence, q.head.body.Sequence) < api.MaxWritesInFlight
 }
 
 func (q *writeQueue) sendNext(l *link) {
@@ -323,6 +323,9 @@ func (w *write) judge(r *api.Response, now time.Duration) {
 		}
 	default:
 		err := answerError(r)
+		if r.Code == api.Code_FORGOTTEN && q.producer != nil {
+			err.Detail = "if this producer's name has been used before, as before a restart, go on under a new one"
+		}
 		ownMayTakeEffect := w.doubtful() && !final(r.Code)
 		othersMayTakeEffect := w.keyed() && !finalForKey(r.Code)
 		err.Outcome = outcome(ownMayTakeEffect || othersMayTakeEffect)

@@ -57,6 +57,8 @@ type eventLoop struct {
 	stopped chan struct{}
 	// cluster is the id of the node's cluster as of its last turn.
 	cluster atomic.Uint64
+	// clusterVersion is that of its map, or 0 if it has none.
+	clusterVersion atomic.Uint32
 	// lastReach is what a turn last found of the node's reach.
 	lastReach atomic.Pointer[timedReach]
 	// tokensGoodUntil is the node's TokensGoodUntil, as of the last turn.
@@ -123,7 +125,8 @@ func (l *eventLoop) step() (next time.Duration) {
 	l.inputs.flushing = at - handled
 	l.inTurns += at - began
 	l.noteReach(at)
-	if m := l.node.Map(); m != nil && m.Cluster != l.cluster.Load() {
+	if m := l.node.Map(); m != nil && (m.Cluster != l.cluster.Load() || uint32(m.ClusterVersion()) != l.clusterVersion.Load()) {
+		l.clusterVersion.Store(uint32(m.ClusterVersion()))
 		l.cluster.Store(m.Cluster)
 	}
 	l.clockBase.Store(l.node.ClockBase())

@@ -19,7 +19,9 @@ type Pipeline struct {
 	id       uint64
 	sequence uint64
 	mark     clientcore.Mark // nil until the first has come
-	call     *pipelineCall
+	// marks counts those that have come. It stands for the random part of the last, which the first lacks, as before an upgrade.
+	marks uint64
+	call  *pipelineCall
 	// unsettled has the appends without an outcome, in order.
 	unsettled []*PipedAppend
 }
@@ -57,6 +59,7 @@ func (p *Pipeline) MoveTo(via *Client, delay time.Duration) {
 		p.answer(call, func() {
 			first := p.mark == nil
 			p.mark = mark
+			p.marks++
 			if first {
 				p.sendAll(p.unsettled)
 			}
@@ -80,9 +83,11 @@ func (p *Pipeline) sendAll(appends []*PipedAppend) {
 		return
 	}
 	for _, a := range appends {
-		a.numbering.Floor = p.unsettled[0].numbering.Sequence
+		a.numbering.Floor = api.UntagSequence(p.unsettled[0].numbering.Sequence)
 		if a.numbering.Mark == nil {
 			a.numbering.Mark = p.mark
+			a.numbering.Sequence = clientcore.Tagged(a.numbering.Sequence, p.marks-1, a.write)
+			a.write.Sequence = a.numbering.Sequence
 		} else {
 			a.numbering.Resent = true
 		}

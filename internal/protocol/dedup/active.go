@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/hashtable"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -57,14 +58,14 @@ func (w *Writer) HasRoom(a Attempt) bool {
 	w.active.removeIfIdle(a.Producer, p)
 	// The table is cut to three quarters when it overflows, and half of that is kept for newest writes.
 	room := w.Entries * 3 / 8
-	return a.After == 0 || a.Sequence-a.Floor < shortPipeline || held == 0 || fairshare.Fits(held, w.active.unsettled, 1, room)
+	return a.After == 0 || api.SequencesAhead(a.Sequence, a.Floor) < shortPipeline || held == 0 || fairshare.Fits(held, w.active.unsettled, 1, room)
 }
 
 // add notes a write that has been numbered. It counts as unsettled unless a crowd of producers has filled the account to its limit.
 func (a *activeProducers) add(o record.Origin, limit int) {
 	p, _ := a.byID.Put(o.Producer)
 	p.numbered = o.Sequence
-	if o.Sequence-o.Floor >= shortPipeline && a.unsettled < limit {
+	if api.SequencesAhead(o.Sequence, o.Floor) >= shortPipeline && a.unsettled < limit {
 		p.unsettled.Push(o.Sequence)
 		p.wroteAt = a.sweptAt
 		a.unsettled++

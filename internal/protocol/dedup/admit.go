@@ -3,6 +3,7 @@ package dedup
 import (
 	"slices"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -73,8 +74,10 @@ func (w *Writer) Admit(a Attempt, reply Reply) bool {
 		w.Count(coverage.RetryPending)
 		return false
 	}
+	// A sequence that differs from the last only in its tag is no new one. It may be a resend that was changed.
+	used := api.UntagSequence(a.Sequence) == api.UntagSequence(last)
 	switch {
-	case a.Sequence <= last || a.Known < past.since:
+	case used, a.Sequence <= last || a.Known < past.since:
 		w.Count(coverage.RetryForgotten)
 		reply.Send(Outcome{Status: Forgotten})
 	case a.After > last:

@@ -113,7 +113,7 @@ func (op *Operation) checkWrite(w *api.Write, m *shardmap.Map) error {
 	switch {
 	case w == nil:
 		return nil
-	case w.Producer == 0 || w.Sequence == 0 || w.Floor > w.Sequence || w.After >= w.Sequence || w.Sequence-w.Floor > api.MaxWritesInFlight:
+	case w.Producer == 0 || w.Sequence == 0 || w.Floor > w.Sequence || w.After >= w.Sequence || api.SequencesAhead(w.Sequence, w.Floor) > api.MaxWritesInFlight:
 		return errors.New("the write's producer, sequence, floor and after don't fit together")
 	case count(len(w.Events) > 0, w.Register != nil, w.Update != nil, w.Deregister != nil, w.Cursor != nil, w.FenceChange != nil, w.Command != nil) != 1:
 		return errNotOneWrite

@@ -32,6 +32,8 @@ type Gateway struct {
 	api.UnimplementedTidelineServer
 	// DialNode connects to another member's port, for gRPC. It must be set before the first call.
 	DialNode func(ctx context.Context, addr string) (net.Conn, error)
+	// ClusterVersion returns that of the node's map, or 0. It may be replaced before the first call.
+	ClusterVersion func() api.ClusterVersion
 
 	addr string
 	dial func(*guard.Pass) clientcore.LocalConn
@@ -50,6 +52,7 @@ type Gateway struct {
 // New returns the Gateway of the node at addr. dial begins a session with that node.
 func New(addr string, dial func(*guard.Pass) clientcore.LocalConn, reach func() node.Reach) *Gateway {
 	g := &Gateway{addr: addr, dial: dial, reach: reach, tenants: map[*guard.Pass]*tenant{}}
+	g.ClusterVersion = func() api.ClusterVersion { return 0 }
 	g.watching, g.endWatches = context.WithCancel(context.Background())
 	g.stopping, g.stop = context.WithCancel(context.Background())
 	g.thaw.ranAt = time.Now()

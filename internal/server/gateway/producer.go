@@ -125,6 +125,9 @@ func (p *pipeline) offerMarks() {
 		p.mu.Lock()
 		mark = mark.Max(p.callersMark)
 		p.mu.Unlock()
+		if p.gateway.ClusterVersion() >= api.ClusterVersion4 {
+			mark = mark.Unique()
+		}
 		select {
 		case p.marks <- mark.Bytes():
 		case <-p.ctx.Done():

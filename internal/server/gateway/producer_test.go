@@ -42,9 +42,10 @@ func TestASilentShardSpoilsNoMoreMarksThanItMust(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 
+		older := &Gateway{ClusterVersion: func() api.ClusterVersion { return api.ClusterVersion4 - 1 }} // Its marks have no random part.
 		expectMark := func(who string, brings *api.AppendManyRequest, want uint64) {
 			t.Helper()
-			p := &pipeline{ctx: ctx, client: c, marks: make(chan []byte, 1)}
+			p := &pipeline{ctx: ctx, gateway: older, client: c, marks: make(chan []byte, 1)}
 			go p.offerMarks()
 			time.Sleep(time.Millisecond)
 			check(t, p.readNumbering(brings))
