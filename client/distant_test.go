@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -141,21 +142,19 @@ func TestEachPieceOfACutHasItsOwnTimeout(t *testing.T) {
 	})
 }
 
-func TestAGroupFromNowGetsWhatIsAppendedAfterItWasAskedFor(t *testing.T) {
-	if knownbug.Expect(t, "group-from-now-skips-later-appends", `it starts at offset 2000`) {
-		return
-	}
-	defined := new(api.GroupDefinition)
+// Consume doesn't say when its group's start is fixed, so appends that follow the call could be skipped.
+func TestAMemberCreatesNoGroupFromNow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := &distantNode{answers: make(chan *api.Response), closed: make(chan struct{})}
 		c := must(client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() clientcore.LocalConn { return node }))
 		defer c.Close()
-		must(0, c.CreateGroup(t.Context(), client.Group{Name: "g"}, must(client.ParseStartAsOf("now", time.Unix(100, 0)))))
-		must(0, defined.UnmarshalVT(node.group))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err := c.Consume(ctx, "g", "", client.ConsumeOptions{Start: client.StartNow()}, nil)
+		if !errors.Is(err, client.ErrInvalid) || node.group != nil {
+			t.Errorf("got %v, and the group %q", err, node.group)
+		}
 	})
-	if start := defined.Start[0]; start > 100 {
-		t.Errorf("it starts at offset %d, and the events from 100 on came after it was asked for", start)
-	}
 }
 
 func TestASearchOfEveryShardTakesFewRoundTrips(t *testing.T) {

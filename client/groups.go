@@ -52,6 +52,7 @@ func checkParkAfter(failures int) error {
 
 // CreateGroup creates a group, unless it exists. It fails with ErrConflict if that one has other
 // Streams, or another ParkAfter than a g.ParkAfter above 0. A member that joins does the same.
+// It returns once the start is fixed.
 func (c *Client) CreateGroup(ctx context.Context, g Group, start Start) error {
 	_, err := c.EnsureGroup(ctx, g, start)
 	return err
@@ -73,12 +74,18 @@ func (c *Client) EnsureGroup(ctx context.Context, g Group, start Start) (created
 	return created, err
 }
 
-// ensureGroup creates a group, unless it exists. With confirm it asks for that even so, and thus overtakes a deletion that was given up.
+// ensureGroup creates a group, unless it exists. confirm is for a caller that is not a member. It asks for
+// the creation even so, and thus overtakes a deletion that was given up.
 func (c *Client) ensureGroup(ctx context.Context, want Group, start Start, confirm bool) (_ *api.GroupDefinition, created bool, _ error) {
 	if err := cmp.Or(checkPrefix(want.Streams), checkParkAfter(want.ParkAfter)); err != nil {
 		return nil, false, err
 	}
 	g, err := c.findGroup(ctx, want.Name)
+	if errors.Is(err, ErrNoGroup) && start.now && !confirm {
+		// A member's caller isn't told when the start is fixed, and its appends until then would be skipped.
+		return nil, false, invalid("the group %q doesn't exist, and a member can't start one from now:"+
+			" create it first, with CreateGroup or `tideline group create --from now`", want.Name)
+	}
 	if errors.Is(err, ErrNoGroup) || err == nil && confirm && g.Streams == want.Streams {
 		g = &api.GroupDefinition{Name: want.Name, Streams: want.Streams, ParkAfter: uint32(want.ParkAfter)}
 		err = c.createGroup(ctx, g, start)

@@ -16,6 +16,7 @@ type Start struct {
 }
 
 // StartNow is after every append that has been acknowledged when the group is created or reset.
+// The group gets every append that is made after CreateGroup or ResetGroup has returned. A member can't create one so.
 func StartNow() Start { return Start{now: true} }
 
 // StartAt is the first event whose Time is not before t. That may be yet to come.

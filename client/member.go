@@ -22,7 +22,8 @@ const (
 
 // ConsumeOptions adjusts Consume and Join. The zero value is fine.
 type ConsumeOptions struct {
-	// Start and ParkAfter are for a group that doesn't exist yet. See CreateGroup.
+	// Start and ParkAfter are for a group that doesn't exist yet. See CreateGroup. With StartNow
+	// no group is created, and joining fails with ErrInvalid unless CreateGroup has made it.
 	Start     Start
 	ParkAfter int
 	// Generation is for a member that joins again: see [Member.Generation]. Unless it is 0, no group

@@ -164,6 +164,12 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **New:** If a record after the cursor that it would have delivered is gone, the watch gives an explicit resync before anything later, and a registry watch then an exact snapshot. (B, G) *Check:* P3a, P3d with a short retention.
 - **Why:** a watcher of events that has missed nothing needs no resync ([removing records](removing-records.md)).
 
+## 17: late calls
+
+- **Old:** ... nor undone by an earlier call that came from our own clients or named what it replaces; without that, an update is only its incarnation's first and a cursor only moves forwards; ...
+- **New:** ... nor undone by an earlier call, unless that has `force` or `only_forwards`; ...
+- **Why:** stronger: a call that names nothing is now [refused](bugs/late-put-undoes-the-next.md).
+
 ## Exceptions that were noted after failing runs
 
 These lines stand as they were, so the runs count as breaches. Only the pages have changed, to say what an independent check measured.

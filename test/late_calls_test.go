@@ -1,12 +1,19 @@
 package test
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 )
@@ -102,6 +109,99 @@ func TestALateCallUndoesNothing(t *testing.T) {
 		// A change of writer costs another try.
 		eventually(t, "a call that is in time succeeds", func() bool { return c.send(prepare()) == "" })
 	})
+}
+
+// A node can't tell such a call from one that its caller gave up before its last writes.
+func TestACallThatNamesNothingReplacesNothing(t *testing.T) {
+	t.Parallel()
+	stories := maps.Clone(lateCalls)
+	stories["Put"] = lateCall{before: putCall, late: putCall, learns: "revision"}
+	stories["SaveCursor"] = lateCall{before: appendCall + `; save-cursor "name": NAME, "cursor": $cursor; ` + appendCall, late: `save-cursor "name": NAME, "cursor": $cursor`, learns: "seen"}
+	stories["SetNamespace"] = lateCall{before: `set-namespace "prefix": NAME`, late: `set-namespace "prefix": NAME, "rate": 5`, learns: "revision"}
+	stories["EvictInstance"] = lateCall{before: registerCall, late: `evict-instance "service": NAME, "instance": "a"`, learns: "incarnation"}
+	stories["CreateGroup"] = lateCall{before: newGroupCall} // It takes only a free name.
+	forEachWrite(t, stories, func(t *testing.T, c *namedCaller, story lateCall) {
+		if story.learns == "" {
+			return // It can't be made without naming what it changes.
+		}
+		for call := range strings.SplitSeq(story.before, "; ") {
+			if c.send(call) != "" {
+				t.Fatalf("%s, for a free name, got %v", call, c.answer)
+			}
+		}
+		// A change of writer costs another try.
+		eventually(t, "a call that follows the refusal succeeds", func() bool {
+			c.changesNothing(story.late, "FAILED_PRECONDITION")
+			conflict, _ := c.answer["conflict"].(map[string]any)
+			if !c.wasAskedFor(fmt.Sprintf("%s=%s", story.learns, conflict[story.learns])) || !c.wasAskedFor("force=true") {
+				t.Fatalf("the refusal is %v", c.answer)
+			}
+			return c.send(fmt.Sprintf("%s, %q: %s", story.late, story.learns, conflict[story.learns])) == ""
+		})
+		c.name = "forced-" + c.name
+		c.must(story.before)
+		if c.send(story.late+`, "force": true`) != "" {
+			t.Errorf("with force it got %v", c.answer)
+		}
+		switch c.name = "more-" + c.name; story.late {
+		case putCall:
+			c.must(putCall + "; " + deleteCall)
+			c.changesNothing(putCall, "FAILED_PRECONDITION")
+			c.changesNothing(deleteCall, "")
+		case discardCall, retryCall:
+			c.must(parkCall)
+			c.changesNothing(strings.TrimSuffix(story.late, `, "stream": NAME`), "FAILED_PRECONDITION")
+		}
+	})
+}
+
+// Whatever is appended once such a call has returned is delivered, and nothing from before the call.
+func TestAStartFromNowIsFixedWhenItsCallReturns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	service, own := api.NewTidelineClient(dialGRPC(t, c.Node(0))), c.ownClient()
+	add := func(stream, text string) { check(t, errOf(own.Append(deadline(t), stream, []byte(text)))) }
+	for i, since := range []string{"", "now"} {
+		stream := fmt.Sprint("watched-", i)
+		add(stream, "before")
+		watch, err := service.Watch(deadline(t), &api.WatchRequest{Source: &api.WatchRequest_Streams{Streams: stream}, Since: since})
+		check(t, err)
+		check(t, errOf(watch.Header()))
+		request, err := http.NewRequestWithContext(deadline(t), http.MethodGet, fmt.Sprintf("http://%s/v1/watch?streams=%s&since=%s", c.addrs[1], stream, since), nil)
+		check(t, err)
+		response, err := http.DefaultClient.Do(request)
+		check(t, err)
+		defer response.Body.Close()
+		add(stream, "after")
+		if e := nextEvent(t, watch, api.Event_APPENDED); string(e.Data) != "after" && since == "" {
+			t.Errorf("over gRPC it began with %v", e)
+		} else if string(e.Data) != "after" { // A time has whole milliseconds.
+			nextEvent(t, watch, api.Event_APPENDED)
+		}
+		lines := bufio.NewScanner(response.Body)
+		for !strings.Contains(lines.Text(), `"after"`) {
+			if !lines.Scan() {
+				t.Fatalf("over HTTP it ended with %v", lines.Err())
+			}
+		}
+	}
+
+	consume := func() (*api.Batch, error) {
+		batches, err := service.Consume(deadline(t), &api.ConsumeRequest{Group: "g", Streams: new("jobs"), From: "now"})
+		var batch *api.Batch
+		for err == nil && len(batch.GetEvents()) == 0 {
+			batch, err = batches.Recv()
+		}
+		return batch, err
+	}
+	add("jobs", "before")
+	expectCode(t, errOf(consume()), codes.InvalidArgument)
+	check(t, errOf(service.CreateGroup(deadline(t), &api.Group{Group: "g", Streams: new("jobs"), From: "now"})))
+	add("jobs", "after")
+	batch, err := consume()
+	if check(t, err); string(batch.Events[0].Data) != "after" {
+		t.Errorf("the group began with %v", batch)
+	}
 }
 
 func TestAMemberThatIsRefusedCreatesNoGroup(t *testing.T) {

@@ -121,13 +121,23 @@ func (c *namedCaller) park() {
 	c.answer = map[string]any{"member": batch.Member, "id": batch.Id, "generation": batch.Generation}
 }
 
-// must makes calls that are parted by semicolons.
+// must makes calls that are parted by semicolons. It adds force where that is asked for.
 func (c *namedCaller) must(calls string) {
 	for call := range strings.SplitSeq(calls, "; ") {
-		if c.send(call) != "" {
+		code := c.send(call)
+		if c.wasAskedFor("force=true") {
+			code = c.send(call + `, "force": true`)
+		}
+		if code != "" {
 			c.t.Fatalf("%s got %v", call, c.answer)
 		}
 	}
+}
+
+// wasAskedFor reports whether the last answer's message has a text.
+func (c *namedCaller) wasAskedFor(text string) bool {
+	message, _ := c.answer["message"].(string)
+	return strings.Contains(message, text)
 }
 
 // changesNothing makes a call that must get one of some codes.

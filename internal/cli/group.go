@@ -92,7 +92,7 @@ const startForms = "oldest, now, a time in RFC 3339, or a duration ago"
 
 func addDefinitionFlags(cmd *cobra.Command, streams, from *string, parkAfter *int) {
 	cmd.Flags().StringVar(streams, "streams", "", "the group consumes every stream whose name starts with `PREFIX`")
-	cmd.Flags().StringVar(from, "from", "oldest", "a new group starts at `TIME`: "+startForms)
+	cmd.Flags().StringVar(from, "from", "oldest", "a new group starts at `TIME`: "+startForms+" (only group create takes now)")
 	addParkFlag(cmd, parkAfter)
 	cobra.CheckErr(cmd.MarkFlagRequired("streams"))
 	withoutEnv(cmd, "streams", "from")

@@ -17,11 +17,18 @@ func WithSeen(ctx context.Context, seen *uint64) context.Context {
 	return context.WithValue(ctx, seenKey{}, seen)
 }
 
+// nothingSeen is the bound of WithNothingSeen, which is known by its address.
+var nothingSeen uint64
+
+// WithNothingSeen is WithSeen for a caller that has named nothing. It may still take a free name.
+func WithNothingSeen(ctx context.Context) context.Context { return WithSeen(ctx, &nothingSeen) }
+
 // Relay gives w the bound of WithSeen, if ctx has one, and returns it. Only the caller can raise
 // that bound, so such a write ends with ErrConflict where one that is Replacing would start again.
 func Relay(ctx context.Context, w *api.Write) *api.Write {
 	if seen, _ := ctx.Value(seenKey{}).(*uint64); seen != nil {
 		w.MaxRevision, w.Relayed = new(*seen), true
+		w.Unstated = seen == &nothingSeen
 	}
 	return w
 }

@@ -1,8 +1,6 @@
-# A node that has lost most of the cluster doesn't say `cut_off` to a caller that it is serving
+# A node that had lost most of the cluster didn't say `cut_off` to a caller that it was serving
 
-**Open.** Rank 366: In a cluster without tokens, a node that is cut off from most of the cluster doesn't say so (`cut_off`) on a gRPC pipeline whose work it can still do.
-
-**How it shows.** Promise 47 says that such a node says `cut_off`. It doesn't on a pipeline that it has served in the last 5 s, and that waits for no shard beyond its reach. That caller's work gets done, but it does not learn of the split.
+**How it showed.** Promise 47 says that such a node says `cut_off`. It didn't on a pipeline that it had served in the last 5 s, and that waited for no shard beyond its reach. That caller's work got done, but it did not learn of the split.
 
 **Cause.** [An earlier fix](callers-stay-where-they-cannot-be-served.md) chose this. A shard whose writer and a follower are on the smaller side can be served only there.
 
@@ -10,4 +8,8 @@
 
 **With tokens** such a node [accepts none](../authority-lapses.md) after a second, unless it reaches most voters, and then says `cut_off` to every caller.
 
-**Test.** `TestANodeThatHasLostMostOfTheClusterSaysSoToEveryCaller` is expected to fail. `TestACallerStaysForAsLongAsItsWorkGetsDone` demands the opposite.
+**Fix.** That second flag. Such a call gets `cut_off` with `still_serves`, and the rule for callers is to stay then.
+
+**Cost.** A caller of 0.4.0 doesn't know the flag. It leaves, tries the other side for about a second a node, and comes back. So a call that is being served is told only after its first second, in which that caller gets its work done. Its renewals rest on the rule that takes a failed one to another node. This takes a cluster of five or more without tokens, and a shard with its writer and a follower on the smaller side.
+
+**Tests.** `TestANodeThatHasLostMostOfTheClusterSaysSoToEveryCaller`, and `TestACallerStaysForAsLongAsItsWorkGetsDone` for when it must leave.

@@ -179,7 +179,7 @@ func (p *producer) call(node api.TidelineClient) {
 		defer leave()
 		for {
 			message, err := call.Recv()
-			if err != nil || message.CutOff {
+			if err != nil || message.CutOff && !message.StillServes {
 				return
 			}
 			silence.Reset(pulseLimit)

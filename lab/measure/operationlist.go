@@ -37,9 +37,9 @@ func (f *frontEnds) operations() []operation {
 		newOperation("register",
 			func() error { return errOf(c.RegisterOnce(ctx, client.Instance{Service: "new", Name: "a"}, false)) },
 			func() error {
-				return errOf(g.Register(ctx, &api.RegisterRequest{Registration: &api.Registration{Service: "new", Instance: "a"}}))
+				return errOf(g.Register(ctx, &api.RegisterRequest{Registration: &api.Registration{Service: "new", Instance: "a"}, Force: true}))
 			},
-			f.byHTTP("register", []byte(`{"registration": {"service": "new", "instance": "a"}}`)), nil),
+			f.byHTTP("register", []byte(`{"registration": {"service": "new", "instance": "a"}, "force": true}`)), nil),
 		f.discover("few"),
 		f.discover("many"),
 		newOperation("discover few, by prefix",
@@ -51,9 +51,9 @@ func (f *frontEnds) operations() []operation {
 		newOperation("put",
 			func() error { return errOf(c.Put(ctx, "k", text(1), client.PutOptions{})) },
 			func() error {
-				return errOf(g.Put(ctx, &api.PutRequest{Key: "k", Data: &api.PutRequest_Text{Text: "x"}}))
+				return errOf(g.Put(ctx, &api.PutRequest{Key: "k", Data: &api.PutRequest_Text{Text: "x"}, Force: true}))
 			},
-			f.byHTTP("put", []byte(`{"key": "k", "text": "x"}`)), f.byCommand("kv put k x", nil)),
+			f.byHTTP("put", []byte(`{"key": "k", "text": "x", "force": true}`)), f.byCommand("kv put k x", nil)),
 		newOperation("get",
 			func() error { return errOf(c.Get(ctx, "k")) },
 			func() error { return errOf(g.Get(ctx, &api.GetRequest{Key: "k"})) },

@@ -98,3 +98,28 @@ func TestDeletionsFromACheckpointInDoubtLetNoLateSaveThrough(t *testing.T) {
 		remove(m, next)
 	}
 }
+
+func TestAWriteThatNamesNothingTakesOnlyANameThatIsFreeAsFarAsTheShardRemembers(t *testing.T) {
+	m := newMachine()
+	for i := range record.Offset(deletionsKept + 1) {
+		m.Apply(record.Entry{Offset: i, Record: record.New(record.CursorSaved, fmt.Sprint("deleted-", i), record.Origin{}, false, nil)})
+	}
+	m.Apply(record.Entry{Offset: 2000, Record: record.New(record.CursorSaved, "taken", record.Origin{}, false, []byte{1})})
+	for _, c := range []struct {
+		name, value string
+		want        api.Code
+	}{
+		{"new", "x", api.Code_OK},
+		{"new", "again, while that is pending", api.Code_OVERTAKEN},
+		{"deleted-0", "x", api.Code_OK},
+		{"deleted-1", "x", api.Code_OVERTAKEN},
+		{"deleted-2", "", api.Code_OK},
+		{"taken", "x", api.Code_OVERTAKEN},
+		{"taken", "", api.Code_OVERTAKEN},
+	} {
+		w := &api.Write{Name: c.name, Cursor: []byte(c.value), MaxRevision: new(uint64), Relayed: true, Unstated: true}
+		if got := m.Propose(machine.Write{Write: w, Offset: 3000}).Refusal; got != c.want {
+			t.Errorf("%+v got %v", c, got)
+		}
+	}
+}

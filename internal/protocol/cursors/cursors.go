@@ -131,7 +131,7 @@ func (m *Machine) CannotRemember(w machine.Write) bool {
 // Propose saves a cursor, or deletes it if it is empty.
 func (m *Machine) Propose(w machine.Write) machine.Proposal {
 	old := m.current(w.Name)
-	if code := mayReplace(w, old); code != api.Code_OK {
+	if code := mayReplace(w, old); code != api.Code_OK && !m.takesFreeName(w, old) {
 		return machine.Refuse(code)
 	}
 	saved := cursor{w.Cursor, w.EmptyValue, machine.Revision(w.Offset), w.Tenant, w.Producer}
@@ -165,6 +165,12 @@ func mayReplace(w machine.Write, old cursor) api.Code {
 	return api.Code_OK
 }
 
+// takesFreeName reports whether a write that names nothing undoes nothing, as far as the shard remembers.
+// Without this, no such write could take any name once the shard had forgotten a deletion.
+func (m *Machine) takesFreeName(w machine.Write, old cursor) bool {
+	return w.Unstated && w.Revision == nil && !old.exists() && (deletes(w) || old.revision <= m.deleted.forgotten)
+}
+
 func deletes(w machine.Write) bool { return len(w.Cursor) == 0 && !w.EmptyValue }
 
 // movesForwards is true of a repeat too.
@@ -188,7 +194,7 @@ func (m *Machine) Frees(w machine.Write) bool {
 
 // Explain returns the explanation of a conflict.
 func (m *Machine) Explain(w *api.Write) machine.Explanation {
-	name, named := w.Name, w.Revision != nil
+	name, named := w.Name, w.Revision != nil || w.MaxRevision != nil
 	return func(refusal *api.Response, mayRead bool) {
 		if refusal.Code != api.Code_CONFLICT {
 			return
@@ -200,7 +206,7 @@ func (m *Machine) Explain(w *api.Write) machine.Explanation {
 		if named {
 			refusal.Message = fmt.Sprintf("the value or saved cursor has changed: to replace the present one, name revision %d", c.revision)
 		} else {
-			refusal.Message = fmt.Sprintf("without a revision, a saved cursor only moves forwards:"+
+			refusal.Message = fmt.Sprintf("this call only moves a saved cursor forwards:"+
 				" to move it back or elsewhere, or to delete it, name revision %d", c.revision)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 // This file decides when a caller is sent to another node. In a split, each side may be the only
 // one that can serve some shards. So a caller stays while its work gets done, and leaves when it
 // waits for a shard beyond this node's reach. One that needs both sides goes from one to the other.
+// A node in a minority says cut_off even to those that it keeps, and adds still_serves.
 
 const (
 	// strandedAfter is how long a caller waits for a shard beyond reach. That outlasts a failover.
@@ -51,8 +52,8 @@ func (n *needs) settle(shard uint32, unmet bool) {
 
 func (n *needs) waitsFor(shard uint32) bool { return n.shards[shard] != need{} }
 
-// cutOff reports whether the caller should go to another node. It must be asked at every pulse.
-func (n *needs) cutOff(reach node.Reach, now time.Time) bool {
+// mustLeave reports whether the caller should go to another node. It must be asked at every pulse.
+func (n *needs) mustLeave(reach node.Reach, now time.Time) bool {
 	stranded := slices.ContainsFunc(reach.Beyond, n.waitsFor)
 	if !stranded {
 		n.strandedAt = time.Time{}
@@ -68,6 +69,12 @@ func (n *needs) cutOff(reach node.Reach, now time.Time) bool {
 		return false
 	}
 	return stranded || now.Sub(n.servedAt) >= servedStay
+}
+
+// isToldOfMinority reports whether a caller that may stay is to get cut_off all the same, with still_serves. One that
+// doesn't know that field leaves, so a new call first has some time for the work that only this side can do.
+func (n *needs) isToldOfMinority(reach node.Reach, now time.Time) bool {
+	return reach.Minority && now.Sub(n.began) >= strandedAfter
 }
 
 // misleads reports whether e is a progress mark that would keep a watcher at a node where nothing

@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 )
 
@@ -33,7 +33,7 @@ func TestACallerStaysForAsLongAsItsWorkGetsDone(t *testing.T) {
 		began := time.Now()
 		n, stayed := newNeeds(began), time.Duration(0)
 		for ; stayed < never; stayed += api.PulseInterval {
-			if c.work(&n, began.Add(stayed)); n.cutOff(c.reach, began.Add(stayed)) {
+			if c.work(&n, began.Add(stayed)); n.mustLeave(c.reach, began.Add(stayed)) {
 				break
 			}
 		}
@@ -44,15 +44,27 @@ func TestACallerStaysForAsLongAsItsWorkGetsDone(t *testing.T) {
 }
 
 func TestANodeThatHasLostMostOfTheClusterSaysSoToEveryCaller(t *testing.T) {
-	if knownbug.Expect(t, "minority-keeps-the-callers-it-serves", `a caller that is being served was not told`) {
-		return
-	}
-	began := time.Now()
-	n := newNeeds(began)
-	for now := began; now.Sub(began) < time.Minute; now = now.Add(api.PulseInterval) {
-		if n.servedAt = now; n.cutOff(node.Reach{Minority: true}, now) {
-			return
+	synctest.Test(t, func(t *testing.T) {
+		call, began := openAppends(t, 0, node.Reach{Minority: true}), time.Now()
+		// next returns the first message that comes after so long.
+		next := func(after time.Duration, busy bool) *api.Outcomes {
+			for {
+				if busy {
+					check(t, call.Send(&api.AppendManyRequest{Appends: []*api.AppendRequest{{Stream: "orders", Events: [][]byte{{1}}}}}))
+					time.Sleep(api.PulseInterval / 2)
+				}
+				message, err := call.Recv()
+				check(t, err)
+				if time.Since(began) >= after && (message.CutOff || time.Since(began) > time.Minute) {
+					return message
+				}
+			}
 		}
-	}
-	t.Error("a caller that is being served was not told in a minute")
+		if m := next(0, true); !m.CutOff || !m.StillServes || time.Since(began) > 2*strandedAfter {
+			t.Errorf("a caller that is being served got %v after %v", m, time.Since(began))
+		}
+		if m := next(2*servedStay, false); !m.CutOff || m.StillServes {
+			t.Errorf("once it had been idle, it got %v", m)
+		}
+	})
 }

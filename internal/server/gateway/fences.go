@@ -5,7 +5,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // RaiseFence implements api.TidelineServer.
@@ -17,8 +16,8 @@ func (g *Gateway) RaiseFence(ctx context.Context, r *api.FenceRequest) (*api.Wri
 
 // RemoveFence implements api.TidelineServer.
 func (g *Gateway) RemoveFence(ctx context.Context, r *api.FenceRequest) (*api.WriteResponse, error) {
-	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
-		return c.RemoveFence(clientcore.WithSeen(ctx, r.Seen), client.KeptFenceOf(r))
+	return g.replace(ctx, replacement{seen: r.Seen, stated: r.Force}, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+		return c.RemoveFence(ctx, client.KeptFenceOf(r))
 	})
 }
 

@@ -44,74 +44,85 @@ func (g *Gateway) Groups(ctx context.Context, r *api.GroupsRequest) (*api.Groups
 	})
 }
 
-func (g *Gateway) changeGroup(ctx context.Context, from string, change func(context.Context, *client.Client, client.Start) error) (*api.GroupChanged, error) {
+func (g *Gateway) changeGroup(ctx context.Context, r replacement, from string, change func(context.Context, *client.Client, client.Start) error) (*api.GroupChanged, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.GroupChanged, error) {
 		start, err := client.ParseStart(cmp.Or(from, "oldest"))
 		if err != nil {
 			return nil, err
 		}
-		return new(api.GroupChanged), forbidden(change(ctx, c, start))
+		return new(api.GroupChanged), r.explain(forbidden(change(r.bound(ctx), c, start)))
 	})
 }
 
 // CreateGroup implements api.TidelineServer.
 func (g *Gateway) CreateGroup(ctx context.Context, r *api.Group) (*api.GroupChanged, error) {
-	return g.changeGroup(ctx, r.From, func(ctx context.Context, c *client.Client, start client.Start) error {
+	// It takes only a free name, and so has nothing to state.
+	return g.changeGroup(ctx, replacement{seen: r.Seen, stated: true}, r.From, func(ctx context.Context, c *client.Client, start client.Start) error {
 		if r.Streams == nil {
 			return errNoStreams
 		}
-		return c.CreateGroup(clientcore.WithSeen(ctx, r.Seen), client.Group{Name: r.Group, Streams: *r.Streams, ParkAfter: int(r.ParkAfter)}, start)
+		return c.CreateGroup(ctx, client.Group{Name: r.Group, Streams: *r.Streams, ParkAfter: int(r.ParkAfter)}, start)
 	})
 }
 
 // UpdateGroup implements api.TidelineServer.
 func (g *Gateway) UpdateGroup(ctx context.Context, r *api.Group) (*api.GroupChanged, error) {
-	return g.changeGroup(ctx, "", func(ctx context.Context, c *client.Client, _ client.Start) error {
+	return g.changeGroup(ctx, replacement{seen: r.Seen, stated: r.Force}, "", func(ctx context.Context, c *client.Client, _ client.Start) error {
 		if r.Streams != nil || r.From != "" {
 			return badRequest("only park_after can be changed: reset the group, or make another")
 		}
-		return c.SetParkAfter(clientcore.WithSeen(ctx, r.Seen), r.Group, int(r.ParkAfter))
+		return c.SetParkAfter(ctx, r.Group, int(r.ParkAfter))
 	})
 }
 
 // ResetGroup implements api.TidelineServer.
 func (g *Gateway) ResetGroup(ctx context.Context, r *api.Group) (*api.GroupChanged, error) {
-	return g.changeGroup(ctx, r.From, func(ctx context.Context, c *client.Client, start client.Start) error {
+	return g.changeGroup(ctx, replacement{seen: r.Seen, stated: r.Force}, r.From, func(ctx context.Context, c *client.Client, start client.Start) error {
 		if r.From == "" || r.Streams != nil || r.ParkAfter != 0 {
 			return badRequest("a reset takes group and from, and nothing else")
 		}
-		return c.ResetGroup(clientcore.WithSeen(ctx, r.Seen), r.Group, start)
+		return c.ResetGroup(ctx, r.Group, start)
 	})
 }
 
 // DeleteGroup implements api.TidelineServer.
 func (g *Gateway) DeleteGroup(ctx context.Context, r *api.Group) (*api.GroupChanged, error) {
-	return g.changeGroup(ctx, "", func(ctx context.Context, c *client.Client, _ client.Start) error {
-		return c.DeleteGroup(clientcore.WithSeen(ctx, r.Seen), r.Group)
+	return g.changeGroup(ctx, replacement{seen: r.Seen, stated: r.Force}, "", func(ctx context.Context, c *client.Client, _ client.Start) error {
+		return c.DeleteGroup(ctx, r.Group)
 	})
 }
 
 // Parked implements api.TidelineServer.
 func (g *Gateway) Parked(ctx context.Context, r *api.ParkedRequest) (*api.ParkedResponse, error) {
-	return g.parked(ctx, r, (*client.Client).Parked)
+	return g.parked(ctx, r, true, (*client.Client).Parked)
 }
 
 // RetryParked implements api.TidelineServer.
 func (g *Gateway) RetryParked(ctx context.Context, r *api.ParkedRequest) (*api.ParkedResponse, error) {
-	return g.parked(ctx, r, (*client.Client).RetryParked)
+	return g.parked(ctx, r, r.Force, (*client.Client).RetryParked)
 }
 
 // DiscardParked implements api.TidelineServer.
 func (g *Gateway) DiscardParked(ctx context.Context, r *api.ParkedRequest) (*api.ParkedResponse, error) {
-	return g.parked(ctx, r, (*client.Client).DiscardParked)
+	return g.parked(ctx, r, r.Force, (*client.Client).DiscardParked)
 }
 
-func (g *Gateway) parked(ctx context.Context, r *api.ParkedRequest, do func(*client.Client, context.Context, string, client.ParkedFilter) ([]*api.ParkedEvent, error)) (*api.ParkedResponse, error) {
+// parked makes a call for parked events. stated is as in a replacement.
+func (g *Gateway) parked(ctx context.Context, r *api.ParkedRequest, stated bool, do func(*client.Client, context.Context, string, client.ParkedFilter) ([]*api.ParkedEvent, error)) (*api.ParkedResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ParkedResponse, error) {
 		if r.Seen != nil && r.Stream == "" {
 			return nil, badRequest("seen is a place in one stream's shard: give stream too")
 		}
-		events, err := do(c, clientcore.WithSeen(ctx, r.Seen), r.Group, client.ParkedFilter{Stream: r.Stream, Offset: r.Offset})
-		return &api.ParkedResponse{Events: events}, forbidden(err)
+		filter := client.ParkedFilter{Stream: r.Stream, Offset: r.Offset}
+		replaces := replacement{seen: r.Seen, stated: stated}
+		if replaces.isBare() && r.Stream == "" { // No one number can say what its caller has seen of every shard.
+			events, err := c.Parked(ctx, r.Group, filter)
+			if len(events) > 0 {
+				return nil, mustName("stream set, once for each stream that Parked lists", nil)
+			}
+			return new(api.ParkedResponse), forbidden(err)
+		}
+		events, err := do(c, replaces.bound(ctx), r.Group, filter)
+		return &api.ParkedResponse{Events: events}, replaces.explain(forbidden(err))
 	})
 }

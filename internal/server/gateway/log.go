@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/feed"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -176,12 +175,15 @@ func (g *Gateway) watch(ctx context.Context, t *tenant, r *api.WatchRequest, cal
 // SaveCursor implements api.TidelineServer. The gateway can't tell whether its caller is still
 // there, so it never names a revision for it, as the Go client does for its own.
 func (g *Gateway) SaveCursor(ctx context.Context, r *api.SaveCursorRequest) (*api.WriteResponse, error) {
-	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+	return g.replace(ctx, replacement{seen: r.Seen, stated: r.Force || r.Revision != nil || r.OnlyForwards}, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		fence, err := toFence(r.Fence)
 		if err != nil {
 			return client.Ack{}, err
 		}
-		return c.SaveCursorWith(clientcore.WithSeen(ctx, r.Seen), r.Name, client.Cursor(r.Cursor), client.SaveOptions{IfRevision: r.Revision, OnlyForwards: true, Fence: fence})
+		if r.OnlyForwards && (r.Force || r.Revision != nil || r.Seen != nil) {
+			return client.Ack{}, badRequest("only_forwards takes no revision, seen or force")
+		}
+		return c.SaveCursorWith(ctx, r.Name, client.Cursor(r.Cursor), client.SaveOptions{IfRevision: r.Revision, OnlyForwards: r.OnlyForwards, Fence: fence})
 	})
 }
 

@@ -446,16 +446,18 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	if slices.ContainsFunc(results, func(r result) bool { return r.err == nil }) {
 		p.needs.servedAt = now
 	}
-	cutOff := p.needs.cutOff(p.gateway.reach(), now)
+	reach := p.gateway.reach()
+	leave := p.needs.mustLeave(reach, now)
+	cutOff := p.needs.isToldOfMinority(reach, now)
 	p.mu.Unlock()
 	if !p.stuckAt.IsZero() { // The call reads nothing more, and another node may have room.
 		if len(results) > 0 {
 			p.stuckAt = now
 		}
-		cutOff = cutOff || now.Sub(p.stuckAt) >= strandedAfter
+		leave = leave || now.Sub(p.stuckAt) >= strandedAfter
 	}
 
-	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: cutOff, Mark: mark}
+	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: cutOff || leave, StillServes: cutOff && !leave, Mark: mark}
 	if mark != nil { // Marks begin after connect.
 		message.Cluster = api.ClusterName(p.cluster.ID)
 	}

@@ -11,20 +11,16 @@ import (
 // Register implements api.TidelineServer. The gateway never renews for a caller:
 // a lease must say that its holder is alive, not that a node is.
 func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.RegisterResponse, error) {
-	ctx, cancel, err := g.thaw.admitRegistration(ctx, r.IdempotencyKey, duration(r.GetRegistration().GetTtlMs()))
-	if err != nil {
-		return nil, err
-	}
-	defer cancel()
+	replaces := replacement{seen: r.Seen, stated: r.Force || r.IfAbsent || r.Replaces != nil, keyed: r.IdempotencyKey != "", byIncarnation: true}
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
 		mark, err := toMark(ctx, c, r.Mark)
 		if err != nil {
 			return nil, err
 		}
 		options := client.RegisterOptions{IfAbsent: r.IfAbsent, Replaces: r.Replaces, Mark: mark, Holder: holderOf(r.Registration), IdempotencyKey: r.IdempotencyKey}
-		ack, err := c.RegisterWith(clientcore.WithSeen(ctx, r.Seen), toInstance(r.Registration), options)
+		ack, err := c.RegisterWith(replaces.bound(ctx), toInstance(r.Registration), options)
 		if err != nil {
-			return nil, err
+			return nil, replaces.explain(err)
 		}
 		return &api.RegisterResponse{Incarnation: ack.Incarnation(), Write: fromAck(ack)}, nil
 	})
@@ -44,6 +40,9 @@ func (g *Gateway) Renew(ctx context.Context, r *api.LeaseRequest) (*api.RenewRes
 // Update implements api.TidelineServer. As in SaveCursor, only the caller names a revision.
 func (g *Gateway) Update(ctx context.Context, r *api.UpdateRequest) (*api.WriteResponse, error) {
 	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+		if r.Force && r.Registration.GetRevision() == 0 {
+			return c.Update(ctx, toInstance(r.Registration))
+		}
 		return c.UpdateIf(ctx, toInstance(r.Registration))
 	})
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // ListStreams implements api.TidelineServer.
@@ -29,7 +28,7 @@ func (g *Gateway) TrimStream(ctx context.Context, r *api.TrimStreamRequest) (*ap
 
 // DeleteStream implements api.TidelineServer.
 func (g *Gateway) DeleteStream(ctx context.Context, r *api.DeleteStreamRequest) (*api.WriteResponse, error) {
-	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
-		return c.DeleteStream(clientcore.WithSeen(ctx, r.Seen), r.Stream, (*client.Cursor)(r.IfLast))
+	return g.replace(ctx, replacement{seen: r.Seen, stated: r.Force || r.IfLast != nil}, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+		return c.DeleteStream(ctx, r.Stream, (*client.Cursor)(r.IfLast))
 	})
 }

@@ -9,30 +9,29 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // Put implements api.TidelineServer.
 func (g *Gateway) Put(ctx context.Context, r *api.PutRequest) (*api.WriteResponse, error) {
-	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+	return g.replace(ctx, replacement{seen: r.Seen, stated: r.Force || r.Revision != nil}, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		fence, err := toFence(r.Fence)
 		if err != nil {
 			return client.Ack{}, err
 		} else if r.Data == nil {
 			return client.Ack{}, badRequest("give a value or a text, which may be empty")
 		}
-		return namingALoss(c.Put(clientcore.WithSeen(ctx, r.Seen), r.Key, append(r.GetValue(), r.GetText()...), client.PutOptions{IfRevision: r.Revision, Fence: fence}))
+		return namingALoss(c.Put(ctx, r.Key, append(r.GetValue(), r.GetText()...), client.PutOptions{IfRevision: r.Revision, Fence: fence}))
 	})
 }
 
 // Delete implements api.TidelineServer.
 func (g *Gateway) Delete(ctx context.Context, r *api.DeleteRequest) (*api.WriteResponse, error) {
-	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+	return g.replace(ctx, replacement{seen: r.Seen, stated: r.Force || r.Revision != nil}, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		fence, err := toFence(r.Fence)
 		if err != nil {
 			return client.Ack{}, err
 		}
-		return namingALoss(c.Delete(clientcore.WithSeen(ctx, r.Seen), r.Key, client.PutOptions{IfRevision: r.Revision, Fence: fence}))
+		return namingALoss(c.Delete(ctx, r.Key, client.PutOptions{IfRevision: r.Revision, Fence: fence}))
 	})
 }
 

@@ -26,10 +26,15 @@ type messageReader interface {
 	Read(n int) (mem.BufferSlice, error)
 }
 
-// receive reads and decodes the call's next message, which is charged meanwhile.
+// errCutShort has gRPC's own code for a broken stream. A refusal's code would seem to speak for the call's earlier requests.
+var errCutShort = status.Error(codes.Internal, "the call ended in the middle of a message, which was not served")
+
+// receive reads and decodes the call's next message, which is charged meanwhile. It returns io.EOF only between messages.
 func (s *checkedStream) receive(request any) error {
 	var header [messageHeaderBytes]byte
-	if err := s.reader.ReadMessageHeader(header[:]); err != nil {
+	if err := s.reader.ReadMessageHeader(header[:]); err == io.ErrUnexpectedEOF {
+		return errCutShort
+	} else if err != nil {
 		return err
 	}
 	size := binary.BigEndian.Uint32(header[1:])
@@ -46,6 +51,9 @@ func (s *checkedStream) receive(request any) error {
 		defer timeout.Stop()
 	}
 	data, err := s.reader.Read(int(size))
+	if err == io.EOF || err == io.ErrUnexpectedEOF { // The first is for a header without a body, and would pass for a clean end.
+		return errCutShort
+	}
 	if err != nil {
 		return err
 	}

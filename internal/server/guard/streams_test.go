@@ -36,6 +36,10 @@ type rawCaller struct {
 }
 
 func callRaw(t *testing.T, g *Guard, deaf bool, settings ...http2.Setting) *rawCaller {
+	return callServiceRaw(t, brief{}, g, deaf, settings...)
+}
+
+func callServiceRaw(t *testing.T, service api.TidelineServer, g *Guard, deaf bool, settings ...http2.Setting) *rawCaller {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -45,7 +49,7 @@ func callRaw(t *testing.T, g *Guard, deaf bool, settings ...http2.Setting) *rawC
 		listener = deafListener{socket}
 	}
 	server := grpc.NewServer(g.ServerOptions()...)
-	api.RegisterTidelineServer(server, brief{})
+	api.RegisterTidelineServer(server, service)
 	healthpb.RegisterHealthServer(server, healthpb.UnimplementedHealthServer{})
 	go server.Serve(g.Listen(listener))
 	t.Cleanup(server.Stop)

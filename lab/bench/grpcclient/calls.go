@@ -48,9 +48,28 @@ func (c *Client) RegisterOnce(ctx context.Context, in client.Instance, ifAbsent 
 		},
 	}
 	r, err := repeat(ctx, c, func(ctx context.Context, s api.TidelineClient) (*api.RegisterResponse, error) {
-		return s.Register(ctx, request)
+		for {
+			r, err := s.Register(ctx, request)
+			found := conflictIn(err)
+			if found == nil || ifAbsent {
+				return r, err
+			}
+			// The conflict speaks for every try with the key.
+			request.Seen = &found.Seen
+			request.IdempotencyKey = c.newKey()
+		}
 	})
 	return toAck(r.GetWrite()), err
+}
+
+// conflictIn returns what a refused write found, or nil.
+func conflictIn(err error) *api.Conflict {
+	for _, detail := range status.Convert(err).Details() {
+		if found, ok := detail.(*api.Conflict); ok {
+			return found
+		}
+	}
+	return nil
 }
 
 // Deregister needs no key, since it names one incarnation. If a repeat finds that

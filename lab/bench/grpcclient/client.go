@@ -194,7 +194,7 @@ func (c *Client) stayWith(addr, next string, allowed time.Duration) error {
 	defer overdue.Stop()
 	arrive := sync.OnceFunc(func() { c.arrive(v) })
 	heard := func(message *api.Outcomes) {
-		if message.CutOff {
+		if message.CutOff && !message.StillServes {
 			leave(errCutOff)
 			return
 		}

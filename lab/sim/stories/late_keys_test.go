@@ -50,6 +50,19 @@ func TestARepeatWithItsCallersMarkIsNoSecondCopyHoweverLate(t *testing.T) {
 	s.end("a", "b")
 }
 
+// The guarantees state this window. To close it, a shard would have to keep every key for ever.
+func TestABareKeyIsOneWriteForTwoMinutesAndANewOneOnceItHasExpired(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 1})
+	bare := func() *sim.Op { return s.NewClient().Write(keyedAppend("a", "paid")) }
+	first := bare().Must()
+	s.Run(api.KeyLifetime)
+	s.expectSamePosition(first, bare())
+	s.Run(80 * time.Second)
+	second := bare().Must()
+	s.expectSamePosition(second, bare())
+	s.expectList(s.client.Read(orders), "paid", "paid")
+}
+
 // All that the client knows of the shard is from before keys that have expired.
 func TestAClientThatHasBeenIdleStillStoresItsKeyedAppendsAtOnce(t *testing.T) {
 	s := begin(t, sim.Config{Shards: 1})
