@@ -52,7 +52,7 @@ func TestAnInstanceIsOfferedOnlyWhileItsCheckPassesAndNobodyHasDrainedIt(t *test
 
 	post := func(route string, want int) {
 		t.Helper()
-		r, err := http.Post("http://"+c.Addrs()[0]+route, "application/json", strings.NewReader(`{"service": "web", "instance": "1"}`))
+		r, err := http.Post("http://"+c.Addrs()[0]+route, "application/json", strings.NewReader(`{"service": "web", "instance": "1", "force": true}`))
 		check(t, err)
 		defer r.Body.Close()
 		if r.StatusCode != want {
