@@ -99,7 +99,7 @@ func groupOverHTTP(t *testing.T, c cluster) {
 		t.Errorf("the groups are %v", &list)
 	}
 	w.call(new(api.GroupChanged), "reset-group", `{"group": "web", "from": "1h", "force": true}`)
-	w.call(new(api.GroupChanged), "delete-group", `{"group": "web"}`)
+	w.call(new(api.GroupChanged), "delete-group", `{"group": "web", "force": true}`)
 }
 
 // takeBatch joins a group by gRPC, and answers its pulses until it gets events. It returns until when it may work on them.

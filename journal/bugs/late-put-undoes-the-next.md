@@ -27,7 +27,7 @@ A review tried `seen` 0 for every such call, and showed that it stops the late p
 | A bare registration has `seen` 0, and not `replaces` 0 | `replaces` is part of what an idempotency key stands for, so a repeat through a node of 0.4.0 would be another request. |
 | Parked events of all streams take `force` | `seen` is a place in one shard. |
 
-The gateway's guess after a freeze, that a registration may have been given up, is deleted. The rest of `gateway/thaw.go` stays: an append with a bare key that lay in a frozen node's socket did reach the node in time, and must not be stored twice.
+The gateway's guess after a freeze, that a registration may have been given up, is deleted. The rest of `gateway/thaw.go` stays: a write with a bare key that lay in a frozen node's socket did reach the node in time, and must not be stored twice.
 
 **Cost.** Replacing or deleting takes two calls, or `force`. gRPC and HTTP programs for 0.4.0 that made bare calls are refused until they are changed, and so are such calls through the packages' `call`.
 

@@ -11,6 +11,9 @@ import (
 // Register implements api.TidelineServer. The gateway never renews for a caller:
 // a lease must say that its holder is alive, not that a node is.
 func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.RegisterResponse, error) {
+	if err := g.thaw.admitRegistration(r.IdempotencyKey); err != nil {
+		return nil, err
+	}
 	replaces := replacement{seen: r.Seen, stated: r.Force || r.IfAbsent || r.Replaces != nil, keyed: r.IdempotencyKey != "", byIncarnation: true}
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
 		mark, err := toMark(ctx, c, r.Mark)

@@ -10,15 +10,16 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// A call doesn't say when it was sent. So an append with a bare idempotency key that reached a node in time, and lay in
-// its socket while it was frozen, could be stored again after its key has expired. Such a node turns keyed appends away.
+// A call doesn't say when it was sent. So a write with a bare idempotency key that reached a node in time, and lay in
+// its socket while it was frozen, could be stored again after its key has expired. Such a node turns keyed writes away.
 
 const (
 	// longFreeze is less than the time by which keys outlast the two minutes that callers are promised.
 	longFreeze = 20 * time.Second
-	// A node is taken to have read what was waiting once it has run for thawTicks.
-	thawTick  = 50 * time.Millisecond
-	thawTicks = int(5 * time.Second / thawTick)
+	// A node is taken to have read what was waiting once it has run for longThawFor. Registrations
+	// are turned away only for thawFor, since a repeated registration may have to renew a lease within its grace.
+	thawFor, longThawFor = 2 * time.Second, 5 * time.Second
+	thawTick             = 50 * time.Millisecond
 )
 
 var errThawing = status.Error(codes.Unavailable, "the node was frozen, and can't tell how old this call is: repeat it if it is still wanted")
@@ -52,7 +53,7 @@ func (t *thaw) tick() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ticks++
-	t.freezes = slices.DeleteFunc(t.freezes, func(f freeze) bool { return t.ticks-f.tick >= thawTicks })
+	t.freezes = slices.DeleteFunc(t.freezes, func(f freeze) bool { return !t.isWithin(f, longThawFor) })
 	now := time.Now()
 	if gap := now.Sub(t.ranAt); gap > 2*thawTick {
 		t.freezes = append(t.freezes, freeze{gap, t.ticks})
@@ -60,18 +61,37 @@ func (t *thaw) tick() {
 	t.ranAt = now
 }
 
-// admit turns away an append whose key may have expired. Freezes add up, since the node may not have got to it between two.
-func (t *thaw) admit(key string) error {
-	if key == "" {
-		return nil
-	}
+func (t *thaw) isWithin(f freeze, ran time.Duration) bool {
+	return time.Duration(t.ticks-f.tick)*thawTick < ran
+}
+
+// waited returns how long a call that is read now may have lain unread, if all are read within ran.
+// That is the sum of the freezes, since the node may not have got to it between two. It also returns the longest.
+func (t *thaw) waited(ran time.Duration) (sum, longest time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	waited := time.Since(t.ranAt) // The next tick is yet to note it.
-	for _, f := range t.freezes {
-		waited += f.length
+	if gap := time.Since(t.ranAt); gap > 2*thawTick {
+		sum, longest = gap, gap // The next tick is yet to note it.
 	}
-	if waited >= longFreeze {
+	for _, f := range t.freezes {
+		if t.isWithin(f, ran) {
+			sum, longest = sum+f.length, max(longest, f.length)
+		}
+	}
+	return sum, longest
+}
+
+// admit turns away an append whose key may have expired.
+func (t *thaw) admit(key string) error {
+	if waited, _ := t.waited(longThawFor); key != "" && waited >= longFreeze {
+		return errThawing
+	}
+	return nil
+}
+
+// admitRegistration is admit for a registration. A series of brief freezes turns none away, since its lease can't wait.
+func (t *thaw) admitRegistration(key string) error {
+	if _, longest := t.waited(thawFor); key != "" && longest >= longFreeze {
 		return errThawing
 	}
 	return nil

@@ -4,20 +4,23 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-func TestANodeThatThawsTurnsKeyedAppendsAwayForAWhile(t *testing.T) {
+// A holder may renew by repeating its registration, and every node may have been frozen.
+func TestANodeThatThawsTakesRegistrationsAgainWithinALeasesGrace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		thaw := thaw{ranAt: time.Now().Add(-time.Minute)}
 		go thaw.watch(t.Context())
-		for range 2 {
-			if thaw.admit("key") == nil {
-				t.Error("it takes one that may have waited")
-			}
-			check(t, thaw.admit(""))
-			time.Sleep(3 * time.Second)
+		if thaw.admitRegistration("key") == nil {
+			t.Error("it takes one that may have waited")
 		}
-		check(t, thaw.admit("key"))
+		time.Sleep(timing.Grace * 3 / 4)
+		check(t, thaw.admitRegistration("key"))
+		if thaw.admit("key") == nil {
+			t.Error("it already takes appends that may have waited")
+		}
 	})
 }
 
@@ -31,5 +34,6 @@ func TestFreezesThatAddUpToALongOneTurnKeyedAppendsAway(t *testing.T) {
 		if thaw.admit("key") == nil {
 			t.Error("it takes one that may have waited through both")
 		}
+		check(t, thaw.admitRegistration("key"))
 	})
 }
