@@ -89,7 +89,7 @@ func groupOverHTTP(t *testing.T, c cluster) {
 	expect("bad", `"failures": [{"id": %d, "error": "no"}]`)
 	expect("last", `"ids": [%d]`)
 	var parked api.ParkedResponse
-	if w.call(&parked, "retry-parked", `{"group": "web"}`); len(parked.Events) != 1 || parked.Events[0].Error != "no" {
+	if w.call(&parked, "retry-parked", `{"group": "web", "force": true}`); len(parked.Events) != 1 || parked.Events[0].Error != "no" {
 		t.Errorf("the parked events are %v", &parked)
 	}
 	expect("bad", `"ids": [%d], "leave": true`)
@@ -98,8 +98,8 @@ func groupOverHTTP(t *testing.T, c cluster) {
 	if w.call(&list, "groups?prefix=web", ""); len(list.Groups) != 1 || len(list.Groups[0].Members) != 0 || list.Groups[0].Lag.Events+list.Groups[0].Lag.Parked != 0 {
 		t.Errorf("the groups are %v", &list)
 	}
-	w.call(new(api.GroupChanged), "reset-group", `{"group": "web", "from": "1h"}`)
-	w.call(new(api.GroupChanged), "delete-group", `{"group": "web"}`)
+	w.call(new(api.GroupChanged), "reset-group", `{"group": "web", "from": "1h", "force": true}`)
+	w.call(new(api.GroupChanged), "delete-group", `{"group": "web", "force": true}`)
 }
 
 // takeBatch joins a group by gRPC, and answers its pulses until it gets events. It returns until when it may work on them.
@@ -181,7 +181,7 @@ func valuesOverHTTP(t *testing.T, c cluster) {
 	next, e := w.events("watch?values=config/*", ""), new(api.Event)
 	for next(e); len(e.Values) == 0; next(e) {
 	}
-	w.call(&put, "delete", `{"key": "config/a"}`)
+	w.call(&put, "delete", `{"key": "config/a", "force": true}`)
 	for next(e); len(e.Values) == 0; next(e) {
 	}
 	if e.Type != api.Event_VALUE_DELETED {

@@ -27,7 +27,7 @@ func TestANodeThatThawsOverwritesNothingForACallThatMayHaveTimedOut(t *testing.T
 		want int
 	}{
 		"update":      {fmt.Sprintf(`{"registration": {"service": "billing", "instance": "a", "incarnation": %d}}`, registered.Incarnation), http.StatusBadRequest},
-		"register":    {`{"registration": {"service": "billing", "instance": "b", "ttl_ms": 600000}}`, http.StatusServiceUnavailable},
+		"register":    {`{"registration": {"service": "billing", "instance": "b", "ttl_ms": 600000}}`, http.StatusBadRequest},
 		"save-cursor": {`{"name": "reader", "cursor": ""}`, http.StatusBadRequest},
 	}
 	conns := map[string]net.Conn{}
@@ -41,6 +41,8 @@ func TestANodeThatThawsOverwritesNothingForACallThatMayHaveTimedOut(t *testing.T
 	draining := &api.Registration{Service: "billing", Instance: "a", Incarnation: registered.Incarnation, Draining: true}
 	check(t, errOf(other.Update(deadline(t), &api.UpdateRequest{Registration: draining})))
 	check(t, errOf(other.SaveCursor(deadline(t), &api.SaveCursorRequest{Name: "reader", Cursor: registered.Write.Cursor})))
+	retried := &api.Registration{Service: "billing", Instance: "b", TtlMs: 600_000, Draining: true}
+	check(t, errOf(other.Register(deadline(t), &api.RegisterRequest{Registration: retried})))
 	c.Node(0).Resume()
 	for path, conn := range conns {
 		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
@@ -51,10 +53,10 @@ func TestANodeThatThawsOverwritesNothingForACallThatMayHaveTimedOut(t *testing.T
 	listing, err := other.Discover(deadline(t), &api.DiscoverRequest{Source: &api.DiscoverRequest_Service{Service: "billing"}})
 	check(t, err)
 	saved, err := other.LoadCursor(deadline(t), &api.LoadCursorRequest{Name: "reader"})
-	if check(t, err); len(listing.Instances) != 1 || !listing.Instances[0].Draining || saved.Cursor != registered.Write.Cursor {
+	if check(t, err); len(listing.Instances) != 2 || !listing.Instances[0].Draining || !listing.Instances[1].Draining || saved.Cursor != registered.Write.Cursor {
 		t.Errorf("the late calls have left %v and the cursor %q", listing.Instances, saved.Cursor)
 	}
-	// One whose timeout is longer than the freeze still has its caller.
-	_, err = service.Register(deadline(t), &api.RegisterRequest{Registration: registration})
+	// One that names what it replaces is served at once.
+	_, err = service.Register(deadline(t), &api.RegisterRequest{Registration: registration, Replaces: &registered.Incarnation})
 	check(t, err)
 }

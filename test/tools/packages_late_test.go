@@ -105,8 +105,8 @@ func checkLateAndLostWrites(t *testing.T, l language, dir string) {
 	}
 
 	must(cluster.Append(ctx, event))
-	must(cluster.Delete(ctx, &api.DeleteRequest{Key: "new"}))
-	must(cluster.DrainInstance(ctx, &api.DrainInstanceRequest{Service: "web", Instance: "a"}))
+	must(cluster.Delete(ctx, &api.DeleteRequest{Key: "new", Force: true}))
+	must(cluster.DrainInstance(ctx, &api.DrainInstanceRequest{Service: "web", Instance: "a", Force: true}))
 	refused := func(_ any, err error) {
 		if t.Helper(); status.Code(err) != codes.FailedPrecondition {
 			t.Errorf("a late try got %v", err)
