@@ -325,7 +325,7 @@ test("an update takes its arguments at the call, and is stored beside an operato
   const lease = await client.register(service, "a", { ttlMs: 600_000 });
   const drain = async (wanted) => {
     while ((await stored(service)).drained !== wanted) {
-      await client.call("drainInstance", { service, instance: "a", undo: !wanted }).catch(unlessUnknown);
+      await client.call("drainInstance", { service, instance: "a", undo: !wanted, force: true }).catch(unlessUnknown);
     }
   };
   await drain(true);
