@@ -12,8 +12,8 @@ import (
 // A stale map may know nothing of an earlier recovery, and clocks that are behind would then give lower fencing tokens
 // than that did. Its objects in the archive show how far it got, so a recovery first lists them.
 
-// An archiveSurvey is the listing for one order.
-type archiveSurvey struct {
+// An archiveListing is the listing for one order.
+type archiveListing struct {
 	order   uint64
 	began   time.Duration
 	waiting int
@@ -21,39 +21,39 @@ type archiveSurvey struct {
 	highest record.Offset
 }
 
-// surveyArchive returns the highest offset in the bucket, or ErrPending. A bucket that fails or hangs holds up no recovery.
-func (s *Store) surveyArchive(o Order, m *shardmap.Map) (record.Offset, error) {
+// listArchive returns the highest offset in the bucket, or ErrPending. A bucket that fails or hangs holds up no recovery.
+func (s *Store) listArchive(o Order, m *shardmap.Map) (record.Offset, error) {
 	if s.HighestArchived == nil {
 		return 0, nil
 	}
-	if s.survey == nil || s.survey.order != o.ID {
-		s.survey = s.startSurvey(o, m)
+	if s.listing == nil || s.listing.order != o.ID {
+		s.listing = s.startListing(o, m)
 	}
-	survey := s.survey
-	if survey.waiting > 0 && s.host.Now()-survey.began < timing.ArchiveSurvey {
+	listing := s.listing
+	if listing.waiting > 0 && s.host.Now()-listing.began < timing.ArchiveListing {
 		return 0, pendingf("%s is listing the archive", s.host.From.Addr)
 	}
-	return survey.highest, nil
+	return listing.highest, nil
 }
 
-func (s *Store) startSurvey(o Order, m *shardmap.Map) *archiveSurvey {
-	survey := &archiveSurvey{order: o.ID, began: s.host.Now(), waiting: len(m.Shards)}
+func (s *Store) startListing(o Order, m *shardmap.Map) *archiveListing {
+	listing := &archiveListing{order: o.ID, began: s.host.Now(), waiting: len(m.Shards)}
 	for id := range m.Shards {
 		s.HighestArchived(m.Cluster, record.ShardID(id), func(highest record.Offset, err error) {
-			survey.waiting--
+			listing.waiting--
 			if err != nil {
-				survey.failure = err
+				listing.failure = err
 			} else if highest <= 4*api.MaxAbove { // No cluster has got further, and a recovery must have room above it.
-				survey.highest = max(survey.highest, highest)
+				listing.highest = max(listing.highest, highest)
 			}
 		})
 	}
-	return survey
+	return listing
 }
 
-// warnOfSurvey says if a recovery goes on without a part of the listing.
-func (s *Store) warnOfSurvey() {
-	if survey := s.survey; survey != nil && (survey.waiting > 0 || survey.failure != nil) {
-		s.host.Log.Warn("the archive could not be listed in full, so new offsets may go only by the clock and --above", "unanswered", survey.waiting, "error", survey.failure)
+// warnOfListing says if a recovery goes on without a part of the listing.
+func (s *Store) warnOfListing() {
+	if listing := s.listing; listing != nil && (listing.waiting > 0 || listing.failure != nil) {
+		s.host.Log.Warn("the archive could not be listed in full, so new offsets may go only by the clock and --above", "unanswered", listing.waiting, "error", listing.failure)
 	}
 }

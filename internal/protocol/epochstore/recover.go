@@ -51,7 +51,7 @@ func (s *Store) Recover(o Order, lost []string, r shardmap.Recovery) error {
 		}
 		r.Lost = append(r.Lost, member)
 	}
-	archived, err := s.surveyArchive(o, m)
+	archived, err := s.listArchive(o, m)
 	if err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (s *Store) Recover(o Order, lost []string, r shardmap.Recovery) error {
 	for _, a := range survivors {
 		addrs[a.from.Node] = a.from.Addr
 	}
-	s.warnOfSurvey()
+	s.warnOfListing()
 	r.History = o.ID
 	r.Archived = archived
 	next, _ := m.Recover(r).WithAddresses(addrs) // Each survivor has answered at an address of its own.

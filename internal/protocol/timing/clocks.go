@@ -6,8 +6,8 @@ import "time"
 const (
 	// ClockJump is how long a jump of most members' clocks must last before it is believed.
 	ClockJump = time.Minute
-	// ArchiveSurvey is how long a recovery waits to learn the highest offset in the archive, in case the clocks are behind.
-	ArchiveSurvey = 3 * time.Second
+	// ArchiveListing is how long a recovery waits to learn the highest offset in the archive, in case the clocks are behind.
+	ArchiveListing = 3 * time.Second
 	// ClockProof is how long the clocks must run on without a jump before a token is revoked whose expiry they did not run through.
 	ClockProof = 6 * time.Hour
 )
