@@ -8,4 +8,13 @@
 
 **Why no fix is possible from those disks.** To drop the records would lose acknowledged writes after a true `vouch`, as the search `leaps/flaw/a-restarted-writer-is-believed` shows. Only a second sync before every acknowledgement could tell the cases apart. The absent node stops as superseded when it returns.
 
+**What a reader could tell.** A review pointed out that the reader knows the epoch of what it saw, as in Kafka's KIP-320. These designs were worked out against the code, and none was built:
+
+| design | why not |
+| --- | --- |
+| The epoch, or one byte of it, in every cursor. | It is exact, and still the way to go. A progress mark, a page's end, a stream's head and a delivery carry no epoch today, and a cursor that skips events can come from any of them, so each answer and each request with an offset needs a field, the flat encodings included. 0.4.0 must still parse the cursors that it is given, which leaves only an unused entry in the list of histories: a stream's cursor would grow from about 33 characters to 58, for everyone. |
+| That byte folded into the cursor's history id. | No new request fields. But 0.4.0's client refuses a conditional append on a cursor whose history it doesn't know, and so would fail on a saved one. |
+| Every cursor among the records that only the restarted writer held gets a resync. | No change to cursors. But a follower often lags by a few records, so a true `vouch` under load would report losses, and would go on doing so to readers who reach those records later. |
+| A takeover without the writer skips the offsets that the writer may have numbered. | Exact, but every failover would leave a range in the map. |
+
 **Test.** `TestTheTailOfADeposedWriterThatRestartedTakesNoLostOffset` is expected to fail.
