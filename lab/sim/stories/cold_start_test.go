@@ -209,3 +209,24 @@ func TestNoLeapGoesBeyondTheNumbersThatAreExactInJSON(t *testing.T) {
 	s.expect(s.client.Append(orders, "after").Must().Response.Offset < 1<<53, "the offset is not exact")
 	s.expectList(s.client.Read(orders), "before", "after")
 }
+
+func TestALeapPutsNoHeadInDoubt(t *testing.T) {
+	eachLoss(t, sim.Config{}, func(s *story, lose func(func())) {
+		s.save("before")
+		s.Run(time.Second)
+		lose(func() { s.save("lost") })
+		head := s.client.Append(orders, "after").Must().Response.Offset + 1
+		s.Run(time.Second)
+		s.cutPower()
+		s.NewClient().AppendIf(orders, head, "next").Must()
+	})
+}
+
+func TestAGroupsLagCountsNoSkippedOffsets(t *testing.T) {
+	s := beginGroup(t, sim.Config{Tuning: node.Tuning{GroupWindow: 2}}, 0, 0)
+	s.appendToAll("waiting")
+	s.coldStart()
+	s.appendToAll("later")
+	lag := s.client.Lag(s.group)
+	s.expect(lag.UnreadRecords > 0 && lag.UnreadRecords < 10*jobStreams, "the lag is %v", lag)
+}
