@@ -65,6 +65,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Modelling the restart check](modelling-the-restart-check.md)
 - [A disk may start at a new address, and a whole cluster that does so is a new history](moving-disks.md)
 - [One DNS name for each service](names-in-dns.md)
+- [One rule for names](names.md)
 - [A namespace is a prefix with a floor in each shard, and its writers keep its limits alone](namespaces.md)
 - [Making old epochs cheap](old-epochs.md)
 - [One table of calls, and no gRPC connection in memory](one-front-end.md)

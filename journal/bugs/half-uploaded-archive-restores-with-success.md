@@ -12,4 +12,4 @@
 
 **Cost.** After a disaster every reader meets a loss, even in a shard that lacks nothing. So it does with an archive of an earlier release. A script that wants a restored stream to read to its end must run `archive finish` first.
 
-**Tests.** `TestAHalfUploadedBacklogCountsAsALoss` had wanted a refusal, and now wants the loss. `TestAnArchiveEndsInALossOnceWritesHaveResumed` shows it on real nodes. Every seed's salvage checks that a shard which ends in no loss has all committed events. `TestALostClusterIsRestoredFromItsArchive` finishes its archive, and the test of released archives wants the loss after all their events.
+**Tests.** `TestAHalfUploadedBacklogCountsAsALoss` had wanted a refusal, and now wants the loss. `TestAnArchiveEndsInALossOnceWritesHaveResumed` shows it on real nodes. Every seed's salvage checks that a shard which ends in no loss has all committed events. `TestALostClusterIsRestoredFromItsArchive` finishes its archive, and the test of released archives wants the loss after all their events. An independent check that reads a restored archive to its end was adapted likewise: it wants the same events, and then the loss.

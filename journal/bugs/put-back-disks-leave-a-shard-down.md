@@ -1,11 +1,17 @@
-# Disks that are put back can leave a shard down, with no loss to accept
+# Disks that were put back could leave a shard down, with no loss to accept
 
-**Open.** Rank 301: After a `recover`, a shard of which no survivor had a copy stays down if its disks are put back and had purged a trim or a deletion that the recovered map knows nothing of. `accept-loss` lists nothing. The other events are still on those disks. With empty disks the shard serves after `accept-loss`, but without any of them, so keep a copy of the old ones.
+**Found by** an independent test of recovery, on five nodes that were recovered from one.
 
-**Found by** an independent test of recovery, on five nodes that were recovered from one. The release before has it too.
+**How it showed.** A shard of which no survivor had a copy stayed down if its disks were put back and had purged a trim, a deletion or a retention that the recovered map knew nothing of. `accept-loss` listed nothing. With empty disks the shard served, but without the other events, which the old disks still had.
 
-**Cause.** The disks' checkpoints are of the history that was given up, and are not used. The replay meets a stub and wants a checkpoint, which no member has. `takeFetched` (`shardlog/catchup.go`) notes that as a loss only below `ReplayFrom`, which the stale map never raised.
+**Cause.** The disks' checkpoints are of the history that was given up, and are not used. The replay meets a stub and wants a checkpoint, which no member has. That counted as a loss only below `ReplayFrom`, which the stale map never raised.
 
-**What was tried.** To note the loss at any stub, once no member has a checkpoint. With two purged events the story passed. But each `accept-loss` gave up one offset, and with a hundred the shard was still down after thirty. `giveUpState` covers only what the map knows to be purged, which here is nothing. Nor does the confirmation ask whether a member has that record whole, so it could give up an event that a [refill](put-back-disk-keeps-its-purges.md) was about to bring.
+**Tried first.** To note the loss at any stub. Each `accept-loss` then gave up one offset, and with a hundred purged events the shard was still down after thirty. Nor did it ask whether a member had that record whole.
 
-**What could be done.** Let a loss carry how far the state is given up, which changes a command of the map, and note it only once every member has been asked for the records.
+**Fix.** At a stub from before a recovery, the node asks every member for the record (`history/straystate.go`). If none has it, that is a loss, and they are asked again when it is accepted. The loss carries how far the state is given up, which is to the end of what the other history can have purged. So one `accept-loss` has the writer make a new state from the records that are left, as when every checkpoint is lost.
+
+If a member has the record, a [refill](put-back-disk-keeps-its-purges.md) should bring it. The second test showed that it didn't: a pass that has ended never asks a disk that is put back later, and the shard stayed down again. Such a find now begins another pass.
+
+**Cost.** The first purged offset becomes a loss for readers, and the state is in doubt until `confirm-recovery`. It needs cluster version 4.
+
+**Tests.** `TestAShardServesFromPutBackDisksThatPurgedWhatTheMapKnowsNothingOf`, with a hundred purged events and one `accept-loss`, and `TestNoPurgedRecordIsGivenUpWhileAMemberHasIt`.

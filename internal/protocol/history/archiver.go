@@ -70,6 +70,7 @@ type shardArchiver struct {
 	// others is as the last collection found them.
 	others []shardmap.EraID
 	scrub  archiveScrub
+	whole  wholeChecker
 	// purging is what is being removed from the archive, if anything. hasPurged is set once
 	// that has left garbage, and hasGarbage from its end until that is collected.
 	purging               *record.Removal
@@ -159,6 +160,8 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 	switch {
 	case !slices.Equal(a.mirrored, s.volumesToMirror()):
 		s.mirror()
+	case s.owesRecheck():
+		s.askForRecheck()
 	case !s.all.keepsEra(): // This may be a copy of the cluster, which needs an era of its own first.
 	case staged != nil && s.hasTurn(now-a.changedAt, staged.By):
 		s.readBack(staged.Volume)
@@ -194,6 +197,8 @@ func (s *Shard) startArchiveJob(now time.Duration) {
 		} else {
 			s.evict()
 		}
+	case s.wholeCheckIsDue(now):
+		s.checkWhole()
 	case s.scrubIsDue():
 		s.scrubArchive()
 	default:

@@ -77,6 +77,7 @@ func (h *History) ArchiveProblems() []*api.Problem {
 	} else if len(unscrubbed) > 0 {
 		problems = append(problems, api.ProblemArchiveFailing.Newf("the archive of %d shards could not be checked for damage: %v", len(unscrubbed), unscrubbed[0]))
 	}
+	problems = append(problems, api.ProblemArchiveFailing.Each(h.wholeCheckProblem())...)
 	if rejected > 0 {
 		problems = append(problems, api.ProblemArchiveFailing.Newf("what one node uploads to the archive, another can't read back, so the records of %d shards stay on the disks:"+
 			" --archive must lead every node to the same bucket or shared directory", rejected))

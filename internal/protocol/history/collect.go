@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -143,7 +144,7 @@ func (s *Shard) mend() {
 	}, func(err error) error {
 		if s.archiver.unmendable = err == nil; err == nil && (mended.Index.Range.To == damaged.Index.Range.To || !s.hasEvictedFrom(mended.Index.Range.To)) {
 			s.all.Count(coverage.ArchiveMended)
-			s.takeStep(shardmap.ArchiveStep{Stage: &mended})
+			s.takeStep(shardmap.ArchiveStep{Stage: &mended, Mends: s.all.Map.ClusterVersion() >= api.ClusterVersion4})
 		}
 		return err
 	})

@@ -60,6 +60,14 @@ func (s *Shard) writesEnd() (_ shardmap.WritesEnd, known bool) {
 	return a.writesEnd, p.Commit >= a.writesEnd.At
 }
 
+// finalMarker is the map's, once the archive has got back what another history had purged.
+func (s *Shard) finalMarker() uint64 {
+	if marker := s.all.Map.FinalMarker(s.Info()); marker != 0 && s.uncheckedFrom() >= s.Info().Archive.Final.End {
+		return marker
+	}
+	return 0
+}
+
 // holdsUpFinish reports whether an operator waits for the shard's next upload.
 func (s *Shard) holdsUpFinish() bool { return s.Info().Archive.Final.End > s.archivedEnd() }
 

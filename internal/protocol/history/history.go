@@ -23,7 +23,9 @@
 //	eras.go       get leave to write to it, which no copy of the disks has
 //	upload.go     send it records, and then let the disks give them up
 //	finish.go     mark it as having every write, while an operator has stopped those
-//	whole.go      see that it has the records which a history that was given up had purged
+//	whole.go      find the records which a history that was given up had purged
+//	wholecheck.go see that the archive has those
+//	straystate.go give up a state that can't be replayed without them
 //
 // Package shardlog decides what is committed, and is seen from here only as a Replica. Like
 // it, this package is a state machine, used only in the node's turns.
@@ -125,6 +127,8 @@ type Shard struct {
 	refills   uint64
 	// recalling is set while the members are asked which records they hold. See recall.go.
 	recalling bool
+	// seekingStray is set while they are asked for a record that a replay needs. See straystate.go.
+	seekingStray bool
 	// released is where the records end that the disk may drop since the homes have them, and
 	// holders has those that have said so of the epochs before the open one. See release.go.
 	released record.Offset

@@ -44,7 +44,7 @@ type snapshotBasis struct {
 }
 
 func (s *Shard) snapshotBasis() snapshotBasis {
-	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End(), s.all.Map.IsBeingRestored(), s.Info().Doubts.State, s.all.Map.FinalMarker(s.Info())}
+	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End(), s.all.Map.IsBeingRestored(), s.Info().Doubts.State, s.finalMarker()}
 }
 
 func (s *Shard) snapshotIsStale(now time.Duration) bool {

@@ -149,7 +149,7 @@ func (s *Shard) extend(u *upload) {
 	})
 }
 
-// evictable returns the archived records that the disks have kept for long enough.
+// evictable returns the archived records that the disks have kept for long enough, as far as the archive is known to have them whole.
 func (s *Shard) evictable() record.Range {
 	info, age := s.Info(), s.all.Map.LocalRetention()
 	from := info.OnDisksFrom()
@@ -157,6 +157,7 @@ func (s *Shard) evictable() record.Range {
 		from = max(from, s.archiver.agedTo)
 	}
 	end := min(s.packedFrom(from, age), info.Archived().To, info.Saved)
+	end = min(end, s.uncheckedFrom())
 	return record.Range{From: info.OnDisksFrom(), To: end}
 }
 
@@ -166,9 +167,6 @@ func (s *Shard) evictionIsDue(now time.Duration) bool {
 	a := &s.archiver
 	if s.all.Local == 0 || now < a.evictAt {
 		return false
-	}
-	if info := s.Info(); info.Archive.Staged != nil && s.mayHaveStrays(record.Range{From: info.OnDisksFrom(), To: info.Archived().To}) {
-		return false // The check may need to stage a volume, or be waiting for this one.
 	}
 	a.evictAt = now + min(max(s.all.Local/stepsPerRetention, timing.ShortestAgeStep), timing.LongestAgeStep)
 	if s.all.Map.LocalRetention() == 0 || !s.tendsArchive() || a.damage != nil && a.damage.Object.Range.To > s.Info().OnDisksFrom() {
@@ -183,8 +181,8 @@ func (s *Shard) evictionIsDue(now time.Duration) bool {
 func (s *Shard) evict() {
 	span, end, witnesses := s.evictable(), record.Offset(0), s.all.witnesses()
 	span.To = min(span.To, s.archiver.snapshotEnd)
-	age, confirmed := s.all.Map.LocalRetention(), s.archived()
-	s.runArchiveJob(confirmed, func(a Archive, of ArchivedShard) (err error) {
+	age := s.all.Map.LocalRetention()
+	s.runArchiveJob(s.archived(), func(a Archive, of ArchivedShard) (err error) {
 		end, err = a.Confirm(of, span, witnesses)
 		return err
 	}, func(err error) error {
@@ -193,10 +191,6 @@ func (s *Shard) evict() {
 		}
 		if err = s.noteDamage(err); err != nil || span.From < end && end < span.To {
 			s.archiver.evictAt = 0
-		}
-		if sound := (record.Range{From: span.From, To: end}); s.mayHaveStrays(sound) {
-			s.checkEviction(confirmed, sound)
-			return errJobGoesOn
 		}
 		if end > span.From {
 			s.takeStep(shardmap.ArchiveStep{Evict: end})

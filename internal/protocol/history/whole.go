@@ -2,7 +2,6 @@ package history
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -13,7 +12,7 @@ import (
 
 // A history that was given up may have purged records from the archive, or from a disk that an upload reads (refill.go).
 // So where a page from before a loss has a stub or a hole that nothing explains, every member is asked for the record.
-// An upload takes what they have. An eviction waits until that is back in the archive's packs.
+// An upload takes what they have. What is archived already is checked in wholecheck.go.
 
 // strayRange returns the retained offsets that another history may have purged. It is empty unless there has been a loss.
 func (s *Shard) strayRange() record.Range {
@@ -54,10 +53,14 @@ func (s *Shard) searchStrays(q record.Query, page record.Page, done func(*strayS
 			c.wanted = append(c.wanted, e.Offset)
 		}
 	}
-	c.ask(append([]shardmap.NodeID{s.all.ID()}, s.sources(0, q.Epoch)...))
+	c.askAll()
 }
 
-// searchWhole is search for an upload. That doesn't wait for a member which is out of reach, since eviction will.
+func (c *straySearch) askAll() {
+	c.ask(append([]shardmap.NodeID{c.all.ID()}, c.sources(0, c.query.Epoch)...))
+}
+
+// searchWhole is search for an upload. That doesn't wait for a member which is out of reach, since the check will.
 func (s *Shard) searchWhole(q record.Query, done func(record.Page, error)) {
 	s.search(q, nil, func(page record.Page, err error) {
 		if err != nil {
@@ -149,91 +152,4 @@ func (c *straySearch) filled(page record.Page) record.Page {
 		}
 	}
 	return filled
-}
-
-var errMemberAbsent = errors.New("a member that may have the last copy is out of reach: start it, or remove it")
-
-// An evictionCheck goes through the packs that an eviction has confirmed, for records that only a disk has.
-type evictionCheck struct {
-	*Shard
-	of ArchivedShard
-	// left is what has yet to be checked, of the records below end.
-	left    record.Range
-	end     record.Offset
-	lacking []record.Entry
-	bytes   int
-}
-
-// checkEviction goes on with the job that has confirmed a range. It lets the disks give that up, unless the archive first needs some records back.
-func (s *Shard) checkEviction(of ArchivedShard, span record.Range) {
-	c := &evictionCheck{Shard: s, of: of, left: span.Within(s.strayRange()), end: span.To}
-	c.read()
-}
-
-func (c *evictionCheck) read() {
-	c.left.From = c.Info().Lost.Reach(max(c.left.From, c.Horizon()))
-	if c.left.From >= c.left.To || c.bytes >= archivedPackBytes {
-		c.finish()
-		return
-	}
-	epoch, span, known := c.locate(c.left.From)
-	if !known {
-		c.fail(ErrUnavailable)
-		return
-	}
-	rest := c.Info().Lost.Gaps(c.left.Within(span))[0]
-	q := record.Query{Shard: c.ID, Epoch: epoch, Range: rest, MaxRecords: c.all.PageRecords, MaxBytes: PageBytes}
-	var page record.Page
-	var err error
-	archive := c.all.Archive
-	archive.Go(func() { page, err = archive.Read(c.of, q) }, func() {
-		if err != nil {
-			c.fail(err)
-		} else {
-			c.searchStrays(q, page, c.note)
-		}
-	})
-}
-
-func (c *evictionCheck) note(search *straySearch, err error) {
-	if err == nil && search.absent && len(search.wanted) > 0 {
-		err = errMemberAbsent
-	}
-	if err != nil {
-		c.fail(err)
-		return
-	}
-	for _, e := range search.records() {
-		c.lacking, c.bytes = append(c.lacking, e), c.bytes+len(e.Record)
-	}
-	c.left.From = search.query.Range.To
-	c.read()
-}
-
-func (c *evictionCheck) fail(err error) {
-	c.archiver.evictAt = 0
-	c.endArchiveJob(fmt.Errorf("looking for records that the archive may lack since a recovery: %w", err))
-}
-
-func (c *evictionCheck) finish() {
-	if len(c.lacking) == 0 {
-		c.takeStep(shardmap.ArchiveStep{Evict: c.end})
-		c.endArchiveJob(nil)
-		return
-	}
-	if c.archiver.evictAt = 0; c.Info().Archive.Staged != nil {
-		c.endArchiveJob(nil)
-		return
-	}
-	c.all.archiver.jobs-- // The same job goes on.
-	var refilled *shardmap.Volume
-	c.runArchiveJob(c.archived(), func(a Archive, of ArchivedShard) (err error) {
-		refilled, err = a.Refill(of, c.lacking)
-		return err
-	}, func(err error) error {
-		if err == nil && refilled != nil {
-			c.takeStep(shardmap.ArchiveStep{Stage: refilled})
-		}
-		return c.noteDamage(err)
-	})
 }

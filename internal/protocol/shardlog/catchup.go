@@ -127,6 +127,8 @@ func (s *Shard) takeFetched(c *decodedCheckpoint, unfetched, unusable error) {
 		s.state.askedPeers = true
 		if from < replayFrom && !s.givenUp(from) {
 			s.History.NoteLostCheckpoints(from, atPurged)
+		} else if atPurged && !s.givenUp(from) {
+			s.History.NoteLostStray(from)
 		}
 	default:
 		// The log will do instead, unless a silent peer may have what it lacks.

@@ -42,8 +42,10 @@ func (l *Log) ConfirmLosses(losses []shardmap.Loss, done func([]shardmap.Loss)) 
 	l.unconfirmed = len(losses)
 	for _, loss := range losses {
 		withState := l.History.TakesStateAlong(loss)
+		stateTo := l.shards[loss.Shard].History.StateLostWith(loss)
 		l.confirmLoss(loss, func(gone bool) {
-			if loss.WithState = withState; gone {
+			if gone {
+				loss.WithState, loss.StateTo = withState, stateTo
 				confirmed = append(confirmed, loss)
 			}
 			if l.unconfirmed--; l.unconfirmed == 0 && len(confirmed) > 0 {
@@ -61,7 +63,11 @@ func (l *Log) confirmLoss(loss shardmap.Loss, done func(gone bool)) {
 	case in == 0:
 		s.fetchCheckpointFrom(s.Horizon(), func(_ []byte, err error) {
 			hasOwn := s.state.unusableOwn == nil && l.Disk.Checkpointed(s.ID) > loss.Range.From
-			done(errors.Is(err, history.ErrNowhere) && s.state.applied <= loss.Range.From && !hasOwn && !s.awaitsReclaim())
+			if errors.Is(err, history.ErrNowhere) && s.state.applied <= loss.Range.From && !hasOwn && !s.awaitsReclaim() {
+				s.History.ConfirmLostStray(loss, done)
+			} else {
+				done(false)
+			}
 		})
 	default:
 		s.History.ConfirmLoss(in, loss.Range, done)

@@ -43,6 +43,25 @@ type Volume struct {
 type StagedVolume struct {
 	Volume Volume `cbor:"1,keyasint"`
 	By     NodeID `cbor:"2,keyasint"`
+	// Mends is as in the step that staged it.
+	Mends bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Checked says that below To the archive has every record that any member had. That is
+// of use only until the next recovery or fork, which may give up a purge. It needs api.ClusterVersion4.
+type Checked struct {
+	// History and ForkedIn name the last of those.
+	History  uint64       `cbor:"1,keyasint,omitempty"`
+	ForkedIn record.Epoch `cbor:"2,keyasint,omitempty"`
+	// Round counts the times that the check had to begin again: for a disk that was put back, or for a
+	// mended volume, which may have another history's packs.
+	Round uint64        `cbor:"3,keyasint,omitempty"`
+	To    record.Offset `cbor:"4,keyasint,omitempty"`
+}
+
+// supersedes reports whether a node's result is news, and not from an earlier round.
+func (c Checked) supersedes(old Checked) bool {
+	return c.Round == old.Round && (c.To > old.To || c.History != old.History || c.ForkedIn != old.ForkedIn)
 }
 
 // An Archive is one shard's part of the archive.
@@ -62,7 +81,8 @@ type Archive struct {
 	// Shared is the first change whose objects may be deleted while the archive is held.
 	Shared uint64 `cbor:"8,keyasint,omitempty"`
 	// Final is set while writes are stopped. See finish.go.
-	Final Final `cbor:"9,keyasint,omitzero"`
+	Final   Final   `cbor:"9,keyasint,omitzero"`
+	Checked Checked `cbor:"10,keyasint,omitzero"`
 }
 
 // ArchiveFlags is how a member was started.
@@ -82,7 +102,7 @@ type ArchiveReport struct {
 	Finish *FinishReport `cbor:"6,keyasint,omitempty"`
 }
 
-// An ArchiveStep has one of Stage, Accept, Reject, Evict and Found.
+// An ArchiveStep has one of Stage, Accept, Reject, Evict, Found, Checked and Recheck.
 type ArchiveStep struct {
 	Shard  record.ShardID `cbor:"1,keyasint"`
 	Stage  *Volume        `cbor:"2,keyasint,omitempty"`
@@ -91,6 +111,10 @@ type ArchiveStep struct {
 	Evict  record.Offset  `cbor:"5,keyasint,omitempty"`
 	// Found is an object that a copy of the cluster has uploaded.
 	Found *Object `cbor:"6,keyasint,omitempty"`
+	// These need api.ClusterVersion4. Recheck is the Round to begin, and Mends, with Stage, begins one once that is accepted.
+	Checked *Checked `cbor:"7,keyasint,omitempty"`
+	Recheck uint64   `cbor:"8,keyasint,omitempty"`
+	Mends   bool     `cbor:"9,keyasint,omitempty"`
 }
 
 // ArchiveFloor returns where the records begin that the archive keeps.
@@ -136,7 +160,8 @@ func (m *Map) WantsStep(by NodeID, step ArchiveStep) bool {
 	stages := step.Stage != nil && a.Staged == nil && step.Stage.Index.Change == a.NextChange
 	// Above Saved, a replica would need the bucket to rebuild its state, and appends would wait for that.
 	evicts := step.Evict > a.Evicted && step.Evict <= min(s.Archived().To, s.Saved) && m.LocalRetention() > 0
-	return stages || judges(step.Accept) || judges(step.Reject) || evicts || step.Found != nil && m.Eras.IsNews(*step.Found, *a)
+	checks := step.Checked != nil && step.Checked.supersedes(a.Checked) || step.Recheck > a.Checked.Round
+	return stages || judges(step.Accept) || judges(step.Reject) || evicts || checks || step.Found != nil && m.Eras.IsNews(*step.Found, *a)
 }
 
 func (m *Map) noteArchiving(r ArchiveReport) {
@@ -159,18 +184,25 @@ func (m *Map) noteArchiving(r ArchiveReport) {
 		s := m.edit(step.Shard)
 		switch a := &s.Archive; {
 		case step.Stage != nil:
-			a.Staged = &StagedVolume{*step.Stage, r.Node}
+			a.Staged = &StagedVolume{*step.Stage, r.Node, step.Mends}
 		case step.Accept != nil:
 			// If the uploader has left, the reader may be the same machine with a new disk, and
 			// a directory that no other node sees. The records are then uploaded again.
 			if m.index(a.Staged.By) >= 0 {
 				s.takeVolume(*step.Accept)
 			}
+			if a.Staged.Mends {
+				a.Checked = Checked{Round: a.Checked.Round + 1}
+			}
 			a.Staged, a.NextChange, a.Failing = nil, a.NextChange+1, 0
 		case step.Reject != nil:
 			a.Staged, a.NextChange, a.Failing, a.Rejections = nil, a.NextChange+1, a.Failing+1, a.Rejections+1
 		case step.Found != nil:
 			m.noteCopy(step.Found.Era)
+		case step.Checked != nil:
+			a.Checked = *step.Checked
+		case step.Recheck != 0:
+			a.Checked = Checked{Round: step.Recheck}
 		default:
 			a.Evicted = step.Evict
 		}

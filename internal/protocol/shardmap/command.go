@@ -111,6 +111,8 @@ type Loss struct {
 	Range record.Range   `cbor:"3,keyasint"`
 	// WithState also gives up the state that purged records beyond the range have made. It needs api.ClusterVersionCertain.
 	WithState bool `cbor:"114,keyasint,omitempty"`
+	// StateTo gives up the state below an offset, up to which a lost history may have purged records. It needs api.ClusterVersion4.
+	StateTo record.Offset `cbor:"232,keyasint,omitempty"`
 }
 
 // Apply returns the map after the Raft entry at index, which holds c. Each node replays its log
@@ -288,6 +290,7 @@ func (m *Map) accept(l Loss, unixSeconds int64) {
 		s.Abandoned, m.Floor = max(s.Abandoned, l.Epoch), max(m.Floor, floorAt(unixSeconds))
 	} else {
 		s.Lost = slices.Clone(s.Lost).Add(l.Range)
+		s.StateLostTo = max(s.StateLostTo, l.StateTo)
 		if l.WithState {
 			s.giveUpState()
 		}

@@ -31,10 +31,28 @@ var ofArchive = []Mutant{
 		{"server/archive/upload.go", "return end, failure", "return max(end, span.To), failure"},
 	}},
 	{"A2f", "disks evict what a lost history had purged from the archive", []Edit{
-		{"protocol/history/upload.go", "s.mayHaveStrays(sound)", "s.mayHaveStrays(sound) && false"},
+		{"protocol/history/upload.go", "end = min(end, s.uncheckedFrom())", ""},
 	}},
 	{"A2g", "disks evict while a member that may have the last copy is away", []Edit{
 		{"protocol/history/whole.go", "c.absent = true", ""},
+	}},
+	{"A2h", "a mended volume counts as checked", []Edit{
+		{"protocol/shardmap/archive.go", "if a.Staged.Mends {", "if false {"},
+	}},
+	{"A2i", "the check knows nothing of a disk that is put back after it", []Edit{
+		{"protocol/history/archiver.go", "case s.owesRecheck():", "case false:"},
+	}},
+	{"A6a", "a final marker outlives a later write", []Edit{
+		{"salvage/archive.go", "voided[final] > 0", "voided[final] < 0"},
+	}},
+	{"A6b", "a final marker is uploaded while a member knows nothing of the stop", []Edit{
+		{"protocol/shardmap/finish.go", "len(m.YetToStop()) == 0", "true"},
+	}},
+	{"A6c", "a final marker is uploaded before the last writes", []Edit{
+		{"protocol/shardmap/finish.go", " && s.Lost.Reach(s.Archived().To) >= s.Archive.Final.End", ""},
+	}},
+	{"A6d", "one node's word is enough to resume writes", []Edit{
+		{"server/archive/finish.go", "voided[finish] > 1", "voided[finish] > 0"},
 	}},
 	{"A3a", "an object of a change that is under way is deleted", []Edit{
 		{"server/archive/collect.go", "wanted := o.Change >= of.NextChange || ", "wanted := "},

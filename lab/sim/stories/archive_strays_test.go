@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -120,15 +121,77 @@ func TestEventsThatAreTrimmedAfterARecoveryLeaveTheArchiveAgain(t *testing.T) {
 }
 
 func TestTheArchiveGetsBackPurgedEventsThatTheDisksKeep(t *testing.T) {
-	if knownbug.Expect(t, "archive-keeps-a-lost-purge-until-eviction", "the archive lacks the events") {
-		return
+	for name, remove := range lostRemovals {
+		t.Run(name, func(t *testing.T) {
+			s, _, lost, events := loseAnArchivedPurge(t, true, remove)
+			for _, n := range lost {
+				n.Local = 0
+			}
+			replaceDisks(lost...)
+			s.Settle()
+			s.confirmRecovery()
+			s.Run(30 * time.Second)
+			restored, _ := s.salvageEra(s.Map().Eras.Present())
+			s.expectList(restored, append([]string{"first"}, events...)...)
+
+			checked := s.Map().Shards[0].Archive.Checked
+			s.restartEach()
+			s.expect(checked.To > 13 && s.Map().Shards[0].Archive.Checked == checked, "the check had come to %v, and then to %v", checked, s.Map().Shards[0].Archive.Checked)
+		})
 	}
+}
+
+// The lost history goes on after the recovery, and purges what the check has already passed.
+func TestTheArchiveIsCheckedAgainOnceItIsMended(t *testing.T) {
 	s, _, lost, events := loseAnArchivedPurge(t, true, trimOrders)
 	replaceDisks(lost...)
 	s.Settle()
 	s.confirmRecovery()
-	s.Run(2 * time.Minute)
-	s.expect(s.bucketHas(events[0]), "the archive lacks the events, and status is clean")
+	s.Run(30 * time.Second)
+	for _, name := range s.Bucket.Names(".pack") {
+		if bytes.Contains(s.Bucket.Objects[name], []byte(secret)) {
+			delete(s.Bucket.Objects, name)
+		}
+	}
+	s.expect(!s.bucketHas(secret), "the bucket still has the events")
+	s.expectList(s.readOnceEvicted(), events...)
+}
+
+func TestTheArchiveIsCheckedAgainForADiskThatIsPutBackLate(t *testing.T) {
+	config := archiving(0)
+	config.Retention, config.Nodes = 24*time.Hour, 4
+	s := begin(t, config)
+	s.Run(5 * time.Second)
+	s.save("given up with the state")
+	s.save(secret)
+	s.save("kept")
+	s.untilAllArchived()
+	s.Run(5 * time.Second)
+	s.WaivePromises()
+	homes := s.Replicas(0)
+	if i := slices.IndexFunc(homes, func(n *sim.Node) bool { return !s.hasVote(n) }); i >= 0 { // The others need a quorum.
+		homes[i], homes[2] = homes[2], homes[i]
+	}
+	late, kept := homes[2], homes[2].Applied(0)-1
+	survivor := s.Nodes[slices.IndexFunc(s.Nodes, func(n *sim.Node) bool { return !slices.Contains(homes, n) })]
+	late.Kill()
+	s.Run(time.Second)
+	survivor.Kill()
+	trimOrders(s, uint64(kept))
+	s.until(func() bool {
+		return !s.bucketHas(secret) && !homes[0].Disk.HasEvent(0, orders, kept) && !homes[1].Disk.HasEvent(0, orders, kept)
+	})
+	homes[0].Kill()
+	homes[1].Kill()
+	survivor.Start()
+	s.Run(3 * time.Second)
+	s.recover(homes...)
+	putBack(homes[0], homes[1])
+	s.acceptUntilServed()
+	s.Run(time.Minute)
+	s.expect(s.Map().Shards[0].Archive.Checked.To > kept && !s.bucketHas(secret), "the check has come to %v", s.Map().Shards[0].Archive.Checked)
+	putBack(late)
+	s.until(func() bool { return s.bucketHas(secret) })
 }
 
 // evictBesideADeadNode has a short retention leave holes among events that are archived. Then something
@@ -163,21 +226,33 @@ func TestEvictionGoesOnBesideADeadNodeAfterAMove(t *testing.T) {
 	})
 }
 
+func (s *story) recoverFromOne() (replaced []*sim.Node) {
+	s.WaivePromises()
+	lost := s.Others(s.Replicas(0)[2])
+	for _, n := range lost {
+		n.Kill()
+	}
+	s.Run(3 * time.Second)
+	s.recover(lost...)
+	replaceDisks(lost...)
+	s.Settle()
+	s.confirmRecovery()
+	return lost
+}
+
 func TestEvictionGoesOnBesideADeadNodeAfterARecovery(t *testing.T) {
+	evictBesideADeadNode(t, (*story).recoverFromOne)
+}
+
+func TestEvictionGoesOnBesideANodeThatDiesBeforeTheCheck(t *testing.T) {
 	if knownbug.Expect(t, "eviction-waits-for-a-dead-node-after-a-recovery", "eviction has stopped") {
 		return
 	}
 	evictBesideADeadNode(t, func(s *story) []*sim.Node {
-		s.WaivePromises()
-		lost := s.Others(s.Replicas(0)[2])
-		for _, n := range lost {
-			n.Kill()
-		}
-		s.Run(3 * time.Second)
-		s.recover(lost...)
-		replaceDisks(lost...)
-		s.Settle()
-		s.confirmRecovery()
-		return lost
+		s.Bucket.Down = true
+		s.Run(time.Second)
+		replaced := s.recoverFromOne()
+		s.After(time.Minute+5*time.Second, func() { s.Bucket.Down = false })
+		return replaced
 	})
 }
