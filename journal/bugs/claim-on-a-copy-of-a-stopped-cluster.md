@@ -1,6 +1,6 @@
 # A claim on a copy deletes events that a stopped original needs
 
-**Open.** Rank 131: After `archive claim` on a copy of a stopped cluster, the events that the copy removes or lets expire leave the original's archive too. Never claim the archive in a drill.
+**Open.** Rank 131: After `archive claim` on a copy of a stopped cluster, the events that the copy removes or lets expire leave the original's archive too, unless the copy is stopped within the 30 minutes that their packs stay in the trash. Never claim the archive in a drill.
 
 **Found by** an independent review of the docs and the journal.
 
@@ -8,4 +8,6 @@
 
 **Why it stays.** [No rule can tell the two cases apart](../other-histories-in-the-archive.md#what-no-rule-can-do).
 
-**Test.** `TestAClaimOnACopySparesAStoppedOriginal` is expected to fail.
+**What narrows it.** [The trash](../archive-trash.md).
+
+**Tests.** `TestWhatAClaimedCopyDeletesIsUndoneIfItIsStoppedInTime` passes. `TestAClaimOnACopySparesAStoppedOriginal` wants the pack for the stated time too, and is expected to fail after that.

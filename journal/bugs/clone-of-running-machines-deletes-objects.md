@@ -1,6 +1,6 @@
 # A clone of running machines deletes the original's objects
 
-**Open.** Rank 132: A clone of running machines, with their memory, may delete archived events that the original needs. Restart its nodes before they can reach the bucket.
+**Open.** Rank 132: A clone of running machines, with their memory, may delete archived events that the original needs, if the original is stopped or can't reach the bucket for the 30 minutes that their packs stay in the trash. Restart its nodes before they can reach the bucket.
 
 **Found by** an independent review of the docs and the journal.
 
@@ -8,4 +8,6 @@
 
 **Why it stays.** [No rule can tell the two cases apart](../other-histories-in-the-archive.md#what-no-rule-can-do).
 
-**Test.** `TestACloneOfRunningMachinesDeletesNothingThatTheOriginalNeeds` is expected to fail.
+**What narrows it.** [The trash](../archive-trash.md), out of which a running original takes what it needs.
+
+**Tests.** `TestARunningOriginalTakesBackWhatItsCloneDeletes` passes. `TestACloneOfRunningMachinesDeletesNothingThatTheOriginalNeeds` wants the pack for the stated time, and is expected to fail after that.

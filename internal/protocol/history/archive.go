@@ -46,7 +46,7 @@ type Archive interface {
 	// Confirm reads the first packs that end within a range, whole, from a bucket that all
 	// the witnesses have seen. It returns how far they are sound, even if it also fails.
 	Confirm(of ArchivedShard, span record.Range, witnesses []shardmap.Member) (record.Offset, error)
-	// Collect deletes the objects that nobody will need again, and looks for damage. It reads the suspect packs whole.
+	// Collect deletes the objects that nobody will need again, a pack only after some time in the trash, and looks for damage. It reads the suspect packs whole.
 	Collect(of ArchivedShard, suspects []shardmap.Object) (Collected, error)
 	// Scrub reads the first of the evicted packs that are due between two times, each being
 	// due once in a period. It returns those that are damaged and how far it came, even if it also fails.
@@ -78,6 +78,9 @@ type ArchivedShard struct {
 	Fork shardmap.Fork
 	// All has every shard of the cluster, for a collection.
 	All []ArchivedShard
+	// Now is the time of day of a collection, and TrashTime how long that keeps a pack which is garbage.
+	Now       time.Time
+	TrashTime time.Duration
 }
 
 // Collected is what a collection has found.

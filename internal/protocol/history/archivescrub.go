@@ -24,7 +24,7 @@ type archiveScrub struct {
 // planScrub comes with each collection. Any older work was that of another node, which tended the shard then.
 func (s *Shard) planScrub() {
 	scrub, now := &s.archiver.scrub, s.all.TimeOfDay().Round(0)
-	if recent := now.Add(-2 * s.all.collectionPeriod()); scrub.to.Before(recent) || scrub.to.After(now) {
+	if recent := now.Add(-6 * s.all.collectionPeriod()); scrub.to.Before(recent) || scrub.to.After(now) {
 		scrub.from = recent
 	}
 	scrub.to = now

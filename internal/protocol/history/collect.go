@@ -29,11 +29,14 @@ func (s *Shard) collectionIsDue(now time.Duration) bool {
 	return now >= a.collectAt && (s.hasArchived() && s.purgesArchive() && !s.lacksState() || a.uncollected != nil || a.damage != nil)
 }
 
-// collectionPeriod is long enough for the listings to cost less than the uploads.
+// collectionPeriod keeps the promise that removed events leave the archive within 12 times PackAfter. A trim waits
+// for up to 3.75 of those, its purge for 2, the old pack in the trash for 3, and its deletion for 2 more.
 func (h *History) collectionPeriod() time.Duration {
-	const uploads = 6
-	return uploads * min(h.PackAfter, timing.LongestCollectionGap/uploads)
+	return min(max(2*h.PackAfter, timing.ShortestCollectionGap), timing.LongestCollectionGap)
 }
+
+// trashTime is longer than a collectionPeriod, so that a running original takes back what its clone has put in the trash.
+func (h *History) trashTime() time.Duration { return h.collectionPeriod() * 3 / 2 }
 
 // collect doesn't count as a failing job, or keys that may not delete would slow the uploads.
 // It follows a snapshot, and goes by that one's map, so that a restore can tell a pack that has expired from one that is lost.
@@ -45,6 +48,7 @@ func (s *Shard) collect() {
 	var result Collected
 	s.planScrub()
 	of, wait := a.snapshotOf, s.all.timeToBeNoticed()
+	of.Now, of.TrashTime = s.all.TimeOfDay(), s.all.trashTime()
 	if of.Unnoticed = wait > 0; of.Unnoticed {
 		s.collectWithin(wait)
 	}
@@ -91,7 +95,7 @@ func (s *Shard) noteCollected(result Collected) {
 	}
 }
 
-// purge is done again and again, until nothing is left to remove. The old packs are then collected at once.
+// purge is done again and again, until nothing is left to remove. The old packs then go in the trash at once.
 func (s *Shard) purge() {
 	a, removal := &s.archiver, s.archiver.purging
 	var purged *shardmap.Volume

@@ -36,7 +36,9 @@ func (h *History) timeToBeNoticed() time.Duration {
 		return 0
 	}
 	began := time.Unix(line[len(line)-1].UnixSeconds+1, 0)
-	return h.collectionPeriod()*3/2 - max(h.Now()-h.archiver.keptSince, h.TimeOfDay().Sub(began))
+	const uploads = 9
+	wait := max(uploads*min(h.PackAfter, timing.LongestCollectionGap/2), h.collectionPeriod()*3/2)
+	return wait - max(h.Now()-h.archiver.keptSince, h.TimeOfDay().Sub(began))
 }
 
 // owesEraReport reports whether this boot must ask to be admitted, begin an era, or admit others.

@@ -331,8 +331,9 @@ const (
 	// A job that has failed is tried again after ArchiveRetry at first, and after LongestArchiveRetry at most.
 	ArchiveRetry        = 500 * time.Millisecond
 	LongestArchiveRetry = 10 * time.Second
-	// LongestCollectionGap is the most time between two looks for a shard's garbage in the bucket.
-	LongestCollectionGap = time.Hour
+	// These bound the time between two looks for a shard's garbage in the bucket.
+	ShortestCollectionGap = 600 * time.Millisecond
+	LongestCollectionGap  = 20 * time.Minute
 	// LongestMarkerGap is the most time between two of a node's looks for its own marker in the bucket.
 	LongestMarkerGap = time.Minute
 )

@@ -16,6 +16,7 @@
 //	purge.go    writes packs again without the records that are removed
 //	refill.go   writes packs again with the records that a lost history had purged
 //	collect.go  deletes garbage, and finds damage
+//	trash.go    keeps packs for a while before that
 //	scrub.go    reads the packs that no disk has, to find more
 //	mend.go     makes a damaged volume again
 //	others.go   tells the objects of the cluster's other histories, and discards them for an operator

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -27,6 +28,8 @@ type collection struct {
 	hasClone bool
 	// last is the named pack that was read last.
 	last checkedPack
+	// trashed says since when each pack is in the trash.
+	trashed map[shardmap.Object]time.Time
 }
 
 // Collect implements history.Archive.
@@ -56,7 +59,8 @@ func (a *Archive) Collect(of history.ArchivedShard, suspects []shardmap.Object) 
 		o, k, ours := parseName(base)
 		return !ours || held && mayBeShared(of, o, k)
 	}
-	result.Undeleted = c.deleteGarbage(slices.DeleteFunc(names, spared))
+	result.Undeleted = c.readTrash(names, held)
+	result.Undeleted = cmp.Or(c.deleteGarbage(slices.DeleteFunc(names, spared)), result.Undeleted)
 	if c.hasClone { // The map knows a clone by a change that it has yet to reach.
 		return history.Collected{Found: &shardmap.Object{Era: of.Eras.Present(), Change: math.MaxUint64}}, nil
 	}
@@ -123,7 +127,7 @@ func (c *collection) deleteGarbage(names []string) error {
 		return nil
 	}
 	for _, base := range garbage {
-		err := c.bucket.Delete(folderOf(c.of) + base)
+		err := c.dispose(base)
 		if failure = cmp.Or(failure, err); errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
@@ -148,7 +152,7 @@ func (c *collection) findGarbage(names []string) (garbage []string, failure erro
 	of, snapshots := c.of, inLine(c.of.Eras, newestFirst(c.folder.sizes, snapshotKind))
 	for _, base := range names {
 		o, k, _ := parseName(base)
-		wanted := o.Change >= of.NextChange || o.Range.To > of.Floor && (c.named[o] || c.unknown.Overlaps(o.Range))
+		wanted := o.Change >= of.NextChange || c.needs(o) || k == packKind && c.waitsInTrash(o)
 		var err error
 		if k == snapshotKind {
 			wanted = needsSnapshot(snapshots, o, of.End)
@@ -166,6 +170,11 @@ func (c *collection) findGarbage(names []string) (garbage []string, failure erro
 		}
 	}
 	return garbage, failure
+}
+
+// needs reports whether a volume may name a pack or an index, and that has records which are still wanted.
+func (c *collection) needs(o shardmap.Object) bool {
+	return o.Range.To > c.of.Floor && (c.named[o] || c.unknown.Overlaps(o.Range))
 }
 
 // mayBeLastCopy reads the packs that have replaced one, and reports whether any is damaged, or lacks one of

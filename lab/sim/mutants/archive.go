@@ -64,6 +64,12 @@ var ofArchive = []Mutant{
 	{"A3c", "a pack is deleted though what replaced it is damaged", []Edit{
 		{"server/archive/collect.go", "k == packKind && !wanted", "false"},
 	}},
+	{"A3d", "a pack leaves the trash at once", []Edit{
+		{"server/archive/collect.go", " || k == packKind && c.waitsInTrash(o)", ""},
+	}},
+	{"A3e", "an original leaves in the trash what its clone has put there", []Edit{
+		{"server/archive/trash.go", " || c.needs(note.pack)", ""},
+	}},
 	{"A4e", "a claim deletes what another history needs", []Edit{
 		{"server/archive/collect.go", " || len(result.Others) > 0", ""},
 	}},

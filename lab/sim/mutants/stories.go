@@ -56,6 +56,8 @@ var Stories = map[string]Test{
 	"A4f": story("TestAClaimAfterARecoveryKeepsWhatTheLostNodesArchived"),
 	"A3c": story("TestAnOldPackIsKeptIfWhatReplacedItIsDamaged"),
 	"A2f": story("TestEvictionWaitsForAMemberThatMayHaveWhatTheArchiveLacks"),
+	"A3d": story("TestWhatAClaimedCopyDeletesIsUndoneIfItIsStoppedInTime"),
+	"A3e": story("TestARunningOriginalTakesBackWhatItsCloneDeletes"),
 	"A2h": story("TestTheArchiveIsCheckedAgainOnceItIsMended"),
 	"A2i": story("TestTheArchiveIsCheckedAgainForADiskThatIsPutBackLate"),
 	"A6a": story("TestWritesResumeOnlyOnceTheFinalMarkersAreVoid"),

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/salvage"
 	"github.com/harborline/tideline/internal/server/archive"
+	"github.com/harborline/tideline/lab/sim"
 )
 
 // otherHistories returns the eras that the status advises to discard.
@@ -72,6 +73,7 @@ func TestAClaimAfterARecoveryKeepsWhatTheLostNodesArchived(t *testing.T) {
 			s.expect(slices.Equal(restored, events) && contents.Losses == 0, "the lost nodes' history has %v, and %d losses", restored, contents.Losses)
 
 			s.discardOthers()
+			s.Run(5 * config.ArchiveAfter) // The cluster's own packs go through the trash.
 			s.expect(!s.bucketHas(secret) && !s.bucketHas(otherSecret), "events have outlived the discard of their history")
 		})
 	}
@@ -119,19 +121,11 @@ func TestACopyThatHasClaimedNothingDiscardsNothing(t *testing.T) {
 	f.original.end(f.events...)
 }
 
-func TestAClaimOnACopySparesAStoppedOriginal(t *testing.T) {
-	if knownbug.Expect(t, "claim-on-a-copy-of-a-stopped-cluster", `the copy has deleted`) {
-		return
-	}
-	f := newFork(t)
-	f.original.crashEveryNode()
-	needed := f.original.Bucket.Names(".pack")[0]
-	f.claimAndEmptyTheCopy()
-	f.drill.expect(f.drill.Bucket.Objects[needed] != nil, "the copy has deleted %s", needed)
+func newClone(t *testing.T) (original, clone *story) {
+	return newCloneOf(t, archiving(time.Millisecond))
 }
 
-func newClone(t *testing.T) (original, clone *story) {
-	config := archiving(time.Millisecond)
+func newCloneOf(t *testing.T, config sim.Config) (original, clone *story) {
 	config.Seed = *seed
 	original, clone = newStory(t, config), newStory(t, config)
 	for _, s := range []*story{original, clone} {
@@ -155,17 +149,6 @@ func TestACloneThatUploadsInStepWithItsOriginalFindsIt(t *testing.T) {
 	for _, name := range needed {
 		original.expect(original.Bucket.Objects[name] != nil, "the clone has deleted %s", name)
 	}
-}
-
-func TestACloneOfRunningMachinesDeletesNothingThatTheOriginalNeeds(t *testing.T) {
-	if knownbug.Expect(t, "clone-of-running-machines-deletes-objects", `the clone has deleted`) {
-		return
-	}
-	original, clone := newClone(t)
-	needed := original.Bucket.Names(".pack")[0]
-	clone.client.Delete(orders, nil).Must()
-	clone.Run(10 * time.Second)
-	original.expect(original.Bucket.Objects[needed] != nil, "the clone has deleted %s", needed)
 }
 
 func TestDeletedEventsLeaveTheArchiveAfterAWholeRestart(t *testing.T) {

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"fmt"
+	mapping "maps"
 	"slices"
 	"strings"
 	"testing"
@@ -84,6 +85,23 @@ func (s *story) withSnapshots(keep func(name string) bool) map[string][]byte {
 	return objects
 }
 
+// presentSnapshots returns the bucket's, once the jobs that follow an upload have ended.
+func (s *story) presentSnapshots() map[string][]byte {
+	s.Run(time.Second)
+	snapshots := map[string][]byte{}
+	for _, name := range s.Bucket.Names(".snapshot") {
+		snapshots[name] = s.Bucket.Objects[name]
+	}
+	return snapshots
+}
+
+// withOnly returns the bucket's objects, with some earlier snapshots in place of its own.
+func (s *story) withOnly(snapshots map[string][]byte) map[string][]byte {
+	objects := s.withSnapshots(func(string) bool { return false })
+	mapping.Copy(objects, snapshots)
+	return objects
+}
+
 // compactAheadOfThePacks stops when the bucket has a snapshot with a compaction, and no pack with it. It returns the snapshots from before.
 func (s *story) compactAheadOfThePacks(stream string, causeSnapshot func()) (older []string) {
 	s.putJob("1")
@@ -142,14 +160,14 @@ func TestTheArchiveHasTheEffectsOfRecordsThatExpiredBeforeTheirUpload(t *testing
 	s.client.Write(fencedAppend("x", 7)).Must()
 	s.client.Append("ledger/a", "trimmed").Must()
 	s.untilAllArchived()
-	older := s.Bucket.Names(".snapshot")
+	older := s.presentSnapshots()
 	s.client.Trim("ledger/a", uint64(len(s.Log(0)))).Must()
 	s.putJob("2")
 	s.client.Write(fencedAppend("y", 8)).Must()
 	s.client.Append("ledger/a", "last").Must()
 	s.untilAllArchived()
 	s.expectRestored("ledger/a", "last job=2 token=8")
-	got, refused := s.restoredFrom(s.withSnapshots(func(name string) bool { return slices.Contains(older, name) }), "ledger/a")
+	got, refused := s.restoredFrom(s.withOnly(older), "ledger/a")
 	s.expect(refused, "without the later snapshots, a restore takes %q for all", got)
 }
 
@@ -158,7 +176,7 @@ func TestARestoreLeavesNoHoleWhereAQuotaOvertookTheUploads(t *testing.T) {
 	s.SetNamespace(&api.SetNamespaceRequest{Prefix: "busy/", QuotaBytes: quotaBytes, WhenFull: api.WhenFull_TRIM, Confirm: true})
 	s.appendKilobyte("busy/a").Must()
 	s.untilAllArchived()
-	older := s.Bucket.Names(".snapshot")
+	older := s.presentSnapshots()
 	for range 2 * quotaEvents {
 		s.appendKilobyte("busy/a").Must()
 		s.Run(20 * time.Millisecond)
@@ -166,7 +184,7 @@ func TestARestoreLeavesNoHoleWhereAQuotaOvertookTheUploads(t *testing.T) {
 	s.untilAllArchived()
 	want := strings.Join(strings.Fields(strings.Join(s.client.Read("busy/a"), " ")), " ")
 	s.expectRestored("busy/a", want)
-	got, refused := s.restoredFrom(s.withSnapshots(func(name string) bool { return slices.Contains(older, name) }), "busy/a")
+	got, refused := s.restoredFrom(s.withOnly(older), "busy/a")
 	s.expect(refused && got == want, "without the later snapshots, a backup has %q (refused: %v)", got, refused)
 }
 

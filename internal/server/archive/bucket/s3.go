@@ -181,5 +181,9 @@ func (s *s3) List(folder string) (map[string]int64, error) {
 func (s *s3) Delete(name string) error {
 	ctx, cancel := s.request(0)
 	defer cancel()
-	return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+	err := s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // AWS answers 204, but other servers say this.
+		return nil
+	}
+	return err
 }

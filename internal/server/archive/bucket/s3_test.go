@@ -2,7 +2,9 @@ package bucket
 
 import (
 	"errors"
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 )
 
@@ -34,6 +36,34 @@ func TestRequestsGoOnlyToTheNamedEndpoint(t *testing.T) {
 		}
 		if asked.host != want {
 			t.Errorf("a request for %s went to %q, want %q: %v", endpoint, asked.host, want, err)
+		}
+	}
+}
+
+// A refuser is a transport that answers every request with a 404, and opens no connection.
+type refuser struct{ body string }
+
+func (r refuser) RoundTrip(request *http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusNotFound, Header: http.Header{}, Body: io.NopCloser(strings.NewReader(r.body)), Request: request}, nil
+}
+
+func TestADeletionSucceedsOnlyIfTheObjectIsKnownToBeGone(t *testing.T) {
+	keys := func(name string) string { return map[string]string{keyVariable: "key", secretVariable: "secret"}[name] }
+	location, err := Parse("s3://history?endpoint=https://store.example", keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for body, gone := range map[string]bool{
+		"<Error><Code>NoSuchKey</Code></Error>":    true,
+		"<Error><Code>NoSuchBucket</Code></Error>": false,
+		"a proxy has no such route":                false,
+	} {
+		b, err := location.s3.openWith(t.Context(), refuser{body})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := b.Delete("a"); (err == nil) != gone {
+			t.Errorf("the answer %q gave %v", body, err)
 		}
 	}
 }
