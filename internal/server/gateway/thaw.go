@@ -10,9 +10,8 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// A call doesn't say when it was sent, and its timeout begins when it is read. So one that has lain in a
-// frozen node's socket may be stored after its key has expired, or replace its caller's later registration.
-// A mark and an incarnation to replace rule those out. This file protects the calls that have neither.
+// A call doesn't say when it was sent. So a write with a bare idempotency key that reached a node in time, and lay in
+// its socket while it was frozen, could be stored again after its key has expired. Such a node turns keyed writes away.
 
 const (
 	// longFreeze is less than the time by which keys outlast the two minutes that callers are promised.
@@ -31,8 +30,6 @@ type thaw struct {
 	ticks   int
 	ranAt   time.Time
 	freezes []freeze
-	// steadyAt is when the latest series of freezes began.
-	steadyAt time.Time
 }
 
 // A freeze is dated by a tick, and not a time, so that a further stall uses up only one.
@@ -58,9 +55,6 @@ func (t *thaw) tick() {
 	t.ticks++
 	t.freezes = slices.DeleteFunc(t.freezes, func(f freeze) bool { return !t.isWithin(f, longThawFor) })
 	now := time.Now()
-	if len(t.freezes) == 0 {
-		t.steadyAt = t.ranAt
-	}
 	if gap := now.Sub(t.ranAt); gap > 2*thawTick {
 		t.freezes = append(t.freezes, freeze{gap, t.ticks})
 	}
@@ -87,16 +81,6 @@ func (t *thaw) waited(ran time.Duration) (sum, longest time.Duration) {
 	return sum, longest
 }
 
-// unsteadyFor spans a series of freezes, all of which may have turned the same holder away.
-func (t *thaw) unsteadyFor() time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(t.freezes) == 0 {
-		return time.Since(t.ranAt)
-	}
-	return time.Since(t.steadyAt)
-}
-
 // admit turns away an append whose key may have expired.
 func (t *thaw) admit(key string) error {
 	if waited, _ := t.waited(longThawFor); key != "" && waited >= longFreeze {
@@ -105,28 +89,10 @@ func (t *thaw) admit(key string) error {
 	return nil
 }
 
-// admitOverwrite turns away a registration that may have timed out at its caller, who may have registered again since.
-// Any other keeps only the time that its caller is sure to be waiting still.
-func (t *thaw) admitOverwrite(ctx context.Context) (context.Context, context.CancelFunc, error) {
-	deadline, ok := ctx.Deadline()
-	waited, _ := t.waited(thawFor)
-	if !ok || waited == 0 {
-		return ctx, func() {}, nil
-	}
-	if time.Until(deadline) <= waited {
-		return nil, nil, errThawing
-	}
-	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-waited))
-	return ctx, cancel, nil
-}
-
-// admitRegistration spares one with a key after a short freeze, if it may be the renewal of a lease that can't wait.
-func (t *thaw) admitRegistration(ctx context.Context, key string, ttl time.Duration) (context.Context, context.CancelFunc, error) {
+// admitRegistration is admit for a registration. A series of brief freezes turns none away, since its lease can't wait.
+func (t *thaw) admitRegistration(key string) error {
 	if _, longest := t.waited(thawFor); key != "" && longest >= longFreeze {
-		return nil, nil, errThawing
+		return errThawing
 	}
-	if key != "" && ttl < 2*(t.unsteadyFor()+thawFor) {
-		return ctx, func() {}, nil
-	}
-	return t.admitOverwrite(ctx)
+	return nil
 }
