@@ -41,11 +41,19 @@ import (
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
 	"github.com/harborline/tideline/internal/protocol/giveway"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // A Client is safe for concurrent use. It makes no decisions itself: it connects a
 // clientcore.Session to real connections, a real clock and its callers' goroutines.
 type Client struct {
+	*driver
+	// origin is whom it calls for. See OnBehalfOf.
+	origin request.Origin
+}
+
+// A driver is what the clients of one session share.
+type driver struct {
 	config       Config
 	born         time.Time           // the zero of the session's clock
 	timeOfDay    func() time.Time    // only for AcceptLoss and Recover
@@ -76,7 +84,7 @@ func New(config Config) (*Client, error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
-	c := &Client{
+	c := &Client{driver: &driver{
 		config:       config,
 		born:         time.Now(),
 		timeOfDay:    time.Now,
@@ -85,7 +93,7 @@ func New(config Config) (*Client, error) {
 		ready:        make(chan struct{}),
 		closing:      make(chan struct{}),
 		timerAt:      clientcore.Never,
-	}
+	}}
 	c.denied, c.deny = context.WithCancelCause(context.Background())
 	c.mu.Lock()
 	defer c.unlock()

@@ -80,7 +80,7 @@ func (c *Client) lookUpIn(ctx context.Context, shard uint32, operation, name str
 func (c *Client) commandShard(ctx context.Context, shard uint32, operation, name string, args []byte) error {
 	w := &api.Write{Name: name, Command: &api.Command{Operation: operation, Args: args}}
 	if operation == api.OpDiscardParked || operation == api.OpRetryParked {
-		clientcore.Relay(ctx, clientcore.Replacing(w))
+		c.origin.Relay(clientcore.Replacing(w))
 	}
 	relayed := w.Relayed
 	r := c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {

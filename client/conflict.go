@@ -54,7 +54,7 @@ func withConflict(r clientcore.Result, code api.Code) error {
 
 // replace is write for one that replaces or destroys, for which a gateway's caller may have said what it had seen.
 func (c *Client) replace(ctx context.Context, w *api.Write, called, deadline time.Duration) clientcore.Result {
-	relayed := clientcore.Relay(ctx, w).Relayed
+	c.origin.Relay(w)
 	key, contends := giveway.KeyOf(w), needsWay(w)
 	if contends {
 		c.noteAttempt(key)
@@ -63,7 +63,7 @@ func (c *Client) replace(ctx context.Context, w *api.Write, called, deadline tim
 	if contends && r.Response.GetCode() != api.Code_CONFLICT {
 		c.endContest(key)
 	}
-	if relayed {
+	if c.origin.Relays() {
 		r.Err = withSeenAdvice(r)
 	}
 	return r

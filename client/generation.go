@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // A group's members are in one shard, and its definition is in another. So that no generation ends under a member:
@@ -38,8 +37,8 @@ func (c *Client) holdGeneration(ctx context.Context, g *api.GroupDefinition) err
 
 // endGeneration resets or deletes a group, unless it has members.
 func (c *Client) endGeneration(ctx context.Context, operation string, g *api.GroupDefinition) (Ack, error) {
-	relayed := clientcore.Relay(ctx, new(api.Write)).Relayed // Then the gateway's caller has seen the shard, and tries again.
-	for attempt := ctx; ; {
+	relayed := c.origin.Relays() // Then the gateway's caller has seen the shard, and tries again.
+	for attempt := c; ; {
 		seen, err := c.seeGeneration(ctx, g)
 		if err != nil {
 			return Ack{}, err
@@ -50,9 +49,9 @@ func (c *Client) endGeneration(ctx context.Context, operation string, g *api.Gro
 			return Ack{}, fmt.Errorf("%w: the group %q has %d members: stop them first, and wait out the TTL of any that died", ErrConflict, g.Name, len(members))
 		}
 		if !relayed {
-			attempt = clientcore.WithSeen(ctx, &seen)
+			attempt = c.havingSeen(&seen)
 		}
-		if ack, err := c.Command(attempt, operation, g.Name, marshal(g)); relayed || !errors.Is(err, ErrConflict) {
+		if ack, err := attempt.Command(ctx, operation, g.Name, marshal(g)); relayed || !errors.Is(err, ErrConflict) {
 			return ack, err
 		}
 	}

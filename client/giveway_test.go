@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // The caller repeats its call as the packages do, while a rival writes many times in each of its round trips.
@@ -29,7 +29,7 @@ func TestAGatewaysFarCallerReplacesWhatIsBusy(t *testing.T) {
 				_, rival = connect(t, client.Config{})
 			}
 			change := func() (client.Ack, error) { return rival.Append(ctx, name, nil) }
-			replace := func(ctx context.Context) (client.Ack, error) { return gateway.DeleteStream(ctx, name, nil) }
+			replace := func(c *client.Client) (client.Ack, error) { return c.DeleteStream(ctx, name, nil) }
 			if in := (client.Instance{Service: name, Name: "a", TTL: time.Minute}); tc.registers {
 				must(rival.RegisterOnce(ctx, in, false))
 				drained := false
@@ -37,8 +37,8 @@ func TestAGatewaysFarCallerReplacesWhatIsBusy(t *testing.T) {
 					drained = !drained
 					return rival.DrainInstance(ctx, name, "a", drained)
 				}
-				replace = func(ctx context.Context) (client.Ack, error) {
-					return gateway.RegisterWith(ctx, in, client.RegisterOptions{})
+				replace = func(c *client.Client) (client.Ack, error) {
+					return c.RegisterWith(ctx, in, client.RegisterOptions{})
 				}
 			}
 			must(change())
@@ -55,7 +55,7 @@ func TestAGatewaysFarCallerReplacesWhatIsBusy(t *testing.T) {
 			})
 			var seen uint64
 			for range 20 {
-				_, err := replace(clientcore.WithSeen(ctx, &seen))
+				_, err := replace(client.OnBehalfOf(gateway, request.Origin{Seen: &seen}))
 				conflict, ok := errors.AsType[*client.ConflictError](err)
 				if !ok {
 					must(0, err)

@@ -139,7 +139,7 @@ func (c *Client) createGroup(ctx context.Context, g *api.GroupDefinition, start 
 	if err != nil || lag.FullShards == 0 {
 		return err
 	}
-	_, err = c.Command(clientcore.WithSeen(ctx, nil), api.OpDeleteGroup, g.Name, marshal(g))
+	_, err = c.havingSeen(nil).Command(ctx, api.OpDeleteGroup, g.Name, marshal(g))
 	return cmp.Or(err, fmt.Errorf("%w, or for another group: a cluster has %d at most, and a tenant no more than it leaves free", ErrStateFull, api.MaxGroups))
 }
 

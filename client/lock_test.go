@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/request"
 )
 
 func TestALockGoesToThoseWhoWaitInTheOrderOfTheirArrival(t *testing.T) {
@@ -76,7 +76,7 @@ func TestTheWriterRefusesARenewalThatStatesAnotherTTL(t *testing.T) {
 	in := must(client.Contender(newName(), time.Hour, ""))
 	token := must(c.RegisterOnce(ctx, in, false)).Incarnation()
 	for ms, want := range map[uint32]error{0: nil, 3_600_000: nil, 5000: client.ErrConflict} {
-		if err := c.Renew(clientcore.WithTTL(ctx, ms), in.Service, in.Name, token); !errors.Is(err, want) {
+		if err := client.OnBehalfOf(c, request.Origin{TTLMs: ms}).Renew(ctx, in.Service, in.Name, token); !errors.Is(err, want) {
 			t.Errorf("%d ms got %v, want %v", ms, err, want)
 		}
 	}

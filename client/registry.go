@@ -236,7 +236,6 @@ func (c *Client) Renew(ctx context.Context, service, instance string, incarnatio
 	if err != nil {
 		return refused(err)
 	}
-	r.TtlMs = clientcore.StatedTTL(ctx)
 	return c.await(ctx, func(done func(clientcore.Result)) clientcore.Op { return c.session.Renew(r, deadline, done) }).Err
 }
 
@@ -261,5 +260,5 @@ func (c *Client) beginRenewal(ctx context.Context, service, instance string, inc
 		return nil, 0, err
 	}
 	deadline, err := c.begin(ctx)
-	return &api.Renew{Service: service, Instance: instance, Incarnation: incarnation, Revision: clientcore.StatedRevision(ctx)}, deadline, err
+	return &api.Renew{Service: service, Instance: instance, Incarnation: incarnation, Revision: c.origin.Revision, TtlMs: c.origin.TTLMs}, deadline, err
 }

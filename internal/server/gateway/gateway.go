@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/request"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -73,7 +74,14 @@ func (g *Gateway) Close() {
 
 // call runs one call's work, and gives its error a gRPC code.
 func call[Response any](ctx context.Context, g *Gateway, work func(context.Context, *client.Client) (*Response, error)) (*Response, error) {
-	return callAs(ctx, g, func(ctx context.Context, t *tenant) (*Response, error) { return work(ctx, t.client) })
+	return callFor(ctx, g, request.Origin{}, work)
+}
+
+// callFor is call with what its caller has said of itself.
+func callFor[Response any](ctx context.Context, g *Gateway, origin request.Origin, work func(context.Context, *client.Client) (*Response, error)) (*Response, error) {
+	return callAs(ctx, g, func(ctx context.Context, t *tenant) (*Response, error) {
+		return work(ctx, client.OnBehalfOf(t.client, origin))
+	})
 }
 
 // callAs is call for work that needs more of its tenant than the client.

@@ -45,12 +45,12 @@ func (g *Gateway) Groups(ctx context.Context, r *api.GroupsRequest) (*api.Groups
 }
 
 func (g *Gateway) changeGroup(ctx context.Context, r replacement, from string, change func(context.Context, *client.Client, client.Start) error) (*api.GroupChanged, error) {
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.GroupChanged, error) {
+	return callFor(ctx, g, r.origin(), func(ctx context.Context, c *client.Client) (*api.GroupChanged, error) {
 		start, err := client.ParseStart(cmp.Or(from, "oldest"))
 		if err != nil {
 			return nil, err
 		}
-		return new(api.GroupChanged), r.explain(forbidden(change(r.bound(ctx), c, start)))
+		return new(api.GroupChanged), r.explain(forbidden(change(ctx, c, start)))
 	})
 }
 
@@ -109,12 +109,12 @@ func (g *Gateway) DiscardParked(ctx context.Context, r *api.ParkedRequest) (*api
 
 // parked makes a call for parked events. stated is as in a replacement.
 func (g *Gateway) parked(ctx context.Context, r *api.ParkedRequest, stated bool, do func(*client.Client, context.Context, string, client.ParkedFilter) ([]*api.ParkedEvent, error)) (*api.ParkedResponse, error) {
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ParkedResponse, error) {
+	replaces := replacement{seen: r.Seen, stated: stated}
+	return callFor(ctx, g, replaces.origin(), func(ctx context.Context, c *client.Client) (*api.ParkedResponse, error) {
 		if r.Seen != nil && r.Stream == "" {
 			return nil, badRequest("seen is a place in one stream's shard: give stream too")
 		}
 		filter := client.ParkedFilter{Stream: r.Stream, Offset: r.Offset}
-		replaces := replacement{seen: r.Seen, stated: stated}
 		if replaces.isBare() && r.Stream == "" { // No one number can say what its caller has seen of every shard.
 			events, err := c.Parked(ctx, r.Group, filter)
 			if len(events) > 0 {
@@ -122,7 +122,7 @@ func (g *Gateway) parked(ctx context.Context, r *api.ParkedRequest, stated bool,
 			}
 			return new(api.ParkedResponse), forbidden(err)
 		}
-		events, err := do(c, replaces.bound(ctx), r.Group, filter)
+		events, err := do(c, ctx, r.Group, filter)
 		return &api.ParkedResponse{Events: events}, replaces.explain(forbidden(err))
 	})
 }

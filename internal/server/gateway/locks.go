@@ -12,8 +12,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/feed"
+	"github.com/harborline/tideline/internal/request"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -81,7 +81,7 @@ func keepPlace(ctx context.Context, c *client.Client, r *api.LockRequest) {
 }
 
 func renewPlace(ctx context.Context, c *client.Client, r *api.LockRequest) error {
-	err := c.Renew(clientcore.WithTTL(ctx, r.TtlMs), api.QueueOf(r.Lock), r.Ticket, r.Token)
+	err := client.OnBehalfOf(c, request.Origin{TTLMs: r.TtlMs}).Renew(ctx, api.QueueOf(r.Lock), r.Ticket, r.Token)
 	if errors.Is(err, client.ErrConflict) {
 		return errOtherTTL
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/flow"
+	"github.com/harborline/tideline/internal/request"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -329,9 +330,10 @@ func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
 		p.tenant.renewals.Add(-1)
 		p.finish(numbered, nil, err)
 	}
+	c := client.OnBehalfOf(p.client, request.Origin{Revision: r.Revision})
 	if p.tenant.renewals.Add(1) > maxRenewals {
 		done(errTooManyRenewals)
-	} else if err := p.client.RenewAsync(clientcore.WithRevision(ctx, r.Revision), r.Service, r.Instance, r.Incarnation, done); err != nil {
+	} else if err := c.RenewAsync(ctx, r.Service, r.Instance, r.Incarnation, done); err != nil {
 		done(err)
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // Register implements api.TidelineServer. The gateway never renews for a caller:
@@ -15,13 +15,13 @@ func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.Re
 		return nil, err
 	}
 	replaces := replacement{seen: r.Seen, stated: r.Force || r.IfAbsent || r.Replaces != nil, keyed: r.IdempotencyKey != "", byIncarnation: true}
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
+	return callFor(ctx, g, replaces.origin(), func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
 		mark, err := toMark(ctx, c, r.Mark)
 		if err != nil {
 			return nil, err
 		}
 		options := client.RegisterOptions{IfAbsent: r.IfAbsent, Replaces: r.Replaces, Mark: mark, Holder: holderOf(r.Registration), IdempotencyKey: r.IdempotencyKey}
-		ack, err := c.RegisterWith(replaces.bound(ctx), toInstance(r.Registration), options)
+		ack, err := c.RegisterWith(ctx, toInstance(r.Registration), options)
 		if err != nil {
 			return nil, replaces.explain(err)
 		}
@@ -35,8 +35,8 @@ func holderOf(r *api.Registration) string { return r.GetService() + " " + r.GetI
 
 // Renew implements api.TidelineServer.
 func (g *Gateway) Renew(ctx context.Context, r *api.LeaseRequest) (*api.RenewResponse, error) {
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RenewResponse, error) {
-		return &api.RenewResponse{}, c.Renew(clientcore.WithRevision(ctx, r.Revision), r.Service, r.Instance, r.Incarnation)
+	return callFor(ctx, g, request.Origin{Revision: r.Revision}, func(ctx context.Context, c *client.Client) (*api.RenewResponse, error) {
+		return &api.RenewResponse{}, c.Renew(ctx, r.Service, r.Instance, r.Incarnation)
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // This file is REVISIONS in tideline.proto. A node can't tell a call that its caller has given up from a
@@ -30,12 +30,8 @@ type replacement struct {
 
 func (r replacement) isBare() bool { return r.seen == nil && !r.stated }
 
-// bound returns the context for the call's write.
-func (r replacement) bound(ctx context.Context) context.Context {
-	if r.isBare() {
-		return clientcore.WithNothingSeen(ctx)
-	}
-	return clientcore.WithSeen(ctx, r.seen)
+func (r replacement) origin() request.Origin {
+	return request.Origin{Seen: r.seen, Unstated: r.isBare()}
 }
 
 // explain returns the error of the call's write, which for a bare call's conflict says what to send.
@@ -68,8 +64,11 @@ func mustName(remedy string, found *client.ConflictError) error {
 
 // replace is write for work that replaces or deletes.
 func (g *Gateway) replace(ctx context.Context, r replacement, work func(context.Context, *client.Client) (client.Ack, error)) (*api.WriteResponse, error) {
-	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
-		ack, err := work(r.bound(ctx), c)
-		return ack, r.explain(err)
+	return callFor(ctx, g, r.origin(), func(ctx context.Context, c *client.Client) (*api.WriteResponse, error) {
+		ack, err := work(ctx, c)
+		if err != nil {
+			return nil, r.explain(err)
+		}
+		return fromAck(ack), nil
 	})
 }
