@@ -85,7 +85,7 @@ func (c *Client) await(ctx context.Context, start func(done func(clientcore.Resu
 // unlockAndAwait is await for a caller that holds the lock.
 func (c *Client) unlockAndAwait(ctx context.Context, start func(done func(clientcore.Result)) clientcore.Op) clientcore.Result {
 	result := make(chan clientcore.Result, 1)
-	op := start(func(r clientcore.Result) { result <- charged(ctx, r) })
+	op := start(func(r clientcore.Result) { result <- c.origin.Charged(r) })
 	c.unlock()
 	select {
 	case r := <-result:
@@ -100,7 +100,7 @@ func (c *Client) unlockAndAwait(ctx context.Context, start func(done func(client
 
 // awaitAll starts n operations, at least one, and waits for all their results.
 func (c *Client) awaitAll(ctx context.Context, n int, start func(i int, done func(clientcore.Result)) clientcore.Op) ([]clientcore.Result, error) {
-	if err := takeRoom(ctx, n*askingBytes); err != nil {
+	if err := c.origin.TakeRoom(n * askingBytes); err != nil {
 		return nil, err
 	}
 	results, ops, finished := make([]clientcore.Result, n), make([]clientcore.Op, n), make(chan struct{})
@@ -109,7 +109,7 @@ func (c *Client) awaitAll(ctx context.Context, n int, start func(i int, done fun
 	}
 	for i := range ops {
 		ops[i] = start(i, func(r clientcore.Result) {
-			results[i] = charged(ctx, r)
+			results[i] = c.origin.Charged(r)
 			if n--; n == 0 {
 				close(finished)
 			}

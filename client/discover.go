@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // DiscoverOptions adjusts a look-up. The zero value is fine.
@@ -230,7 +231,7 @@ func sortInstances(instances []Instance) {
 }
 
 func decodeSnapshot(pieces [][]byte) ([]Instance, error) {
-	instances := make([]Instance, 0, countItems(pieces...))
+	instances := make([]Instance, 0, request.CountItems(pieces...))
 	var in api.Instance // Decoding a piece as an api.Instances would allocate one of these for each.
 	for _, rest := range pieces {
 		for len(rest) > 0 {

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
@@ -62,7 +61,7 @@ func (c *Client) CreateGroup(ctx context.Context, g Group, start Start) error {
 func (c *Client) EnsureGroup(ctx context.Context, g Group, start Start) (created bool, _ error) {
 	ctx, cancel := c.boundUnless(ctx, start.searches())
 	defer cancel()
-	ctx, err := c.prepaid(ctx)
+	c, err := c.prepaid(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -164,7 +163,7 @@ func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error
 	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err == nil {
-		ctx, err = c.prepaid(ctx)
+		c, err = c.prepaid(ctx)
 	}
 	if err == nil {
 		_, err = c.startGroup(ctx, g, start, func() (Ack, error) { return c.endGeneration(ctx, api.OpResetGroup, g) })
@@ -238,7 +237,7 @@ func (c *Client) groupStatus(ctx context.Context, name string) (status GroupStat
 		}
 		status.Group = groupOf(g)
 		if status.Members, err = c.members(ctx, g); err == nil {
-			status.Lag, err = c.lag(access.WithRoom(ctx, nil), g)
+			status.Lag, err = c.uncharged().lag(ctx, g)
 		}
 		// A conflict means that the group has been reset or deleted since it was found.
 		if !errors.Is(err, ErrConflict) || g.Generation == tried {

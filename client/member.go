@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
@@ -111,7 +110,10 @@ func (c *Client) join(ctx context.Context, g *api.GroupDefinition, o ConsumeOpti
 	}
 	defer c.unlock()
 	config := clientcore.MemberConfig{Group: g.Name, Ref: refTo(g), Lease: lease.keeper, Window: max(cmp.Or(o.BufferBytes, defaultMemberBuffer), minBuffer)}
-	config.Ref.Incarnation, config.OnHeld = lease.Incarnation(), access.MeterOf(ctx)
+	config.Ref.Incarnation = lease.Incarnation()
+	if meter := c.origin.Meter; meter != nil {
+		config.OnHeld = meter.Add
+	}
 	m.lease, lease.watcher = lease, m.changed
 	m.core = c.session.Join(config, m.changed)
 	m.changed()

@@ -143,8 +143,8 @@ func (c *Client) ListNamespaces(ctx context.Context, prefix string) (*api.Namesp
 		return nil, err
 	}
 	for patientUntil := min(c.now()+countPatience, deadline-adminTimeout); ; {
-		asking, giveBack := borrowRoom(ctx)
-		results, err := c.ask(asking, deadline, c.nodes(), &api.Admin{ListNamespaces: &prefix})
+		asking, giveBack := c.borrowingRoom()
+		results, err := asking.ask(ctx, deadline, c.nodes(), &api.Admin{ListNamespaces: &prefix})
 		var tables []*api.NamespaceTable
 		var revision uint64
 		for _, r := range results {

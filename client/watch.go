@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // The default of WatchOptions.BufferBytes, and the least that counts.
@@ -57,7 +57,7 @@ type Watcher struct {
 	begun    chan struct{} // closed when every shard has answered, or on an error
 
 	// room is nil except in a gateway.
-	room access.Room
+	room request.Room
 
 	// Only Next and Cursor touch these, once the watch has begun.
 	trail   place.Trail   // for ShortCursor
@@ -170,14 +170,14 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 		shard = c.cluster.ShardOf(filter.Name)
 	}
 	if o.After == "" && !o.Since.IsZero() {
-		searching, giveBack := borrowRoom(ctx)
-		o.After, err = c.seek(searching, filter, shard, count, o.Since)
+		searching, giveBack := c.borrowingRoom()
+		o.After, err = searching.seek(ctx, filter, shard, count, o.Since)
 		if giveBack(); err != nil {
 			return nil, err
 		}
 	}
 	w := &Watcher{
-		client: c, room: access.RoomOf(ctx), registry: filter.HasState(), machine: filter.Machine,
+		client: c, room: c.origin.Room, registry: filter.HasState(), machine: filter.Machine,
 		wake: make(chan struct{}, 1), begun: make(chan struct{}), unhook: func() bool { return false },
 		place: place.Place{Cluster: c.cluster.ID, Source: sourceOf(filter), First: shard}, feeds: make([]feed, count),
 	}

@@ -18,6 +18,10 @@ type Origin struct {
 	TTLMs uint32
 	// Revision, unless it is 0, is that of the caller's last update. A renewal fails if a recovery has undone that.
 	Revision uint64
+	// Room, unless it is nil, is charged for the answers to reads and watches. A watch gives back what it has passed on, and a read nothing.
+	Room Room
+	// Meter, unless it is nil, is told what a group's member holds.
+	Meter Meter
 }
 
 // IsZero reports whether o says nothing.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/request"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -83,7 +83,7 @@ func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, asked ti
 	if context.AfterFunc(ctx, buffers.Close); !buffers.Take(windows) {
 		return nil, errNoRoom
 	}
-	ctx = access.WithMeter(ctx, func(change int) { // A window admits a whole event, however large.
+	meter := request.MeterFunc(func(change int) { // A window admits a whole event, however large.
 		before := max(held, windows)
 		if held += change; max(held, windows) != before && !buffers.Resize(max(held, windows)) {
 			end(errNoRoom)
@@ -94,7 +94,7 @@ func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, asked ti
 		room: make(chan struct{}, cmp.Or(r.MaxBatches, defaultBatches)), batches: map[uint64]*client.Batch{},
 	}
 	options := client.ConsumeOptions{Start: start, ParkAfter: int(r.ParkAfter), Generation: r.Generation, Name: "caller", TTL: m.ttl, BufferBytes: memberBufferBytes}
-	if m.Member, err = c.Join(ctx, r.Group, *r.Streams, options); err != nil {
+	if m.Member, err = client.OnBehalfOf(c, request.Origin{Meter: meter}).Join(ctx, r.Group, *r.Streams, options); err != nil {
 		return nil, err
 	}
 	m.silence = time.AfterFunc(host.Padded(m.ttl), func() { m.leave(errSilentMember) })

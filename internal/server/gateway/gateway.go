@@ -80,6 +80,7 @@ func call[Response any](ctx context.Context, g *Gateway, work func(context.Conte
 // callFor is call with what its caller has said of itself.
 func callFor[Response any](ctx context.Context, g *Gateway, origin request.Origin, work func(context.Context, *client.Client) (*Response, error)) (*Response, error) {
 	return callAs(ctx, g, func(ctx context.Context, t *tenant) (*Response, error) {
+		origin.Room = guard.RoomOf(ctx)
 		return work(ctx, client.OnBehalfOf(t.client, origin))
 	})
 }
@@ -122,13 +123,13 @@ const freeSurveys = 2
 func (g *Gateway) Status(ctx context.Context, r *api.StatusRequest) (*api.StatusResponse, error) {
 	return callAs(ctx, g, func(ctx context.Context, t *tenant) (_ *api.StatusResponse, err error) {
 		var s client.Status
-		survey := func(ctx context.Context) (err error) {
-			s, err = t.client.Status(ctx)
+		survey := func(room request.Room) (err error) {
+			s, err = client.OnBehalfOf(t.client, request.Origin{Room: room}).Status(ctx)
 			return err
 		}
 		defer t.surveys.Add(-1)
 		if t.surveys.Add(1) <= freeSurveys {
-			err = survey(ctx)
+			err = survey(nil)
 		} else {
 			err = guard.Gather(ctx, survey)
 		}

@@ -14,9 +14,9 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/request"
 	"github.com/harborline/tideline/internal/server/calls"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -250,7 +250,7 @@ func TestAnAnswerWithoutRoomMakesNoPartialList(t *testing.T) {
 		c := clientOf(t, func(conn fakeConn) clientcore.LocalConn { return twoShardConn{queueConn{conn, q}} })
 		forOneShard := new(fixedRoom)
 		forOneShard.Store(80 << 10)
-		if got, err := c.DiscoverPrefix(access.WithRoom(t.Context(), forOneShard), "", client.DiscoverOptions{AllowPartial: true}); err == nil {
+		if got, err := client.OnBehalfOf(c, request.Origin{Room: forOneShard}).DiscoverPrefix(t.Context(), "", client.DiscoverOptions{AllowPartial: true}); err == nil {
 			t.Errorf("got %d instances, and shards %v as missing", len(got.Instances), got.Missing)
 		}
 	})

@@ -125,8 +125,9 @@ func (g *Gateway) GetLock(ctx context.Context, r *api.GetLockRequest) (*api.Lock
 // WatchLock implements api.TidelineServer.
 func (g *Gateway) WatchLock(r *api.GetLockRequest, stream api.Tideline_WatchLockServer) error {
 	return g.follow(stream.Context(), func(ctx context.Context, t *tenant) error {
-		return guard.Gather(ctx, func(ctx context.Context) error {
-			return watchQueue(ctx, t.client, guard.PassOf(ctx).Account, r.Lock, func(state client.LockState) error {
+		return guard.Gather(ctx, func(room request.Room) error {
+			c := client.OnBehalfOf(t.client, request.Origin{Room: room})
+			return watchQueue(ctx, c, guard.PassOf(ctx).Account, r.Lock, func(state client.LockState) error {
 				return stream.Send(fromQueue(state.Queue, state.AsOf))
 			})
 		})

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/feed"
+	"github.com/harborline/tideline/internal/request"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -122,15 +123,17 @@ func (g *Gateway) ReadLast(ctx context.Context, r *api.ReadLastRequest) (*api.Re
 func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) error {
 	called := time.Now()
 	return g.follow(stream.Context(), func(ctx context.Context, t *tenant) error {
-		return guard.Gather(ctx, func(ctx context.Context) error { return g.watch(ctx, t, r, called, stream.Send) })
+		return guard.Gather(ctx, func(room request.Room) error {
+			return g.watch(ctx, client.OnBehalfOf(t.client, request.Origin{Room: room}), r, called, stream.Send)
+		})
 	})
 }
 
 // watch ends only with an error. While send blocks, the client stops giving the
 // cluster credit, so a slow caller holds a bounded buffer and a cursor.
 // It leaves that cursor in r, so that another call goes on from there.
-func (g *Gateway) watch(ctx context.Context, t *tenant, r *api.WatchRequest, called time.Time, send func(*api.Event) error) error {
-	cluster, err := t.client.Cluster(ctx)
+func (g *Gateway) watch(ctx context.Context, c *client.Client, r *api.WatchRequest, called time.Time, send func(*api.Event) error) error {
+	cluster, err := c.Cluster(ctx)
 	if err != nil {
 		return err
 	}
@@ -139,7 +142,7 @@ func (g *Gateway) watch(ctx context.Context, t *tenant, r *api.WatchRequest, cal
 	if err != nil {
 		return err
 	}
-	f, err := feed.Open(ctx, t.client, toSource(r), client.WatchOptions{After: client.Cursor(r.After), Since: since, BufferBytes: watchBufferBytes, Subset: toSubset(r.Subset)})
+	f, err := feed.Open(ctx, c, toSource(r), client.WatchOptions{After: client.Cursor(r.After), Since: since, BufferBytes: watchBufferBytes, Subset: toSubset(r.Subset)})
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,11 @@
 package gateway
 
 import (
-	"context"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/feed"
+	"github.com/harborline/tideline/internal/request"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -14,8 +14,8 @@ const pageBytes = 1 << 20
 
 // DiscoverPages implements api.TidelineServer.
 func (g *Gateway) DiscoverPages(r *api.DiscoverRequest, stream api.Tideline_DiscoverPagesServer) error {
-	return guard.Gather(stream.Context(), func(ctx context.Context) error {
-		answer, err := g.Discover(ctx, r)
+	return guard.Gather(stream.Context(), func(request.Room) error {
+		answer, err := g.Discover(stream.Context(), r) // It finds the call's room by itself.
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/request"
 	"github.com/harborline/tideline/internal/server/calls"
 )
 
@@ -76,8 +77,8 @@ type call struct {
 	// hold counts the call among its account's Calls.
 	hold   *Reservation
 	cancel context.CancelCauseFunc
-	// answers is the room of its gathering, if it has one.
-	answers *Reservation
+	// answers is its gathering, if it has one.
+	answers *gathering
 	// wire is empty unless the call came by gRPC.
 	wire
 }
@@ -137,17 +138,17 @@ func (c *call) admitRequest(request any) (release func(), err error) {
 }
 
 // serveUnary admits a request and has it handled. An answer that may be large is gathered.
-func (c *call) serveUnary(ctx context.Context, request any, handle func(context.Context, any) (any, error)) (answer any, err error) {
-	releaseRequest, err := c.admitRequest(request)
+func (c *call) serveUnary(ctx context.Context, message any, handle func(context.Context, any) (any, error)) (answer any, err error) {
+	releaseRequest, err := c.admitRequest(message)
 	if err != nil {
 		return nil, err
 	}
 	defer releaseRequest()
 	if !c.kind.Large {
-		return handle(ctx, request)
+		return handle(ctx, message)
 	}
-	err = Gather(ctx, func(ctx context.Context) (err error) {
-		answer, err = handle(ctx, request)
+	err = Gather(ctx, func(request.Room) (err error) {
+		answer, err = handle(ctx, message)
 		return err
 	})
 	return answer, err

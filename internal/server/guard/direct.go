@@ -60,7 +60,7 @@ func (p *Pass) direct(ctx context.Context, kind *calls.Call, serve func(context.
 // unread, and would lose its connection if a large one still counted here too.
 func (c *call) end() {
 	if c.answers != nil {
-		c.answers.Close()
+		c.answers.hold.Close()
 	}
 	c.hold.Close()
 	c.cancel(nil)

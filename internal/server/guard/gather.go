@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // A few bytes can ask for megabytes, and nobody knows how many until they arrive. So the
@@ -24,7 +24,7 @@ var (
 	errAnswerTooLarge = exhausted("the answer needs more memory than one token may have on this node: ask for less, or use the Go client")
 )
 
-// A gathering is the room for one call's answers. It is the access.Room of that call.
+// A gathering is the room for one call's answers. It is the request.Room of that call.
 type gathering struct {
 	account *Account
 	hold    *Reservation
@@ -40,7 +40,7 @@ func (a *Account) newGathering(use Use, evict func()) *gathering {
 	return &gathering{account: a, hold: a.newDeferrableReservation(use, evict)}
 }
 
-// Take implements access.Room.
+// Take implements request.Room.
 func (g *gathering) Take(bytes int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -53,7 +53,7 @@ func (g *gathering) Take(bytes int) bool {
 	return true
 }
 
-// Give implements access.Room. An answer has been passed on, so the reservation has done its work.
+// Give implements request.Room. An answer has been passed on, so the reservation has done its work.
 func (g *gathering) Give(bytes int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -71,9 +71,8 @@ func (g *gathering) resize(held, reserved int) bool {
 }
 
 // run calls attempt until it has dropped no answer. The error has a gRPC code if attempt's do.
-func (g *gathering) run(ctx context.Context, attempt func(context.Context) error) error {
-	ctx = access.WithRoom(ctx, g)
-	err, reservation := attempt(ctx), 0
+func (g *gathering) run(ctx context.Context, attempt func(request.Room) error) error {
+	err, reservation := attempt(g), 0
 	for wanted := g.restart(); wanted > 0; wanted = g.restart() {
 		// A watch ends at the first answer that it drops, so there may be many more.
 		reservation = max(wanted, min(2*reservation, g.hold.quota.useLimit))
@@ -83,7 +82,7 @@ func (g *gathering) run(ctx context.Context, attempt func(context.Context) error
 		}
 		// The shard may have died since, or the answer shrunk.
 		expiry := time.AfterFunc(stalledAfter, func() { g.Give(0) })
-		err = attempt(ctx)
+		err = attempt(g)
 		if !expiry.Stop() {
 			reservation = 0 // A watch has run for a while, and this is a new shortage.
 		}
@@ -140,13 +139,21 @@ func (g *gathering) tryReserve(bytes int) bool {
 	return g.resize(0, bytes)
 }
 
-// Gather charges the caller of a call for the answers that a client gets under the
-// context that attempt is given, until the call ends. If one is dropped for want of room,
+// Gather charges the caller of a call for the answers that a client puts in the
+// room that attempt is given, until the call ends. If one is dropped for want of room,
 // Gather waits for room and calls attempt again. Its own errors have gRPC codes.
-func Gather(ctx context.Context, attempt func(context.Context) error) error {
+func Gather(ctx context.Context, attempt func(request.Room) error) error {
 	c := callOf(ctx)
 	g := c.pass.newGathering(c.answersUse(), c.evict)
-	c.answers = g.hold
+	c.answers = g
 	context.AfterFunc(ctx, g.hold.Close)
 	return g.run(ctx, attempt)
+}
+
+// RoomOf returns the room of a call that is being gathered, as every call with a large answer is, or else nil.
+func RoomOf(ctx context.Context) request.Room {
+	if g := callOf(ctx).answers; g != nil {
+		return g
+	}
+	return nil
 }

@@ -9,16 +9,16 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/request"
 	"github.com/harborline/tideline/internal/server/calls"
 )
 
 // fetch is a read whose answer has so many bytes. It returns its room, which it keeps.
 func fetch(ctx context.Context, a *Account, bytes int) (*gathering, error) {
 	g := a.newGathering(Answers, func() {})
-	return g, g.run(ctx, func(ctx context.Context) error {
-		if !access.RoomOf(ctx).Take(bytes) {
+	return g, g.run(ctx, func(room request.Room) error {
+		if !room.Take(bytes) {
 			return errors.New("dropped")
 		}
 		return nil
@@ -86,8 +86,8 @@ type oneEvent struct {
 }
 
 func (e oneEvent) Watch(_ *api.WatchRequest, stream api.Tideline_WatchServer) error {
-	return Gather(stream.Context(), func(ctx context.Context) error {
-		if !access.RoomOf(ctx).Take(e.bytes) {
+	return Gather(stream.Context(), func(room request.Room) error {
+		if !room.Take(e.bytes) {
 			return errors.New("dropped")
 		}
 		return stream.Send(new(api.Event))

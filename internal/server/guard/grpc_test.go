@@ -18,7 +18,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 )
 
 const megabyte = 1 << 20
@@ -29,7 +28,7 @@ type generous struct {
 }
 
 func (generous) Read(ctx context.Context, _ *api.ReadRequest) (*api.ReadResponse, error) {
-	if !access.RoomOf(ctx).Take(megabyte / 4) {
+	if !RoomOf(ctx).Take(megabyte / 4) {
 		return nil, errors.New("dropped")
 	}
 	return &api.ReadResponse{Events: []*api.Event{{Data: make([]byte, megabyte)}}}, nil
