@@ -58,7 +58,7 @@ func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc
 
 // boundUnless is bound, except for a call that searches every shard for a time. That takes some 200 round trips in turn.
 func (c *Client) boundUnless(ctx context.Context, searches bool) (context.Context, context.CancelFunc) {
-	if searches || clientcore.HasTimeoutPerRequest(ctx) {
+	if searches || c.origin.TimeoutPerRequest {
 		return context.WithCancel(ctx)
 	}
 	return c.until(ctx, c.deadline(ctx))

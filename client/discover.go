@@ -158,7 +158,7 @@ func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOp
 }
 
 func (c *Client) lookUp(ctx context.Context, deadline time.Duration, l *api.Lookup) clientcore.Result {
-	if isMending(ctx) {
+	if c.origin.Mending {
 		l.IncludeUnsure = true
 	}
 	return c.await(ctx, func(done func(clientcore.Result)) clientcore.Op {

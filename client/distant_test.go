@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // A distantNode writes 256 shards of 2,000 events, and answers after 20 ms. An event's time in seconds is its offset.
@@ -127,7 +128,7 @@ func TestACommandListsMoreGroupsThanFitInOneTimeout(t *testing.T) {
 		if _, err := c.GroupStatuses(t.Context(), ""); err == nil {
 			t.Error("a program's call outlasted its timeout")
 		}
-		if all, err := c.GroupStatuses(clientcore.WithTimeoutPerRequest(t.Context()), ""); err != nil || len(all) != 10 {
+		if all, err := client.OnBehalfOf(c, request.Origin{TimeoutPerRequest: true}).GroupStatuses(t.Context(), ""); err != nil || len(all) != 10 {
 			t.Errorf("a command got %d groups, and %v", len(all), err)
 		}
 	})

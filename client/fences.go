@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
@@ -91,7 +90,7 @@ func (c *Client) changeFence(ctx context.Context, f KeptFence, remove bool) (Ack
 	if remove {
 		clientcore.Replacing(w)
 	}
-	w.Restoring = access.IsForRestore(ctx)
+	w.Restoring = c.origin.Restoring
 	return c.ack(c.replace(ctx, w, c.now(), deadline), 1)
 }
 

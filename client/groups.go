@@ -159,7 +159,8 @@ func (c *Client) startGroup(ctx context.Context, g *api.GroupDefinition, start S
 
 // ResetGroup has a group start again, and discards its parked events. It fails with ErrConflict while the group has members.
 func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error {
-	ctx, cancel := c.boundUnless(mending(ctx), start.searches())
+	c = c.mending()
+	ctx, cancel := c.boundUnless(ctx, start.searches())
 	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err == nil {
@@ -173,7 +174,8 @@ func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error
 
 // DeleteGroup removes a group and its progress. It fails with ErrConflict while the group has members.
 func (c *Client) DeleteGroup(ctx context.Context, name string) error {
-	ctx, cancel := c.bound(mending(ctx))
+	c = c.mending()
+	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err == nil {
@@ -184,7 +186,8 @@ func (c *Client) DeleteGroup(ctx context.Context, name string) error {
 
 // SetParkAfter changes a group's ParkAfter, and nothing else. Its members go on.
 func (c *Client) SetParkAfter(ctx context.Context, name string, failures int) error {
-	ctx, cancel := c.bound(mending(ctx))
+	c = c.mending()
+	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err = cmp.Or(checkParkAfter(failures), err); err == nil {

@@ -18,3 +18,10 @@ func (c *Client) havingSeen(seen *uint64) *Client {
 	o.Unstated = false
 	return OnBehalfOf(c, o)
 }
+
+// mending returns c for a call that puts state right after a loss.
+func (c *Client) mending() *Client {
+	o := c.origin
+	o.Mending = true
+	return OnBehalfOf(c, o)
+}

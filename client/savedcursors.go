@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
 )
@@ -60,7 +59,7 @@ func (c *Client) store(ctx context.Context, what, name string, data []byte, pres
 	if w.GetRevision() == 0 && (o.IfRevision != nil || !o.OnlyForwards) { // Every absence has revision 0, so that names none.
 		clientcore.Replacing(w)
 	}
-	w.Restoring = access.IsForRestore(ctx)
+	w.Restoring = c.origin.Restoring
 	return c.replaceAck(c.replace(ctx, w, c.now(), deadline), present)
 }
 

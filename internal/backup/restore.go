@@ -16,8 +16,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // A restore looks at the horizons once in each timing.LongestMarkGap. It counts looks and not
@@ -79,7 +79,7 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 	if contents.Unsure > 0 && o.Unsure == "" {
 		return Restored{}, fmt.Errorf("%d events are unsure, and would become ordinary history: give --unsure keep or --unsure drop", contents.Unsure)
 	}
-	ctx = access.ForRestore(ctx)
+	c = client.OnBehalfOf(c, request.Origin{Restoring: true, TimeoutPerRequest: true})
 	cluster, err := c.Cluster(ctx)
 	if err != nil {
 		return Restored{}, err

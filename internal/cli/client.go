@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/input/flags"
+	"github.com/harborline/tideline/internal/request"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -65,7 +65,8 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, invocation) err
 			return err
 		}
 		defer c.Close()
-		return run(clientcore.WithTimeoutPerRequest(cmd.Context()), invocation{cmd, args, config, c, newOutput(cmd, f.json)})
+		c = client.OnBehalfOf(c, request.Origin{TimeoutPerRequest: true})
+		return run(cmd.Context(), invocation{cmd, args, config, c, newOutput(cmd, f.json)})
 	}
 	return cmd
 }

@@ -6,11 +6,11 @@ package request
 
 import "github.com/harborline/tideline/api"
 
-// An Origin is what a proxy, such as a node's gateway, says of the caller for whom it makes a call.
+// An Origin is what a node's gateway or a command says of the caller for whom it makes a call.
 // The zero Origin is a program that calls for itself.
 type Origin struct {
 	// Seen, unless it is nil, is how far the caller had seen the shard. A write that replaces
-	// or deletes says that, since a proxy can't tell a late call from a new one.
+	// or deletes says that, since a gateway can't tell a late call from a new one.
 	Seen *uint64
 	// Unstated is set, without Seen, if the caller named nothing that it replaces. It may take only a free name.
 	Unstated bool
@@ -22,6 +22,14 @@ type Origin struct {
 	Room Room
 	// Meter, unless it is nil, is told what a group's member holds.
 	Meter Meter
+
+	// TimeoutPerRequest has a client's timeout bound each request of a call, and not the whole call.
+	// It is for the commands, whose --timeout says so: some make thousands of requests in turn.
+	TimeoutPerRequest bool
+	// Restoring marks values and fences as a restore's. See api.Write.Restoring.
+	Restoring bool
+	// Mending is set for a call that puts state right after a loss. Its look-ups are answered from state in doubt too.
+	Mending bool
 }
 
 // IsZero reports whether o says nothing.
