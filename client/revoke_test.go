@@ -39,7 +39,7 @@ func TestDescendantsAreRevokedThoughARivalRevocationHasKeptThem(t *testing.T) {
 
 func TestATokenThatIsDeniedDoesNotTakeItsDescendantsForRevoked(t *testing.T) {
 	for how, want := range map[api.Tokens_Descendants]error{api.Tokens_REVOKE: ErrOutcomeUnknown, api.Tokens_KEEP: nil} {
-		r := &revocation{client: new(Client), request: &api.Tokens{Revoke: 1, Descendants: how}, descendants: []access.Token{{Serial: 2}}}
+		r := &revocation{client: &Client{driver: new(driver)}, request: &api.Tokens{Revoke: 1, Descendants: how}, descendants: []access.Token{{Serial: 2}}}
 		if err := r.awaitUnasked(t.Context(), nil); !errors.Is(err, want) {
 			t.Errorf("%v gave %v, not %v", how, err, want)
 		}
