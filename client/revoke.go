@@ -183,5 +183,6 @@ func (r *revocation) pause(ctx context.Context, d time.Duration) error {
 	}
 	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: fmt.Sprintf(
 		"the nodes that answer have revoked it, but %v may be cut off and still accept it, together with any that left the cluster unknown to them: "+
-			"bring them back, or use `tideline node remove` on those that are dead", r.unaware)}
+			"bring them back, or use `tideline node remove` on those that are dead. If they were most of the cluster, "+
+			"they accept it for at most %.0f minutes after the last removal", r.unaware, timing.VoterTrust.Minutes())}
 }

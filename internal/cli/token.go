@@ -150,7 +150,8 @@ func newTokenRevokeCommand() *cobra.Command {
 		Short: "End a token, and the watches that it has open",
 		Long: `End a token, and the watches and connections that it has open. This returns once no
 node accepts it, which takes two seconds if one doesn't answer. It needs half of
-the members, and most of the voters.
+the members, and most of the voters. If most members were removed while out of reach,
+it returns only 15 minutes after that.
 
 If the token has made others, directly or through those, the command lists them and
 changes nothing until --descendants says what becomes of them. Revoke them if the

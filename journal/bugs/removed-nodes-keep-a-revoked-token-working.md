@@ -8,6 +8,6 @@
 
 **Cost.** In such a cluster every revocation takes two seconds. Each removal adds one command.
 
-**What remains.** [Removed nodes that are a majority by themselves](removed-majority-keeps-a-revoked-token.md). A token that revokes itself can't learn of a removal, so it doesn't wait out a removed node's last second. A cluster that had tokens at b18acb5 still has no member introduced for a moment after its upgrade.
+**What remains.** [Removed nodes that are a majority by themselves](removed-majority-keeps-a-revoked-token.md) were fixed later. A token that revokes itself can't learn of a removal, so it doesn't wait out a removed node's last second. A cluster that had tokens at b18acb5 still has no member introduced for a moment after its upgrade.
 
 **Tests.** `TestMembersThatAreCutOffWithARemovedNodeMissNoRevocation`, `TestARevocationWaitsOutTheLeaseOfARemovedNode` and `TestARevocationNeedsOnlyHalfOfAClusterThatHasShrunk`. In the model every removed node now runs on, and each part of the rule has a flaw.

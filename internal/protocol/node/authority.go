@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -27,15 +28,21 @@ import (
 // A removed or replaced node may run on, and is never asked. So it counts as one that doesn't know until its removal
 // is announced, and every later revocation takes the whole wait.
 //
+// If most members have died, no half can be told of their removal, and they look just like most members that run on
+// beyond a cut. So most members renew a lease only for timing.VoterTrust after most voters have, and a change
+// of members that most voters have known for timing.VoterWait counts as introduced and announced.
+//
 // lab/model/authority has a model of these rules. Change that first.
 //
 // How many revocations a node knows of is counted as access.Tokens.Spent, which only grows.
 
-const tokenInDoubt = "this node is out of touch with most of the cluster, or was paused, so it can't tell that the token is still good"
+const tokenInDoubt = "this node is out of touch with most of the cluster, or has long been with most voters, or was paused, so it can't tell that the token is still good"
 
 type authority struct {
 	// asOf is a time before which this node knows of every established revocation, or 0.
 	asOf time.Duration
+	// backedAt is when it asked the last question that most voters have answered, or 0.
+	backedAt time.Duration
 	// askedAt is when it last asked, and askedAbout how many revocations it then knew of.
 	askedAt    time.Duration
 	askedAbout uint64
@@ -45,10 +52,7 @@ type authority struct {
 	// are established will join them at enforcedAt.
 	enforced, established uint64
 	enforcedAt            time.Duration
-	// introducing and announcing have the new members and the removed ones of the map's version
-	// introducingIn, while the leader waits for the others to get that.
-	introducing, announcing []shardmap.NodeID
-	introducingIn           uint64
+	introduction          introduction
 }
 
 // checksTokens reports whether the node keeps a lease. A driver that checks tokens
@@ -80,11 +84,20 @@ func (n *Node) KnowsRevocations() bool { return n.host.Now() < n.authority.lapse
 func (n *Node) EnforcedRevocations() uint64 { return n.authority.enforced }
 
 // UnawareOfRevocations returns the addresses of the members for want of whose answers a revocation is not established.
+// If all members know, it returns those of the removed nodes that are still waited for.
 func (n *Node) UnawareOfRevocations() (addrs []string) {
 	a, spent := &n.authority, n.spentTokens()
 	for _, m := range n.host.Map.Members {
 		if m.ID != n.host.ID() && max(a.enforced, a.established, a.answers[m.ID].Spent) < spent {
 			addrs = append(addrs, m.Addr)
+		}
+	}
+	if len(addrs) > 0 || max(a.enforced, a.established) >= spent {
+		return addrs
+	}
+	for _, gone := range n.host.Map.Gone {
+		if gone.Unannounced {
+			addrs = append(addrs, gone.Addr)
 		}
 	}
 	return addrs
@@ -107,7 +120,7 @@ func (n *Node) renewAuthority(now time.Duration) {
 		return
 	}
 	a.askedAt, a.askedAbout = now, spent
-	n.introduceMembers()
+	n.introduceMembers(now)
 	overdue := a.asOf == 0 || now-a.asOf > timing.TokenQuestionGap*3/2
 	for _, m := range n.host.Map.Members {
 		mayLack := a.enforced < spent && a.answers[m.ID].Spent < spent
@@ -171,9 +184,11 @@ func (n *Node) weighAnswers(now time.Duration) {
 	// A map from before a revocation may lack members and voters that have yet to hear of it.
 	spent := func(id shardmap.NodeID) uint64 { return min(answerOf(id).Spent, m.Tokens.Spent()) }
 	members, voters := m.Members, m.VoterList()
-	most := func(of []shardmap.Member) int { return len(of)/2 + 1 }
 
-	a.asOf = max(a.asOf, reachedBy(most(members), members, askedAt), reachedBy(most(voters), voters, askedAt))
+	a.backedAt = max(a.backedAt, reachedBy(most(voters), voters, askedAt))
+	if a.backedAt != 0 {
+		a.asOf = max(a.asOf, a.backedAt, min(reachedBy(most(members), members, askedAt), a.backedAt+timing.VoterTrust))
+	}
 
 	if now >= a.enforcedAt || a.enforced >= a.established {
 		a.enforced = max(a.enforced, a.established)
@@ -187,35 +202,28 @@ func (n *Node) weighAnswers(now time.Duration) {
 }
 
 // reachedByHalf returns the highest value that half of the members have reached, by every list that most may still go by.
-// If most of a list have been removed, all the rest must do, or no revocation could ever return.
+// It is 0 while most of a list have been removed.
 func reachedByHalf(m *shardmap.Map, value func(shardmap.NodeID) uint64) uint64 {
 	reached, removed := uint64(math.MaxUint64), len(m.Unannounced())
 	for _, list := range m.MemberLists() {
-		reached = min(reached, reachedBy(min((len(list)+removed+1)/2, len(list)), list, value))
+		half := (len(list) + removed + 1) / 2
+		if half > len(list) {
+			return 0
+		}
+		reached = min(reached, reachedBy(half, list, value))
 	}
 	return reached
 }
 
-// introduceMembers has the epoch store's leader record that half of the members know who the others are.
-func (n *Node) introduceMembers() {
-	a, m := &n.authority, n.host.Map
-	if m.Tokens.Issued == 0 || n.store.Leader() != n.host.ID() {
-		return
+// votersProblem warns that tokens will stop working, or is empty.
+func (n *Node) votersProblem() string {
+	if n.host.Map == nil || len(n.host.Map.Tokens.Live) == 0 || !n.store.LongUnavailable() {
+		return ""
 	}
-	versionAt := func(id shardmap.NodeID) uint64 {
-		if id == n.host.ID() {
-			return m.Version
-		}
-		return n.revocations.mapVersions[m.Addr(id)]
-	}
-	switch {
-	case a.introducing == nil && a.announcing == nil:
-		a.introducing, a.announcing, a.introducingIn = m.Unintroduced(), m.Unannounced(), m.Version
-	case reachedByHalf(m, versionAt) >= a.introducingIn:
-		n.store.Propose(shardmap.Command{Introduce: a.introducing, Announce: a.announcing})
-		a.introducing, a.announcing = nil, nil
-	}
+	return fmt.Sprintf("tokens work for at most %.0f minutes without most of the voters: bring those back, and use --certs meanwhile", timing.VoterTrust.Minutes())
 }
+
+func most(of []shardmap.Member) int { return len(of)/2 + 1 }
 
 // reachedBy returns the highest value that so many of the members have reached.
 func reachedBy[T cmp.Ordered](count int, members []shardmap.Member, value func(shardmap.NodeID) T) T {

@@ -20,6 +20,7 @@ func (n *Node) problems() []*api.Problem {
 		problems = api.ProblemSplit.Each(n.store.OtherHistory())
 	}
 	problems = append(problems, api.ProblemSplit.Each(n.store.Rival())...)
+	problems = append(problems, api.ProblemNotReady.Each(n.votersProblem())...)
 	if n.log != nil {
 		problems = slices.Concat(problems, n.log.Problems(), api.ProblemLaneDead.Each(n.detector.Problems()...))
 	}

@@ -414,6 +414,11 @@ const (
 	TokenTrust = time.Second
 	// RevocationWait is how long a revocation waits for the leases of nodes that don't answer.
 	RevocationWait = 2 * TokenTrust
+	// VoterTrust is how long after most voters have answered a node that most members still renew its lease.
+	// It is the time that an operator has to bring a second voter back before callers with tokens are stopped.
+	VoterTrust = 15 * time.Minute
+	// VoterWait is how long a removal of most members waits for that to end, in case they run on.
+	VoterWait = VoterTrust + 5*time.Second
 )
 
 // ClockLead is how far an event's time may be ahead of every other member's clock. See node/timeofday.go.

@@ -47,6 +47,7 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{ReadIndexGap, Sweep, "a writer would skip the probes of some sweeps"},
 		{LongestGap, ReadIndexTimeout, "renewals would fail for want of a quorum while their leases still ran down"},
 		{TokenTrust + TokenTrust/2, RevocationWait, "a node with a slow clock could take a token after its revocation has returned"},
+		{VoterTrust + VoterTrust/500, VoterWait, "removed nodes with slow clocks could take a token after its revocation has returned"},
 		{4 * TokenQuestionGap, TokenTrust, "a lost answer would make a node refuse good tokens"},
 		{api.MinTTL + ShortTTLExtra, ShortTTL, "the shortest lease would not get all of the extra time"},
 		{ShortTTLExtra + LateAfter + Sweep, promisedExpiry, "a lease could go later than promised, with no warning"},

@@ -5,7 +5,7 @@
 // take no step for any time. A node gets each version of the map, and the news of the revocation, at any time or never.
 //
 // The model takes these for granted:
-//   - A lease lapses within the revocation's wait, on any two clocks. timing_test.go has that relation.
+//   - A lease lapses within the revocation's wait, and the voters' backing within the long wait, on any two clocks. timing_test.go has those relations.
 //   - The answers to one question come at one moment. A node only learns more, until it restarts, so later answers allow no more.
 //   - The voters change again only when most of them have the map of their last change, as in Raft.
 //   - A node that has caught up has every entry that was committed before it started, which package restart checks.
@@ -21,14 +21,24 @@ type config struct {
 	founders int
 	budget   budget
 	flaw     flaw
+	// shrinks removes only the youngest member, which keeps a search with many removals small.
+	shrinks bool
 }
 
 func (c config) explore() model.Result {
 	initial := state{left: c.budget}
 	for n := range c.founders {
-		initial.nodes[n].status = running
+		initial.nodes[n] = node{status: running, backing: c.firstBacking()}
 	}
 	return model.Model[state]{Initial: initial, Next: c.next, Invariant: c.check, Canonical: c.canonical}.Explore()
+}
+
+// firstBacking is that of a node that has just got the newest map. A search without a long wait keeps none, and takes all nodes to have one.
+func (c config) firstBacking() age {
+	if c.budget.longWaits == 0 {
+		return lapsed
+	}
+	return recent
 }
 
 // A cluster is a state, with the maps that its log makes.
@@ -48,6 +58,10 @@ func (c config) open(s state) cluster {
 	}
 	for i, e := range s.log[:s.entries] {
 		view.maps[i+1] = view.maps[i].apply(e, uint8(i+1))
+		if e.operation == outwait {
+			view.maps[i+1].introduced |= firstNodes(view.maps[s.waitedFor].joined)
+			view.maps[i+1].unannounced &^= view.maps[s.waitedFor].unannounced
+		}
 	}
 	return view
 }
@@ -86,6 +100,8 @@ func (c config) next(s state, steps *model.Steps[state]) {
 		view.changeMap()
 		view.introduce()
 		view.announce()
+		view.beginLongWait()
+		view.endLongWait()
 	}
 	view.wait()
 	for n := range id(maxNodes) {
@@ -106,7 +122,17 @@ func (c *cluster) renew(n id) {
 	}
 	unaware := c.answering(func(other id) bool { return !c.knows(other) }) & m.members
 	counted := unaware & c.answering(func(other id) bool { return c.nodes[other].version <= self.version || flaw == countsNewerMaps })
-	enough := counted.isMostOf(m.members) || counted.isMostOf(m.voters) || flaw == halfRenews && counted.isHalfOf(m.members)
+	backers := counted
+	if flaw == backedByNewerMaps {
+		backers = unaware
+	}
+	if c.longWait != pending && self.backing != recent && backers.isMostOf(m.voters) {
+		next := c.state
+		next.nodes[n].backing = recent
+		c.steps.Add(next, "%v asks, and most voters back it", n)
+	}
+	backed := self.backing != lapsed || c.config.budget.longWaits == 0 || flaw == membersRenewForEver
+	enough := backed && counted.isMostOf(m.members) || counted.isMostOf(m.voters) || flaw == halfRenews && counted.isHalfOf(m.members)
 	if enough && c.left.questions > 0 {
 		next := c.state
 		next.left.questions--
@@ -155,7 +181,7 @@ func (c *cluster) judge(n id) {
 	}
 }
 
-// reachedByHalf reports whether the nodes are half of every list of members that most may still go by, or all that are left of it.
+// reachedByHalf reports whether the nodes are half of every list of members that most may still go by.
 func (c *cluster) reachedByHalf(m clusterMap, nodes set) bool {
 	size := m.shortestList()
 	if c.config.flaw == onlyTheNewestList {
@@ -165,7 +191,8 @@ func (c *cluster) reachedByHalf(m clusterMap, nodes set) bool {
 		m.unannounced = 0
 	}
 	for ; size <= m.joined; size++ {
-		if list := m.members & firstNodes(size); list&^nodes != 0 && !(nodes & list).isHalfOf(list|m.unannounced) {
+		list := m.members & firstNodes(size)
+		if !(nodes & list).isHalfOf(list|m.unannounced) && (list&^nodes != 0 || c.config.flaw != allThatAreLeftWillDo) {
 			return false
 		}
 	}

@@ -1,5 +1,7 @@
 package authority
 
+import "slices"
+
 // committing returns the state in which the log has one more entry. No node need know of it yet.
 func (c *cluster) committing(op operation, n id) state {
 	next := c.state
@@ -18,10 +20,13 @@ func (c *cluster) changeMap() {
 	if n := id(m.joined); c.left.joins > 0 {
 		next := c.committing(join, n)
 		next.left.joins--
-		next.nodes[n] = node{status: running, version: next.entries}
+		next.nodes[n] = node{status: running, version: next.entries, backing: c.config.firstBacking()}
 		c.steps.Add(next, "%v joins", n)
 	}
 	for n := range id(maxNodes) {
+		if c.config.shrinks && m.members>>(n+1) != 0 {
+			continue
+		}
 		if c.left.removals > 0 && m.members.has(n) && (!m.voters.has(n) || m.voters.size() > 2 && c.mayChangeVoters(m)) {
 			next := c.committing(remove, n)
 			next.left.removals--
@@ -86,6 +91,45 @@ func (c *cluster) announce() {
 	}
 }
 
+// beginLongWait has a leader, whose map may be old, find that most voters have a map with changes of members.
+func (c *cluster) beginLongWait() {
+	if c.left.longWaits == 0 {
+		return
+	}
+	for version := range c.entries + 1 {
+		if m := c.maps[version]; m.unannounced == 0 && m.members&^m.introduced == 0 {
+			continue
+		}
+		have := c.answering(func(n id) bool { return c.nodes[n].version >= version })
+		byVoters := slices.ContainsFunc(c.maps[version:c.entries+1], func(m clusterMap) bool { return have.isMostOf(m.voters) })
+		if !byVoters && c.config.flaw != longWaitWithoutVoters {
+			continue
+		}
+		next := c.state
+		next.left.longWaits--
+		next.longWait, next.waitedFor = established, version
+		for i, n := range next.nodes {
+			next.nodes[i].backing = min(n.backing, early)
+		}
+		c.steps.Add(next, "the long wait for map %d begins", version)
+	}
+}
+
+// endLongWait lets it pass, and commits that no majority goes by an older list.
+func (c *cluster) endLongWait() {
+	if c.longWait != established {
+		return
+	}
+	next := c.committing(outwait, 0)
+	next.longWait = enforced
+	for i, n := range next.nodes {
+		if n.backing == early {
+			next.nodes[i].backing = lapsed
+		}
+	}
+	c.steps.Add(next, "the long wait ends, and the changes of map %d are announced", c.waitedFor)
+}
+
 // learn gives a node the next map, or the news of the revocation ahead of its map. A node that knows needs no lease.
 func (c *cluster) learn(n id) {
 	self := c.nodes[n]
@@ -107,7 +151,7 @@ func (c *cluster) learn(n id) {
 func (c *cluster) restart(n id) {
 	next := c.state
 	if c.nodes[n].status == behind {
-		next.nodes[n] = node{status: running, version: c.entries}
+		next.nodes[n] = node{status: running, version: c.entries, backing: c.config.firstBacking()}
 		c.steps.Add(next, "%v catches up", n)
 	} else if c.left.oldDisks > 0 {
 		next.left.oldDisks--

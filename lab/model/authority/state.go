@@ -58,6 +58,8 @@ type node struct {
 	told bool
 	// lease is its right to accept the token. arriving is the one that answers on their way will give it.
 	lease, arriving age
+	// backing is its right to get a lease from most members, which most voters renew. Its age is as to the long wait.
+	backing age
 }
 
 type operation uint8
@@ -72,6 +74,8 @@ const (
 	introduce
 	// announce says that no majority still counts the entry's node, which has been removed.
 	announce
+	// outwait introduces the members and announces the removals of the map that the long wait was for.
+	outwait
 )
 
 // An entry is a committed change of the map.
@@ -94,10 +98,13 @@ type state struct {
 	entries uint8
 	phase   phase
 	left    budget
+	// longWait is how far the wait for the voters' backing to lapse has come, and waitedFor is the version that it is for.
+	longWait  phase
+	waitedFor uint8
 }
 
 // A budget is how many steps of each kind may still be taken.
-type budget struct{ joins, removals, announcements, voterChanges, introductions, oldDisks, questions, relays uint8 }
+type budget struct{ joins, removals, announcements, voterChanges, introductions, longWaits, oldDisks, questions, relays uint8 }
 
 // A clusterMap is what a node reads from the first entries of the log.
 type clusterMap struct {
@@ -144,7 +151,7 @@ func (m clusterMap) shortestList() int {
 
 // key orders nodes by their state.
 func (n node) key() int {
-	key := int(n.status)<<16 | int(n.version)<<8 | int(n.lease)<<4 | int(n.arriving)<<1
+	key := int(n.status)<<16 | int(n.version)<<8 | int(n.backing)<<6 | int(n.lease)<<4 | int(n.arriving)<<1
 	if n.told {
 		key++
 	}
@@ -155,7 +162,7 @@ func (n node) key() int {
 func (c config) canonical(s state) state {
 	var named set
 	for _, e := range s.log[:s.entries] {
-		if e.operation != revoke && e.operation != introduce {
+		if e.operation != revoke && e.operation != introduce && e.operation != outwait {
 			named |= only(e.node)
 		}
 	}

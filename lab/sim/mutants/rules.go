@@ -485,6 +485,12 @@ var All = append([]Mutant{
 	{"22l", "a revocation forgets a replaced node that others still count", []Edit{
 		{"protocol/shardmap/members.go", "Unannounced = m.Tokens", "Unannounced = c.Op == Remove && m.Tokens"},
 	}},
+	{"22n", "most members renew each other's right to accept tokens for ever", []Edit{
+		{"protocol/node/authority.go", "a.backedAt+timing.VoterTrust", "timing.Forever"},
+	}},
+	{"22o", "a removal of most members doesn't wait for their right to accept tokens", []Edit{
+		{"protocol/node/introductions.go", "now + timing.VoterWait", "now"},
+	}},
 	{"22m", "a token's expiry ends those that it made", []Edit{
 		{"protocol/node/expiry.go", "access.KeepDescendants", "access.RevokeDescendants"},
 	}},

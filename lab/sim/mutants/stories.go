@@ -148,6 +148,8 @@ var Stories = map[string]Test{
 	"22i":  story("TestMembersThatAreCutOffJustAfterTheFirstTokenMissNoRevocation"),
 	"22j":  story("TestMembersThatAreCutOffWithARemovedNodeMissNoRevocation"),
 	"22k":  story("TestARevocationWaitsOutTheLeaseOfARemovedNode"),
+	"22n":  story("TestRemovedNodesThatWereMostOfTheClusterMissNoRevocation"),
+	"22o":  story("TestARevocationNamesTheMemberThatItWaitsForAndThenTheRemovedNodes"),
 	"22m":  story("TestALastingTokenGoesOnWhenItsMakerExpires"),
 	"22l":  story("TestARevocationCountsANodeThatWasReplacedWhileOthersAreCutOff"),
 	"23a":  story("TestACopyOfALoneSurvivorsDiskGoesOnWithNothingByItself"),

@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -58,15 +57,18 @@ func TestARevocationNeedsOnlyHalfOfAClusterThatHasShrunk(t *testing.T) {
 }
 
 // The two voters can't tell three nodes that run on together from three that have died.
-func TestARevocationNamesTheMemberThatItWaitsForAndReturnsOnceThatIsRemoved(t *testing.T) {
+// removed_authority_slow_test.go goes on until the revocation returns.
+func TestARevocationNamesTheMemberThatItWaitsForAndThenTheRemovedNodes(t *testing.T) {
 	s := beginWithAdmins(t, sim.Config{Nodes: 5})
 	member := s.removeFromCutOff(2)
 	s.expect(s.accepts(member, liveAdmin) && !enforces(2, s.Nodes...), "the revocation counts as enforced")
 	awaited := s.Leader().UnawareOfRevocations()
 	s.expect(slices.Equal(awaited, []string{member.Addr}), "the revocation is said to wait for %v", awaited)
-	member.Crash()
 	s.insist(&api.Admin{Remove: member.Addr, Force: true}, func() bool { return !s.Map().Has(member.ID()) })
-	s.RunUntil(2*timing.RevocationWait, func() bool { return enforces(2, s.Nodes...) })
+	s.Run(3 * timing.RevocationWait)
+	s.expect(s.accepts(member, liveAdmin) && !enforces(2, s.Nodes...), "the revocation counts as enforced, though the removed nodes run on")
+	awaited = s.Leader().UnawareOfRevocations()
+	s.expect(len(awaited) == 3 && slices.Contains(awaited, member.Addr), "the revocation is said to wait for %v", awaited)
 }
 
 // The others see the same if the node runs on among those that are cut off, and its name has gone to a new machine.
@@ -85,28 +87,4 @@ func TestARevocationCountsANodeThatWasReplacedWhileOthersAreCutOff(t *testing.T)
 	s.expect(!enforces(2, s.Nodes...), "the revocation counts as enforced")
 	s.Heal()
 	s.until(func() bool { return enforces(2, s.Nodes...) })
-}
-
-func TestRemovedNodesThatWereMostOfTheClusterMissNoRevocation(t *testing.T) {
-	if knownbug.Expect(t, "removed-majority-keeps-a-revoked-token", `a removed node accepts the token`) {
-		return
-	}
-	s := beginWithAdmins(t, sim.Config{Nodes: 5})
-	removed := s.removeFromCutOff(3)
-	s.expect(enforces(2, s.Nodes...), "the members that are left can't revoke a token")
-	s.expect(!s.accepts(removed, liveAdmin), "a removed node accepts the token")
-}
-
-func TestARevocationReturnsThoughOnlySomeOfADeadMajorityAreRemoved(t *testing.T) {
-	if knownbug.Expect(t, "revocation-never-returns-after-removals", `two of three members can't revoke a token`) {
-		return
-	}
-	s := beginWithAdmins(t, sim.Config{Nodes: 5})
-	dead := s.Others(s.Voters()[:2]...)
-	s.removeFromCutOff(2)
-	for _, n := range dead {
-		n.Crash()
-	}
-	s.Run(3 * timing.RevocationWait)
-	s.expect(enforces(2, s.Nodes...), "two of three members can't revoke a token")
 }
