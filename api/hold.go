@@ -55,7 +55,7 @@ func (r HoldReason) Explain() string {
 	case HoldMassSilence:
 		return "many of the writer's clients fell silent together"
 	case HoldAbsentNode:
-		return "leases fell silent when a node went out of reach"
+		return "leases fell silent while a node was out of reach"
 	case HoldNewWriter:
 		return "the writer is new, and doesn't know when some leases were last renewed"
 	case HoldBacklog:

@@ -1,17 +1,19 @@
-# Holders that are left with a node over 20 s after it was cut off lose their leases
+# Holders that were left with a node over 20 s after it was cut off lost their leases
 
-**Open.** Rank 206: Fewer than ten clients that are left with a node over 20 s after it was cut off lose their leases. So do those left with a node that was stopped cleanly, and starts again inside the partition, or with a drained node that was cut off before all the others restarted. Register with a linger, which keeps the incarnation for that long.
+**How it showed.** A node is cut off from the others. Half a minute later, fewer than ten holders lose their way to those others too, and reach only that node. Their leases expired after the TTL. So did those of holders whose node was stopped cleanly and started again inside the partition, or was drained and cut off before all the others restarted. This was what was left of [a bug that an independent tester of the registry found](holders-that-follow-a-node.md).
 
-**How it shows.** A node is cut off from the others. Half a minute later, fewer than ten holders lose their way to those others too, and reach only that node. Their leases expire after the TTL. This is what is left of [a bug that an independent tester of the registry found](holders-that-follow-a-node.md).
+**Cause.** A writer held only the leases that fell silent within 20 s after a node, and none for a node that was stopped cleanly. Both were guesses. Take two runs: in one the node dies or stays stopped, and later the holders die. In the other each is cut off instead. The writer gets the same input in both, so it keeps these leases only if it keeps the dead ones too.
 
-That tester also found that holders lose their leases if the partition begins while their node is in a clean restart. It starts again beyond the cut, and the others still take it for stopped. A drained node that was cut off before all the others restarted [counts as long gone](restart-renewed-an-absence.md), however soon its holders follow.
+| option | outcome |
+| --- | --- |
+| A window of 20 s. | That was 0.4.0's. It dates from when a held lease kept its traffic and its lock, so that no window would have frozen every lock for five minutes after any crash. |
+| A window that ends when the node is marked away. | Not built. It only moves the line, and a holder that follows just before it gets seconds. |
+| **No window: any member that is out of reach holds every lease that falls silent.** | Chosen. A held lease is [marked unheard](../unheard-leases.md) on time, so a hold delays only `EXPIRED`. |
 
-**Cause.** Take two runs. In the first, the node dies, and later the holders do. In the second, each is cut off at the same moment instead. The other nodes get the same input in both. Nor can they tell a node that has started beyond a cut from one that is still stopped.
+**Fix.** While any member is out of reach, for whatever reason and however long, a lease without a linger is held for `--away-after` of its own. It needs no crowd. That deleted all that dated an absence or told a stop from a crash: four fields of messages, the hearsay about other nodes, the search for detours and one duration. `silence/attendance.go` and `rollcall.go` went from 535 lines to under 250.
 
-**What was tried.** Leases that fall silent within 20 s after a node are now held. A longer time only moves the line. With no line, one crashed node would stop all expiry in the cluster for `--away-after`, and no lock would pass on for five minutes after the commonest fault. We rejected that, as [an earlier review did](../doubt.md#the-problem) when the loss of a zone had that effect. A hold for a node that was stopped cleanly would keep the dead in every rolling restart, which promise 40 rules out by name.
+**Cost.** While a node is down, stopped or drained and switched off, every dead lease without a linger is marked on time and expires late: a TTL after the node is back or removed, or `--away-after` and half a TTL late. That includes rolling restarts. Meanwhile a service that has lost over half of its instances still offers some of the dead, by the refill rule. A registration with a linger of 0 expires on time, as do contenders for a lock. Promise 40 allows all of this, but 0.4.0 did better, and [one known bug](missed-stop-delays-an-expiry.md) is now the rule.
 
-Since a held lease is [marked unheard](../unheard-leases.md), holding for longer would no longer keep locks or traffic. It would still put off every `EXPIRED` by five minutes while a node is down, so the line stays.
+**Checks that had to change.** The simulator's L1 and the audit's took a cleanly stopped node to excuse nothing. They now let it put off the expiry of a lease that was marked on time and states no linger, until a grace after its return. About twenty stories wanted `EXPIRED` on time beside an absent node. They now want the mark at that time, or give their lease a linger of 0, or bring the node back.
 
-**Why no rule can do both.** Whatever the writer does in one of those two runs, it does in the other. So these leases can be kept only by keeping every dead one, for as long as any node is away or stopped. The node beyond the cut can't help: it has no way to tell the writer until the cut heals, and by then watchers have had `EXPIRED`, which is final. Only the holder can say that it prefers to be kept, and a linger says that.
-
-**Tests.** `TestAHolderThatFollowsANodeIntoAPartitionMuchLaterKeepsItsLease`, `TestAHolderWhoseNodeStartsInsideAPartitionKeepsItsLease` and `TestAHolderThatFollowsADrainedNodeAfterAllOthersRestartedKeepsItsLease`, which are expected to fail.
+**Tests.** `TestAHolderThatFollowsANodeIntoAPartitionMuchLaterKeepsItsLease`, `TestAHolderWhoseNodeStartsInsideAPartitionKeepsItsLease`, `TestAHolderThatFollowsADrainedNodeAfterAllOthersRestartedKeepsItsLease` and `TestAHolderThatFollowsANodeThatIsAwayKeepsItsLeaseForAwayAfter`. `TestWhileANodeIsAbsentEachLeaseThatFallsSilentIsHeldForAwayAfter` has the bound.

@@ -1,9 +1,7 @@
-# A node that missed another's clean stop expires dead leases minutes late
+# A node that missed another's clean stop expired dead leases minutes late
 
-**Open.** Rank 373: If a node was cut off while another stopped, leases that die in the 20 s after its return can expire `--away-after` late. They are marked unheard on time.
+**How it showed.** A review of [loosened tests](../reviews/tests-loosened-after-failures.md) let a story run on past the mark. A node was cut off while another stopped. It took the stop for a crash, so leases that died in the 20 s after its return were marked on time, and expired `--away-after` late. It was the rest of [an earlier bug](stop-unseen-by-a-node-that-was-cut-off.md), whose two attempts at a fix lost live leases.
 
-**How it shows.** A review of [loosened tests](../reviews/tests-loosened-after-failures.md) let a story run on past the mark. The simulator's own check L1 then failed: the lease was live after its TTL in a calm cluster. The guarantees describe the delay.
+**Outcome.** The delay is not gone: it is now the rule for every stopped node. Such a node may have started again beyond a cut, with holders, and [their leases come first](holders-cut-off-long-after-a-node.md). No writer can tell the two cases apart, so only one of these two bugs could be fixed. The guarantees state the delay.
 
-**Cause, and what was tried.** It is the rest of [an earlier bug](stop-unseen-by-a-node-that-was-cut-off.md), whose two attempts at a fix lost live leases.
-
-**Test.** `TestANodeThatWasCutOffWhileAnotherStoppedExpiresALaterLeaseOnTime` is expected to fail.
+**Test.** `TestANodeThatWasCutOffWhileAnotherStoppedExpiresALaterLeaseOnceThatIsBack` replaces the one that wanted the expiry while the node was down.

@@ -35,7 +35,7 @@ An independent tester ran the 146 scripts of the bugs at a2e46cfa, and all 14 pa
 | `K22-late-put-undoes-the-next` | 1 | The value that was given up | [Open](../bugs/late-put-undoes-the-next.md). |
 | `K25-old-clients-cursor-repeats-events` | 1 | A resync and two repeats | [Open](../bugs/old-clients-cursor-repeats-events.md). |
 | `K31-late-bare-key-is-a-second-copy` | 1 | Two copies, and an ended lease | [Open](../bugs/late-bare-key-is-a-second-copy.md). |
-| `K36-holders-that-follow-a-node-lose-leases` | 1 | 0 of 3 leases | [Open](../bugs/holders-cut-off-long-after-a-node.md). |
+| `K36-holders-that-follow-a-node-lose-leases` | 1 | 0 of 3 leases | [Fixed since](../bugs/holders-cut-off-long-after-a-node.md). |
 | `K37-holder-cut-off-with-a-node-loses-its-lock` | 1 | The holder was replaced | [Open](../bugs/holder-cut-off-with-a-node-loses-its-lock.md). |
 | `K38-few-holders-that-reach-no-node-lose-leases` | 1 | 0 of 9 leases | [Open](../bugs/few-holders-that-reach-no-node-lose-leases.md). |
 | `K48-two-of-three-wait-after-a-power-cut` | 1 | Nothing served for 25 s | [Open](../bugs/restart-waits-for-an-absent-node.md). |

@@ -163,9 +163,7 @@ func (s *saboteur) outage() error {
 }
 
 func (s *saboteur) restart(signal syscall.Signal, meanwhile func() error, nodes ...*node) error {
-	if signal != syscall.SIGTERM {
-		defer s.rec.finish(op{Kind: kindFault, Absent: true, Sent: s.rec.now()}, nil)
-	}
+	defer s.rec.finish(op{Kind: kindFault, Absent: true, Planned: signal == syscall.SIGTERM, Sent: s.rec.now()}, nil)
 	if err := s.stop(signal, nodes...); err != nil {
 		return err
 	}
@@ -243,6 +241,7 @@ func (s *saboteur) replace(old *node) error {
 	if _, err := s.command(s.ctx, "node", "drain", old.addr); err != nil {
 		return err
 	}
+	defer s.rec.finish(op{Kind: kindFault, Absent: true, Planned: true, Sent: s.rec.now()}, nil)
 	if err := s.stop(syscall.SIGKILL, old); err != nil {
 		return err
 	}

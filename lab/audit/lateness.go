@@ -16,8 +16,6 @@ const (
 	expirySlack       = 2 * time.Second
 	// A node is missed within noticeTakes of a fault's start, and is heard within comeBackTakes of its end.
 	noticeTakes, comeBackTakes = time.Second, time.Second
-	// A lease that falls silent within partitionSpread of that is taken to be with the node.
-	partitionSpread = 20 * time.Second
 )
 
 // A probe that waits for as long as the pause between probes has met a stall.
@@ -63,7 +61,7 @@ func (c *checker) troubles() map[string][]trouble {
 		if before := last[e.Name]; o.ok() && before != nil && mayHaveChangedWriter(before, o) {
 			t.takeover = t.stall
 			for _, f := range faults {
-				if f.Sent < o.Got && before.Sent < f.Got+quietAfterTrouble {
+				if !f.Planned && f.Sent < o.Got && before.Sent < f.Got+quietAfterTrouble {
 					t.takeover = true
 					// The writer that was replaced may be heard again then.
 					troubles[e.Name] = append(troubles[e.Name], trouble{from: f.Got, to: f.Got})
@@ -142,21 +140,21 @@ func (c *checker) checkDue(l *lease, f *fact, linger time.Duration, mayBeHeld bo
 	}
 }
 
-// fellSilentWith reports whether a lease fell silent when a node went out of reach, as far as its
+// fellSilentWith reports whether a lease had time left when a node went out of reach, as far as its
 // writer knows, and missed a renewal before that node was back. It was otherwise due at due.
 func (l *lease) fellSilentWith(absence trouble, due time.Duration, troubles []trouble) bool {
 	ttl := l.registration.write.TTL
 	if absence.to+comeBackTakes < l.renewed+ttl/2 {
 		return false
 	}
-	hadTimeLeft, heardSince := absence.from-noticeTakes <= due-ttl/3, l.renewed > absence.from+noticeTakes+partitionSpread
+	hadTimeLeft := absence.from-noticeTakes <= due-ttl/3
 	for _, t := range troubles {
 		if t.to > l.renewed && t.from < absence.to {
 			// A stall moves the lease's deadline, and a writer that takes over knows of no earlier renewal.
-			hadTimeLeft, heardSince = hadTimeLeft || t.stall || t.takeover, heardSince && !t.takeover
+			hadTimeLeft = hadTimeLeft || t.stall || t.takeover
 		}
 	}
-	return hadTimeLeft && !heardSince
+	return hadTimeLeft
 }
 
 // checkWarnings wants a warning on each listing that has a lease late and unmarked, whatever the cause.

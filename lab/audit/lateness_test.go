@@ -5,16 +5,15 @@ import (
 	"time"
 )
 
-// No fault of a run lasts long enough to reach the second case.
-func TestANodeThatLeftLongBeforeALeaseFellSilentExcusesNoLateness(t *testing.T) {
+func TestOnlyANodeThatIsStillAbsentWhenALeaseFallsSilentExcusesLateness(t *testing.T) {
 	const ttl, silent = 2 * time.Second, time.Minute
-	for before, breaches := range map[time.Duration]int{19 * time.Second: 0, 22 * time.Second: 1} {
+	for back, breaches := range map[time.Duration]int{silent + 2*ttl: 0, silent - ttl: 1} {
 		l := &lease{heard: silent, renewed: silent, flips: []*fact{{entry: entry{standing: standing{Unheard: true}}, known: silent + ttl}}}
 		l.registration, l.ending = &fact{write: &op{TTL: ttl}}, &fact{known: silent + ttl + 3*time.Second}
 		c := check(nil)
-		c.checkLateness(l, []trouble{{from: silent - before, to: l.ending.known, absence: true}})
+		c.checkLateness(l, []trouble{{from: silent / 2, to: back, absence: true}})
 		if found := c.findings["L1"]; len(found) != breaches {
-			t.Errorf("with a node that left %v before, L1 found %q", before, found)
+			t.Errorf("with a node that was back at %v, L1 found %q", back, found)
 		}
 	}
 }

@@ -86,6 +86,8 @@ type op struct {
 	Split bool `json:",omitempty"`
 	// Absent says that a fault put a node out of the others' reach.
 	Absent bool `json:",omitempty"`
+	// Planned says that the node was stopped cleanly or drained, which excuses no change of writer.
+	Planned bool `json:",omitempty"`
 	// Complete says that a look-up asked for the unheard too.
 	Complete bool `json:",omitempty"`
 	// Held is the reason that a listing gave, if it warned that it may list the dead.

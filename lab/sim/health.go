@@ -164,6 +164,8 @@ func (c *Cluster) patrol() {
 	}
 	if faulty || down > 1 {
 		c.disturb()
+	} else if down > 0 {
+		c.checker.MemberStopped()
 	}
 	c.checkArchive()
 	c.checker.Tick(c.newest)

@@ -101,8 +101,6 @@ type state struct {
 	suspected     bool
 	// suspectsSince has when its heartbeats began to list each node that they list as unheard.
 	suspectsSince map[shardmap.NodeID]time.Duration
-	// stopped is whether it was told to stop, by its own last word or, if it was never heard, another's.
-	stopped bool
 	// far is as of the last tick, and farAt is when it was last true.
 	far   bool
 	farAt time.Duration

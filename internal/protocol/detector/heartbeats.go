@@ -41,8 +41,7 @@ func (d *Detector) Beat(said peer.Health) {
 	beat.Syncing, beat.Paused = d.load.Syncing(), time.Duration(d.state(d.host.ID()).jitter)
 	beat.Use, beat.Streaming = float32(d.load.Use()), d.clock < d.streamUntil
 	beat.Unheard, beat.Slow = d.suspects(), d.latePartners()
-	beat.Stopped = slices.DeleteFunc(d.suspects(), func(id shardmap.NodeID) bool { return !d.state(id).stopped })
-	// Far nodes must hear of a stop too, or they would hold the leases that fall silent with it.
+	// A stop goes to far nodes at once, which would otherwise take seconds to miss the node.
 	toAll := beat.Sequence%farSlowdown == 0 || said.Leaving != d.own.Health.Leaving
 	d.own = beat
 	for _, member := range d.host.Map.Members {
@@ -78,12 +77,6 @@ func (d *Detector) Receive(e *peer.Envelope) {
 	if e.Pong != nil {
 		d.onPong(s, *e.Pong)
 	}
-}
-
-// ForgetStop keeps this node from telling those that start of a stop that is over.
-func (d *Detector) ForgetStop(id shardmap.NodeID) {
-	d.state(id).stopped = false
-	d.noteChange()
 }
 
 // hear ends a node's silence.
@@ -151,12 +144,6 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 		d.accusedAt = d.host.Now()
 	}
 	s.beat, s.beatAt, s.heardAt, s.suspected = beat, d.clock, d.host.Now(), false
-	s.stopped = beat.Health.Leaving
-	for _, id := range beat.Stopped {
-		if other := d.peers[id]; other != nil && other.boot == 0 {
-			other.stopped = true
-		}
-	}
 	if beat.Ping != nil {
 		d.host.To(from.Addr, peer.Replication).Pong = beat.Ping
 	}

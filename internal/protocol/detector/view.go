@@ -29,7 +29,7 @@ func (d *Detector) observe() *health.View {
 		}
 		o := health.Observation{
 			Boot: s.boot, Said: beat.Health, Unheard: beat.Unheard, Slow: beat.Slow, Syncing: beat.Syncing, Use: float64(beat.Use),
-			Stopped: s.stopped, Near: !s.far, Partner: d.isPartner(member.ID), HeardAt: s.heardAt, Silence: d.clock - s.heard,
+			Near: !s.far, Partner: d.isPartner(member.ID), HeardAt: s.heardAt, Silence: d.clock - s.heard,
 			WellFor: s.wellFor, FaultFor: s.faultFor, SlowFor: s.slowFor, StuckFor: s.stuckFor, GoneFor: min(s.goneFor, d.clock-s.heard),
 		}
 		if member.ID == d.host.ID() {

@@ -27,8 +27,6 @@ type Observation struct {
 	// Syncing is how long its syncs take, and Use the share of its time that its turns do.
 	Syncing time.Duration
 	Use     float64
-	// Stopped is set if it was told to stop, even if that was before this node started.
-	Stopped bool
 	// Near members are watched closely, and partners share a shard with this node.
 	Near, Partner bool
 	// HeardAt is when it was last heard, or first listened for, and Silence how long this node has run since.

@@ -41,7 +41,7 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 	count := n.doubts.roll.Take(now)
 	lag, handshakes, lags := n.doubts.renewalLag()
 	e := &n.doubts.evidence
-	e.ProvenAt, e.Lags, e.Absences = min(now-lag, count.MostHeardSince), lags, count.Absences
+	e.ProvenAt, e.Lags, e.Absence = min(now-lag, count.MostHeardSince), lags, count.Absence
 	e.HandshakeLag, e.Revoked = handshakes, n.revokedTenants()
 	e.Crowds.Weigh(written, now)
 	e.Crowds.Announce(n.host)

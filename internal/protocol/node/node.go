@@ -143,7 +143,7 @@ func New(given Config, w World) *Node {
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	w.Disk.NoteBoot(uint64(n.host.From.Boot))
 	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, Streams: given.Tuning.Suspicion == 0, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
-	n.doubts.roll = silence.NewRoll(n.host, n.detector, c.Tuning.AwayAfter, c.Tuning.Suspicion)
+	n.doubts.roll = silence.NewRoll(n.host, n.detector)
 	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
 	n.watches = watch.New(n.host.Count)
 	n.groups = dispatch.New(dispatch.World{Now: w.Now, Count: n.host.Count, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself})
@@ -356,7 +356,7 @@ func (n *Node) tick(now time.Duration) {
 		n.sweepQuotas(now)
 		n.expireTokens(now)
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.
-		n.doubts.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now), now)
+		n.doubts.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now))
 		n.log.History.SweepArchive(now)
 		n.sweepLeases(now)
 		n.outwaitLocks(now)

@@ -26,8 +26,8 @@ type Heartbeat struct {
 	Unheard []shardmap.NodeID `cbor:"3,keyasint,omitempty"`
 	Health  Health            `cbor:"4,keyasint"`
 	Echo    Echo              `cbor:"5,keyasint"`
-	// Stopped is the silent members that were told to stop, for a node that has started since.
-	Stopped []shardmap.NodeID `cbor:"56,keyasint,omitempty"`
+	// Key 56 is taken: release 0.4.0 sends it.
+
 	// Far means that the sender can do with few heartbeats from the receiver.
 	Far bool `cbor:"6,keyasint,omitempty"`
 	// Streaming promises the receiver a steady stream of envelopes, until a heartbeat says otherwise. See Keepalives.

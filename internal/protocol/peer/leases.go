@@ -17,12 +17,8 @@ type LeaseMessages struct {
 	// Called dates a RollCall, and comes back as Answering. It goes only to binaries that know cluster version 3.
 	Called    *Ping `cbor:"12,keyasint,omitempty"`
 	Answering *Ping `cbor:"13,keyasint,omitempty"`
-	// Hears names members that the sender has just heard, and whose link with the receiver has failed.
-	Hears []shardmap.NodeID `cbor:"4,keyasint,omitempty"`
-	// Lost tells a node that has just started how long members have been out of reach.
-	// LostOrLater has those that the sender lost as it was cut off itself, so that they may have gone later.
-	Lost        []Lost `cbor:"5,keyasint,omitempty"`
-	LostOrLater []Lost `cbor:"6,keyasint,omitempty"`
+	// Keys 4 to 6 are taken: release 0.4.0 sends them.
+
 	// RenewalsStuck says that the sender has renewals for the receiver, and no way to forward them.
 	// StuckFor asks the receiver to say so to members that the sender can't reach.
 	RenewalsStuck bool              `cbor:"7,keyasint,omitempty"`
@@ -90,13 +86,6 @@ type ExpiryPause struct {
 	Reason string `cbor:"2,keyasint"`
 	// Only has the services that it is about, or none if it is about all. An older node takes it to be about all.
 	Only Services `cbor:"4,keyasint,omitempty"`
-}
-
-// A Lost is a member that has had no way to the sender For so long, not even by a detour.
-type Lost struct {
-	_    struct{} `cbor:",toarray"`
-	Node shardmap.NodeID
-	For  time.Duration
 }
 
 // A Crowd says that many clients of a tenant are silent at the sender. See silence/crowds.go.

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -23,9 +22,9 @@ type Evidence struct {
 	HandshakeLag time.Duration
 	// Lags has the tenants whose own requests the node is behind on, and by how much.
 	Lags map[access.Tenant]time.Duration
-	// Absences and Crowds are the grounds for a hold on a guess.
-	Absences []silence.Absence
-	Crowds   silence.Crowds
+	// Absence and Crowds are the grounds for a hold on a guess.
+	Absence silence.Absence
+	Crowds  silence.Crowds
 	// Revoked, if set, reports whether every token of a tenant is revoked.
 	Revoked func(tenant access.Tenant) bool
 }
@@ -40,7 +39,7 @@ func (e *Evidence) reasonToHold(t *lease, now time.Duration) api.HoldReason {
 		return api.HoldOverloaded
 	case t.statesLinger:
 		return ""
-	case slices.ContainsFunc(e.Absences, func(a silence.Absence) bool { return a.Covers(&t.silence, t.expiry.deadline) }):
+	case e.Absence.Covers(&t.silence, t.expiry.deadline):
 		return api.HoldAbsentNode
 	case e.Revoked != nil && t.renewedHere && e.Revoked(t.renewer) && e.Revoked(t.silence.Client.Tenant):
 		return "" // Its crowd is silent because it is turned away.

@@ -1,7 +1,7 @@
 // Package silence guesses whether the holders of silent leases are cut off, and not dead.
 //
-// It has two grounds for that. A Roll follows which members are in reach, since holders that fell
-// silent along with a node may be with it (rollcall.go, attendance.go). Crowds finds many clients
+// It has two grounds for that. A Roll follows which members are in reach, since a silent holder
+// may be with one that is not (rollcall.go, attendance.go). Crowds finds many clients
 // of a tenant that fell silent together, as when a rack loses its network (crowds.go, reports.go).
 //
 // A guess decides one thing: when a lease that states no linger expires. It never delays a mark,
@@ -69,12 +69,28 @@ type Shard interface {
 	Hearing() bool
 }
 
-// An Absence of a member began between From and By. The zero value is none.
-type Absence struct{ From, By time.Duration }
+// An Absence is a time, up to the present, for which some member has passed no renewals on. The zero value is none.
+//
+// Why and how long ago the member went says nothing of its clients. One that crashed looks like one that is
+// cut off, one that was stopped may have started again beyond a cut, and a holder may be left with it at any time.
+type Absence struct {
+	underWay bool
+	from     time.Duration
+}
 
-// Covers reports whether a lease that expires at deadline fell silent when the member went out of reach, or
-// soon after. Its holder may then be with that member. One that had missed two renewals by then had other trouble.
+// AbsentSince returns an absence that began at from.
+func AbsentSince(from time.Duration) Absence { return Absence{underWay: true, from: from} }
+
+// or returns the older of two.
+func (a Absence) or(b Absence) Absence {
+	if !a.underWay || b.underWay && b.from < a.from {
+		return b
+	}
+	return a
+}
+
+// Covers reports whether the holder of a lease that expires at deadline may be with the member.
+// One that had missed two renewals before the member went had other trouble.
 func (a Absence) Covers(t *Lease, deadline time.Duration) bool {
-	notHeardSince := t.Basis == Guessed || t.Heard <= a.By+timing.PartitionSpread
-	return notHeardSince && deadline-a.From > t.TTL/3
+	return a.underWay && deadline-a.from > t.TTL/3
 }

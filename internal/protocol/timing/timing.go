@@ -204,9 +204,6 @@ const (
 	// RollCallWait is how long a member may leave a roll call unanswered before it is out of reach.
 	// The shortest lease must outlast half of its TTL, this, and a sweep or two.
 	RollCallWait = 500 * time.Millisecond
-	// PartitionSpread is how long after a node its holders may be cut off, and still be taken to be with it.
-	// Links fail, and firewall rules arrive, one after another.
-	PartitionSpread = 20 * time.Second
 )
 
 // QuietProducer is how long the unsettled writes of a producer that has stopped writing count

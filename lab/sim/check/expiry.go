@@ -26,6 +26,8 @@ type expiry struct {
 	*leases
 	calm time.Duration // From when the cluster is known to be free of faults.
 	held time.Duration // When a node last saw a mass silence.
+	// stopped is when a member was last down after a clean stop.
+	stopped time.Duration
 	// allSilent is when a node last heard none of its many clients, which it may wait longestHold for.
 	allSilent, longestHold time.Duration
 	// takeovers has, for each shard, the latest epoch that took it from a writer with a full disk.
@@ -36,6 +38,10 @@ type expiry struct {
 // Disturbed notes that faults may hold up expiry until the given time. Every
 // lease may live for a full TTL after that.
 func (c *Checker) Disturbed(until time.Duration) { c.expiry.calm = max(c.expiry.calm, until) }
+
+// MemberStopped notes that a member is down after a clean stop. That delays no mark, but the writers
+// can't tell that it hasn't started again beyond a cut, so they hold the leases that state no linger.
+func (c *Checker) MemberStopped() { c.expiry.stopped = c.ledger.Now() }
 
 // TakenFromFullDisk notes that an epoch has just taken a shard from a writer whose disk is
 // full. A calm cluster can fill a disk by itself, but that change of writer isn't planned, so
@@ -85,7 +91,7 @@ func (c *Checker) Tick(m *shardmap.Map) {
 	}
 }
 
-// allowed returns how long a lease may be silent in a calm cluster. A crowd excuses only one that is marked.
+// allowed returns how long a lease may be silent in a calm cluster. A crowd or a stopped member excuses only one that is marked.
 func (c *expiry) allowed(l *lease) time.Duration {
 	allowed := l.ttl + lateness
 	if l.marked == nil {
@@ -99,6 +105,9 @@ func (c *expiry) allowed(l *lease) time.Duration {
 	}
 	if outage := min(c.allSilent, l.noneHeard) - max(l.lastHeard(), c.calm); outage > 0 {
 		allowed = max(allowed, min(outage, l.ttl+c.longestHold)+max(l.ttl, grace)+lateness)
+	}
+	if stopped := c.stopped - max(l.lastHeard(), c.calm); stopped > 0 {
+		allowed = max(allowed, stopped+max(l.ttl, grace)+lateness)
 	}
 	return allowed
 }

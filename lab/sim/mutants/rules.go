@@ -280,7 +280,7 @@ var All = append([]Mutant{
 		{"protocol/node/doubt.go", "w.at - w.late + ", "w.at + "},
 	}},
 	{"14e", "late messages from nodes that are cut off show them to be in reach", []Edit{
-		{"protocol/silence/rollcall.go", "now-a.answeredTo > timing.RollCallWait", "false"},
+		{"protocol/silence/attendance.go", "now-a.answeredTo > timing.RollCallWait", "false"},
 	}},
 	{"14f", "late messages prove that a writer has heard most nodes", []Edit{
 		{"protocol/silence/rollcall.go", "HeardAt: a.provenAt()", "HeardAt: a.heardAt"},
@@ -300,7 +300,7 @@ var All = append([]Mutant{
 		{"protocol/registry/evidence.go", "deadline <= e.ProvenAt &&", ""},
 	}},
 	{"15e", "leases that fall silent with a node run down", []Edit{
-		{"protocol/registry/evidence.go", "return a.Covers(&t.silence, t.expiry.deadline)", "return false"},
+		{"protocol/registry/evidence.go", "e.Absence.Covers(&t.silence, t.expiry.deadline)", "false"},
 	}},
 	{"15f", "a lease that is overdue is listed without a warning", []Edit{
 		{"protocol/registry/warning.go", "at < w.lateAt &&", "false &&"},

@@ -218,7 +218,9 @@ func TestANodeThatStartsOrJoinsHoldsNoLease(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := beginWithAdmins(t, sim.Config{Nodes: 5})
 			stopped := s.Others(s.Replicas(0)...)[0]
-			stopped.Stop()
+			if name == "restarts" {
+				stopped.Stop()
+			}
 			s.Run(10 * time.Second)
 			s.client.Register(billing, "dead", time.Second).Must()
 			s.Run(800 * time.Millisecond)
@@ -242,6 +244,7 @@ func TestMembersThatAreCutOffJustAfterTheFirstTokenMissNoRevocation(t *testing.T
 	s.until(func() bool {
 		return !slices.ContainsFunc(larger, func(n *sim.Node) bool { return n.Map().Tokens.Spent() == 0 })
 	})
+	s.Run(2 * timing.Tick) // A real node asks the voters from its start, and one here only once there is a token.
 	s.revokeDuringCut(larger...)
 	s.AddNode()
 	s.Isolate(larger...)

@@ -8,13 +8,11 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -112,46 +110,53 @@ func TestAHolderWhoseOnlyForwarderIsStuckKeepsItsLease(t *testing.T) {
 	}
 }
 
-func TestOnlyLeasesThatFellSilentWithANodeAreHeldAndOnlyUntilItIsAway(t *testing.T) {
-	const awayAfter = timing.PartitionSpread + 20*time.Second
+func TestWhileANodeIsAbsentEachLeaseThatFallsSilentIsHeldForAwayAfter(t *testing.T) {
+	const awayAfter = 2 * longAfter
 	s := begin(t, sim.Config{Nodes: 5, Tuning: node.Tuning{AwayAfter: awayAfter}})
 	s.client.Register(billing, "before", ttl).Must()
 	s.Run(ttl - time.Second)
 	s.client.Register(billing, "with", ttl).Must()
 	s.Others(s.Replicas(0)...)[0].Crash()
-	s.Run(timing.PartitionSpread + time.Second)
+	s.Run(longAfter)
 	s.client.Register(billing, "after", ttl).Must()
 	s.Run(ttl + time.Second)
-	s.expectList(s.client.Discover(billing), "with")
+	s.expectList(s.unheardIn(billing), "after", "with")
 	s.expectUnheard(api.HoldAbsentNode, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
 
-	s.Run(awayAfter - timing.PartitionSpread)
-	s.expectList(s.client.Discover(billing))
+	s.Run(awayAfter - longAfter + ttl/2)
+	s.expectList(s.unheardIn(billing), "after")
+	s.Run(longAfter)
+	s.expectList(s.unheardIn(billing))
 }
 
-// A node that has just started has yet to miss the dead one, which is no sign of a detour.
-func TestARestartBesideADeadNodeHoldsNoLease(t *testing.T) {
+func TestAHolderThatFollowsANodeThatIsAwayKeepsItsLeaseForAwayAfter(t *testing.T) {
+	const awayAfter = 25 * time.Second // As long as the holder is cut off.
+	begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}}).loseANodeAndThenTheWay(ttl, 2*awayAfter)
+}
+
+func TestARestartBesideADeadNodeDelaysNoMark(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 5})
 	idle := s.Others(s.Replicas(0)...)
 	idle[0].Crash()
-	s.Run(timing.PartitionSpread + 2*ttl)
+	s.Run(longAfter + 2*ttl)
 	idle[1].Stop()
 	s.Run(time.Second)
 	s.abandonLeases(ttl)
 	idle[1].Start()
 	s.Run(ttl + time.Second)
-	s.expectNoneListed()
+	s.expectNoneHeard(s.listings()...)
 }
 
-func TestAStoppedNodeHoldsNoLeaseEvenAtFarWriters(t *testing.T) {
+func TestAStoppedNodeDelaysNoMarkAndNoExpiryOnceBackEvenAtFarWriters(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 12, Shards: 4})
 	for _, n := range s.Others(s.Voters()...)[:3] {
 		s.abandonLeases(ttl)
 		n.Stop()
 		s.Run(ttl + time.Second)
-		s.expectNoneListed()
+		s.expectNoneHeard(s.listings()...)
 		n.Start()
-		s.Run(2 * time.Second)
+		s.Run(ttl + 2*time.Second)
+		s.expectNoneListed()
 	}
 }
 
@@ -295,9 +300,6 @@ func TestAHolderThatFollowsANodeIntoAPartitionKeepsItsLease(t *testing.T) {
 
 // All that reaches the writer is the same as if the node had died, and the holder half a minute later.
 func TestAHolderThatFollowsANodeIntoAPartitionMuchLaterKeepsItsLease(t *testing.T) {
-	if knownbug.Expect(t, "holders-cut-off-long-after-a-node", `: 1 live leases expired`) {
-		return
-	}
 	newStory(t, sim.Config{}).loseANodeAndThenTheWay(ttl, 30*time.Second)
 }
 
@@ -314,9 +316,6 @@ func TestAHolderThatIsCutOffWithADrainedNodeKeepsItsLease(t *testing.T) {
 
 // All that reaches the writer is the same as if the holder had died while the node was stopped.
 func TestAHolderWhoseNodeStartsInsideAPartitionKeepsItsLease(t *testing.T) {
-	if knownbug.Expect(t, "holders-cut-off-long-after-a-node", `: 1 live leases expired`) {
-		return
-	}
 	s := newStory(t, sim.Config{})
 	machines, with := s.machines(1, ttl, 0), s.Others(s.Writer(0))[0]
 	with.Stop()
@@ -354,11 +353,11 @@ func (s *story) drainOne() *sim.Node {
 	return drained
 }
 
-func TestRestartsLongAfterANodeHasGoneHoldNoLease(t *testing.T) {
-	expectExpiry := func(s *story) {
+func TestRestartsLongAfterANodeHasGoneDelayNoMark(t *testing.T) {
+	expectMarks := func(s *story) {
 		s.abandonLeases(ttl)
 		s.Run(ttl + 2*time.Second)
-		s.expectNoneListed()
+		s.expectNoneHeard(s.listings()...)
 	}
 	for _, how := range []string{"crashed", "drained and crashed"} {
 		t.Run(how, func(t *testing.T) {
@@ -368,9 +367,9 @@ func TestRestartsLongAfterANodeHasGoneHoldNoLease(t *testing.T) {
 				s.drainOne()
 			}
 			gone.Crash()
-			s.Run(2 * timing.PartitionSpread)
+			s.Run(2 * longAfter)
 			s.restartInTurn(s.Others(gone)...)
-			expectExpiry(s)
+			expectMarks(s)
 		})
 	}
 	t.Run("drained and stopped before all the others", func(t *testing.T) {
@@ -378,7 +377,7 @@ func TestRestartsLongAfterANodeHasGoneHoldNoLease(t *testing.T) {
 		gone := s.drainOne()
 		gone.Stop()
 		s.restartTogether(s.Others(gone)...)
-		expectExpiry(s)
+		expectMarks(s)
 	})
 }
 
@@ -395,7 +394,7 @@ func TestAHolderThatIsCutOffWithANodeKeepsItsLeaseThroughRestarts(t *testing.T) 
 			s.Isolate(with)
 			if strings.HasSuffix(how, "at once") {
 				machines[0].Cut(s.Others(with)...)
-				s.Run(2 * timing.PartitionSpread)
+				s.Run(2 * longAfter)
 			}
 			s.Run(time.Second)
 			s.restartInTurn(s.Others(with)...)
@@ -407,9 +406,6 @@ func TestAHolderThatIsCutOffWithANodeKeepsItsLeaseThroughRestarts(t *testing.T) 
 
 // All that reaches the writer is the same as if the node had been switched off long ago, and the holder had died.
 func TestAHolderThatFollowsADrainedNodeAfterAllOthersRestartedKeepsItsLease(t *testing.T) {
-	if knownbug.Expect(t, "holders-cut-off-long-after-a-node", `: 1 live leases expired`) {
-		return
-	}
 	s := newStory(t, sim.Config{Nodes: 4})
 	with := s.drainOne()
 	s.Isolate(with)
@@ -424,7 +420,7 @@ func TestAHolderKeepsItsLeaseWhenAPartitionMovesToItsNode(t *testing.T) {
 	first, with := s.Writer(0), s.Others(s.Replicas(0)...)[0]
 	machines := s.machines(1, ttl, 0)
 	s.Isolate(first)
-	s.Run(timing.PartitionSpread + 10*time.Second)
+	s.Run(longAfter + 10*time.Second)
 	s.Isolate(with)
 	s.After(time.Second, func() {
 		for _, n := range s.Others(first, with) {
@@ -434,3 +430,6 @@ func TestAHolderKeepsItsLeaseWhenAPartitionMovesToItsNode(t *testing.T) {
 	s.cutMachines(machines, time.Minute, s.Others(with)...)
 	s.expectNoExpiry()
 }
+
+// longAfter is far longer than any node takes to miss another, and than a lease's TTL.
+const longAfter = 20 * time.Second

@@ -20,7 +20,7 @@ func TestLeasesThatFallSilentWithAZoneAreHeldOnlyForAwayAfter(t *testing.T) {
 	s.Run(awayAfter - time.Second/2)
 	s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
 	s.expectUnheard(api.HoldAbsentNode, s.listings()...)
-	s.Run(ttl + 3*time.Second/2)
+	s.Run(ttl/2 + ttl + 3*time.Second/2) // Each is held from its first missed renewal, and then gets its grace.
 	s.expectNoneListed()
 }
 

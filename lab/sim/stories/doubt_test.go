@@ -13,7 +13,6 @@ import (
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -47,6 +46,23 @@ func (s *story) expectNoneListed() {
 	s.t.Helper()
 	listings := s.listings()
 	s.expect(len(listings) == 0, "%d shards still list a dead instance", len(listings))
+}
+
+// expectNoneHeard wants each dead lease to be marked or gone, with no warning. While a node is absent, that is all that is on time.
+func (s *story) expectNoneHeard(listings ...*api.Response) {
+	s.t.Helper()
+	for _, l := range listings {
+		s.expect(!l.ExpiryHeld, "a look-up warns of %q", l.ExpiryHeldReason)
+		for _, in := range s.instancesOf(l) {
+			s.expect(in.Unheard, "%v is listed as heard", in)
+		}
+	}
+}
+
+// expectLapsed is expectNoneHeard for the billing service.
+func (s *story) expectLapsed() {
+	s.t.Helper()
+	s.expectNoneHeard(s.client.LookupWith(s.ShardOf(billing), &api.Lookup{Filter: sim.Service(billing), IncludeUnheard: true}).Must().Response)
 }
 
 // expectHeld wants no lease to have expired, and each listing to give this reason.
@@ -94,7 +110,7 @@ func (s *story) countExpiries() (count int) {
 	return count
 }
 
-func TestDrainedNodesThatAreStoppedDoNotDelayExpiry(t *testing.T) {
+func TestDrainedNodesThatAreStoppedDelayNoMarkAndNoExpiryOnceRemoved(t *testing.T) {
 	s := begin(t, sim.Config{Shards: 3})
 	old := slices.Clone(s.Nodes)
 	for range 3 {
@@ -110,6 +126,11 @@ func TestDrainedNodesThatAreStoppedDoNotDelayExpiry(t *testing.T) {
 		n.Stop()
 	}
 	s.abandonLeases(ttl)
+	s.Run(ttl + time.Second)
+	s.expectNoneHeard(s.listings()...)
+	for _, n := range old {
+		s.remove(n)
+	}
 	s.Run(ttl + time.Second)
 	s.expectNoneListed()
 }
@@ -157,13 +178,13 @@ func (s *story) crashLeadersZone() {
 	}
 }
 
-func TestLosingOneZoneOfThreeDoesNotStopExpiry(t *testing.T) {
+func TestLosingOneZoneOfThreeDelaysNoMark(t *testing.T) {
 	s := beginInZones(t, node.Tuning{})
 	s.crashLeadersZone()
-	s.Run(timing.PartitionSpread + 2*time.Second) // Leases that fall silent with the zone, or soon after, are held.
+	s.Run(longAfter + 2*time.Second)
 	s.abandonLeases(ttl)
 	s.Run(ttl + time.Second)
-	s.expectNoneListed()
+	s.expectNoneHeard(s.listings()...)
 }
 
 // Nothing tells the two that are left from a rack that is cut off, however long they wait.
@@ -184,6 +205,8 @@ func TestHalfOfTheNodesDelayExpiryUntilOneIsRemoved(t *testing.T) {
 
 	s.remove(gone[0])
 	s.Run(ttl + time.Second)
+	s.expectNoneHeard(s.listings()...)
+	s.Run(awayAfter + ttl) // The other node is still absent.
 	s.expectNoneListed()
 }
 
@@ -203,6 +226,8 @@ func TestHalfOfTheNodesWithTheVotersDelayExpiryUntilOneIsBack(t *testing.T) {
 
 	gone[0].Start()
 	s.Run(ttl + time.Second)
+	s.expectNoneHeard(s.listings()...)
+	s.Run(awayAfter + ttl) // The other node is still absent.
 	s.expectNoneListed()
 }
 

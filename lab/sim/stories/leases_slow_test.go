@@ -14,13 +14,14 @@ import (
 
 func TestTimersFromTwoEpochsAgoAreNotAdopted(t *testing.T) {
 	const ttl, awayAfter = 10 * time.Second, 20 * time.Second
-	for name, held := range map[string]time.Duration{"the killed writer is back": 0, "it stays down": awayAfter} {
+	for name, held := range map[string]time.Duration{"the killed writer is back": 0, "it stays down": ttl/2 + awayAfter} {
 		t.Run(name, func(t *testing.T) {
 			s := beginApart(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
 			registration := s.client.Register(billing, "a", ttl).Must()
 			s.Run(ttl / 2)
 			timers := s.Hold(func(m sim.Message) bool { return len(m.Timers) > 0 })
-			s.Writer(0).Stop()
+			stopped := s.Writer(0)
+			stopped.Stop()
 			timers.Wait()
 			timers.Discard()
 
@@ -39,6 +40,7 @@ func TestTimersFromTwoEpochsAgoAreNotAdopted(t *testing.T) {
 			s.Deliver(late)
 			s.Run(10 * time.Millisecond)
 			s.expect(s.Reached[string(coverage.TimersAdopted)] == adopted, "the timers were adopted")
+			stopped.Start()
 			took := s.untilGone(billing)
 			s.expect(took > held+ttl-time.Second && took < held+ttl+time.Second, "it lived %v after its renewal", took)
 		})

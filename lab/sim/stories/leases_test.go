@@ -164,7 +164,10 @@ func TestANewWriterDoesNotCountFromAnOldRenewal(t *testing.T) {
 			n.Crash()
 			s.After(time.Second, n.Start) // While it is down, the lease is held.
 		},
-		"handover": func(_ *story, n *sim.Node) { n.Terminate() },
+		"handover": func(s *story, n *sim.Node) {
+			n.Terminate()
+			s.After(2*time.Second, n.Start)
+		},
 	}
 	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {
@@ -194,7 +197,8 @@ func TestALeaseThatANewWriterNeverHearsIsHeldOnlyForAwayAfter(t *testing.T) {
 	s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
 	s.expectUnheard(api.HoldAbsentNode, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
 	took := ttl + 2*time.Second + s.untilGone(billing)
-	s.expect(took > awayAfter+ttl-100*time.Millisecond && took < awayAfter+ttl+2*time.Second, "it lived %v after its renewal", took)
+	const bound = ttl/2 + awayAfter + ttl // It is held from its first missed renewal, and then gets its grace.
+	s.expect(took > bound-100*time.Millisecond && took < bound+2*time.Second, "it lived %v after its renewal", took)
 }
 
 func TestRollingRestartsDoNotKeepTheDeadAlive(t *testing.T) {

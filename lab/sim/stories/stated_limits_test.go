@@ -74,7 +74,8 @@ func loseTheTimers(t *testing.T, replace func(writer *sim.Node)) {
 	const ttl = 10 * time.Second
 	s := begin(t, sim.Config{})
 	writer := s.Writer(0)
-	s.client.Register(billing, "dead", ttl).Must()
+	dead := &api.Instance{Service: billing, Instance: "dead", TtlMs: uint32(ttl.Milliseconds()), LingerMs: new(uint32(0))} // No absent node holds it.
+	s.client.Write(&api.Write{Name: billing, Register: dead}).Must()
 	s.Run(ttl / 2)
 	lost := false
 	s.Drop(func(m sim.Message) bool {

@@ -204,17 +204,17 @@ func TestANodeThatThawsHoldsNoLeaseThatWasHeardWithoutIt(t *testing.T) {
 	}
 }
 
-func TestALongWaitAfterAThawHoldsNoLeaseThatWasHeardWithoutThatNode(t *testing.T) {
+func TestALongWaitAfterAThawDelaysNoMark(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
 	_, frozen, _ := s.cast()
 	frozen.Pause()
-	s.Run(timing.PartitionSpread + 2*ttl)
+	s.Run(longAfter + 2*ttl)
 	s.client.Register(billing, "dead", ttl).Must()
 	s.Run(ttl * 5 / 8)
 	s.Drop(all(to(frozen), tokenAnswers))
 	frozen.Resume()
 	s.Run(ttl*3/8 + time.Second)
-	s.expect(s.countExpiries() == 1, "the lease was held")
+	s.expectLapsed()
 }
 
 // The node runs long enough to be heard, and too briefly to open a new channel for its holder's renewals.
