@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -24,9 +23,11 @@ type countedShard struct {
 
 func (s *countedShard) Applied() record.Offset { return record.Offset(len(s.sizes)) }
 
+func (s *countedShard) RemovedAt(string) time.Duration { return 0 }
+
 func (s *countedShard) TimeOfDay() time.Time { return time.Time{} }
 
-func (s *countedShard) UsedFrom(_ string, from record.Offset) (bytes uint64, known bool) {
+func (s *countedShard) UsedFrom(_ string, from record.Offset, _ bool) (bytes uint64, known bool) {
 	for _, size := range s.sizes[from:] {
 		bytes += size
 	}
@@ -61,8 +62,6 @@ func (v *shardView) Serving() bool { return v.serving }
 type trouble struct {
 	// With blinks, a shard now and then doesn't serve for a sweep, so that its writer begins its survey again.
 	blinks bool
-	// With noRounds, the writers know of none, like those of cluster version 2.
-	noRounds bool
 }
 
 // keptByATrim fills a namespace past its quota within a few seconds, and returns what its writers then leave.
@@ -108,21 +107,17 @@ func keptByATrim(random *rand.Rand, quota, full uint64, with trouble) (kept uint
 			meters[w].Follow(m, now)
 			views[w][count-writers+w].(*shardView).serving = !with.blinks || i > 600 || random.IntN(10) > 0
 			if report := meters[w].Sweep(now, m, views[w]); report != nil {
-				report.InRounds = !with.noRounds
 				l.Hear(now, shardmap.NodeID(w+1), report)
 			}
 		}
 		if random.IntN(ticksPerSweep) == 0 {
 			l.Answer(now, m, func(to shardmap.NodeID, totals *peer.UseTotals) {
-				if with.noRounds {
-					totals.Totals[0].Round = 0
-				}
 				apply(shardmap.Command{Trims: meters[to-1].Hear(now, totals, m, views[to-1])})
 			})
 		}
 	}
 	for id, s := range shards {
-		bytes, _ := s.UsedFrom("", m.Shards[id].AgedIn(0))
+		bytes, _ := s.UsedFrom("", m.Shards[id].AgedIn(0), false)
 		kept += bytes
 	}
 	return kept
@@ -149,7 +144,7 @@ func TestRoundingDoesNotAddUpOverTheAnswersOfARound(t *testing.T) {
 				s.sizes = append(s.sizes, 1+random.Uint64N(100))
 			}
 			cuts := s.CountExactly("", record.Range{To: history.Unbounded}).Cuts
-			l := shardLadder{ladder{0, cuts[0].Bytes}, part{shard: record.ShardID(id)}, cuts}
+			l := shardLadder{ladder{0, cuts[0].Bytes}, part{shard: record.ShardID(id)}, cuts, 0}
 			a.survey.ladders, a.survey.sum = append(a.survey.ladders, l), a.survey.sum.add(l.ladder)
 			whole[id], shards = s, append(shards, &shardView{s, true})
 		}
@@ -159,7 +154,7 @@ func TestRoundingDoesNotAddUpOverTheAnswersOfARound(t *testing.T) {
 		a.decideTrims(keep, shards)
 		var kept uint64
 		for id, s := range whole {
-			bytes, _ := s.UsedFrom("", a.decided[part{shard: record.ShardID(id)}])
+			bytes, _ := s.UsedFrom("", a.decided[part{shard: record.ShardID(id)}], false)
 			kept += bytes
 		}
 		if want := a.survey.sum.at(keep); kept < want {
@@ -174,18 +169,6 @@ func TestEveryWriterTakesItsPartOfATrim(t *testing.T) {
 		// A write has at most 0.75%. Each writer may round up by one, and one more may follow the round's start.
 		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, quota+1, trouble{}); kept > quota/16*15+4*quota/400*3 {
 			t.Errorf("with seed %d, a trim left %d bytes of a quota of %d", seed, kept, quota)
-		}
-	}
-}
-
-func TestWritersWithoutRoundsLeaveFifteenSixteenths(t *testing.T) {
-	if knownbug.Expect(t, "quota-trims-too-much-during-an-upgrade", "a trim left too little") {
-		return
-	}
-	const quota = 4_000_000
-	for seed := range uint64(200) {
-		if kept := keptByATrim(rand.New(rand.NewPCG(seed, 0)), quota, quota/100*102, trouble{noRounds: true}); kept < quota/16*15 {
-			t.Fatalf("with seed %d, a trim left too little: %d bytes of a quota of %d", seed, kept, quota)
 		}
 	}
 }
