@@ -477,7 +477,7 @@ var All = append([]Mutant{
 		{"protocol/node/tokens.go", "command.Introduce = m.Unintroduced()", ""},
 	}},
 	{"22j", "a revocation forgets a removed node that others still count", []Edit{
-		{"protocol/node/authority.go", "(len(list)+removed+1)/2", "(len(list)+0*removed+1)/2"},
+		{"protocol/node/authority.go", "(len(list) + removed + 1) / 2", "(len(list) + 0*removed + 1) / 2"},
 	}},
 	{"22k", "a revocation doesn't wait for a removed node", []Edit{
 		{"protocol/node/authority.go", "len(m.Gone) == 0", "true"},
