@@ -489,7 +489,7 @@ var All = append([]Mutant{
 		{"protocol/node/authority.go", "a.backedAt+timing.VoterTrust", "timing.Forever"},
 	}},
 	{"22o", "a removal of most members doesn't wait for their right to accept tokens", []Edit{
-		{"protocol/node/introductions.go", "now + timing.VoterWait", "now"},
+		{"protocol/node/introductions.go", "now + timing.VoterWait", "now + 0*timing.VoterWait"},
 	}},
 	{"22m", "a token's expiry ends those that it made", []Edit{
 		{"protocol/node/expiry.go", "access.KeepDescendants", "access.RevokeDescendants"},

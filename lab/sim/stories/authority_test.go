@@ -238,6 +238,12 @@ func TestANodeThatStartsOrJoinsHoldsNoLease(t *testing.T) {
 func TestMembersThatAreCutOffJustAfterTheFirstTokenMissNoRevocation(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 5})
 	larger := s.Others(s.Leader(), slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == s.Leader() })[0])
+	s.Drop(func(m sim.Message) bool { // Heartbeats would tell the leader which map they have.
+		if slices.Contains(larger, m.From) && m.To == s.Leader() {
+			m.Heartbeat = nil
+		}
+		return false
+	})
 	s.ProposeTokens(access.Change{Create: &access.Token{Serial: revokedAdmin, Name: "revoked"}})
 	s.ProposeTokens(access.Change{Create: &access.Token{Serial: liveAdmin, Name: "live"}})
 	s.ProposeTokens(access.Change{Revoke: revokedAdmin})
