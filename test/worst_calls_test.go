@@ -20,8 +20,8 @@ func worstRequests() map[string]proto.Message {
 	lease := &api.LeaseRequest{Service: "app/service", Instance: "none", Incarnation: 1}
 	registration := &api.Registration{Service: "app/other", Instance: "a", Incarnation: 1, Endpoint: long}
 	everyService := &api.DiscoverRequest{Source: &api.DiscoverRequest_Prefix{Prefix: "app/"}}
-	fence := &api.FenceRequest{Guards: &api.FenceRequest_Stream{Stream: "app/fenced"}, Fence: &api.FencingToken{Lock: "app/lock", Token: 1}}
-	parked := &api.ParkedRequest{Group: "app/idle"}
+	fence := &api.FenceRequest{Guards: &api.FenceRequest_Stream{Stream: "app/fenced"}, Fence: &api.FencingToken{Lock: "app/lock", Token: 1}, Force: true}
+	parked := &api.ParkedRequest{Group: "app/idle", Force: true}
 	return map[string]proto.Message{
 		"Append":         large,
 		"AppendPipeline": &api.AppendManyRequest{Appends: slices.Repeat([]*api.AppendRequest{{Stream: "app/ "}}, api.MaxManyRequests)},
@@ -29,7 +29,7 @@ func worstRequests() map[string]proto.Message {
 		"ReadLast":       &api.ReadLastRequest{Stream: "app/large/0", Count: 1000},
 		"ListStreams":    &api.ListStreamsRequest{Prefix: "app/", Limit: api.MaxListedStreams},
 		"TrimStream":     &api.TrimStreamRequest{Stream: "app/refused", Before: long},
-		"DeleteStream":   &api.DeleteStreamRequest{Stream: "app/deleted"},
+		"DeleteStream":   &api.DeleteStreamRequest{Stream: "app/deleted", Force: true},
 		"Watch":          &api.WatchRequest{Source: &api.WatchRequest_Streams{Streams: "app/"}, Since: "oldest"},
 		"Register":       &api.RegisterRequest{Registration: registration, IfAbsent: true},
 		"Renew":          lease,
@@ -58,13 +58,13 @@ func worstRequests() map[string]proto.Message {
 		"Acknowledge":    &api.AcknowledgeRequest{Member: "app/busy#none", Ids: make([]uint64, 30<<10)},
 		"Groups":         &api.GroupsRequest{Source: &api.GroupsRequest_Prefix{Prefix: "app/"}},
 		"CreateGroup":    &api.Group{Group: "app/idle", Streams: new("app/small/"), From: "now"},
-		"UpdateGroup":    &api.Group{Group: "app/idle", ParkAfter: 1},
-		"ResetGroup":     &api.Group{Group: "app/idle", From: "now"},
+		"UpdateGroup":    &api.Group{Group: "app/idle", ParkAfter: 1, Force: true},
+		"ResetGroup":     &api.Group{Group: "app/idle", From: "now", Force: true},
 		"DeleteGroup":    &api.Group{Group: "app/crowded"},
 		"Parked":         parked,
 		"RetryParked":    parked,
 		"DiscardParked":  parked,
-		"SetNamespace":   &api.SetNamespaceRequest{Prefix: "other/", Rate: new(uint64(1))},
+		"SetNamespace":   &api.SetNamespaceRequest{Prefix: "other/", Rate: new(uint64(1)), Force: true},
 		"Namespaces":     &api.NamespacesRequest{},
 		"Mark":           &api.MarkRequest{},
 		"Status":         &api.StatusRequest{Shards: true},
