@@ -1954,8 +1954,7 @@ type Scan struct {
 	MaxStalenessUs uint64 `protobuf:"varint,6,opt,name=max_staleness_us,json=maxStalenessUs,proto3" json:"max_staleness_us,omitempty"`
 	// Without this, unsure records count as part of the loss that follows them.
 	IncludeUnsure bool `protobuf:"varint,7,opt,name=include_unsure,json=includeUnsure,proto3" json:"include_unsure,omitempty"`
-	// The client knows of entries' times and headers. Once events have those, any other is refused
-	// a whole shard with its unsure records, which is how a backup reads.
+	// Must be set. Clients before release 0.3.0 leave it out, and are refused.
 	KnowsHeaders bool `protobuf:"varint,8,opt,name=knows_headers,json=knowsHeaders,proto3" json:"knows_headers,omitempty"`
 	// With SHARD: leave out the events that are trimmed or deleted, even if they have yet to be purged.
 	SkipTrimmed bool `protobuf:"varint,40,opt,name=skip_trimmed,json=skipTrimmed,proto3" json:"skip_trimmed,omitempty"`
@@ -2091,7 +2090,7 @@ type Subscribe struct {
 	Credit uint32 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
 	// As in Scan, but the subscription then begins with a resync.
 	History *uint64 `protobuf:"fixed64,200,opt,name=history,proto3,oneof" json:"history,omitempty"`
-	// Credit is spent on entries' headers too. Clients from before there were headers don't count them.
+	// Must be set, as Scan.knows_headers. Credit is spent on entries' headers too.
 	CountsHeaders bool `protobuf:"varint,8,opt,name=counts_headers,json=countsHeaders,proto3" json:"counts_headers,omitempty"`
 	// For a filter by prefix: the shards to follow at this node, in place of the request's shard and
 	// epoch, and of from and history. They are in order of shard, and at most MaxParts.

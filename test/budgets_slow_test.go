@@ -97,7 +97,7 @@ func TestACallerIsChargedForWhatItMakesANodeHold(t *testing.T) {
 		check(t, err)
 		var burst []byte
 		for id := range uint64(scans) {
-			scan := &api.Scan{Filter: &api.Filter{Kind: api.Filter_STREAM, Name: name}}
+			scan := &api.Scan{Filter: &api.Filter{Kind: api.Filter_STREAM, Name: name}, KnowsHeaders: true}
 			burst = frame.AppendMessage(burst, &api.Request{Id: id + 2, Shard: shard, Scan: scan})
 		}
 		conn := c.session(writer.Addr, c.token("scans", readsApp))

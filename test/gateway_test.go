@@ -196,8 +196,8 @@ func malformedSession(t *testing.T, conn *grpc.ClientConn) {
 		{Shard: api.ShardOf("s", shards), Write: &api.Write{Producer: 1, Sequence: 1, Floor: 1, Name: "s", Events: [][]byte{make([]byte, api.DefaultMaxEventBytes+1)}}},
 		{Renew: &api.Renew{}},
 		{Lookup: &api.Lookup{}},
-		{Scan: &api.Scan{Filter: &api.Filter{Kind: 99}}},
-		{Subscribe: &api.Subscribe{Filter: &api.Filter{Kind: api.Filter_CURSOR}}},
+		{Scan: &api.Scan{Filter: &api.Filter{Kind: 99}, KnowsHeaders: true}},
+		{Subscribe: &api.Subscribe{Filter: &api.Filter{Kind: api.Filter_CURSOR}, CountsHeaders: true}},
 		{Admin: &api.Admin{}},
 	} {
 		request.Id = uint64(i + 2)

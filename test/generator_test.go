@@ -210,10 +210,12 @@ func (g *generator) request(producer uint64) *api.Request {
 	case 7, 8:
 		r.Scan = new(api.Scan)
 		g.fill(r.Scan.ProtoReflect(), 0.5)
+		r.Scan.KnowsHeaders = true
 		r.Scan.Filter = pick(g, filter, &api.Filter{Kind: api.Filter_STREAM, Name: name})
 	case 9:
 		r.Subscribe = new(api.Subscribe)
 		g.fill(r.Subscribe.ProtoReflect(), 0.7)
+		r.Subscribe.CountsHeaders = true
 		r.Subscribe.Filter = filter
 	case 10:
 		r.Credit, r.Cancel = uint32(g.number()), g.IntN(2) == 0

@@ -153,7 +153,7 @@ func (c secureCluster) otherThan(addr string) string {
 
 // forwardedWatch returns a request to watch the stream app/s at another node.
 func forwardedWatch(id uint64, to string) *api.Request {
-	subscribe := &api.Subscribe{Filter: &api.Filter{Kind: api.Filter_STREAM, Name: "app/s"}, Credit: 1 << 20}
+	subscribe := &api.Subscribe{Filter: &api.Filter{Kind: api.Filter_STREAM, Name: "app/s"}, Credit: 1 << 20, CountsHeaders: true}
 	return &api.Request{Id: id, Shard: api.ShardOf("app/s", shards), To: to, Subscribe: subscribe}
 }
 

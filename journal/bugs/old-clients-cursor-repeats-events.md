@@ -1,11 +1,13 @@
 # After a move or a recovery, a cursor from a b18acb5 client gives newer clients a resync and repeated events
 
-**Open.** Rank 164: After a move or a recovery, a cursor from a b18acb5 client gives newer clients a resync and repeated events.
-
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/old-clients-cursor-repeats-events.py).
+An independent check of every promise showed it on real nodes: a cursor that b18acb5's `tideline read` had printed after a move gave the new `tideline watch` a resync, and two events again.
 
 **Cause.** Such a cursor names no history.
 
-**No fix.** After a move, its bytes are those of a cursor that the old machines gave for another event at that offset. To go on from it would skip events in silence for that reader, where the resync only repeats some and says so. Upgrade the clients before a move.
+**Why the cursor can't be mended.** After a move, its bytes are those of a cursor that the old machines gave for another event at that offset. To go on from it would skip events in silence for that reader, where the resync only repeats some and says so.
 
-**Test.** `make test-open BUGS=old-clients-cursor-repeats-events` expects the script to fail.
+**Fix.** Nodes refuse that client's reads and watches, and say which client to build with. The code that served it is deleted: free credit for headers, a resync in place of each deletion, and the guard against its backups.
+
+**What can't be refused.** The plan was to refuse its sessions. But its Hello has the same fields and version as that of 5a5ee95c, whose clients must keep working, and so have its writes. They are still served. A cursor that such a client makes from an acknowledgement, like one that was stored earlier, still gets the explicit resync after a move or a recovery.
+
+**Test.** `TestAClientFromBeforeHeadersIsRefusedItsReadsAndWatches`.

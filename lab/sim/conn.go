@@ -80,13 +80,19 @@ func (c *Cluster) ChangeTokens(change access.Change, absent ...*Node) {
 	})
 }
 
-// Send gives r an id and sends it. It doesn't wait.
+// Send gives r an id and the flags that every client sets, and sends it. It doesn't wait.
 func (conn *Conn) Send(r *api.Request) *Call {
 	c := conn.link.cluster
 	r.Id = uint64(len(conn.calls) + 1)
 	conn.calls[r.Id] = &Call{cluster: c}
 	if r.Write != nil {
 		c.checker.Called(0, r.Write)
+	}
+	if r.Scan != nil {
+		r.Scan.KnowsHeaders = true
+	}
+	if r.Subscribe != nil {
+		r.Subscribe.CountsHeaders = true
 	}
 	conn.link.request(r)
 	return conn.calls[r.Id]

@@ -1,5 +1,4 @@
-// Package released checks that today's program opens what released versions wrote, and
-// serves the programs that were built with their client.
+// Package released checks that today's program opens what released versions wrote.
 //
 // Each zip file in testdata is a cluster's data directories or a backup, with a Manifest
 // of what the version that wrote it read back. make-fixtures.sh made them. It compiles

@@ -131,12 +131,12 @@ func Describe(out *api.Entry, e record.Entry, name string) *api.Entry {
 	return out
 }
 
-// Cost returns the api.Entry's Cost, and how much of that is for its headers.
-func (e *Entry) Cost() (cost, headers int) {
+// Cost returns the api.Entry's Cost.
+func (e *Entry) Cost() int {
 	described := api.Entry{Name: borrowString(e.Record.Name()), Data: e.Record.Data()}
 	if e.Record.Kind() == record.Deleted {
 		described.Data = nil
 	}
 	described.Headers, _ = e.Record.Fields().Get(record.TagHeaders)
-	return described.Cost(), len(described.Headers)
+	return described.Cost()
 }

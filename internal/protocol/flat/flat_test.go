@@ -105,7 +105,7 @@ func FuzzAnswers(f *testing.F) {
 			}
 		}
 		converted := delivery.Response().Entries[0]
-		if cost, _ := delivery.Entries[0].Cost(); cost != converted.Cost() {
+		if cost := delivery.Entries[0].Cost(); cost != converted.Cost() {
 			t.Errorf("the entry costs %d, and its client gives back %d", cost, converted.Cost())
 		}
 		if clear(event); converted.Name != name || !bytes.Equal(converted.Data, data) || !bytes.Equal(converted.Headers, headers) {

@@ -53,10 +53,6 @@ func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint6
 
 func (s *shard) scan(session *Session, r *api.Request) {
 	s.node.served.scans++
-	if s.isOutdatedBackup(r.Scan) {
-		session.fail(r, api.Code_INVALID, "a backup by this release of the client would leave out the events' times and headers, and the fences: upgrade it")
-		return
-	}
 	maxStalenessUs := r.Scan.MaxStalenessUs
 	if record.Offset(max(r.Scan.GetFrom(), r.Scan.GetTo())) > s.Applied() {
 		maxStalenessUs = 0 // The client has seen more than this node has.
@@ -74,13 +70,6 @@ func (s *shard) scan(session *Session, r *api.Request) {
 			s.readPage(session, r)
 		}
 	})
-}
-
-// isOutdatedBackup reports whether a scan may be part of a backup that would pass for complete, though
-// its client drops the fields that it doesn't know.
-func (s *shard) isOutdatedBackup(m *api.Scan) bool {
-	return !m.KnowsHeaders && m.IncludeUnsure && m.Filter.GetKind() == api.Filter_SHARD &&
-		s.node.host.Map.ClusterVersion() >= api.ClusterVersionHeaders
 }
 
 // withinLog refuses a cursor that is beyond the end of a state known to be current.

@@ -94,12 +94,11 @@ func (s *shard) leaveOutRemoved(m *api.Scan, q record.Query, page *record.Page) 
 		thinned = min(highest, max(q.Start(), page.Next))
 	}
 	page.Entries = slices.DeleteFunc(page.Entries, func(e record.Entry) bool {
-		kind := e.Record.Kind()
-		removed := kind == record.Removed || m.SkipTrimmed && s.isTrimmed(e)
+		removed := e.Record.Kind() == record.Removed || m.SkipTrimmed && s.isTrimmed(e)
 		if removed {
 			thinned = max(thinned, e.Offset+1)
 		}
-		return removed || kind == record.Deleted && !m.KnowsHeaders
+		return removed
 	})
 	return thinned
 }

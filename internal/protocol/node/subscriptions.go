@@ -122,9 +122,6 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 			} else {
 				sub.Start(m.From)
 			}
-			if !m.CountsHeaders {
-				sub.ChargeNoHeaders()
-			}
 			session.subscribed(r.Id, sub)
 		}
 	})

@@ -35,6 +35,11 @@ func Authorize(rights *access.Rights, r *api.Request) error {
 	return rights.Order(r)
 }
 
+// errOldClient is for a client that would drop headers and deletions, and make cursors that name no history.
+// Its Hello is like any other's, so only a read or a watch shows its age.
+var errOldClient = errors.New("this program was built with the Go client of Tideline 0.2.0 or earlier, whose reads and watches are no longer served:" +
+	" rebuild it with the client of 0.4.0 or later, or use a newer `tideline` command")
+
 // Check says what is wrong with a request about a shard. Whatever passes is
 // safe for the rest of the node to act on.
 func Check(r *api.Request, m *shardmap.Map) error {
@@ -46,6 +51,8 @@ func Check(r *api.Request, m *shardmap.Map) error {
 		return errors.New("a request must ask for exactly one thing")
 	case op == nil:
 		return unknown(r)
+	case r.Scan != nil && !r.Scan.KnowsHeaders, r.Subscribe != nil && !r.Subscribe.CountsHeaders:
+		return errOldClient
 	case op.Since > m.ClusterVersion():
 		return fmt.Errorf("to %s needs cluster version %d: upgrade every node, and run `tideline upgrade finish`", op.Name, op.Since)
 	case len(r.Subscribe.GetParts()) > api.MaxParts:

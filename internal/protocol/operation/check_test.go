@@ -55,3 +55,20 @@ func TestARequestForTwoOperationsIsInvalid(t *testing.T) {
 		}
 	}
 }
+
+// Such a client would make cursors that name no history, and backups without headers.
+func TestAClientFromBeforeHeadersIsRefusedItsReadsAndWatches(t *testing.T) {
+	m := &shardmap.Map{Shards: make([]*shardmap.Shard, 1)}
+	for _, filter := range []*api.Filter{{Kind: api.Filter_STREAM, Name: "orders"}, {Kind: api.Filter_SHARD}} {
+		for current, want := range map[bool]error{false: errOldClient, true: nil} {
+			for _, r := range []*api.Request{
+				{Scan: &api.Scan{Filter: filter, KnowsHeaders: current}},
+				{Subscribe: &api.Subscribe{Filter: filter, CountsHeaders: current}},
+			} {
+				if err := Check(r, m); err != want {
+					t.Errorf("%v gave %v, want %v", r, err, want)
+				}
+			}
+		}
+	}
+}

@@ -129,7 +129,7 @@ func (w *Watches) reschedule(s *Subscription) {
 func (s *Subscription) deliver(p *page) {
 	stubs := p.stubs
 	p, missed := s.certainPart(p)
-	entries, next, cost, atDeletion := p.from(s)
+	entries, next, cost := p.from(s)
 	s.next, s.credit.left, s.lastPage = next, s.credit.left-cost, cost
 	if len(entries) > 0 {
 		s.conn.Send(&api.Response{Id: s.id, Entries: entries, Next: uint64(s.next)})
@@ -137,9 +137,7 @@ func (s *Subscription) deliver(p *page) {
 			s.excused.Purged = s.purgedAtResync
 		}
 	}
-	if atDeletion {
-		s.resync(s.next + 1)
-	} else if missed && s.next == p.To {
+	if missed && s.next == p.To {
 		s.excuseStrays(stubs)
 		s.resyncPast(s.next)
 	} else if s.credit.left > 0 && s.next == s.hub.log.Applied() {

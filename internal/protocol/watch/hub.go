@@ -81,7 +81,7 @@ func (h *Hub) Publish(e record.Entry) {
 			}
 			if entry.Entry == nil {
 				entry.Entry = h.watches.Slabs.Entries.New(flat.Entry{Entry: e})
-				entry.cost, entry.headerBytes = entry.Cost()
+				entry.cost = entry.Cost()
 			}
 			h.offer(a, entry)
 		}
@@ -117,7 +117,7 @@ func (h *Hub) Unwatched() bool { return h.live.size == 0 }
 // A published record is one that is being offered to subscriptions.
 type published struct {
 	*flat.Entry
-	cost, headerBytes int
+	cost int
 }
 
 func (h *Hub) offer(a *audience, e published) {

@@ -45,17 +45,17 @@ func (p *page) isCurrent() bool {
 }
 
 // from returns the entries that s is to get next, as far as its credit goes, with the
-// offset after them and their cost. atDeletion says that they end at one which s can't be sent.
-func (p *page) from(s *Subscription) (entries []*api.Entry, next record.Offset, cost int, atDeletion bool) {
+// offset after them and their cost.
+func (p *page) from(s *Subscription) (entries []*api.Entry, next record.Offset, cost int) {
 	first, _ := slices.BinarySearchFunc(p.entries, uint64(s.next), func(e *api.Entry, at uint64) int { return cmp.Compare(e.Offset, at) })
 	entries = p.entries[first:]
 	for i, e := range entries {
-		if atDeletion = s.freeHeaders && e.Kind == api.Entry_DELETED; atDeletion || cost >= s.credit.left {
-			return entries[:i], record.Offset(e.Offset), cost, atDeletion
+		if cost >= s.credit.left {
+			return entries[:i], record.Offset(e.Offset), cost
 		}
-		cost += s.cost(e)
+		cost += e.Cost()
 	}
-	return entries, p.To, cost, false
+	return entries, p.To, cost
 }
 
 // recentPages is the last pages that were read. The busiest streams also have the

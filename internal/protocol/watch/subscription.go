@@ -37,8 +37,6 @@ type Subscription struct {
 	Options
 	hub  *Hub
 	conn Conn
-	// freeHeaders is set by ChargeNoHeaders.
-	freeHeaders bool
 	// unbatched is set by Unbatch.
 	unbatched bool
 	// suspender is conn, if that is one.
@@ -191,10 +189,6 @@ func (s *Subscription) offer(e published) {
 		s.offerToSubset(e)
 		return
 	}
-	if s.freeHeaders && e.Record.Kind() == record.Deleted {
-		s.fallBehindAt(e.Offset)
-		return
-	}
 	if s.credit.left <= 0 || !s.offered && s.suspender != nil && s.suspender.Suspended() || !s.payer.spend(s) {
 		s.fallBehindAt(e.Offset)
 		return
@@ -207,29 +201,15 @@ func (s *Subscription) offer(e published) {
 		s.batch = s.fewEntries[:0]
 	}
 	s.batch, s.next = append(s.batch, e.Entry), e.Offset+1
-	if s.batchBytes += e.cost; s.freeHeaders {
-		e.cost -= e.headerBytes
-	}
+	s.batchBytes += e.cost
 	if s.credit.left -= e.cost; s.credit.left <= 0 || s.conn.Congested() {
 		s.hub.watches.tally(coverage.WatcherPaused)
 		s.fallBehind()
 	}
 }
 
-// ChargeNoHeaders is for a client from before there were headers. It gives no credit back
-// for them, so the subscription would otherwise run out of credit for good.
-// It doesn't know of deletions either, and gets a resync in place of each.
-func (s *Subscription) ChargeNoHeaders() { s.freeHeaders = true }
-
 // Unbatch has each turn's records sent in that turn. It is for a subscriber inside the node, whose messages cost nothing.
 func (s *Subscription) Unbatch() { s.unbatched = true }
-
-func (s *Subscription) cost(e *api.Entry) int {
-	if s.freeHeaders {
-		return e.Cost() - len(e.Headers)
-	}
-	return e.Cost()
-}
 
 func (s *Subscription) flush() { s.flushTo(s.cursor()) }
 

@@ -158,7 +158,7 @@ func (w *Watch) hasMissed() bool {
 }
 
 func (w *Watch) mayMiss(e *entry) bool {
-	return w.shards[w.shard].mayLack(w.filter, e) || w.beforeDeletions && e.Record.Kind() == record.Deleted
+	return w.shards[w.shard].mayLack(w.filter, e)
 }
 
 // skipsRetained reports whether a resync that goes on at next would pass a record that is not removed.

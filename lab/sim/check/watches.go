@@ -24,8 +24,6 @@ type Watch struct {
 	cursor  uint64
 	// excused is how far the log had come at the last resync of a watch of several streams, which goes on without what was removed.
 	excused uint64
-	// beforeDeletions is set for a client of a release that had none. It gets a resync in place of each.
-	beforeDeletions bool
 	// Subset is set if the watcher follows only that. members is then its last snapshot.
 	Subset  *api.Arc
 	members [][]byte
@@ -98,7 +96,7 @@ func (w *Watch) Current() bool {
 func (x *Exchange) subscribed(s *api.Subscribe) {
 	if len(s.Parts) == 0 {
 		x.watches = []*Watch{x.checker.Watch(x.shard, s.Filter, s.From)}
-		x.watches[0].Subset, x.watches[0].beforeDeletions = s.Subset, !s.CountsHeaders
+		x.watches[0].Subset = s.Subset
 	}
 	for _, p := range s.Parts {
 		x.watches = append(x.watches, x.checker.Watch(record.ShardID(p.Shard), s.Filter, p.From))

@@ -95,23 +95,19 @@ func TestAGivenTimeStaysBetweenTheShardsLastAndNow(t *testing.T) {
 	}
 }
 
-func TestAWatcherFromBeforeHeadersKeepsItsCredit(t *testing.T) {
+func TestHeadersCountAgainstAWatchersCredit(t *testing.T) {
 	const events = 20
 	s := begin(t, sim.Config{})
 	for i := range uint64(events) {
 		s.expectCode(s.Dial(s.Writer(0)).Send(withHeaders(write(i+1, fmt.Sprint(i)), map[string]string{"k": strings.Repeat("v", 4000)})), api.Code_OK)
 	}
-	for i, want := range []int{events, 1} {
-		counts := i == 1
-		subscribe := &api.Subscribe{Filter: sim.Stream(orders), From: new(uint64), Credit: 2000, CountsHeaders: counts}
-		watch := s.Dial(s.Writer(0)).Send(&api.Request{Subscribe: subscribe})
-		s.Run(time.Second)
-		got := 0
-		for _, answer := range watch.Answers {
-			got += len(answer.Entries)
-		}
-		s.expect(got == want, "a watcher that counts headers (%t) got %d events, not %d", counts, got, want)
+	watch := s.Dial(s.Writer(0)).Send(&api.Request{Subscribe: &api.Subscribe{Filter: sim.Stream(orders), From: new(uint64), Credit: 2000}})
+	s.Run(time.Second)
+	got := 0
+	for _, answer := range watch.Answers {
+		got += len(answer.Entries)
 	}
+	s.expect(got == 1, "the watcher got %d events", got)
 }
 
 func TestALossSaysHowLateItsEventsCanHaveBeen(t *testing.T) {

@@ -27,14 +27,12 @@ now = time.monotonic
 sleep = time.sleep
 
 
-def main(f, before=None, limit=175):
-    """f returns whether the bug showed. before(folder) runs outside the namespaces, for builds."""
+def main(f, limit=175):
+    """f returns whether the bug showed."""
     if "REC_TMP" not in os.environ:
         d = tempfile.mkdtemp()
         os.chmod(d, 0o755)
         try:
-            if before:
-                before(d)
             rc = subprocess.run(
                 [
                     "unshare",
@@ -71,17 +69,6 @@ def main(f, before=None, limit=175):
         rc = 2
     sys.stdout.flush()
     os._exit(rc)
-
-
-def old_binary(d):
-    """b18acb5's binary: $OLD, or else it is built from the repository's history."""
-    if not os.environ.get("OLD"):
-        sh(
-            f"mkdir {d}/old && git archive b18acb5 | tar -xC {d}/old && cd {d}/old && go build -o ../tideline-old "
-            f"./cmd/tideline"
-        )
-        os.environ["OLD"] = d + "/tideline-old"
-    os.environ["OLD"] = os.path.abspath(os.environ["OLD"])
 
 
 def sh(c):
