@@ -29,6 +29,8 @@ const (
 	ClusterVersionCertain ClusterVersion = 3
 	// ClusterVersion4 has the records, commands and messages that release 0.4.0 doesn't know.
 	ClusterVersion4 ClusterVersion = 4
+	// OldestClusterVersion is the oldest at which this release serves. A node raises an older cluster to it.
+	OldestClusterVersion = ClusterVersionCertain
 	// NewestClusterVersion is the newest that this release knows, at which it founds a cluster.
 	NewestClusterVersion = ClusterVersion4
 )

@@ -164,7 +164,7 @@ func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, o LossOptio
 	} else if why := clockRefusal(status, now); why != "" {
 		return invalid("%s", why)
 	}
-	if err := checkKeepsDoubts(status); err != nil && len(losses) > 0 {
+	if err := checkReleases(status); err != nil {
 		return err
 	}
 	accept := &api.Admin{AcceptLoss: true, LocksOutwaited: o.LockTTL != 0, Losses: losses, UnixSeconds: now.Unix()}

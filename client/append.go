@@ -93,7 +93,7 @@ type AppendOptions struct {
 	Fence Fence
 	// Headers are stored with each of the events. api.MaxHeaders and api.MaxHeaderBytes limit them, and they
 	// count towards api.MaxBatchBytes for each event. A name has no spaces, control characters or "=",
-	// and a value is UTF-8. They are refused with ErrInvalid until the cluster is at version 2.
+	// and a value is UTF-8.
 	Headers map[string]string
 	// Time, unless it is nil, is for events that are copied from elsewhere, as by a restore. It is moved to no
 	// earlier than the shard's last event, and no later than now. The zero time stores them without one.

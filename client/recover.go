@@ -127,6 +127,9 @@ func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.Nod
 	refuse := func(format string, args ...any) (*api.Order, *api.NodeStatus, error) {
 		return nil, nil, fmt.Errorf("nothing was changed: %w", &clientcore.Error{Cause: ErrConflict, Detail: fmt.Sprintf(format, args...)})
 	}
+	if err := checkReleases(s); err != nil {
+		return nil, nil, err
+	}
 	newest = slices.MaxFunc(s.Nodes, func(a, b *api.NodeStatus) int {
 		return cmp.Or(cmp.Compare(a.MapVersion, b.MapVersion), cmp.Compare(a.SavedMapVersion, b.SavedMapVersion))
 	})
@@ -152,8 +155,6 @@ func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.Nod
 		}
 		own := findMember(n.Members, n.Address)
 		switch {
-		case n.NewestClusterVersion < uint32(api.ClusterVersionCertain):
-			return refuse("%s runs an older release, which would obey unsure deletions and stale retention: start it with this one", n.Address)
 		case own == nil:
 		case n.Cluster != newest.Cluster || n.History != newest.History:
 			return refuse("%s and %s are not of one cluster and history: stop one of them, or take it out of --addr", n.Address, newest.Address)
@@ -177,17 +178,4 @@ func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.Nod
 		}
 	}
 	return order, newest, nil
-}
-
-// checkKeepsDoubts refuses a loss in a cluster that can't yet put state in doubt. A node of an older release would accept it.
-func checkKeepsDoubts(s Status) error {
-	var version uint32
-	for _, n := range s.Nodes {
-		version = max(version, n.ClusterVersion)
-	}
-	hasMap := slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.MapVersion != 0 })
-	if hasMap && version < uint32(api.ClusterVersionCertain) {
-		return invalid("%s", api.LossNeedsUpgrade)
-	}
-	return nil
 }

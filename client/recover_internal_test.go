@@ -8,7 +8,7 @@ import (
 )
 
 func TestARecoveryIsRefusedBesideAnOlderRelease(t *testing.T) {
-	for version, want := range map[api.ClusterVersion]error{api.ClusterVersionHeaders: ErrConflict, api.ClusterVersionCertain: nil} {
+	for version, want := range map[api.ClusterVersion]error{api.ClusterVersionHeaders: ErrInvalid, api.ClusterVersionCertain: nil} {
 		members := []*api.MemberStatus{{Address: "a", Id: 1}, {Address: "b", Id: 2}, {Address: "c", Id: 3}, {Address: "d", Id: 4}}
 		status := Status{Nodes: []*api.NodeStatus{
 			{Address: "a", MapVersion: 2, Members: members, NewestClusterVersion: uint32(api.ClusterVersionCertain)},
@@ -16,14 +16,6 @@ func TestARecoveryIsRefusedBesideAnOlderRelease(t *testing.T) {
 		}}
 		if _, _, err := planRecovery(status, RecoverOptions{Lost: []string{"c", "d"}}); !errors.Is(err, want) {
 			t.Errorf("beside a node that knows version %d: %v", version, err)
-		}
-	}
-}
-
-func TestALossIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
-	for version, want := range map[api.ClusterVersion]error{api.ClusterVersionHeaders: ErrInvalid, api.ClusterVersionCertain: nil} {
-		if err := checkKeepsDoubts(Status{Nodes: []*api.NodeStatus{{}, {MapVersion: 1, ClusterVersion: uint32(version)}}}); !errors.Is(err, want) {
-			t.Errorf("at version %d: %v", version, err)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -37,9 +36,8 @@ func (c *Client) BeginRestore(ctx context.Context, id, above uint64, unconfirmed
 	if err != nil {
 		return 0, err
 	}
-	// A node of an older release would raise the floor, and claim nothing.
-	if id != 0 && !slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.ClusterVersion >= uint32(api.ClusterVersionCertain) }) {
-		return 0, invalid("a restore needs cluster version %d: found the new cluster with this release", api.ClusterVersionCertain)
+	if err := checkReleases(status); err != nil {
+		return 0, err
 	}
 	r := c.askUntilDone(ctx, deadline, status, &api.Admin{RaiseFloorAbove: &above, UnixSeconds: now.Unix(), Restore: id, RestoreUnconfirmed: unconfirmed})
 	return r.Response.GetNext(), r.Err

@@ -68,18 +68,12 @@ func (c *Client) ConfirmRecovery(ctx context.Context, node *api.NodeStatus) erro
 			return r.Err
 		}
 	}
-	if node.GetClusterVersion() < uint32(api.ClusterVersionCertain) {
-		return nil
-	}
 	return c.askOne(ctx, c.deadline(ctx), node.Address, &api.Admin{ConfirmState: node.MapVersion}).Err
 }
 
 // ConfirmLocks lets shards grant locks again, after the losses that a node's status knows of. It first waits for
 // longestTTL, which must be that of any lock or group member, so that the holders of lost ones have stopped.
 func (c *Client) ConfirmLocks(ctx context.Context, node *api.NodeStatus, longestTTL time.Duration) error {
-	if node.GetClusterVersion() < uint32(api.ClusterVersionCertain) {
-		return nil
-	}
 	if err := outwaitLocks(ctx, longestTTL); err != nil {
 		return err
 	}

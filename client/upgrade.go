@@ -58,3 +58,14 @@ func (c *Client) FinishUpgrade(ctx context.Context) (api.ClusterVersion, error) 
 	}
 	return 0, &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: "the cluster has not agreed to the new version; see its status"}
 }
+
+// checkReleases refuses to restore, recover or accept a loss through nodes from before api.OldestClusterVersion.
+// They would obey only part of the order, and then serve state that has gone back as sure.
+func checkReleases(s Status) error {
+	for _, n := range s.Nodes {
+		if n.NewestClusterVersion < uint32(api.OldestClusterVersion) {
+			return invalid("%s runs Tideline 0.3.0 or earlier, so nothing was changed: start it with this release", n.Address)
+		}
+	}
+	return nil
+}

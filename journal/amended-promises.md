@@ -164,6 +164,12 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **New:** If a record after the cursor that it would have delivered is gone, the watch gives an explicit resync before anything later, and a registry watch then an exact snapshot. (B, G) *Check:* P3a, P3d with a short retention.
 - **Why:** a watcher of events that has missed nothing needs no resync ([removing records](removing-records.md)).
 
+## 140: older releases
+
+- **Old:** b18acb5's data opens whole, and programs built with its Go client keep working. (D, CHANGELOG)
+- **New:** Data directories, archives, backups and cursors of 0.2.0 and later open whole, and backups of 0.1.0 restore. Nodes upgrade from 0.4.0 one at a time, and programs built with its clients keep working, but for the steps in the changelog. Older nodes, and the reads and watches of 0.2.0's Go client, are refused with what to do. (D, CHANGELOG)
+- **Why:** stronger for stored data, and weaker for programs: those built with b18acb5 (0.2.0) must be rebuilt. Running beside old nodes and clients was the cause of three bugs that nothing else could fix. See [the oldest release that runs](oldest-release.md).
+
 ## Exceptions that were noted after failing runs
 
 These lines stand as they were, so the runs count as breaches. Only the pages have changed, to say what an independent check measured.

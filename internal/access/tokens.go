@@ -53,7 +53,7 @@ type Token struct {
 	// ExpiresMs is when it ends by itself, in Unix milliseconds, or 0.
 	ExpiresMs int64 `cbor:"6,keyasint,omitempty"`
 	// AnySerial says that Hash is of the text with the serial 0, so that its creation can take a later serial than
-	// it asks for. LastMade is the last serial after this one's last such creation. Both need api.ClusterVersionCertain.
+	// it asks for. LastMade is the last serial after this one's last such creation.
 	AnySerial bool    `cbor:"7,keyasint,omitempty"`
 	LastMade  TokenID `cbor:"8,keyasint,omitempty"`
 }

@@ -25,7 +25,6 @@ command gives those ranges up, for good, so that the shards can go on. Acknowled
 writes may be among them. Bring back any disk that you can first.
 
 It takes a quorum of the epoch store. If that is gone for good, see 'tideline recover'.
-In the middle of an upgrade, it takes 'tideline upgrade finish' first.
 
 New offsets go on from this machine's time of day. The command refuses if the
 clocks of most nodes differ from that.

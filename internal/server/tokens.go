@@ -39,7 +39,7 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 		last = tokens.Issued + access.MaxSkip
 	}
 	var lastMade *uint64
-	if own := tokens.Find(s.pass.Serial); own != nil && !s.pass.RunsCluster() && s.loop.node.Map().ClusterVersion() >= api.ClusterVersionCertain {
+	if own := tokens.Find(s.pass.Serial); own != nil && !s.pass.RunsCluster() {
 		lastMade = new(uint64(own.LastMade))
 	}
 	next := access.FromWire(cmp.Or(r.Tokens.Create, new(api.Token)))

@@ -9,3 +9,5 @@
 **Cost.** One more command, which ends the way back to the older release.
 
 **Test.** `TestNoLossIsAcceptedUntilTheUpgradeIsFinished`. The original script stops at the refusal, so its rerun follows that advice first.
+
+**Since then** a node [raises the version by itself](../oldest-release.md) before it proposes anything else. The refusal and its tests are gone, and `TestAnOldMapIsRaisedBeforeAnyShardServes` stands in for them.

@@ -8,4 +8,6 @@
 
 **Test.** `TestNoLossIsAcceptedUntilTheUpgradeIsFinished` and `TestALossIsRefusedUntilTheUpgradeIsFinished`. The way on was followed on real nodes of both releases, with a voter and another member gone: by removing them first, by upgrading first, and with empty nodes in their place.
 
-**Cost.** The shard stays down until the upgrade is finished, and an absent member must be started or removed. The older release's own command [can still have one of its nodes accept a loss](older-accept-loss-serves-old-state.md).
+**Cost.** The shard stays down until the upgrade is finished, and an absent member must be started or removed. The older release's own command [could still have one of its nodes accept a loss](older-accept-loss-serves-old-state.md).
+
+**Since then** a node [raises the version by itself](../oldest-release.md) before it proposes anything else. The refusal and its tests are gone, and `TestAnOldMapIsRaisedBeforeAnyShardServes` stands in for them.

@@ -9,3 +9,5 @@ While any node still ran a2e46cfa, a quota that trims could drop events that fit
 **Fix.** The older nodes can't be changed, so this release doesn't run beside them. The branch for writers without rounds is deleted, with the test that played them.
 
 **What had to stay.** Reports still carry `InRounds`. A leader of 5a5ee95c takes a report without it for one of the last round, and would answer with the wrong place to trim at.
+
+**Test.** `TestANodeStopsBesideAReleaseThatIsTooOld`. See [the oldest release that runs](../oldest-release.md).

@@ -281,16 +281,12 @@ func (u upgraded) expectError(doing string, err, want error) {
 	}
 }
 
+// upgradeFinishes wants an older cluster to have raised itself to the oldest version, and no further.
 func (u upgraded) upgradeFinishes() {
-	t, ctx, from := u.t, deadline(u.t), api.ClusterVersionCertain
-	if strings.Contains(t.Name(), "b18acb5") {
-		from = api.FirstClusterVersion
-	} else if strings.Contains(t.Name(), "a2e46cfa") {
-		from = api.ClusterVersionHeaders
-	}
+	t, ctx := u.t, deadline(u.t)
 	status, err := u.root.Status(ctx)
 	check(t, err)
-	if version := status.Nodes[0].ClusterVersion; version != uint32(from) {
+	if version := status.Nodes[0].ClusterVersion; version != uint32(api.OldestClusterVersion) {
 		t.Errorf("the old cluster is at version %d", version)
 	}
 	if version, err := u.root.FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {

@@ -20,10 +20,10 @@ const patience = time.Minute
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// forEachFixture runs test on an unpacked copy of each fixture of these kinds.
+// forEachFixture runs test on an unpacked copy of each fixture of these kinds. A kind may begin with a commit and a dash.
 func forEachFixture(t *testing.T, kinds []string, test func(t *testing.T, dir string, m Manifest)) {
 	for _, kind := range kinds {
-		paths, _ := filepath.Glob("testdata/*-" + kind + ".zip") // The pattern is well formed.
+		paths, _ := filepath.Glob("testdata/*" + kind + ".zip") // The pattern is well formed.
 		if len(paths) == 0 {
 			t.Errorf("there is no fixture of the kind %s", kind)
 		}

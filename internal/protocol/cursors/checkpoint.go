@@ -18,7 +18,6 @@ type section struct {
 	Revisions    []uint64 `cbor:"48,keyasint,omitempty"`
 	LastDeletion uint64   `cbor:"49,keyasint,omitempty"`
 	// Deletions has the latest, oldest first, while a loss leaves it in doubt whether any other absent value is so.
-	// Doubts need api.ClusterVersionCertain, so no older release meets it.
 	Deletions []savedDeletion `cbor:"222,keyasint,omitempty"`
 }
 

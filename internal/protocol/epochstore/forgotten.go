@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -39,7 +38,7 @@ func (s *Store) noteWord() {
 }
 
 func (s *Store) awaitsLeap(w *peer.Word) bool {
-	return w != nil && s.host.Map.LeaptIn < w.Term && s.host.Map.ClusterVersion() >= api.ClusterVersionCertain
+	return w != nil && s.host.Map.LeaptIn < w.Term
 }
 
 // keepWord remembers a word, or nil, since the election that it came with may be won only later.
@@ -52,7 +51,7 @@ func (s *Store) keepWord(w *peer.Word) {
 // dueWord returns a word for which this node, as the leader, has yet to propose a leap, or nil.
 func (s *Store) dueWord() *peer.Word {
 	s.words = slices.DeleteFunc(s.words, func(w peer.Word) bool { return !s.awaitsLeap(&w) })
-	if len(s.words) == 0 || s.raft == nil {
+	if len(s.words) == 0 || s.raft == nil || s.HasOldMap() { // An old map would ignore the leap, so it is raised first.
 		return nil
 	}
 	status := s.raft.BasicStatus()

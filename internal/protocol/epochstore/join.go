@@ -22,6 +22,10 @@ func (s *Store) join(member peer.Sender, standing peer.RaftStatus, m *shardmap.M
 		s.answers[standing.Asked] = a
 	case s.admits(m):
 		s.adopt(m)
+	case !m.Has(s.host.ID()) && s.isTooOld(m) && !m.IsLone(): // A lone member has no epoch store that could raise its map.
+		a := s.answers[standing.Asked]
+		a.oldMap = true
+		s.answers[standing.Asked] = a
 	case s.err == nil && !standing.Moved && !s.joinsNoMore:
 		if s.log.applied == nil {
 			s.joiningUntil = s.host.Now() + timing.AdmissionWait
@@ -78,9 +82,6 @@ func (s *Store) onJoin(from peer.Sender, join peer.Join) {
 		s.readdress(member, from.Addr)
 		return
 	}
-	if !join.HeedsUnconfirmed && s.host.Map.UnconfirmedRecovery() != 0 {
-		return // As a writer it would obey unsure deletions, and as the leader stale retention.
-	}
 	if s.host.Map.IsLone() {
 		s.takeSecond(from, join)
 		return
@@ -131,6 +132,9 @@ func (s *Store) Astray() string {
 
 func (s *Store) joinProblem() string {
 	if a, ok := s.heardMember(); ok {
+		if a.oldMap {
+			return oldClusterProblem(a.Asked)
+		}
 		return "waiting for the cluster at " + a.Asked + " to add this node, which takes a quorum of its epoch store"
 	}
 	if cluster := s.host.Disk.Identity().Cluster; cluster != 0 {

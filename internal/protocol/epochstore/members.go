@@ -83,6 +83,7 @@ func (s *Store) proposeOwnChanges() {
 	if !s.Available() {
 		return
 	}
+	s.raiseOldMap()
 	self, _ := s.host.Map.Member(s.host.ID())
 	if zone, moves := s.NextZone(); moves {
 		s.Propose(shardmap.Command{Member: &shardmap.MemberChange{Op: shardmap.Rezone, ID: self.ID, Zone: zone}})

@@ -19,6 +19,8 @@ type answer struct {
 	at time.Duration
 	// stranger is set if the answer brought the map of a cluster that --join doesn't mean.
 	stranger bool
+	// oldMap is set if it brought a map that is too old to join. See oldmap.go.
+	oldMap bool
 }
 
 // ask sends the questions that the node's stage calls for.
@@ -67,6 +69,7 @@ func (s *Store) askAt(addr string) *peer.StatusRequest {
 }
 
 func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
+	s.refuseOlderPeer(from, beat.Health)
 	m := s.host.Map
 	s.caughtUp = s.caughtUp || beat.Health.Leads && m.Term >= beat.Health.Term && m.Version >= beat.MapVersion
 	// A member that this node has never heard of gets no heartbeats, and so always lists it as unheard.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -17,8 +16,6 @@ func (s *Shard) NoteLostCheckpoints(applied record.Offset, atPurged bool) {
 	info := s.Info()
 	lost, earliest := record.Range{From: applied, To: info.RemakeFrom()}, max(info.Horizon, info.TrimsFrom)
 	switch {
-	case s.all.Map.ClusterVersion() < api.ClusterVersionCertain:
-		s.all.NoteLoss(s.ID, 0, record.Range{From: applied, To: info.ReplayFrom()})
 	case info.ForgottenTo() > max(applied, earliest):
 		s.recall(lost, earliest)
 	case applied < lost.To:
@@ -31,7 +28,7 @@ func (s *Shard) NoteLostCheckpoints(applied record.Offset, atPurged bool) {
 // TakesStateAlong reports whether a loss is of the checkpoints, and records beyond its range have been removed.
 func (h *History) TakesStateAlong(loss shardmap.Loss) bool {
 	in, seen := h.LostIn(loss)
-	return seen && in == 0 && loss.Range.To < h.Map.Shards[loss.Shard].WholeFrom() && h.Map.ClusterVersion() >= api.ClusterVersionCertain
+	return seen && in == 0 && loss.Range.To < h.Map.Shards[loss.Shard].WholeFrom()
 }
 
 // recall asks for the forgotten epochs back to an offset at most, and notes a loss if the disks can tell none.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -74,10 +73,6 @@ func (s *Shard) refillable() (left record.Range) {
 			s.refill.next = ended.To
 		}
 	}
-	// Until peers warn of strays, no pass could be the last.
-	if !s.refill.suspect && s.all.Map.ClusterVersion() < api.ClusterVersionCertain {
-		return left
-	}
 	info := s.Info()
 	return record.Range{From: max(s.Horizon(), info.OnDisksFrom()), To: min(end, info.Open().Start)}
 }
@@ -101,7 +96,7 @@ func (s *Shard) owesAnotherPass() bool {
 
 // warnsOfStrays reports whether a peer that copies the shard's records from here must refill them in its turn.
 func (s *Shard) warnsOfStrays() bool {
-	return (s.awaitsRefill() || len(s.refill.unasked) > 0) && s.all.Map.ClusterVersion() >= api.ClusterVersionCertain
+	return s.awaitsRefill() || len(s.refill.unasked) > 0
 }
 
 // continueRefill takes the next step of some shard's pass. It waits for repair, whose copies the pass must see.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -206,9 +205,6 @@ func (s *Shard) followRemovals(report *shardmap.Progress, usage disk.Usage, now 
 	p := &s.purging
 	p.told = s.Removal()
 	s.all.Disk.Remove(s.ID, p.told)
-	if s.all.Map.ClusterVersion() < api.ClusterVersionHeaders {
-		return
-	}
 	// By default a trim waits for half an hour. They go in a few batches in that time, since one pack may have the events of many.
 	const packingTimes, batches = 3, 4
 	wait := packingTimes * usage.PacksWithin

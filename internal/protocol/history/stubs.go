@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -43,8 +42,7 @@ func (s *Shard) reviewStubs(usage disk.Usage) {
 	} else if l.usedAt > 0 && l.usedAt == s.all.keeping.calls {
 		s.all.keeping.due = true
 	}
-	// An older release says yes, and then drops its own copy unasked.
-	if l.ask.Below == 0 && now-l.hadRoomAt >= patience && s.Horizon() > s.Info().OnDisksFrom() && s.all.Map.ClusterVersion() >= api.ClusterVersionCertain {
+	if l.ask.Below == 0 && now-l.hadRoomAt >= patience && s.Horizon() > s.Info().OnDisksFrom() {
 		l.ask = peer.HistoryAsk{At: s.at(), Boot: s.all.From.Boot, Stamp: now, Below: s.Horizon()}
 		s.askHomes(l.ask)
 	}

@@ -4,14 +4,13 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/streams"
 )
 
 // This file writes the records of streams/commits.go.
 
 func (s *shard) oweCommitNote() {
-	if n := s.node; s.Serving() && n.host.Map.ClusterVersion() >= api.ClusterVersionCertain && !slices.Contains(n.unnoted, s) {
+	if n := s.node; s.Serving() && !slices.Contains(n.unnoted, s) {
 		n.unnoted = append(n.unnoted, s)
 	}
 }

@@ -89,6 +89,7 @@ type Tuning struct {
 	CheckpointBytes      int
 	PendingBytes         int
 	PageRecords          int
+	NoHandovers          bool
 }
 
 func (c Config) withDefaults() Config {

@@ -21,8 +21,6 @@ const longestLifetimeMs = 100 * 365 * 24 * 3600 * 1000
 // DateToken sets a new token's expiry, for which 0 is never, or says why the cluster can't have that token.
 func (n *Node) DateToken(t *access.Token, lifetimeMs uint64) error {
 	switch t.ExpiresMs = 0; {
-	case (lifetimeMs != 0 || t.Rights.Monitor) && n.host.Map.ClusterVersion() < api.ClusterVersionHeaders:
-		return errors.New("no token can expire or monitor until the cluster's upgrade is finished: run `tideline upgrade finish`")
 	case lifetimeMs > longestLifetimeMs:
 		return errors.New("a token that expires must do so within 100 years")
 	case lifetimeMs != 0:

@@ -33,10 +33,6 @@ func (s *Session) acceptLoss(r *api.Request) {
 		s.Send(&api.Response{Id: r.Id})
 		return
 	}
-	if n.host.Map.ClusterVersion() < api.ClusterVersionCertain {
-		s.fail(r, api.Code_INVALID, api.LossNeedsUpgrade)
-		return
-	}
 	seen := slices.DeleteFunc(n.log.Losses(), func(l shardmap.Loss) bool { return !slices.Contains(left, l) })
 	unixSeconds, outwaited := r.Admin.UnixSeconds, r.Admin.LocksOutwaited
 	n.log.ConfirmLosses(seen, func(confirmed []shardmap.Loss) {

@@ -161,7 +161,7 @@ func (n *Node) onMap() {
 	if t := n.config.Tuning; n.log == nil {
 		n.log = shardlog.New(shardlog.Config{
 			PendingBytes: t.PendingBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
-			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond,
+			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond, NoHandovers: t.NoHandovers,
 		}, n.host, n.detector, n.store, n.newShard)
 		n.archive.ScrubPeriod = n.config.scrubPeriod(n.host.Map.Settings.Retention)
 		n.log.History.ArchiveConfig = n.archive
@@ -218,7 +218,9 @@ func (n *Node) Receive(e *peer.Envelope) {
 	n.receiveUses(e)
 	n.noteHolds(e)
 	n.noteFollowed(e)
-	n.log.Receive(e)
+	if !n.store.HasOldMap() { // See epochstore/oldmap.go.
+		n.log.Receive(e)
+	}
 	n.doubts.evidence.Crowds.Receive(e, n.host.Now())
 	n.receiveTimers(e)
 }

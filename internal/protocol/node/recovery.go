@@ -18,7 +18,7 @@ import (
 // A recovery removes no event on a guess. This file has what it leaves to the operator instead.
 
 const unconfirmedAdvice = "since the recovery or restore no event has aged out or been dropped for a limit, so the disks fill: the namespaces' settings may be out of date." +
-	" `tideline confirm-recovery` lists them, with any trims and deletions that were left out. Until then no node of an older release can join"
+	" `tideline confirm-recovery` lists them, with any trims and deletions that were left out"
 
 // confirmRecovery takes an operator's word for the namespaces. See shardmap/unconfirmed.go.
 func (s *Session) confirmRecovery(r *api.Request) {

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"fmt"
-
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -15,8 +13,6 @@ func (s *Session) restore(r *api.Request) {
 	m, claim := s.node.host.Map, &shardmap.Restore{ID: r.Admin.Restore, Ended: r.Admin.RaiseFloorAbove == nil, Unconfirmed: r.Admin.RestoreUnconfirmed}
 	claim.InDoubt = r.Admin.RestoreInDoubt
 	switch {
-	case m.ClusterVersion() < api.ClusterVersionCertain:
-		s.fail(r, api.Code_INVALID, fmt.Sprintf("a restore needs cluster version %d: run `tideline upgrade finish`", api.ClusterVersionCertain))
 	case !m.Admits(*claim):
 		s.fail(r, api.Code_CONFLICT, "another restore has claimed this cluster")
 	case len(r.Admin.Losses) > 0:

@@ -24,8 +24,6 @@ func (s *Session) swapHomes(r *api.Request) {
 	switch refusal := m.RefusesSwap(swap); {
 	case m.Swapped(swap):
 		s.Send(&api.Response{Id: r.Id})
-	case m.ClusterVersion() < api.ClusterVersionHeaders:
-		s.fail(r, api.Code_CONFLICT, "the cluster's upgrade is not finished: run `tideline upgrade finish`")
 	case refusal != "":
 		s.fail(r, api.Code_CONFLICT, refusal)
 	default:

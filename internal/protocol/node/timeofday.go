@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -66,9 +65,6 @@ func (c *timeOfDay) hear(from shardmap.NodeID, beat *peer.Heartbeat, now time.Du
 
 // eventFields appends the fields that each of a write's events gets.
 func (s *shard) eventFields(fields record.Fields, w *write) record.Fields {
-	if s.node.host.Map.ClusterVersion() < api.ClusterVersionHeaders {
-		return fields
-	}
 	unixMs := s.node.timeOfDay.bounded + (s.node.timeOfDay.fraction + w.Arrived).Milliseconds()
 	if w.TimeMs != nil {
 		unixMs = min(unixMs, *w.TimeMs)

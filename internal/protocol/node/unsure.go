@@ -133,9 +133,9 @@ func (s *shard) leaveFork() {
 	}
 }
 
-// isLeavingFork reports whether that record is yet to be applied. A writer of an older release appends none.
+// isLeavingFork reports whether that record is yet to be applied.
 func (s *shard) isLeavingFork() bool {
-	return s.Diverged(s.Applied()) && (s.IsWriter() || s.node.host.Map.ClusterVersion() >= api.ClusterVersionCertain)
+	return s.Diverged(s.Applied())
 }
 
 // A lockWait is the latest doubt about locks, and when this node may propose to end it.

@@ -130,8 +130,6 @@ func (op *Operation) checkWrite(w *api.Write, m *shardmap.Map) error {
 		return op.takesNo("idempotency key")
 	case (len(w.Headers) > 0 || w.TimeMs != nil) && len(w.Events) == 0:
 		return op.takesNo("headers or time")
-	case (len(w.Headers) > 0 || w.GetTimeMs() != 0) && m.ClusterVersion() < api.ClusterVersionHeaders:
-		return errors.New("events have no headers or times until the cluster's upgrade is finished: run `tideline upgrade finish`")
 	case w.Revision != nil && op.Takes&Revision == 0:
 		return op.takesNo("revision")
 	case w.Replaces != nil && op.Takes&Replaces == 0:

@@ -8,12 +8,10 @@ import (
 	"github.com/harborline/tideline/internal/protocol/groups"
 )
 
-const groupsSince = api.ClusterVersionHeaders
-
 // groupRows has the requests of consumer groups. A restore goes by their order: a shard
 // drops the progress of a group that has no definition, so the definitions come first.
 var groupRows = slices.Concat([]*Operation{
-	{Name: "join a group", Is: watch(api.Filter_GROUP), Since: groupsSince, Check: groups.CheckRef,
+	{Name: "join a group", Is: watch(api.Filter_GROUP), Check: groups.CheckRef,
 		About: Prefix, Right: access.Write, Reads: groups.StreamsReferred, Priority: Subscriptions},
 	definesGroup("create a group", api.OpCreateGroup),
 	definesGroup("reset a group", api.OpResetGroup),
@@ -34,14 +32,14 @@ var groupRows = slices.Concat([]*Operation{
 		About: Prefix, Right: access.Read, Reads: groups.StreamsReferred, Priority: Reads},
 	unparks("retry parked events", api.OpRetryParked),
 	unparks("discard parked events", api.OpDiscardParked),
-}, Backup(groups.Definitions, groupsSince), Backup(groups.Ledgers, groupsSince))
+}, Backup(groups.Definitions, api.OldestClusterVersion), Backup(groups.Ledgers, api.OldestClusterVersion))
 
 func definesGroup(name, command string) *Operation {
-	return &Operation{Name: name, Is: Command(command), Machine: groups.Definitions, Since: groupsSince, Check: groups.CheckDefinition, CheckShards: groups.CheckStart,
+	return &Operation{Name: name, Is: Command(command), Machine: groups.Definitions, Check: groups.CheckDefinition, CheckShards: groups.CheckStart,
 		About: "group", Right: access.Write, Reads: groups.StreamsDefined, Priority: Changes, MaxArgs: 1 << 20, Unrevised: true}
 }
 
 func unparks(name, command string) *Operation {
-	return &Operation{Name: name, Is: Command(command), Machine: groups.Ledgers, Since: groupsSince, Check: groups.CheckRef,
+	return &Operation{Name: name, Is: Command(command), Machine: groups.Ledgers, Check: groups.CheckRef,
 		About: Prefix, Right: access.Write, Reads: groups.StreamsReferred, Priority: Changes, Unrevised: true}
 }

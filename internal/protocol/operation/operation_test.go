@@ -11,9 +11,11 @@ import (
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/cursors"
 	"github.com/harborline/tideline/internal/protocol/fences"
+	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/protocol/streams"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -76,11 +78,11 @@ func TestANewOperationTakesEffectOnceThroughFailoversAndCheckpoints(t *testing.T
 	expect("42")
 }
 
-// Every release that can run beside this one has the registry, cursors and fences.
+// Every release that can run beside this one has these machines.
 func TestTheWritesOfALaterMachineWaitForAClusterVersion(t *testing.T) {
-	everywhere := []*machine.Definition{nil, registry.Definition, cursors.Definition, fences.Definition}
+	everywhere := []*machine.Definition{nil, registry.Definition, cursors.Definition, fences.Definition, streams.Definition, groups.Definitions, groups.Ledgers}
 	for _, op := range operation.Rows() {
-		if op.Right != access.Read && !slices.Contains(everywhere, op.Machine) && op.Since <= api.FirstClusterVersion {
+		if op.Right != access.Read && !slices.Contains(everywhere, op.Machine) && op.Since <= api.OldestClusterVersion {
 			t.Errorf("%q needs a Since, or replicas of an older release would skip its records", op.Name)
 		}
 	}

@@ -31,7 +31,7 @@ type Fetch struct {
 	Piece *PackPiece `cbor:"5,keyasint,omitempty"`
 	// Streams asks for the names of the streams that the query picks which come after this one, and for no records.
 	Streams *string `cbor:"40,keyasint,omitempty"`
-	// Stretches asks which of the shard's records the disk holds, and for none of them. It needs api.ClusterVersionCertain.
+	// Stretches asks which of the shard's records the disk holds, and for none of them.
 	Stretches bool `cbor:"113,keyasint,omitempty"`
 }
 
@@ -81,7 +81,7 @@ type Fetched struct {
 	Thinned bool `cbor:"41,keyasint,omitempty"`
 	// InPack tells repair that its next page is in the same pack, which the peer has just had to load whole.
 	InPack bool `cbor:"8,keyasint,omitempty"`
-	// MayHaveStrays says that the peer has yet to refill the shard (history/refill.go). It needs api.ClusterVersionCertain.
+	// MayHaveStrays says that the peer has yet to refill the shard (history/refill.go).
 	MayHaveStrays bool `cbor:"222,keyasint,omitempty"`
 }
 
@@ -90,6 +90,6 @@ type HistoryAsk struct {
 	At    At
 	Boot  shardmap.Boot
 	Stamp time.Duration
-	// Below, if set, also asks whether the home has the stubs below it, and room to keep them. It needs api.ClusterVersionCertain.
+	// Below, if set, also asks whether the home has the stubs below it, and room to keep them.
 	Below record.Offset `cbor:",omitempty"`
 }

@@ -24,7 +24,7 @@ type MetaMessages struct {
 	// A TokenQuestion is answered at once, with Tokens if the asker lacks a revocation. See node/authority.go.
 	TokenQuestion *TokenQuestion `cbor:"12,keyasint,omitempty"`
 	TokenAnswer   *TokenAnswer   `cbor:"13,keyasint,omitempty"`
-	// Word comes with the Raft messages of a node that takes part only by it. It needs api.ClusterVersionCertain.
+	// Word comes with the Raft messages of a node that takes part only by it.
 	Word *Word `cbor:"211,keyasint,omitempty"`
 }
 
@@ -135,7 +135,7 @@ type Join struct {
 	Zone  string        `cbor:"1,keyasint,omitempty"`
 	Boot  shardmap.Boot `cbor:"2,keyasint"`
 	Stamp time.Duration `cbor:"3,keyasint"`
-	// HeedsUnconfirmed says that the sender's release removes nothing on a recovery's guess. An older one ignores it.
+	// HeedsUnconfirmed is always set. Only release 0.4.0 reads it, and without it adds no node until a recovery is confirmed.
 	HeedsUnconfirmed bool `cbor:"210,keyasint,omitempty"`
 }
 

@@ -3,7 +3,6 @@ package shardlog
 import (
 	"slices"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -55,9 +54,6 @@ func (s *Shard) knownCommit() record.Offset {
 
 // checkpointed returns the most that any replica's checkpoint has of forgotten epochs.
 func (s *Shard) checkpointed() (most []record.Stretch) {
-	if s.log.Map.ClusterVersion() < api.ClusterVersionCertain {
-		return nil
-	}
 	var end record.Offset
 	for _, reply := range s.recovery.answers {
 		if n := len(reply.Checkpointed); n > 0 && reply.Checkpointed[n-1].Range.To > end {

@@ -3,7 +3,6 @@ package shardlog
 import (
 	"errors"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -78,10 +77,7 @@ func (s *Shard) tentative() bool { return s.state.skippedTo != 0 }
 
 // proposeFork queues the state's fork for the next flush. Each sweep repeats it until the map has it.
 func (s *Shard) proposeFork() {
-	f := shardmap.Fork{Shard: s.ID, Epoch: s.state.forkedIn, At: s.state.skippedTo}
-	if s.log.Map.ClusterVersion() >= api.ClusterVersionCertain {
-		f.Span = f.At - s.state.skippedFrom
-	}
+	f := shardmap.Fork{Shard: s.ID, Epoch: s.state.forkedIn, At: s.state.skippedTo, Span: s.state.skippedTo - s.state.skippedFrom}
 	s.log.forks = append(s.log.forks, f)
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/placement"
@@ -34,7 +33,7 @@ type handovers struct {
 // proposePlan begins a change as a handover, and reports whether it could.
 func (s *Shard) proposePlan(change placement.Change) bool {
 	l := s.log
-	if change.Writer == 0 || !s.Serving() || !s.HasFollower() || !s.Info().TakesPlan() || l.Map.ClusterVersion() < api.ClusterVersionHeaders {
+	if change.Writer == 0 || !s.Serving() || !s.HasFollower() || !s.Info().TakesPlan() || l.NoHandovers {
 		return false
 	}
 	if change.Reason == shardmap.FollowerDiskFull {

@@ -4,23 +4,18 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // leapTo returns where the shard must go on because the replies rest on an operator's word or on copies, or 0. See shardmap/leaps.go.
 func (s *Shard) leapTo() record.Offset {
-	if s.log.Map.ClusterVersion() < api.ClusterVersionCertain {
-		return 0
-	}
 	return leapAfter(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has)
 }
 
 // hasSealedWriter reports whether knownCommit includes the writer's own commit point, which is then final.
 func (s *Shard) hasSealedWriter() bool {
-	return s.log.Map.ClusterVersion() >= api.ClusterVersionCertain &&
-		slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
+	return slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
 }
 
 // leapAfter takes ChooseEnd's arguments. One doubted disk is enough, since the other with a record may be lost.

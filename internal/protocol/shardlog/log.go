@@ -93,6 +93,8 @@ type Config struct {
 	// PageRecords bounds one read from a disk or a peer.
 	PageRecords          int
 	RepairBytesPerSecond int
+	// NoHandovers has a writer seal its epoch for every change, as it otherwise does only if it can't plan one. It is for tests.
+	NoHandovers bool
 }
 
 // A Log holds all the shards of one node.

@@ -10,7 +10,7 @@ import (
 // One disk can't tell which records after its checkpoint were committed, and a trim or a deletion that is in doubt
 // removes nothing. So a writer that has committed one says so in a note, ahead of any write that follows the acknowledgement.
 
-// CommitNotes owns those records, whose data is an offset, as a uvarint. No machine applies them. They need api.ClusterVersionCertain.
+// CommitNotes owns those records, whose data is an offset, as a uvarint. No machine applies them.
 var CommitNotes = &machine.Definition{Name: "commit"}
 
 // CommittedBelow returns the offset in such a note, or 0 for any other record.

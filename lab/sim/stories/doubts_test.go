@@ -2,8 +2,6 @@ package stories
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -234,23 +232,16 @@ func TestEveryAcknowledgedDeletionLiftsItsValuesDoubt(t *testing.T) {
 }
 
 func TestARefusedValueNeverPassesForASureOne(t *testing.T) {
-	for name, version := range map[string]api.ClusterVersion{"upgraded": api.ClusterVersionCertain, "not yet": api.ClusterVersionHeaders} {
-		t.Run(name, func(t *testing.T) {
-			s := begin(t, sim.Config{Tuning: node.Tuning{NewestVersion: version}})
-			s.upgrade(s.Nodes...)
-			s.Settle()
-			survivor, _ := s.deposeWith(putValue("owner", "stranded"))
-			s.NewGatewayOf(s.Writer(0)).Write(putValue("owner", "acknowledged")).Must()
-			s.rebuildFrom(survivor)
-			s.expect(s.Map().CheckVersion(api.ClusterVersionHeaders) != nil, "an older release could run in the new history")
+	s := begin(t, sim.Config{})
+	survivor, _ := s.deposeWith(putValue("owner", "stranded"))
+	s.NewGatewayOf(s.Writer(0)).Write(putValue("owner", "acknowledged")).Must()
+	s.rebuildFrom(survivor)
 
-			s.expectError(s.getValue("owner"), clientcore.ErrLost)
-			s.confirmRecovery()
-			s.expect(s.getValue("owner").Must().Response.Unsure, "the value is not marked")
-			s.client.Write(putValue("owner", "again")).Must()
-			s.expect(!s.getValue("owner").Must().Response.Unsure, "the next value is marked")
-		})
-	}
+	s.expectError(s.getValue("owner"), clientcore.ErrLost)
+	s.confirmRecovery()
+	s.expect(s.getValue("owner").Must().Response.Unsure, "the value is not marked")
+	s.client.Write(putValue("owner", "again")).Must()
+	s.expect(!s.getValue("owner").Must().Response.Unsure, "the next value is marked")
 }
 
 func TestALossThatTheStateHasAppliedPutsNothingInDoubt(t *testing.T) {
@@ -344,67 +335,6 @@ func TestARefusedDeletionNeverPassesForASureOne(t *testing.T) {
 		got = s.getValue("owner").Must().Response
 		s.expect(got.Revision == 0 && !got.Unsure, "after another deletion, the value is %v", got)
 	})
-}
-
-func TestNoLossIsAcceptedUntilTheUpgradeIsFinished(t *testing.T) {
-	s := beginApart(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}})
-	s.client.Write(putValue("changed", "old")).Must()
-	s.upgrade(s.Nodes...)
-	s.Run(time.Minute)
-	writer, a, b := s.cast()
-	lag := s.Drop(all(to(b), records))
-	s.client.Write(putValue("changed", "new")).Must()
-	s.WaiveLost()
-	replaceDisks(writer, a)
-	lag.Release()
-	s.untilSaid("shard 0", "accept-loss")
-
-	answer := s.repeat(s.Leader(), &api.Admin{AcceptLoss: true, Losses: s.Losses()})
-	s.expect(strings.Contains(answer.Message, "upgrade finish"), "the order gave %v", answer)
-	s.expect(s.finishUpgrade(s.Leader()).Code == api.Code_OK, "the upgrade can't be finished")
-	s.acceptLoss()
-	s.Settle()
-	s.expectError(s.getValue("changed"), clientcore.ErrLost)
-}
-
-func TestNoLossIsAcceptedBesideAnOlderNode(t *testing.T) {
-	s := beginApart(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}})
-	s.client.Write(putValue("changed", "old")).Must()
-	older := s.Voters()[0]
-	s.upgrade(slices.DeleteFunc(slices.Clone(s.Nodes), func(n *sim.Node) bool { return n == older })...)
-	s.Run(time.Minute)
-	writer, a, b := s.cast()
-	lag := s.Drop(all(to(b), records))
-	s.client.Write(putValue("changed", "new")).Must()
-	s.WaiveLost()
-	replaceDisks(writer, a)
-	lag.Release()
-	s.untilSaid("shard 0", "accept-loss")
-
-	s.expect(s.finishUpgrade(b).Code != api.Code_OK, "the upgrade was finished beside an older node")
-	answer := s.repeat(b, &api.Admin{AcceptLoss: true, Losses: s.Losses()})
-	s.expect(strings.Contains(answer.Message, "upgrade finish"), "the order gave %v", answer)
-	older.Stop()
-	older.Start()
-	s.Run(10 * time.Second)
-	s.expect(s.finishUpgrade(b).Code == api.Code_OK, "the upgrade can't be finished")
-	s.acceptLoss()
-	s.Settle()
-	s.expectError(s.getValue("changed"), clientcore.ErrLost)
-}
-
-func TestNoLockIsGrantedAfterARecoveryInMidUpgrade(t *testing.T) {
-	s := begin(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}})
-	s.upgrade(s.Nodes...)
-	s.Settle()
-	survivor, _ := s.deposeWith()
-	s.NewGatewayOf(s.Writer(0)).Write(contend("first")).Must()
-	s.expect(s.Map().ClusterVersion() == api.ClusterVersionHeaders, "the upgrade is finished")
-	s.rebuildFrom(survivor)
-	s.client = s.NewClient()
-	s.expectError(s.client.Write(contend("second")), clientcore.ErrRefused, clientcore.ErrLost)
-	s.confirmLocks()
-	s.client.Write(contend("second")).Must()
 }
 
 func TestALeaseWhoseUpdateWasLostIsNotRenewed(t *testing.T) {

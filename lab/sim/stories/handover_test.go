@@ -14,14 +14,14 @@ import (
 
 // These stories are about planned handovers, whose epochs begin before the epoch store has them.
 
-// withoutHandovers is a cluster that has yet to be upgraded, whose writers seal their epochs for every change.
-var withoutHandovers = sim.Config{Tuning: node.Tuning{NewestVersion: api.FirstClusterVersion}}
+// withoutHandovers is a cluster whose writers seal their epochs for every change.
+var withoutHandovers = sim.Config{Tuning: node.Tuning{NoHandovers: true}}
 
-// withAndWithoutHandovers plays a story in an upgraded cluster, and in one whose writers seal their epochs.
+// withAndWithoutHandovers plays a story in an ordinary cluster, and in one whose writers seal their epochs.
 func withAndWithoutHandovers(t *testing.T, begin func(*testing.T, sim.Config) *story, config sim.Config, play func(*story)) {
 	t.Parallel()
 	sealing := config
-	sealing.Tuning.NewestVersion = withoutHandovers.Tuning.NewestVersion
+	sealing.Tuning.NoHandovers = true
 	t.Run("handing over", func(t *testing.T) { play(begin(t, config)) })
 	t.Run("sealing", func(t *testing.T) { play(begin(t, sealing)) })
 }

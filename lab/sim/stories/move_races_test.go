@@ -33,7 +33,7 @@ func (s *story) untilMoved(nodes ...*sim.Node) {
 }
 
 func TestMembersExchangeAddressesWhileTheStoreWorks(t *testing.T) {
-	for _, version := range []api.ClusterVersion{api.ClusterVersionHeaders, api.NewestClusterVersion} {
+	for _, version := range []api.ClusterVersion{api.OldestClusterVersion, api.NewestClusterVersion} {
 		for cycle := 2; cycle <= 4; cycle++ {
 			t.Run(fmt.Sprintf("%d at version %d", cycle, version), func(t *testing.T) {
 				s := begin(t, sim.Config{Nodes: 3 + cycle, Shards: 4, Tuning: node.Tuning{NewestVersion: version}})

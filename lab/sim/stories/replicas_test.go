@@ -159,7 +159,7 @@ func TestALateAckFromAnEarlierBootIsHonouredByRecovery(t *testing.T) {
 }
 
 func TestALateAckSaysNothingOfALaterEpoch(t *testing.T) {
-	s := beginApart(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}}) // A vouch then skips no offsets.
+	s := beginApart(t, sim.Config{})
 	writer, a, b := s.cast()
 	epoch := s.Epoch(0)
 
@@ -170,10 +170,9 @@ func TestALateAckSaysNothingOfALaterEpoch(t *testing.T) {
 	s.offer(writer, "dropped")
 	ack.Wait()
 	a.Crash()
-	writer.Crash()
+	writer.Kill() // Its disk is then proven, so the close skips no offsets.
 	writer.ResumeDisk()
 	writer.Start()
-	s.vouch(writer)
 	s.untilClosed(epoch)
 	ack.Discard()
 	lag.Discard()

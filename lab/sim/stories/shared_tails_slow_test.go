@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -52,7 +51,7 @@ func TestASharedTailOutlastsASecondFaultAtAnyStep(t *testing.T) {
 
 // The epoch closes without the record that one follower has shared, so the next begins at that record's offset.
 func TestASharedTailOfAClosedEpochChangesNothing(t *testing.T) {
-	s := beginApart(t, sim.Config{Tuning: node.Tuning{NewestVersion: api.ClusterVersionHeaders}}) // A vouch then skips no offsets.
+	s := beginApart(t, sim.Config{})
 	writer, a, b := s.cast()
 	epoch := s.Epoch(0)
 	writer.StallDisk()
@@ -60,12 +59,11 @@ func TestASharedTailOfAClosedEpochChangesNothing(t *testing.T) {
 	s.offer(writer, "dropped")
 	s.until(func() bool { return s.tail(a, epoch) == 1 })
 	late := s.Hold(sharedTails)
-	writer.Crash()
+	writer.Kill() // Its disk is then proven, so the close skips no offsets.
 	late.Wait()
 	s.Isolate(a)
 	writer.ResumeDisk()
 	writer.Start()
-	s.vouch(writer)
 	s.untilClosed(epoch)
 	tails := late.Caught
 	late.Discard()

@@ -31,16 +31,10 @@ func withHeaders(r *api.Request, headers map[string]string) *api.Request {
 	return r
 }
 
-func TestEventsGetTimesAndHeadersOnlyOnceTheUpgradeIsFinished(t *testing.T) {
-	s := beginAtFirstVersion(t, sim.Config{})
-	s.upgrade(s.Nodes...)
+func TestEachEventOfABatchHasItsHeadersAndTime(t *testing.T) {
+	s := begin(t, sim.Config{})
 	headers := map[string]string{"type": "paid"}
-	s.save("before")
-	s.expect(len(s.Log(0)[0].Record.Fields()) == 0, "a record of the old cluster has fields")
-	s.expectCode(s.Dial(s.Writer(0)).Send(withHeaders(write(1, "early"), headers)), api.Code_INVALID)
-
-	s.finishUpgrade(s.Writer(0))
-	batch := withHeaders(write(2, "first"), headers)
+	batch := withHeaders(write(1, "first"), headers)
 	batch.Write.Events = append(batch.Write.Events, []byte("second"))
 	s.expectCode(s.Dial(s.Writer(0)).Send(batch), api.Code_OK)
 	last := s.lastEntry()

@@ -11,8 +11,8 @@ import (
 	"github.com/harborline/tideline/lab/sim"
 )
 
-func beginAtFirstVersion(t *testing.T, config sim.Config) *story {
-	config.Tuning = node.Tuning{NewestVersion: api.FirstClusterVersion}
+func beginAtLastRelease(t *testing.T, config sim.Config) *story {
+	config.Tuning = node.Tuning{NewestVersion: api.OldestClusterVersion}
 	return begin(t, config)
 }
 
@@ -29,7 +29,7 @@ func (s *story) upgrade(nodes ...*sim.Node) {
 // finishUpgrade asks as the oldest client would, and returns the first answer that is not RETRY.
 func (s *story) finishUpgrade(n *sim.Node) (answer *api.Response) {
 	for range 100 {
-		answer = s.Dial(n).Send(&api.Request{Admin: &api.Admin{FinishUpgrade: uint32(api.FirstClusterVersion)}}).Wait()
+		answer = s.Dial(n).Send(&api.Request{Admin: &api.Admin{FinishUpgrade: uint32(api.OldestClusterVersion)}}).Wait()
 		if answer.Code != api.Code_RETRY {
 			break
 		}
@@ -45,7 +45,7 @@ func (s *story) expectUpgradeRefused(why string) {
 			s.expect(answer.Code == api.Code_CONFLICT && strings.Contains(answer.Message, "since "+why+":"), "%v answered %v", n, answer)
 		}
 	}
-	s.expect(s.Map().ClusterVersion() == api.FirstClusterVersion, "the cluster is at version %d", s.Map().ClusterVersion())
+	s.expect(s.Map().ClusterVersion() == api.OldestClusterVersion, "the cluster is at version %d", s.Map().ClusterVersion())
 }
 
 func TestANewClusterIsAtTheNewestVersion(t *testing.T) {
@@ -58,12 +58,12 @@ func TestANewClusterIsAtTheNewestVersion(t *testing.T) {
 }
 
 func TestAnUpgradeFinishesOnlyOnceEveryMemberHasTheNewBinary(t *testing.T) {
-	s := beginAtFirstVersion(t, sim.Config{Nodes: 5})
+	s := beginAtLastRelease(t, sim.Config{Nodes: 5})
 	s.save("old")
 	last := s.Nodes[4]
 	s.upgrade(s.Others(last)...)
 	s.save("mixed")
-	s.expectUpgradeRefused(last.Addr + " knows only version 1")
+	s.expectUpgradeRefused(last.Addr + " knows only version 3")
 
 	s.upgrade(last)
 	last.Crash() // It could come back with either binary.
@@ -81,13 +81,13 @@ func TestAnUpgradeFinishesOnlyOnceEveryMemberHasTheNewBinary(t *testing.T) {
 func TestAnOlderBinaryRefusesToRunInAnUpgradedCluster(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 4})
 	s.save("first")
-	s.Install(api.FirstClusterVersion)
+	s.Install(api.OldestClusterVersion)
 	member := s.Nodes[3]
 	member.Restart()
 	newcomer := s.AddNode()
 	s.Run(5 * time.Second)
 	for _, n := range []*sim.Node{member, newcomer} {
-		s.expect(!n.Running() && strings.Contains(fmt.Sprint(n.Err), "knows only up to version 1"), "%v stopped with %v", n, n.Err)
+		s.expect(!n.Running() && strings.Contains(fmt.Sprint(n.Err), "knows only up to version 3"), "%v stopped with %v", n, n.Err)
 	}
 	s.expect(len(s.Map().Members) == 4, "the newcomer became a member")
 
