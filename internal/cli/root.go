@@ -64,7 +64,7 @@ as TIDELINE_MAX_BYTES, and so on. A flag beats a variable. Durations are like
 		Example: `  tideline dev                        # a local cluster; leave it running
   tideline watch --stream orders      # in a second terminal
   tideline append orders 'order 17'   # in a third`,
-		Version:           version(),
+		Version:           release,
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: flags.Complete,

@@ -10,6 +10,9 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 )
 
+// release is the one that this tree leads to. CHANGELOG.md lists the earlier ones.
+const release = "0.5.0-dev"
+
 func newVersionCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
@@ -19,19 +22,19 @@ func newVersionCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return newOutput(cmd, asJSON).result(
 				map[string]any{
-					"version": version(), "go": runtime.Version(), "session_protocol": api.Version, "peer_protocol": peer.Version,
+					"version": release, "build": build(), "go": runtime.Version(), "session_protocol": api.Version, "peer_protocol": peer.Version,
 					"oldest_peer_protocol": peer.OldestVersion, "cluster_version": api.NewestClusterVersion,
 				},
-				"tideline %s (%s, session protocol %d, peer protocol %d to %d, cluster version %d)",
-				version(), runtime.Version(), api.Version, peer.OldestVersion, peer.Version, api.NewestClusterVersion)
+				"tideline %s (build %s, %s, session protocol %d, peer protocol %d to %d, cluster version %d)",
+				release, build(), runtime.Version(), api.Version, peer.OldestVersion, peer.Version, api.NewestClusterVersion)
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }
 
-// version is the tag or commit that the go command stamped into the program.
-func version() string {
+// build returns the tag or commit that the go command stamped into the program.
+func build() string {
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}
