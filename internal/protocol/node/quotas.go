@@ -67,7 +67,7 @@ func (s *shard) checkQuota(w *write) verdict {
 
 // owesFinalAnswer reports whether w would otherwise wait for room, ahead of its producer's appends to other namespaces.
 func (s *shard) owesFinalAnswer(w *write) bool {
-	return w.InDoubt && s.node.host.Map.ClusterVersion() >= api.ClusterVersionCertain
+	return w.InDoubt
 }
 
 func (n *Node) sweepQuotas(now time.Duration) {
@@ -76,7 +76,7 @@ func (n *Node) sweepQuotas(now time.Duration) {
 		n.host.ToNode(n.store.Leader(), peer.Control).Uses = report
 	}
 	fills := q.ledger.Answer(now, n.host.Map, func(to shardmap.NodeID, totals *peer.UseTotals) { n.host.ToNode(to, peer.Control).UseTotals = totals })
-	if len(fills) > 0 && n.host.Map.ClusterVersion() >= api.ClusterVersionCertain {
+	if len(fills) > 0 {
 		n.store.Propose(shardmap.Command{Fills: fills})
 	}
 }
