@@ -93,7 +93,7 @@ func (c Cluster) offsets(cursor Cursor, want place.Source, first uint32, count i
 		return nil, err
 	}
 	if p.Missed != place.MissedNothing && count == 1 && len(p.Next) == c.Shards && int(first) < c.Shards {
-		p.First, p.Next = first, p.Next[first:][:1] // A restore into other shards can't tell which one has the cursor's stream.
+		p.First, p.Next = first, p.Next[first:][:1] // A restore into more shards can't tell which one has the cursor's stream.
 	}
 	if p.First != first || len(p.Next) != count {
 		return nil, fmt.Errorf("%w: it is for %s, not %s; use one from the same stream, service, prefix or shard",

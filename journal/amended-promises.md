@@ -170,6 +170,12 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **New:** Data directories, archives, backups and cursors of 0.2.0 and later open whole, and backups of 0.1.0 restore. Nodes upgrade from 0.4.0 one at a time, and programs built with its clients keep working, but for the steps in the changelog. Older nodes, and the reads and watches of 0.2.0's Go client, are refused with what to do. (D, CHANGELOG)
 - **Why:** stronger for stored data, and weaker for programs: those built with b18acb5 (0.2.0) must be rebuilt. Running beside old nodes and clients was the cause of three bugs that nothing else could fix. See [the oldest release that runs](oldest-release.md).
 
+## 142: a restore into other shards
+
+- **Old:** A restore into another number of shards keeps each stream's order, and no cursor of a stream or prefix, nor any group, skips an event. (D)
+- **New:** A restore into a multiple of the shards keeps each stream's order, and no cursor of a stream or prefix, nor any group, skips or repeats an event. Any other number is refused, and nothing is written. (D)
+- **Why:** narrower, since no cluster can shrink, and stronger for those that grow. Merging shards [misplaced floors](bugs/merged-shards-put-floors-before-a-loss.md) and [made cursors repeat events](bugs/twice-resharded-cursor-repeats.md). See [salvage](salvage.md#only-multiples).
+
 ## 43: a lock's command, as another user
 
 - **Old:** … unless a process of the command becomes another user or makes a new group that a starved supervisor can't see; …

@@ -28,3 +28,11 @@ An old shard's events go to many new ones, so no place in the old log is a place
 The seeded round trip on real nodes compares the same reads after a backup of a running cluster, of its directories and of its archive. It covers groups' definitions, and leaves their progress to other tests.
 
 In the simulator, a job's puts and deletes reach the bucket one by one, among those of other jobs. Its reads still come at one moment: to pause a job among them would take a goroutine for each, and the cache's single flight would block the others. Seeds lose or change objects for good only while nothing is evicted, since any other damage is beyond the promises. A seed that loses two disks ends with a claim, and some history's salvage must then have every event that was archived before.
+
+## Only multiples
+
+Up to 5a5ee95c a restore took any number of shards. A new shard could then have several parents, and so needed their events merged by time through a file, their losses joined, and one floor in place of theirs. After several fixes two bugs were left: [a floor before an expired loss](bugs/merged-shards-put-floors-before-a-loss.md), and [a cursor that repeated events](bugs/twice-resharded-cursor-repeats.md). Mending them needed a trim for every stream and a new format of cursor, and neither fits its limit.
+
+A review tried refusing any number that is no multiple, in five lines. A cursor then went from 2 shards to 4 and 12 exactly, and nine other tests failed, all on the refusal. That is what was built. A name's shard is its hash modulo the count, so each new shard has one parent, and a place in the parent is one exact place in each heir. `merge.go`, `mergedfloors.go`, the bounds on a cursor's gaps and `repeating` are deleted.
+
+The cost is that no cluster can shrink, or go from 64 shards to 96. Backups and disks from an earlier merge are like any others, and `test/released` has one of each.

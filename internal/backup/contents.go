@@ -79,7 +79,7 @@ func (c *Contents) add(part *api.BackupPart) error {
 	switch begun := c.shards != nil; {
 	case c.ended:
 		return fmt.Errorf("%w: it goes on after its end", ErrDamaged)
-	case header != nil && !begun && header.Shards <= api.MaxShards: // A damaged one must not take all memory.
+	case header != nil && !begun && header.Shards > 0 && header.Shards <= api.MaxShards: // A damaged one must not take all memory.
 		c.Cluster, c.Shards, c.Began = header.Cluster, header.Shards, time.UnixMilli(header.UnixMs)
 		c.shards, c.Namespaces = make([]shardContents, header.Shards), header.Namespaces
 		c.floors, c.prefixes, c.thinnedUnder = map[string]uint64{}, map[string]string{}, map[prefixInShard]uint64{}

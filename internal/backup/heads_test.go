@@ -53,9 +53,9 @@ func TestHeadsAndTrimmedStartsOutlastRestores(t *testing.T) {
 			} else if from == "archive" {
 				file = salvage(t, cluster, archive)
 			}
-			for _, shards := range []int{2, 3} {
+			for _, shards := range []int{2, 6} {
 				c, _ = start(t, shards)
-				if shards == 3 { // The backup knows nothing of this one's floor.
+				if shards == 6 { // The backup knows nothing of this one's floor.
 					check(t, c.SetNamespace(ctx, "exp", client.NamespaceOptions{Retention: time.Hour, Confirm: true}))
 				}
 				done, err := restoreInto(t, c, file, quiet)
@@ -230,7 +230,7 @@ func TestARestoredHeadIsNoEventBeforeItsFloorRises(t *testing.T) {
 
 func TestWhatWasRemovedAfterALossIsRestoredAfterIt(t *testing.T) {
 	t.Parallel()
-	for _, shards := range [][2]int{{1, 1}, {1, 2}, {2, 1}} {
+	for _, shards := range [][2]int{{1, 1}, {1, 2}, {2, 4}} {
 		t.Run(fmt.Sprint(shards), func(t *testing.T) {
 			t.Parallel()
 			ctx := t.Context()
@@ -265,9 +265,6 @@ func TestWhatWasRemovedAfterALossIsRestoredAfterIt(t *testing.T) {
 				t.Errorf("the restore gave %+v", done)
 			}
 			whole := map[string]int{"compacted": 1, "emptied": 0, "again": 1, "mended": 1, "short/idle": 0, "short/new": 1}
-			if shards[0] > shards[1] { // That floor would pass the other old shard's events.
-				delete(whole, "short/new")
-			}
 			cursor, err := c.LoadCursor(ctx, "reader")
 			check(t, err)
 			for name, events := range whole {

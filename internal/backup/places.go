@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -12,44 +13,41 @@ import (
 // Cursors and states refer to places in the old log, which a restore moves along with the events. New offsets
 // are pointers, because they are handed out as events are sent, and filled in as those are acknowledged.
 //
-// With another number of shards, an old shard's events go to many new ones, and so a place becomes one in each.
+// The new cluster has as many shards as the old, or a multiple. A name's shard is its hash modulo that number, so each new
+// shard is the heir of one old one, and has some of its events in their order. A place becomes an exact one in each heir.
 
 // A restoringShard follows one old shard's events.
 type restoringShard struct {
 	// ahead has the old offsets that the events sent so far have not reached, in order.
 	ahead []uint64
-	moved map[uint64][]*gap
-	// gaps has, for each new shard that the events can go to, the one after the last that went there.
-	gaps []*gap
+	moved map[uint64][]*uint64
+	// ends has, for each heir, the offset after the last event that went there.
+	ends []*uint64
 	// losses has the ends of those that they have not passed, in order.
 	losses []uint64
 	// heads follow the last that they have passed.
 	heads *headBatch
 }
 
-// A gap lies in a new shard, between two consecutive events from one old shard.
-// Each field points to the offset after such an event. until is nil if none follows.
-type gap struct{ from, until *uint64 }
-
 // reach moves the places at or before an old offset.
 func (s *restoringShard) reach(offset uint64) {
-	var gaps []*gap
+	var ends []*uint64
 	for ; len(s.ahead) > 0 && s.ahead[0] <= offset; s.ahead = s.ahead[1:] {
-		if gaps == nil {
-			gaps = slices.Clone(s.gaps)
+		if ends == nil {
+			ends = slices.Clone(s.ends)
 		}
-		s.moved[s.ahead[0]] = gaps
+		s.moved[s.ahead[0]] = ends
 	}
 }
 
-func (r *restoring) reshards() bool { return len(r.shards) != len(r.ends) }
+func (r *restoring) reshards() bool { return r.cluster.Shards != int(r.contents.Shards) }
 
-// target returns the index of a new shard among an old one's gaps.
-func (r *restoring) target(shard uint32) uint32 {
-	if r.reshards() {
-		return shard
+// heirsOf returns the new shards that the streams of an old one go to.
+func (r *restoring) heirsOf(old uint32) (heirs []uint32) {
+	for shard := old; shard < uint32(r.cluster.Shards); shard += r.contents.Shards {
+		heirs = append(heirs, shard)
 	}
-	return 0
+	return heirs
 }
 
 func (r *restoring) followPlaces() {
@@ -72,11 +70,9 @@ func (r *restoring) followPlaces() {
 		s := &r.shards[i]
 		slices.Sort(s.ahead)
 		s.losses = slices.DeleteFunc(slices.Sorted(slices.Values(r.contents.shards[i].losses)), func(end uint64) bool { return end <= r.contents.shards[i].horizon })
-		s.moved = map[uint64][]*gap{}
-		for shard, start := range r.ends {
-			if r.reshards() || shard == i {
-				s.gaps = append(s.gaps, &gap{from: start})
-			}
+		s.moved = map[uint64][]*uint64{}
+		for _, heir := range r.heirsOf(uint32(i)) {
+			s.ends = append(s.ends, r.ends[heir])
 		}
 	}
 }
@@ -104,66 +100,69 @@ func (r *restoring) sending(old uint32, e *api.Event) (next *uint64) {
 
 // pass notes that a new shard ends at next, after an event or a loss of an old one.
 func (r *restoring) pass(s *restoringShard, shard uint32, next *uint64) {
-	last := &s.gaps[r.target(shard)]
-	(*last).until = next
-	*last, r.ends[shard] = &gap{from: next}, next
+	s.ends[shard/r.contents.Shards] = next
+	r.ends[shard] = next
 }
 
-// gapsAt returns where an old place is now, and whether the backup may lack an event after it.
-// All events must have been acknowledged.
-func (r *restoring) gapsAt(p *api.BackupPart_Place, group string) (gaps []*gap, overtaken bool) {
+// offsetIn returns where an old place is in a new shard. All events must have been acknowledged.
+// In a shard that is no heir of the place's, it is after any loss, since that is of other streams.
+func (r *restoring) offsetIn(shard uint32, p *api.BackupPart_Place) uint64 {
+	if shard%r.contents.Shards != p.Shard {
+		return *cmp.Or(r.lastLoss[shard], &r.starts[shard])
+	}
 	s := &r.shards[p.Shard]
 	s.reach(math.MaxUint64)
-	return s.moved[p.Next], p.Next < r.contents.wholeFrom(p.Shard, group)
+	return *s.moved[p.Next][shard/r.contents.Shards]
+}
+
+// isOvertaken reports whether the backup may lack an event after an old place.
+func (r *restoring) isOvertaken(p *api.BackupPart_Place, group string) bool {
+	return p.Next < r.contents.wholeFrom(p.Shard, group)
 }
 
 // A movedCursor has an offset for each shard from first on.
 type movedCursor struct {
-	first uint32
-	nexts []uint64
-	// repeats is set if events that it had passed now lie after it.
-	overtaken, repeats bool
+	first     uint32
+	nexts     []uint64
+	overtaken bool
 }
 
-// moveCursor is exact for the cursor of a stream. Nothing says which stream that is, so with other shards it gets an offset for each.
-// A cursor of all shards goes to the first event that it had not passed, which others that it had passed may follow.
+// moveCursor is exact. Nothing says which stream a cursor is of, so among more shards it gets an offset in each.
 func (r *restoring) moveCursor(old *api.BackupPart_SavedCursor) movedCursor {
-	moved := movedCursor{first: old.Shard, overtaken: old.Overtaken}
-	passed, unpassed := make([]uint64, len(r.ends)), slices.Repeat([]uint64{math.MaxUint64}, len(r.ends))
-	for _, p := range placesOf(old) {
-		gaps, lacks := r.gapsAt(p, "")
-		moved.nexts, moved.overtaken = append(moved.nexts, *gaps[0].from), moved.overtaken || lacks
-		for shard, g := range gaps {
-			if passed[shard] = max(passed[shard], *g.from); g.until != nil {
-				unpassed[shard] = min(unpassed[shard], *g.until-1)
-			}
-		}
+	places := placesOf(old)
+	moved := movedCursor{overtaken: old.Overtaken}
+	for _, p := range places {
+		moved.overtaken = moved.overtaken || r.isOvertaken(p, "")
 	}
-	if r.reshards() {
-		moved.first, moved.nexts = 0, nil
-		for shard, loss := range r.lastLoss {
-			if loss != nil && unpassed[shard] < *loss {
-				moved.overtaken = true
-			} else if loss != nil { // It has passed its own shards' losses, and need not meet another's.
-				passed[shard] = max(passed[shard], *loss)
-			}
-			moved.nexts, moved.repeats = append(moved.nexts, min(passed[shard], unpassed[shard])), moved.repeats || passed[shard] > unpassed[shard]
+	if old.Nexts == nil && !r.reshards() {
+		moved.first = old.Shard
+		moved.nexts = []uint64{r.offsetIn(old.Shard, places[0])}
+		return moved
+	}
+	for shard := range uint32(r.cluster.Shards) {
+		p := places[0]
+		if old.Nexts != nil {
+			p = places[shard%r.contents.Shards]
 		}
+		moved.nexts = append(moved.nexts, r.offsetIn(shard, p))
 	}
 	return moved
 }
 
-// moveState takes an entry to the shard of its name, if there are other shards. Its places must then be among that name's events.
+// moveState takes an entry to the shard of its name, if there are more shards. Its places must then be among that name's events.
 func (r *restoring) moveState(old *api.BackupPart_State) *api.BackupPart_State {
 	entry := proto.CloneOf(old)
 	if r.reshards() {
 		entry.Shard = r.cluster.ShardOf(entry.Name)
 	}
 	for _, p := range entry.Places {
-		gaps, overtaken := r.gapsAt(p, groupOf(entry))
-		if p.Next, p.Overtaken = *gaps[r.target(entry.Shard)].from, overtaken; r.reshards() {
-			p.Shard = entry.Shard
+		shard := p.Shard
+		if r.reshards() {
+			shard = entry.Shard
 		}
+		p.Overtaken = r.isOvertaken(p, groupOf(entry))
+		p.Next = r.offsetIn(shard, p)
+		p.Shard = shard
 	}
 	return entry
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// With another number of shards, the events that a group has handled lie among those that it hasn't. So its
+// With more shards, a group's backlogs and parked events go to the shards of their streams. So its
 // progress is made anew: it is after the last that it has handled in each shard, with a backlog for every stream that is behind that.
 
 // A regrouping is one group's progress on its way to other shards.
@@ -150,8 +150,8 @@ func (s *regroupedShard) passLater() {
 func (g *regrouping) progress(ends []*uint64) (entries []*api.BackupPart_State) {
 	for shard, s := range g.shards {
 		c := &groups.Change{Begin: &g.identity, Marks: groups.Marks{Next: record.Offset(*ends[shard])}}
-		for old := shard; old < len(g.old); old += len(g.shards) { // Only their sum is shown.
-			c.Marks.Gaps += g.old[old].Gaps
+		if shard < len(g.old) { // Only their sum is shown, so one heir has them all.
+			c.Marks.Gaps = g.old[shard].Gaps
 		}
 		if s.unhandled != nil {
 			c.Marks.Next = record.Offset(*s.unhandled - 1)

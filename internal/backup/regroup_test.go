@@ -17,10 +17,10 @@ import (
 // manyStreams is how many backlogs one record takes.
 const manyStreams = 4096
 
-func TestOtherShardsSkipNoEventAndRepeatNoneInSilence(t *testing.T) {
+func TestMoreShardsNeitherSkipNorRepeatAnEvent(t *testing.T) {
 	for seed, streams := range []int{1, 10, 100, 20 * manyStreams, 20 * manyStreams} {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
-		const oldShards, newShards, floor = 3, 2, 1000
+		const oldShards, newShards, floor = 3, 6, 1000
 		count := min(10*streams, 8*manyStreams)
 		cursor := &api.BackupPart_SavedCursor{}
 		for range oldShards {
@@ -62,54 +62,52 @@ func TestOtherShardsSkipNoEventAndRepeatNoneInSilence(t *testing.T) {
 			}
 			cursorRepeats, groupRepeats = cursorRepeats || byCursor != due, groupRepeats || byGroup != due
 		}
-		if cursorRepeats != moved.repeats || groupRepeats {
-			t.Errorf("seed %d: the cursor repeats: %t, and says %t; the group: %t", seed, cursorRepeats, moved.repeats, groupRepeats)
+		if cursorRepeats || groupRepeats {
+			t.Errorf("seed %d: the cursor repeats: %t; the group: %t", seed, cursorRepeats, groupRepeats)
 		}
 	}
 }
 
-func TestTheParkedEventsOfManyShardsStayParkedInOne(t *testing.T) {
-	for _, oldShards := range []int{2, 16} {
-		definition, _ := (&api.GroupDefinition{Generation: 1}).MarshalVT()
-		r := &restoring{cluster: client.Cluster{Shards: 1}, contents: &Contents{
-			Shards: uint32(oldShards), shards: make([]shardContents, oldShards),
-			States: []*api.BackupPart_State{{Machine: groups.Definitions.Name, Name: "workers", Data: definition}},
-		}}
-		if err := r.followGroups(); err != nil {
-			t.Fatal(err)
+// Every stream of the old shard happens to go to one new shard.
+func TestAllThatAShardCanParkStaysParkedInAnHeir(t *testing.T) {
+	definition, _ := (&api.GroupDefinition{Generation: 1}).MarshalVT()
+	r := &restoring{cluster: client.Cluster{Shards: 2}, starts: []uint64{1 << 60, 1 << 60}, contents: &Contents{
+		Shards: 1, shards: make([]shardContents, 1),
+		States: []*api.BackupPart_State{{Machine: groups.Definitions.Name, Name: "workers", Data: definition}},
+	}}
+	check(t, r.followGroups())
+	r.followPlaces()
+	sent, old := map[groups.ParkedKey]bool{}, r.regroupings[0].old[0]
+	old.Parked = map[groups.ParkedKey]groups.Parked{}
+	for name := 0; len(sent) < api.MaxParked+manyStreams; name++ {
+		e := &api.Event{Stream: fmt.Sprintf("%0*d", api.MaxNameBytes, name), Offset: uint64(len(sent)), TimeMs: 1 << 41}
+		if r.cluster.ShardOf(e.Stream) != 0 {
+			continue
 		}
-		r.starts = slices.Repeat([]uint64{1 << 60}, r.cluster.Shards)
-		r.followPlaces()
-		sent := map[groups.ParkedKey]bool{}
-		for old, p := range r.regroupings[0].old {
-			p.Parked = map[groups.ParkedKey]groups.Parked{}
-			for i := range api.MaxParked + manyStreams {
-				e := &api.Event{Stream: fmt.Sprintf("%0*d", api.MaxNameBytes, len(sent)), Offset: uint64(i), TimeMs: 1 << 41}
-				if key := (groups.ParkedKey{Stream: e.Stream, Offset: record.Offset(i)}); i < api.MaxParked {
-					p.Parked[key] = groups.Parked{Key: key, Error: strings.Repeat("x", api.MaxFailureBytes)}
-				}
-				offset := *r.ends[0]
-				*r.sending(uint32(old), e) = offset + 1
-				sent[groups.ParkedKey{Stream: e.Stream, Offset: record.Offset(offset)}] = i < api.MaxParked
-			}
+		parked := len(sent) < api.MaxParked
+		if key := (groups.ParkedKey{Stream: e.Stream, Offset: record.Offset(e.Offset)}); parked {
+			old.Parked[key] = groups.Parked{Key: key, Error: strings.Repeat("x", api.MaxFailureBytes)}
 		}
+		offset := *r.ends[0]
+		*r.sending(0, e) = offset + 1
+		sent[groups.ParkedKey{Stream: e.Stream, Offset: record.Offset(offset)}] = parked
+	}
 
-		machines, err := DecodeMachines(0, nil)
-		check(t, err)
-		ledger := machines[groups.Ledgers.Name].(*groups.Ledger)
-		ledger.Driver = idleDriver{}
-		for _, entry := range groups.Split(r.movedStates()[1]) {
-			proposal := ledger.Import(machine.Write{Write: &api.Write{Name: "workers"}, Offset: record.Offset(*r.ends[0])}, entry)
-			if entry.SizeVT() > api.MaxBatchBytes || proposal.Refusal != api.Code_OK {
-				t.Fatalf("a part of the progress from %d shards has %d bytes, and gets %v", oldShards, entry.SizeVT(), proposal.Refusal)
-			}
+	machines, err := DecodeMachines(0, nil)
+	check(t, err)
+	ledger := machines[groups.Ledgers.Name].(*groups.Ledger)
+	ledger.Driver = idleDriver{}
+	for _, entry := range groups.Split(r.movedStates()[1]) {
+		proposal := ledger.Import(machine.Write{Write: &api.Write{Name: "workers"}, Offset: record.Offset(*r.ends[0])}, entry)
+		if entry.SizeVT() > api.MaxBatchBytes || proposal.Refusal != api.Code_OK {
+			t.Fatalf("a part of the progress has %d bytes, and gets %v", entry.SizeVT(), proposal.Refusal)
 		}
-		p := ledger.Current("workers")
-		for key, wasParked := range sent {
-			_, parked := p.Parked[key]
-			if due := key.Offset >= p.Next || p.Backlogs[key.Stream].From == key.Offset; parked != wasParked || due == wasParked {
-				t.Fatalf("of %d shards, the event at %d is parked: %t, and due: %t", oldShards, key.Offset, parked, due)
-			}
+	}
+	p := ledger.Current("workers")
+	for key, wasParked := range sent {
+		_, parked := p.Parked[key]
+		if due := key.Offset >= p.Next || p.Backlogs[key.Stream].From == key.Offset; parked != wasParked || due == wasParked {
+			t.Fatalf("the event at %d is parked: %t, and due: %t", key.Offset, parked, due)
 		}
 	}
 }
@@ -120,24 +118,26 @@ func (idleDriver) Replaced(string) {}
 
 func TestOtherShardsGiveAGroupNoEventFromBeforeItsStart(t *testing.T) {
 	definition, _ := (&api.GroupDefinition{Generation: 1, NotBeforeMs: 2000}).MarshalVT()
-	r := &restoring{cluster: client.Cluster{Shards: 1}, starts: []uint64{100}, contents: &Contents{
+	r := &restoring{cluster: client.Cluster{Shards: 4}, starts: slices.Repeat([]uint64{100}, 4), contents: &Contents{
 		Shards: 2, shards: make([]shardContents, 2),
 		States: []*api.BackupPart_State{{Machine: groups.Definitions.Name, Name: "workers", Data: definition, Places: []*api.BackupPart_Place{{Shard: 1, Next: 1}}}},
 	}}
 	check(t, r.followGroups())
 	r.followPlaces()
-	for old, stream := range []string{"unscanned", "passed"} {
-		*r.sending(uint32(old), &api.Event{Stream: stream, TimeMs: 1000}) = 101 + uint64(old)
+	for old, stream := range []string{nameIn(0, "unscanned"), nameIn(1, "passed")} {
+		*r.sending(uint32(old), &api.Event{Stream: stream, TimeMs: 1000}) = 101
 	}
-	if p, _ := groups.ProgressIn(r.movedStates()[1]); len(p.Backlogs) > 0 {
-		t.Errorf("the group is to get %v", p.Backlogs)
+	for _, entry := range r.movedStates()[1:] {
+		if p, _ := groups.ProgressIn(entry); len(p.Backlogs) > 0 || p.Next != record.Offset(*r.ends[entry.Shard]) {
+			t.Errorf("the group is to get %v, and all from %d", p.Backlogs, p.Next)
+		}
 	}
 }
 
 func TestOtherShardsKeepAGroupsCountOfGaps(t *testing.T) {
-	g := regrouping{definition: new(api.BackupPart_State), shards: make([]regroupedShard, 3), old: []*groups.Progress{{Marks: groups.Marks{Gaps: 2}}, {Marks: groups.Marks{Gaps: 3}}}}
+	g := regrouping{definition: new(api.BackupPart_State), shards: make([]regroupedShard, 4), old: []*groups.Progress{{Marks: groups.Marks{Gaps: 2}}, {Marks: groups.Marks{Gaps: 3}}}}
 	var gaps uint64
-	for _, entry := range g.progress(slices.Repeat([]*uint64{new(uint64)}, 3)) {
+	for _, entry := range g.progress(slices.Repeat([]*uint64{new(uint64)}, 4)) {
 		p, _ := groups.ProgressIn(entry)
 		gaps += p.Gaps
 	}

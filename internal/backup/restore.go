@@ -42,8 +42,6 @@ type Restored struct {
 	Floor uint64
 	// OvertakenCursors names those after which some events were already gone. They say resync first.
 	OvertakenCursors []string
-	// Repeating names the cursors of all shards that will be given some events again, since the shards are others.
-	Repeating []string
 	// TrimmedShards counts those whose oldest events the new cluster's limits have removed already.
 	TrimmedShards int
 	// RaisedQuotas has the new quota of each namespace whose events would no longer have fitted the old.
@@ -84,8 +82,11 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 	if err != nil {
 		return Restored{}, err
 	}
-	r := &restoring{client: c, cluster: cluster, contents: contents.withOwnLosses(o.Unsure), unsure: o.Unsure, room: semaphore.NewWeighted(bytesInFlight), writes: map[string]uint64{}, upcoming: map[uint32]uint64{}}
-	if cluster.Shards != int(contents.Shards) {
+	if old := int(contents.Shards); cluster.Shards%old != 0 {
+		return Restored{}, fmt.Errorf("nothing was restored, since the backup has %d shards and this cluster %d: found a new one with --shards %d, or a multiple such as %d", old, cluster.Shards, old, 2*old)
+	}
+	r := &restoring{client: c, cluster: cluster, contents: contents.withOwnLosses(o.Unsure), unsure: o.Unsure, room: semaphore.NewWeighted(bytesInFlight), writes: map[string]uint64{}}
+	if r.reshards() {
 		if err := r.followGroups(); err != nil {
 			return Restored{}, err
 		}
@@ -158,8 +159,6 @@ type restoring struct {
 	id       uint64
 	claimed  time.Time
 	lastLoss []*uint64
-	// upcoming has the offset of each old shard's next event. See mergedByTime.
-	upcoming map[uint32]uint64
 	// writes counts the appends to each namespace.
 	writes map[string]uint64
 	result Restored
@@ -174,16 +173,12 @@ func (r *restoring) appendEvents(ctx context.Context, file Parts, progress func(
 	defer fail(nil)
 	var inFlight sync.WaitGroup
 	var lastShard uint32
-	merges := len(r.shards) > 0 && len(r.ends)%len(r.shards) != 0
-	if merges {
-		file = mergedByTime(file, r.upcoming)
-	}
 	for part, err := range file {
 		if end := part.GetEnd(); end != nil && end.Events != r.contents.Events {
 			err = errChanged
 		}
 		if page := part.GetPage(); page != nil && err == nil {
-			if page.Shard < lastShard && !merges {
+			if page.Shard < lastShard {
 				inFlight.Wait() // A new round begins, and no shard may run ahead of the others.
 			}
 			lastShard, err = page.Shard, r.appendPage(ctx, page, &inFlight, fail)
@@ -203,11 +198,6 @@ func (r *restoring) appendEvents(ctx context.Context, file Parts, progress func(
 	}
 	for old := 0; old < len(r.shards) && ctx.Err() == nil; old++ {
 		if err := r.restoreLaterHeads(ctx, uint32(old), r.shards[old].heads, &inFlight); err != nil {
-			fail(err)
-		}
-	}
-	if ctx.Err() == nil {
-		if err := r.restoreReadyFloors(ctx, &inFlight); err != nil {
 			fail(err)
 		}
 	}

@@ -36,9 +36,6 @@ type headBatches struct {
 	ofFloor  map[prefixInShard]*headBatch
 	// expired has the streams that each floor passes.
 	expired map[prefixInShard][]string
-	// oldFloors has those of the old shards, and merged the new ones that wait for losses. See mergedfloors.go.
-	oldFloors map[prefixInShard]uint64
-	merged    []prefixInShard
 }
 
 func (h headBatches) at(place lossEnd) *headBatch {
@@ -84,9 +81,9 @@ func (c *Contents) lossBefore(shard uint32, offset uint64) (last lossEnd) {
 	return last
 }
 
-// floorsToRaise returns those of the new shards that had risen in an old one, and the old shards' floors.
+// floorsToRaise returns those of the new shards that had risen in an old one.
 // A removed namespace that is not revived shares the floor of the one around it. The lowest counts, or it would hide a loss from the other's readers.
-func (r *restoring) floorsToRaise() (map[prefixInShard]lossEnd, map[prefixInShard]uint64) {
+func (r *restoring) floorsToRaise() map[prefixInShard]lossEnd {
 	lowest, risen := map[prefixInShard]uint64{}, map[prefixInShard]bool{}
 	for old, offset := range r.contents.risen {
 		old.prefix = namespaceOf(r.namespaces, old.prefix)
@@ -100,21 +97,17 @@ func (r *restoring) floorsToRaise() (map[prefixInShard]lossEnd, map[prefixInShar
 		if !risen[old] {
 			continue
 		}
-		var place lossEnd
-		if r.cluster.Shards%int(r.contents.Shards) == 0 { // Otherwise see mergedfloors.go.
-			place = r.contents.lossBefore(old.shard, offset)
-		}
-		for _, shard := range heirsOf(old.shard, int(r.contents.Shards), r.cluster.Shards) {
-			raised[prefixInShard{old.prefix, shard}] = place
+		for _, shard := range r.heirsOf(old.shard) {
+			raised[prefixInShard{old.prefix, shard}] = r.contents.lossBefore(old.shard, offset)
 		}
 	}
-	return raised, lowest
+	return raised
 }
 
 // planHeads also raises the floors of the streams whose trims would not fit.
 func (r *restoring) planHeads() headBatches {
 	c, trimBytes := r.contents, make([]int, r.cluster.Shards)
-	raised, oldFloors := r.floorsToRaise()
+	raised := r.floorsToRaise()
 	placeOf := func(stream string) lossEnd {
 		return c.lossBefore(api.ShardOf(stream, int(c.Shards)), max(c.removed[stream].Offset, c.floors[stream]))
 	}
@@ -131,12 +124,9 @@ func (r *restoring) planHeads() headBatches {
 			}
 		}
 	}
-	h := headBatches{map[lossEnd]*headBatch{}, map[string]*headBatch{}, map[prefixInShard]*headBatch{}, map[prefixInShard][]string{}, oldFloors, nil}
+	h := headBatches{map[lossEnd]*headBatch{}, map[string]*headBatch{}, map[prefixInShard]*headBatch{}, map[prefixInShard][]string{}}
 	for home, place := range raised {
 		b := h.at(place)
-		if r.mergesAnExpiredLoss(home, oldFloors) {
-			b, h.merged = new(headBatch), append(h.merged, home)
-		}
 		b.floors, h.ofFloor[home] = append(b.floors, home), b
 	}
 	for _, stream := range streams {
@@ -170,18 +160,8 @@ func (r *restoring) restoreLaterHeads(ctx context.Context, old uint32, batch *he
 		return nil
 	}
 	b := r.heads.take(batch)
-	ends, err := r.writeLaterHeads(ctx, b, inFlight)
-	for shard, end := range ends {
-		if end > *r.ends[shard] || slices.ContainsFunc(b.floors, func(home prefixInShard) bool { return home.shard == uint32(shard) }) {
-			r.pass(&r.shards[old], uint32(shard), &ends[shard])
-		}
-	}
-	return err
-}
-
-// writeLaterHeads writes some after all that has been sent. It returns where each new shard then ends.
-func (r *restoring) writeLaterHeads(ctx context.Context, b headBatch, inFlight *sync.WaitGroup) (ends []uint64, _ error) {
 	inFlight.Wait()
+	var ends []uint64
 	for _, end := range r.ends {
 		ends = append(ends, *end)
 	}
@@ -189,7 +169,12 @@ func (r *restoring) writeLaterHeads(ctx context.Context, b headBatch, inFlight *
 	for _, home := range b.floors {
 		r.raisedTo[home.shard] = ends[home.shard]
 	}
-	return ends, err
+	for _, shard := range r.heirsOf(old) {
+		if ends[shard] > *r.ends[shard] || slices.ContainsFunc(b.floors, func(home prefixInShard) bool { return home.shard == shard }) {
+			r.pass(&r.shards[old], shard, &ends[shard])
+		}
+	}
+	return err
 }
 
 // writeHeads takes where each new shard ends, and moves that on.

@@ -9,14 +9,14 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// restorePages restores some of the first shard, of a cluster whose only namespace beside the default one is short/.
+// restorePages restores some of a cluster whose only namespace beside the default one is short/. One shard stays one, and two become four.
 func restorePages(t *testing.T, oldShards uint32, pages ...*api.BackupPart_Page) *client.Client {
 	parts := []*api.BackupPart{{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: oldShards}}}}
 	end := &api.BackupPart_End{Namespaces: []*api.Namespace{{RetentionMs: 1e7}, {Prefix: "short/", RetentionMs: 1e7}}}
 	for _, page := range pages {
 		parts, end.Events = append(parts, &api.BackupPart{Part: &api.BackupPart_Page_{Page: page}}), end.Events+uint64(len(page.Events))
 	}
-	c, _ := start(t, 1)
+	c, _ := start(t, int(oldShards*oldShards))
 	_, err := restoreInto(t, c, fileOf(t, append(parts, &api.BackupPart{Part: &api.BackupPart_End_{End: end}})), quiet)
 	check(t, err)
 	return c

@@ -184,7 +184,7 @@ func TestARestoreGivesAStateThatTheClusterHadDuringTheBackup(t *testing.T) {
 		from   string
 		shards int
 		kills  bool
-	}{{"cluster", 4, false}, {"cluster", 3, true}, {"disks", 4, false}, {"disks", 3, true}, {"archive", 4, false}, {"archive", 3, true}} {
+	}{{"cluster", 4, false}, {"cluster", 12, true}, {"disks", 4, false}, {"disks", 12, true}, {"archive", 4, false}, {"archive", 12, true}} {
 		t.Run(fmt.Sprint(test.from, " into ", test.shards), func(t *testing.T) {
 			t.Parallel()
 			var archive string

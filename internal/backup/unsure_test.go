@@ -76,7 +76,7 @@ func TestAKeptUnsureValueKeepsItsMark(t *testing.T) {
 		}
 	}
 	file := fileOf(t, append(parts, &api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{UnsureState: unsure}}}))
-	for _, shards := range []int{2, 1} { // The second restores a backup of the first.
+	for _, shards := range []int{2, 4} { // The second restores a backup of the first.
 		c, cluster := start(t, shards)
 		_, err := restoreInto(t, c, file, quiet)
 		check(t, err)

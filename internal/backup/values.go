@@ -28,10 +28,7 @@ func (r *restoring) saveCursors(ctx context.Context) error {
 		if moved.overtaken && !placeless {
 			r.result.OvertakenCursors = append(r.result.OvertakenCursors, old.Name)
 		}
-		if moved.repeats {
-			r.result.Repeating = append(r.result.Repeating, old.Name)
-		}
-		cursor, _ := place.Parse(string(r.cluster.RestoredCursorOf(moved.first, moved.nexts, moved.overtaken || moved.repeats || placeless))) // It is well formed.
+		cursor, _ := place.Parse(string(r.cluster.RestoredCursorOf(moved.first, moved.nexts, moved.overtaken || placeless))) // It is well formed.
 		cursor.NotBefore = old.NotBeforeMs
 		v := &putValue{key: old.Name, data: old.Value}
 		if v.data == nil {

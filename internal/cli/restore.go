@@ -38,9 +38,9 @@ Cursors that were saved in the cluster are moved to the same place among the
 events. A watch of a stream goes on exactly, unless retention or a loss had
 overtaken its cursor. That one says "resync" first, as does any other watch.
 
-The new cluster may have another number of shards. Each stream keeps its order, and its
-saved cursors and groups go on exactly. A watcher of a prefix that was behind may get some
-events again, and the restore names those. A watcher of a shard must start afresh.
+The new cluster must have as many shards as the old, or a multiple of that. Each stream keeps
+its order, and saved cursors and groups go on exactly. Only a watcher of a shard must start
+afresh among more shards.
 
 Under --max-bytes, the new cluster may remove the oldest events at once. The
 restore then fails, and says whether the cluster has the rest.
@@ -142,9 +142,6 @@ func (r *restoreCommand) restore(ctx context.Context, in invocation, name string
 	if len(done.OvertakenCursors) > 0 {
 		in.out.note("Events after these saved cursors were already gone, so they will say resync first: %s", strings.Join(done.OvertakenCursors, " "))
 	}
-	if len(done.Repeating) > 0 {
-		in.out.note("These saved cursors were behind, so in the new shards they will get some events again: %s", strings.Join(done.Repeating, " "))
-	}
 	for _, prefix := range slices.Sorted(maps.Keys(done.RaisedQuotas)) {
 		in.out.note("Warning: the events of namespace %q would not have fitted its quota, so that is now %d bytes, and all but full.", prefix, done.RaisedQuotas[prefix])
 	}
@@ -152,7 +149,7 @@ func (r *restoreCommand) restore(ctx context.Context, in invocation, name string
 	err = in.out.result(map[string]any{
 		"type": "restored", "cluster": cluster, "floor": done.Floor, "events": done.Events, "cursors": done.Cursors, "fences": done.Fences,
 		"overtaken_cursors": append([]string{}, done.OvertakenCursors...), "trimmed_shards": done.TrimmedShards,
-		"repeating": append([]string{}, done.Repeating...), "raised_quotas": done.RaisedQuotas,
+		"raised_quotas": done.RaisedQuotas,
 	}, "Restored %d events and %d saved cursors or values into cluster %s", done.Events, done.Cursors, cluster)
 	if err == nil && done.TrimmedShards > 0 {
 		return fmt.Errorf("--max-bytes or --retention has already removed the oldest events of %d shards. The cluster has the rest: to keep all, wipe it and restore with a higher limit", done.TrimmedShards)

@@ -11,3 +11,5 @@
 **Test.** `TestARestoreIntoFewerShardsKeepsEveryTime`.
 
 **Cost.** A temporary file with the compressed events, unless the new count is a multiple of the old.
+
+**Since then** a restore [no longer merges shards](../salvage.md#only-multiples). The code and the tests that were only for merging are at 5a5ee95c.

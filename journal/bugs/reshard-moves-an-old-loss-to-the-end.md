@@ -11,3 +11,5 @@
 **Test.** `TestOtherShardsPutALossNoLaterThanItWas` failed before.
 
 **Cost.** Each append of such a restore looks at the old shards that have the same heirs. A backup doesn't say when a loss happened, so one in a single quiet shard may lie earlier among the others' events than it did in time.
+
+**Since then** a restore [no longer merges shards](../salvage.md#only-multiples). The code and the tests that were only for merging are at 5a5ee95c.

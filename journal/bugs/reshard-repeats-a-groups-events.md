@@ -11,3 +11,5 @@
 **Tests.** `TestOtherShardsSkipNoEventAndRepeatNoneInSilence` and `TestTheParkedEventsOfManyShardsStayParkedInOne`, which both used to allow repeats.
 
 **Cost.** Progress that doesn't fit a shard's 256 MiB of state now fails the restore.
+
+**Since then** a restore [no longer merges shards](../salvage.md#only-multiples). The code and the tests that were only for merging are at 5a5ee95c.

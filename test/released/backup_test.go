@@ -15,32 +15,43 @@ import (
 func TestAReleasedBackupRestores(t *testing.T) {
 	t.Parallel()
 	forEachFixture(t, []string{"backup", "merged"}, func(t *testing.T, dir string, m Manifest) {
-		restored := restore(t, filepath.Join(dir, BackupFile))
-		ctx := deadline(t)
-
-		for stream, want := range m.State.Streams {
-			got, err := ReadStream(ctx, restored, stream, "")
-			check(t, err)
-			expectSame(t, "stream "+stream, withoutPositions(got), withoutPositions(want))
-		}
-		saved, err := restored.SavedCursors(ctx)
-		check(t, err)
-		if len(saved) != len(m.State.SavedCursors) {
-			t.Errorf("the saved cursors are %v, want those named in %v", saved, m.State.SavedCursors)
-		}
-
-		_, err = restored.Append(ctx, "billing/invoices", []byte("new"))
-		check(t, err)
-		for _, cursor := range m.Cursors {
-			if cursor.SavedAs == "" {
-				continue
-			}
-			want := append(withoutPositions(cursor.Rest), Record{Type: client.Appended.String(), Name: cursor.Stream, Data: []byte("new")})
-			watcher, err := restored.WatchStream(ctx, cursor.Stream, client.WatchOptions{After: saved[cursor.SavedAs]})
-			check(t, err)
-			expectSame(t, "a watch from "+cursor.SavedAs, withoutPositions(take(t, watcher, len(want))), want)
-		}
+		expectBackup(t, restore(t, filepath.Join(dir, BackupFile)), m)
 	})
+}
+
+// A restore that merged shards left each saved cursor with an offset in every shard.
+func TestCursorsFromAMergingRestoreStayExactInMoreShards(t *testing.T) {
+	t.Parallel()
+	forEachFixture(t, []string{"merged"}, func(t *testing.T, dir string, m Manifest) {
+		expectBackup(t, restoreInto(t, 3*Shards, filepath.Join(dir, BackupFile)), m)
+	})
+}
+
+func expectBackup(t *testing.T, restored *client.Client, m Manifest) {
+	ctx := deadline(t)
+
+	for stream, want := range m.State.Streams {
+		got, err := ReadStream(ctx, restored, stream, "")
+		check(t, err)
+		expectSame(t, "stream "+stream, withoutPositions(got), withoutPositions(want))
+	}
+	saved, err := restored.SavedCursors(ctx)
+	check(t, err)
+	if len(saved) != len(m.State.SavedCursors) {
+		t.Errorf("the saved cursors are %v, want those named in %v", saved, m.State.SavedCursors)
+	}
+
+	_, err = restored.Append(ctx, "billing/invoices", []byte("new"))
+	check(t, err)
+	for _, cursor := range m.Cursors {
+		if cursor.SavedAs == "" {
+			continue
+		}
+		want := append(withoutPositions(cursor.Rest), Record{Type: client.Appended.String(), Name: cursor.Stream, Data: []byte("new")})
+		watcher, err := restored.WatchStream(ctx, cursor.Stream, client.WatchOptions{After: saved[cursor.SavedAs]})
+		check(t, err)
+		expectSame(t, "a watch from "+cursor.SavedAs, withoutPositions(take(t, watcher, len(want))), want)
+	}
 }
 
 // The cluster was far ahead of the clock, so a restore that went by the clock alone would give its tokens again.
@@ -57,40 +68,6 @@ func TestTheBackupOfARecoveredClusterRestoresAboveItsOffsets(t *testing.T) {
 			if last := want[len(want)-1].Offset; ack.Offset <= last {
 				t.Errorf("a new event of %s has offset %d, and an old one had %d", stream, ack.Offset, last)
 			}
-		}
-	})
-}
-
-// A restore that merged shards left each saved cursor with an offset in every shard. In more shards, such a one may repeat events.
-func TestCursorsFromAMergingRestoreSkipNothingInMoreShards(t *testing.T) {
-	t.Parallel()
-	forEachFixture(t, []string{"merged"}, func(t *testing.T, dir string, m Manifest) {
-		restored := restoreInto(t, 3*Shards, filepath.Join(dir, BackupFile))
-		ctx := deadline(t)
-		_, err := restored.Append(ctx, "billing/invoices", []byte("new"))
-		check(t, err)
-		for _, cursor := range m.Cursors {
-			if cursor.SavedAs == "" {
-				continue
-			}
-			after, err := restored.LoadCursor(ctx, cursor.SavedAs)
-			check(t, err)
-			watcher, err := restored.WatchStream(ctx, cursor.Stream, client.WatchOptions{After: after})
-			check(t, err)
-			var got []Record
-			for {
-				e, err := watcher.Next(ctx)
-				check(t, err)
-				if string(e.Data) == "new" {
-					break
-				}
-				if e.Type == client.Appended {
-					got = append(got, RecordOf(e))
-				}
-			}
-			watcher.Close()
-			repeated := max(len(got)-len(cursor.Rest), 0)
-			expectSame(t, "a watch from "+cursor.SavedAs, withoutPositions(got[repeated:]), withoutPositions(cursor.Rest))
 		}
 	})
 }

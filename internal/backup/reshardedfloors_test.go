@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-func TestAFloorStaysAfterALossInFewerShards(t *testing.T) {
+func TestAFloorStaysAfterALossInMoreShards(t *testing.T) {
 	t.Parallel()
 	stream := nameIn(0, "short/new")
 	c := restorePages(t, 2, &api.BackupPart_Page{LostUntil: 10},
@@ -29,17 +29,17 @@ func nameIn(shard uint32, name string) string {
 }
 
 // In both old shards short/ has expired up to offset 15, and has an event at 20. The default namespace has lost nothing to retention.
-func TestAMergedFloorPassesOnlyTheLossesThatItHadPassed(t *testing.T) {
+func TestAFloorInMoreShardsPassesOnlyTheLossesThatItHadPassed(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
 		losses [2][]uint64
-		met    int
+		met    [2]int
 	}{
-		{[2][]uint64{{10}, {}}, 0},
-		{[2][]uint64{{10}, {10}}, 0},
-		{[2][]uint64{{10}, {18}}, 1},
-		{[2][]uint64{{18}, {10}}, 1},
-		{[2][]uint64{{10, 18}, {10}}, 1},
+		{[2][]uint64{{10}, {}}, [2]int{0, 0}},
+		{[2][]uint64{{10}, {10}}, [2]int{0, 0}},
+		{[2][]uint64{{10}, {18}}, [2]int{0, 1}},
+		{[2][]uint64{{18}, {10}}, [2]int{1, 0}},
+		{[2][]uint64{{10, 18}, {10}}, [2]int{1, 0}},
 	} {
 		t.Run(fmt.Sprint(test.losses), func(t *testing.T) {
 			t.Parallel()
@@ -57,20 +57,20 @@ func TestAMergedFloorPassesOnlyTheLossesThatItHadPassed(t *testing.T) {
 				}}}, &api.BackupPart{Part: &api.BackupPart_Cursor{Cursor: &api.BackupPart_SavedCursor{Name: short, Shard: shard, Next: new(uint64(19))}}})
 			}
 			end := &api.BackupPart_End{Events: 6, Namespaces: []*api.Namespace{{RetentionMs: 1e7}, {Prefix: "short/", RetentionMs: 1e7}}}
-			c, _ := start(t, 1)
+			c, _ := start(t, 4)
 			_, err := restoreInto(t, c, fileOf(t, append(parts, &api.BackupPart{Part: &api.BackupPart_End_{End: end}})), quiet)
 			check(t, err)
 			for shard := range uint32(2) {
 				short := nameIn(shard, "short/a")
-				if events, met := countThrough(t, c, short, ""); events != 1 || met != test.met {
-					t.Errorf("%s has %d events and %d losses, want 1 and %d", short, events, met, test.met)
+				if events, met := countThrough(t, c, short, ""); events != 1 || met != test.met[shard] {
+					t.Errorf("%s has %d events and %d losses, want 1 and %d", short, events, met, test.met[shard])
 				}
 				saved, err := c.Get(ctx, short)
 				check(t, err)
 				if events, met := countThrough(t, c, short, client.Cursor(saved.Data)); events != 1 || met != 0 {
 					t.Errorf("the cursor of %s is followed by %d events and %d losses", short, events, met)
 				}
-				if events, met := countThrough(t, c, nameIn(shard, "long"), ""); events != 2 || met == 0 {
+				if events, met := countThrough(t, c, nameIn(shard, "long"), ""); events != 2 || (met == 0) != (len(test.losses[shard]) == 0) {
 					t.Errorf("a stream of the default namespace has %d events and %d losses", events, met)
 				}
 			}
@@ -86,6 +86,18 @@ func TestAnExpiredLossWaitsForNoLaterOneBeyondAFloor(t *testing.T) {
 		&api.BackupPart_Page{Shard: 1, LostUntil: 25, Removed: floors, Events: []*api.Event{{Stream: stream, Offset: 20, TimeMs: 1}, {Stream: stream, Offset: 21, TimeMs: 3}}})
 	if events, met := countThrough(t, c, stream, ""); events != 2 || met != 1 {
 		t.Errorf("the stream has %d events and %d losses", events, met)
+	}
+}
+
+func TestAFloorStaysAfterALossThoughAnotherShardKeptOlderEvents(t *testing.T) {
+	t.Parallel()
+	stream := nameIn(0, "short/new")
+	c := restorePages(t, 2, &api.BackupPart_Page{
+		LostUntil: 10, Removed: Risen(record.Floors{{}, {Prefix: "short/", Offset: 15}}),
+		Events: []*api.Event{{Stream: nameIn(0, "long"), Offset: 1, TimeMs: 2}, {Stream: stream, Offset: 20, TimeMs: 3}},
+	}, &api.BackupPart_Page{Shard: 1, Events: []*api.Event{{Stream: nameIn(1, "short/old"), TimeMs: 1}}})
+	if err := readThrough(t, c, stream); err != nil {
+		t.Errorf("the loss had expired, and the stream gives %v", err)
 	}
 }
 
