@@ -85,7 +85,3 @@ func (s *NodeStatus) Report(problems ...*Problem) {
 		s.Problems, s.Findings = append(s.Problems, p.Text), append(s.Findings, p)
 	}
 }
-
-// LossNeedsUpgrade says why no loss is accepted before ClusterVersionCertain, and what to do.
-const LossNeedsUpgrade = "nothing was changed, since the upgrade is unfinished and state that has gone back would be served as sure:" +
-	" start every node with this release, remove any that is gone for good with `tideline node remove`, and run `tideline upgrade finish`"

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -44,10 +43,5 @@ func (h *History) markSeen(now time.Duration) {
 	})
 }
 
-// witnesses returns the members that must have seen a bucket before the disks give records up to it. That is all
-// but those which run a release that leaves no marker: waiting for them would hold up their own upgrade.
-func (h *History) witnesses() []shardmap.Member {
-	return slices.DeleteFunc(slices.Clone(h.Map.Members), func(n shardmap.Member) bool {
-		return h.Map.ClusterVersion() < api.ClusterVersionCertain && h.detector.View().Member(n.ID).Said.NewestVersion < api.ClusterVersionCertain
-	})
-}
+// witnesses returns the members that must have seen a bucket before the disks give records up to it. A job may keep the list.
+func (h *History) witnesses() []shardmap.Member { return slices.Clone(h.Map.Members) }

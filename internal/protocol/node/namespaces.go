@@ -17,8 +17,6 @@ func (s *Session) setNamespace(r *api.Request) {
 	switch {
 	case m.HasChange(change.Id):
 		s.Send(&api.Response{Id: r.Id, Revision: m.TableRevision})
-	case m.ClusterVersion() < api.ClusterVersionHeaders:
-		s.fail(r, api.Code_INVALID, "there are no namespaces until the cluster's upgrade is finished: run `tideline upgrade finish`")
 	case m.Finish.RefusesWrites():
 		s.fail(r, api.Code_INVALID, writesStopped)
 	case change.Revision == nil || *change.Revision != m.TableRevision:
