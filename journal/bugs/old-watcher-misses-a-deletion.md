@@ -9,3 +9,5 @@
 **Cost.** Such a watcher reads a page of the log for each deletion. The simulator's checker takes a deletion as cause for its resync.
 
 **Tests.** `TestAWatcherFromBeforeDeletionsGetsAResyncForOne`.
+
+**Since then** nodes [refuse that client's watches](old-clients-cursor-repeats-events.md). The resync and its test are gone.

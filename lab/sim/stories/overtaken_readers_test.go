@@ -71,23 +71,6 @@ func TestAWatchThatRetentionOvertakesAgainIsToldBeforeAnyLaterEvent(t *testing.T
 	s.expectList(told(watch.Answers), "first", "resync", "second", "third")
 }
 
-func TestAWatcherFromBeforeDeletionsGetsAResyncForOne(t *testing.T) {
-	for _, filter := range []*api.Filter{sim.Stream(orders), {Kind: api.Filter_SHARD}} {
-		t.Run(filter.Kind.String(), func(t *testing.T) {
-			s := begin(t, sim.Config{})
-			live := s.Dial(s.Writer(0)).Send(subscribe(filter, 0, 1<<20))
-			s.save("old")
-			s.Run(time.Second)
-			s.client.Delete(orders, nil).Must()
-			s.save("new")
-			behind := s.Dial(s.Writer(0)).Send(subscribe(filter, 1, 1<<20))
-			s.Run(time.Second)
-			s.expectList(told(live.Answers), "old", "resync", "new")
-			s.expectList(told(behind.Answers), "resync", "new")
-		})
-	}
-}
-
 func TestAResyncDoesNotCoverATrimThatIsPurgedLater(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.client.Append("early", "purged").Must()

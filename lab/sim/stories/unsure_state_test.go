@@ -27,7 +27,8 @@ func TestARecoveryErasesNoStreamByADeletionThatWasRefused(t *testing.T) {
 	s.Run(time.Minute) // A purge would be over.
 	s.replaceEveryDisk()
 	entries, _ := s.surviving(orders)
-	s.expectList(payloads(entries), "everywhere")
+	s.expectList(payloads(entries), "everywhere", "")
+	s.expect(entries[1].Kind == api.Entry_DELETED && entries[1].Unsure, "the refused deletion is %v", entries[1])
 	s.client.Delete(orders, nil).Must()
 	s.untilPurged(orders, 1)
 }
