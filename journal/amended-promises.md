@@ -176,6 +176,12 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **New:** A restore into a multiple of the shards keeps each stream's order, and no cursor of a stream or prefix, nor any group, skips or repeats an event. Any other number is refused, and nothing is written. (D)
 - **Why:** narrower, since no cluster can shrink, and stronger for those that grow. Merging shards [misplaced floors](bugs/merged-shards-put-floors-before-a-loss.md) and [made cursors repeat events](bugs/twice-resharded-cursor-repeats.md). See [salvage](salvage.md#only-multiples).
 
+## 17: late calls
+
+- **Old:** ... nor undone by an earlier call that came from our own clients or named what it replaces; without that, an update is only its incarnation's first and a cursor only moves forwards; ...
+- **New:** ... nor undone by an earlier call, unless that has `force` or `only_forwards`; ...
+- **Why:** stronger: a call that names nothing is now [refused](bugs/late-put-undoes-the-next.md).
+
 ## 43: a lock's command, as another user
 
 - **Old:** … unless a process of the command becomes another user or makes a new group that a starved supervisor can't see; …

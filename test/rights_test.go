@@ -185,7 +185,7 @@ func (c secureCluster) httpWays() (ways []way) {
 	add(writesApp, "/v1/register", registration)
 	add(writesApp, "/v1/save-cursor", `{"name": "app/c"}`)
 	add(writesApp, "/v1/raise-fence", `{"stream": "app/s", "fence": {"lock": "job", "token": 1}}`)
-	add(writesApp, "/v1/remove-fence", `{"cursor_name": "app/c", "fence": {"lock": "job", "token": 1}}`)
+	add(writesApp, "/v1/remove-fence", `{"cursor_name": "app/c", "fence": {"lock": "job", "token": 1}, "force": true}`)
 	for _, path := range []string{
 		"fences?prefix=app/", "read?stream=app/s", "read-last?stream=app/s&count=1", "load-cursor?name=app/c", "discover?service=app/api",
 		"discover?prefix=app/", "prometheus?prefix=app/", "watch?stream=app/s", "watch?service=app/api", "watch?prefix=app/",
