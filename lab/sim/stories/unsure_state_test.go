@@ -26,7 +26,9 @@ func TestARecoveryErasesNoStreamByADeletionThatWasRefused(t *testing.T) {
 
 	s.Run(time.Minute) // A purge would be over.
 	s.replaceEveryDisk()
-	entries, _ := s.surviving(orders)
+	entries, _ := s.readPastLosses(orders, false)
+	s.expectList(payloads(entries), "everywhere")
+	entries, _ = s.readPastLosses(orders, true)
 	s.expectList(payloads(entries), "everywhere", "")
 	s.expect(entries[1].Kind == api.Entry_DELETED && entries[1].Unsure, "the refused deletion is %v", entries[1])
 	s.client.Delete(orders, nil).Must()
