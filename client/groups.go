@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
@@ -62,7 +61,7 @@ func (c *Client) CreateGroup(ctx context.Context, g Group, start Start) error {
 func (c *Client) EnsureGroup(ctx context.Context, g Group, start Start) (created bool, _ error) {
 	ctx, cancel := c.boundUnless(ctx, start.searches())
 	defer cancel()
-	ctx, err := c.prepaid(ctx)
+	c, err := c.prepaid(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -139,7 +138,7 @@ func (c *Client) createGroup(ctx context.Context, g *api.GroupDefinition, start 
 	if err != nil || lag.FullShards == 0 {
 		return err
 	}
-	_, err = c.Command(clientcore.WithSeen(ctx, nil), api.OpDeleteGroup, g.Name, marshal(g))
+	_, err = c.havingSeen(nil).Command(ctx, api.OpDeleteGroup, g.Name, marshal(g))
 	return cmp.Or(err, fmt.Errorf("%w, or for another group: a cluster has %d at most, and a tenant no more than it leaves free", ErrStateFull, api.MaxGroups))
 }
 
@@ -160,11 +159,12 @@ func (c *Client) startGroup(ctx context.Context, g *api.GroupDefinition, start S
 
 // ResetGroup has a group start again, and discards its parked events. It fails with ErrConflict while the group has members.
 func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error {
-	ctx, cancel := c.boundUnless(mending(ctx), start.searches())
+	c = c.mending()
+	ctx, cancel := c.boundUnless(ctx, start.searches())
 	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err == nil {
-		ctx, err = c.prepaid(ctx)
+		c, err = c.prepaid(ctx)
 	}
 	if err == nil {
 		_, err = c.startGroup(ctx, g, start, func() (Ack, error) { return c.endGeneration(ctx, api.OpResetGroup, g) })
@@ -174,7 +174,8 @@ func (c *Client) ResetGroup(ctx context.Context, name string, start Start) error
 
 // DeleteGroup removes a group and its progress. It fails with ErrConflict while the group has members.
 func (c *Client) DeleteGroup(ctx context.Context, name string) error {
-	ctx, cancel := c.bound(mending(ctx))
+	c = c.mending()
+	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err == nil {
@@ -185,7 +186,8 @@ func (c *Client) DeleteGroup(ctx context.Context, name string) error {
 
 // SetParkAfter changes a group's ParkAfter, and nothing else. Its members go on.
 func (c *Client) SetParkAfter(ctx context.Context, name string, failures int) error {
-	ctx, cancel := c.bound(mending(ctx))
+	c = c.mending()
+	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	g, err := c.findGroup(ctx, name)
 	if err = cmp.Or(checkParkAfter(failures), err); err == nil {
@@ -238,7 +240,7 @@ func (c *Client) groupStatus(ctx context.Context, name string) (status GroupStat
 		}
 		status.Group = groupOf(g)
 		if status.Members, err = c.members(ctx, g); err == nil {
-			status.Lag, err = c.lag(access.WithRoom(ctx, nil), g)
+			status.Lag, err = c.uncharged().lag(ctx, g)
 		}
 		// A conflict means that the group has been reset or deleted since it was found.
 		if !errors.Is(err, ErrConflict) || g.Generation == tried {

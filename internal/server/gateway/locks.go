@@ -12,8 +12,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/feed"
+	"github.com/harborline/tideline/internal/request"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -81,7 +81,7 @@ func keepPlace(ctx context.Context, c *client.Client, r *api.LockRequest) {
 }
 
 func renewPlace(ctx context.Context, c *client.Client, r *api.LockRequest) error {
-	err := c.Renew(clientcore.WithTTL(ctx, r.TtlMs), api.QueueOf(r.Lock), r.Ticket, r.Token)
+	err := client.OnBehalfOf(c, request.Origin{TTLMs: r.TtlMs}).Renew(ctx, api.QueueOf(r.Lock), r.Ticket, r.Token)
 	if errors.Is(err, client.ErrConflict) {
 		return errOtherTTL
 	}
@@ -125,8 +125,9 @@ func (g *Gateway) GetLock(ctx context.Context, r *api.GetLockRequest) (*api.Lock
 // WatchLock implements api.TidelineServer.
 func (g *Gateway) WatchLock(r *api.GetLockRequest, stream api.Tideline_WatchLockServer) error {
 	return g.follow(stream.Context(), func(ctx context.Context, t *tenant) error {
-		return guard.Gather(ctx, func(ctx context.Context) error {
-			return watchQueue(ctx, t.client, guard.PassOf(ctx).Account, r.Lock, func(state client.LockState) error {
+		return guard.Gather(ctx, func(room request.Room) error {
+			c := client.OnBehalfOf(t.client, request.Origin{Room: room})
+			return watchQueue(ctx, c, guard.PassOf(ctx).Account, r.Lock, func(state client.LockState) error {
 				return stream.Send(fromQueue(state.Queue, state.AsOf))
 			})
 		})
