@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -12,9 +11,6 @@ import (
 // leapTo returns where the shard must go on because the replies rest on disks that may be old, or 0. See shardmap/leaps.go.
 // It goes by this node's time of day, since one that answered may not yet have heard the other members' clocks.
 func (s *Shard) leapTo() record.Offset {
-	if s.log.Map.ClusterVersion() < api.ClusterVersionCertain {
-		return 0
-	}
 	if !mayEndTooEarly(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has) {
 		return 0
 	}
@@ -23,8 +19,7 @@ func (s *Shard) leapTo() record.Offset {
 
 // hasSealedWriter reports whether knownCommit includes the writer's own commit point, which is then final.
 func (s *Shard) hasSealedWriter() bool {
-	return s.log.Map.ClusterVersion() >= api.ClusterVersionCertain &&
-		slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
+	return slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
 }
 
 // mayEndTooEarly takes ChooseEnd's arguments. One doubted disk is enough, since the other with a record may be lost.
