@@ -56,6 +56,7 @@ var (
 	ProblemExpiryHeld          = problemKind("expiry_held", Warning, "TidelineExpiryHeld")
 	ProblemCertificateEnding   = problemKind("certificate_ending", Warning, "TidelineCertificateEnding")
 	ProblemCertificateUnusable = problemKind("certificate_unusable", Warning, "TidelineProblem")
+	ProblemClockSkew           = problemKind("clock_skew", Warning, "TidelineProblem")
 	ProblemSettings            = problemKind("settings", Warning, "TidelineProblem")
 )
 

@@ -45,6 +45,8 @@ type Contents struct {
 	// Spared names the streams that keep events which an unsure trim or deletion would have removed.
 	Spared []string
 
+	// lead is how far the cluster's offsets had been ahead of the clock.
+	lead uint64
 	// lastOffset is the highest that any shard is known to have reached.
 	lastOffset   uint64
 	largestEvent int

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -165,8 +166,8 @@ func (c *copying) begin(id record.ShardID) error {
 		pages = append(pages, c.lack(id, st.thinned, "were thinned out after the last saved state, so values, fences, groups and trims may lack changes"))
 	}
 	var firstLoss uint64
-	if len(info.Lost) > 0 && s.unreached.To == 0 { // Otherwise some trims are not obeyed.
-		firstLoss = uint64(info.Lost[0].To)
+	if i := slices.IndexFunc(info.Lost, info.HasLoss); i >= 0 && s.unreached.To == 0 { // Otherwise some trims are not obeyed.
+		firstLoss = uint64(info.Lost[i].To)
 	}
 	for _, page := range append(pages, backup.TrimPages(st.machines.Trims().All(), firstLoss)...) {
 		if err := c.sendPage(id, page); err != nil {

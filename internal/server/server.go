@@ -234,7 +234,6 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Problems:  c.problems(ctx),
 		TimeOfDay: c.timeOfDay,
 		Archive:   archive,
-
 	})
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {

@@ -89,7 +89,7 @@ func (s *Shard) Lag(name string, ref *api.GroupRef) (*api.GroupLag, api.Code) {
 		return nil, api.Code_CONFLICT
 	}
 	if code := s.reconcile(g); code == api.Code_STATE_FULL {
-		return &api.GroupLag{FullShards: 1, UnreadRecords: uint64(s.log.Applied() - s.start(g.definition))}, api.Code_OK
+		return &api.GroupLag{FullShards: 1, UnreadRecords: s.recordsFrom(s.start(g.definition))}, api.Code_OK
 	}
 	if d := s.byGroup[name]; d != nil {
 		return d.lag(), api.Code_OK
@@ -145,4 +145,9 @@ func (s *Shard) beginning(g *api.GroupDefinition) *groups.Change {
 		c.Marks.Gaps, c.Parked = 1, []groups.Parked{groups.Notice(c.Marks.Next)}
 	}
 	return c
+}
+
+// recordsFrom counts the records that have been applied from an offset on.
+func (s *Shard) recordsFrom(offset record.Offset) uint64 {
+	return s.log.Skipped().Gaps(record.Range{From: offset, To: s.log.Applied()}).Count()
 }

@@ -54,6 +54,8 @@ type Archive interface {
 	// SaveSnapshot uploads one, with what a restore needs of the shard's checkpoint, which may be nil.
 	// It returns how far that has come, or fails with ErrNoState.
 	SaveSnapshot(of ArchivedShard, s Snapshot, checkpoint []byte) (next record.Offset, _ error)
+	// Highest returns the highest offset that any of the shard's objects reaches, in whatever era or history.
+	Highest(of ArchivedShard) (record.Offset, error)
 	// Mirror keeps the volumes' indexes, and no others, on this node. It can then tell without the bucket that a stream is not in it.
 	Mirror(of ArchivedShard) error
 }

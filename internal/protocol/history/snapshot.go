@@ -41,10 +41,11 @@ type snapshotBasis struct {
 	lostEnd                   record.Offset
 	halfRestored              bool
 	doubt, final              uint64
+	lead                      record.Offset
 }
 
 func (s *Shard) snapshotBasis() snapshotBasis {
-	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End(), s.all.Map.IsBeingRestored(), s.Info().Doubts.State, s.finalMarker()}
+	return snapshotBasis{s.all.Map.History(), s.all.Map.TableRevision, s.all.Map.Eras.Hold(), s.all.Map.Eras.Present(), s.Info().Lost.End(), s.all.Map.IsBeingRestored(), s.Info().Doubts.State, s.finalMarker(), s.Info().Lead}
 }
 
 func (s *Shard) snapshotIsStale(now time.Duration) bool {

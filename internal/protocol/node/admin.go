@@ -72,10 +72,10 @@ func (s *Session) vouch(r *api.Request) {
 	case len(running) > 0:
 		s.fail(r, api.Code_RETRY, strings.Join(running, " and ")+" is running, but doesn't answer this node: mend the network, or stop it")
 	default:
-		if h.VouchedAt == 0 {
+		if !h.Vouched {
 			h.Log.Warn("an operator has vouched for this node's disk, until the node next restarts")
 		}
-		h.VouchedAt = s.node.unixSeconds()
+		h.Vouched = true
 		s.Send(&api.Response{Id: r.Id})
 	}
 }

@@ -150,8 +150,6 @@ type World struct {
 	Problems func() []*api.Problem
 	// TimeOfDay reads the wall clock, for events' times, tokens' expiry and the status.
 	TimeOfDay func() time.Time
-	// SettleCopy is set if the disk is known to be a copy. It is called in the background once later boots need not know.
-	SettleCopy func()
 	// Count, if set, is told the name of each coverage.Branch reached.
 	Count func(name string)
 	// Applied, if set, is told of each Raft entry that the epoch store applies.

@@ -115,8 +115,6 @@ type Node struct {
 
 	// clearingDamage is set while the disk has a ClearDamage under way.
 	clearingDamage bool
-	// settleCopy is World.SettleCopy, until that is called.
-	settleCopy func()
 	// toldToStop is when Leave was called, or 0.
 	toldToStop time.Duration
 	// thawLeft is thawLeftAt(lastTick), and thawBegan is the first tick since it was last 0.
@@ -137,8 +135,9 @@ func New(given Config, w World) *Node {
 		}
 	}}
 	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag}
-	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: w.TimeOfDay}
-	n.rationing.writeLag, n.settleCopy = w.WriteLag, w.SettleCopy
+	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: n.agreedTime}
+	n.host.TimeOfDay = n.agreedTime
+	n.rationing.writeLag = w.WriteLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	w.Disk.NoteBoot(uint64(n.host.From.Boot))
@@ -151,7 +150,7 @@ func New(given Config, w World) *Node {
 		Zone: c.Zone, Join: c.Join, Shards: c.Shards,
 		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes, Version: c.Tuning.NewestVersion},
 		AwayAfter: c.Tuning.AwayAfter, CompactAfter: c.Tuning.RaftEntries,
-		WholeShards: n.verifiedShards, TimeOfDay: w.TimeOfDay,
+		HighestArchived: highestIn(w.Archive), WholeShards: n.verifiedShards, TimeOfDay: w.TimeOfDay,
 	}, n.host, n.detector, n.onMap)
 	n.store.Start()
 	return n
@@ -331,9 +330,7 @@ func (n *Node) tick(now time.Duration) {
 	if sweep {
 		n.clearMendedDamage() // First, since the leader's tick leaves Raft with work that is not synced.
 	}
-	n.timeOfDay.tick(now, n.host.Map.Members)
-	n.redateWord()
-	n.doubtCopy()
+	n.tickClocks(now)
 	n.detector.Tick()
 	n.tickRationing(now, now-n.lastTick)
 	n.store.Tick()
@@ -357,6 +354,7 @@ func (n *Node) tick(now time.Duration) {
 		n.renewFullDiskAllowance()
 		n.sweepQuotas(now)
 		n.expireTokens(now)
+		n.noteLead(now)
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.
 		n.doubts.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now))
 		n.log.History.SweepArchive(now)

@@ -100,6 +100,9 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 	if m.To != nil {
 		q.Range.To = record.Offset(*m.To)
 	}
+	if !m.Backward {
+		q.Range.From = s.Info().PastSkipped(q.Range.From, q.Range, false) // The horizon may have passed a leap that follows the cursor.
+	}
 	key := s.strayKeyOf(q)
 	var answerWith func(page record.Page, start record.Offset, err error)
 	answerWith = func(page record.Page, start record.Offset, err error) {

@@ -22,7 +22,7 @@ func (n *Node) problems() []*api.Problem {
 	problems = append(problems, api.ProblemSplit.Each(n.store.Rival())...)
 	problems = append(problems, api.ProblemNotReady.Each(n.votersProblem())...)
 	if n.log != nil {
-		problems = slices.Concat(problems, n.log.Problems(), api.ProblemLaneDead.Each(n.detector.Problems()...))
+		problems = slices.Concat(problems, n.log.Problems(), api.ProblemLaneDead.Each(n.detector.Problems()...), api.ProblemClockSkew.Each(n.timeOfDay.problem(), n.leapProblem()))
 	}
 	return problems
 }

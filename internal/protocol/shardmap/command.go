@@ -28,6 +28,8 @@ type Command struct {
 	Floor record.Offset `cbor:"200,keyasint,omitempty"`
 	// LeapTo is the clock's floor, if the map may lack later epochs. It needs api.ClusterVersionCertain: see leaps.go.
 	LeapTo record.Offset `cbor:"219,keyasint,omitempty"`
+	// LeadAt is a Unix time at which the offsets' lead over the clock is to be noted. It needs api.ClusterVersion4: see lead.go.
+	LeadAt int64 `cbor:"270,keyasint,omitempty"`
 	// LeapSince is the first term in which such a leap makes this one needless.
 	LeapSince uint64 `cbor:"218,keyasint,omitempty"`
 	// ConfirmLeaps raises the map's LeapsConfirmed. It needs api.ClusterVersionCertain.
@@ -176,6 +178,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	if c.Floor != 0 {
 		next.raiseFloor(c.Floor)
 	}
+	if c.LeadAt != 0 {
+		next.noteLead(c.LeadAt)
+	}
 	if c.LeapSince > m.LeaptIn {
 		next.leapAll(c.LeapTo)
 	}
@@ -287,7 +292,7 @@ func (m *Map) accept(l Loss, unixSeconds int64) {
 		return
 	}
 	if s := m.edit(l.Shard); l.Epoch != 0 {
-		s.Abandoned, m.Floor = max(s.Abandoned, l.Epoch), max(m.Floor, floorAt(unixSeconds))
+		s.Abandoned, m.Floor = max(s.Abandoned, l.Epoch), max(m.Floor, m.floorAt(unixSeconds))
 	} else {
 		s.Lost = slices.Clone(s.Lost).Add(l.Range)
 		s.StateLostTo = max(s.StateLostTo, l.StateTo)

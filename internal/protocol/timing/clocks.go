@@ -4,6 +4,8 @@ import "time"
 
 // How far a node believes the members' wall clocks. See node/timeofday.go.
 const (
+	// ClockLead is how far a node's own clock may be from the median of them all, and still be used.
+	ClockLead = 30 * time.Second
 	// ClockJump is how long a jump of most members' clocks must last before it is believed.
 	ClockJump = time.Minute
 	// ArchiveListing is how long a recovery waits to learn the highest offset in the archive, in case the clocks are behind.

@@ -418,6 +418,3 @@ const (
 	// VoterWait is how long a removal of most members waits for that to end, in case they run on.
 	VoterWait = VoterTrust + 5*time.Second
 )
-
-// ClockLead is how far an event's time may be ahead of every other member's clock. See node/timeofday.go.
-const ClockLead = 30 * time.Second

@@ -36,6 +36,8 @@ type Log interface {
 	// Purged is the offset below which the records of trims take effect on the disks.
 	Purged() record.Offset
 	Diverged(cursor record.Offset) bool
+	// Skipped returns the offsets that never had records.
+	Skipped() record.Ranges
 	// Snapshot returns the state that a filter picks, at Applied.
 	Snapshot(record.Filter) Snapshot
 	// ExpiryHeldFor says why that may list instances that are dead, or is empty.

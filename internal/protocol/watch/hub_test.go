@@ -81,6 +81,8 @@ func TestAChangeGoesToEveryPrefixOfItsServiceAndNoOther(t *testing.T) {
 	}
 }
 
+func (l *slowLog) Skipped() record.Ranges { return nil }
+
 func (l *slowLog) Diverged(record.Offset) bool { return false }
 
 func TestATokenBeyondItsAllowanceCatchesUpAndAnotherStaysLive(t *testing.T) {

@@ -60,7 +60,7 @@ func (s *Subscription) firstDoubt() (from record.Offset, namespace string) {
 		if s.excused != nil {
 			sure = max(sure, s.excused.Floors.Of([]byte(f.Prefix)))
 		}
-		if sure < min(f.Offset, from) {
+		if sure < from && s.hub.log.Skipped().Reach(sure) < f.Offset {
 			from, namespace = sure, f.Prefix
 		}
 	}
