@@ -60,7 +60,8 @@ func (s *Subscription) firstDoubt() (from record.Offset, namespace string) {
 		if s.excused != nil {
 			sure = max(sure, s.excused.Floors.Of([]byte(f.Prefix)))
 		}
-		if sure < from && s.hub.log.Skipped().Reach(sure) < f.Offset {
+		sure = s.hub.log.Skipped().Reach(sure) // A floor that has passed only a leap has taken nothing.
+		if sure < min(f.Offset, from) {
 			from, namespace = sure, f.Prefix
 		}
 	}
