@@ -3678,6 +3678,8 @@ type Instance struct {
 	// Set by a proxy that registers for others: any number that tells them apart. A writer
 	// holds expiry when many holders fall silent together. 0 stands for the write's producer.
 	Holder uint64 `protobuf:"fixed64,55,opt,name=holder,proto3" json:"holder,omitempty"`
+	// Set by the shard for a member of a group: the serial of the token that registered it. Release 0.4.0 leaves it 0.
+	Registrant uint64 `protobuf:"varint,56,opt,name=registrant,proto3" json:"registrant,omitempty"`
 	// The rest are as in Registration. A write sets only linger_ms, and only to register.
 	LingerMs      *uint32 `protobuf:"varint,60,opt,name=linger_ms,json=lingerMs,proto3,oneof" json:"linger_ms,omitempty"`
 	Unheard       bool    `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`
@@ -3798,6 +3800,13 @@ func (x *Instance) GetHolderRevision() uint64 {
 func (x *Instance) GetHolder() uint64 {
 	if x != nil {
 		return x.Holder
+	}
+	return 0
+}
+
+func (x *Instance) GetRegistrant() uint64 {
+	if x != nil {
+		return x.Registrant
 	}
 	return 0
 }
@@ -5517,7 +5526,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\tVALUE_PUT\x10n\x12\x11\n" +
 	"\rVALUE_DELETED\x10o\x12\v\n" +
 	"\aDELETED\x10\n" +
-	"\"\xec\x04\n" +
+	"\"\x8c\x05\n" +
 	"\bInstance\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -5530,7 +5539,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\adrained\x18\x15 \x01(\bH\x00R\adrained\x88\x01\x01\x12'\n" +
 	"\x0fholder_draining\x18\x16 \x01(\bR\x0eholderDraining\x12'\n" +
 	"\x0fholder_revision\x18\x17 \x01(\x04R\x0eholderRevision\x12\x16\n" +
-	"\x06holder\x187 \x01(\x06R\x06holder\x12 \n" +
+	"\x06holder\x187 \x01(\x06R\x06holder\x12\x1e\n" +
+	"\n" +
+	"registrant\x188 \x01(\x04R\n" +
+	"registrant\x12 \n" +
 	"\tlinger_ms\x18< \x01(\rH\x01R\blingerMs\x88\x01\x01\x12\x18\n" +
 	"\aunheard\x18= \x01(\bR\aunheard\x12\x12\n" +
 	"\x04lock\x18> \x01(\bR\x04lock\x12\x1f\n" +

@@ -6,6 +6,6 @@
 
 **Fix.** That shard's writer asks its node's dispatch, which follows every group's definition. A registration, update, renewal or deregistration that concerns a member of the present generation is denied unless the token may read the streams. Having the registration state the streams would have shut out the members of a2e46cfa.
 
-**Cost.** With a token that may not read everything, a join waits until the members' writer has heard of the group. A member's own tenant never waits to renew it. So while that node lacks the definition, as just after its start, another token of the same tenant [can still do that](new-writer-lets-a-sibling-token-touch-a-member.md).
+**Cost.** With a token that may not read everything, a join waits until the members' writer has heard of the group. The token that registered a member never waits to renew it. At first that went for [its whole tenant](new-writer-lets-a-sibling-token-touch-a-member.md).
 
 **Tests.** `TestATokenThatMayNotReadAGroupsStreamsCannotBeItsMember` and `TestATokenThatMayNotReadAGroupsStreamsCannotTouchItsMembers` fail without it.

@@ -4,7 +4,7 @@
 
 **Cause.** So that a member could leave without the definition, no token of its tenant waited for that.
 
-**Fix.** Only the producer that registered the member writes without waiting. A producer is private to its token, and a member leaves through the client that it joined by. [Renewals](new-writer-lets-a-sibling-token-touch-a-member.md) are as before.
+**Fix.** Only the producer that registered the member writes without waiting. A producer is private to its token, and a member leaves through the client that it joined by. [Renewals](new-writer-lets-a-sibling-token-touch-a-member.md) were fixed later.
 
 **Cost.** With a token that may not read everything, evicting or draining a member waits until the members' writer has heard of the group.
 

@@ -1,13 +1,16 @@
-# A token can renew a member of a group whose streams it may not read
+# A token could renew a member of a group whose streams it may not read
 
-**Open.** Rank 186: While the writer of a group's members lacks its definition, a token that may write the group's name can renew its own tenant's members, without the right to read the streams. That keeps a dead member's streams waiting.
+**How it showed.** The author of [the fix that added the check](member-without-the-right-to-its-streams.md) noted it. In the simulator, the members' writer restarts, and the group's definition is kept from it. A token of the member's tenant that may write the group's name, but not read its streams, could then renew the member. That keeps a dead member's streams waiting.
 
-**How it shows.** The author of [the fix that added the check](member-without-the-right-to-its-streams.md) noted it. In the simulator, the members' writer restarts, and the definition is kept from it. A renewal that was denied before then succeeds. Where nothing held the definition up, it was denied 5 s after the writer had its shard back.
+**Cause.** Only the definition names the streams. A holder's renewal never waits for it, or an outage of the definition's shard would cost live members their leases. A registration recorded its tenant, and not its token.
 
-**Cause.** Only the definition names the streams. A holder's renewal never waits for it, or an outage of the definition's shard would cost live members their leases. A registration records its tenant, and not its token.
+| option | outcome |
+| --- | --- |
+| Go by the producer, [as writes do](new-writer-let-a-sibling-token-end-a-member.md). | A renewal names none. |
+| State the streams in the registration. | That shows their names to tokens that may not read them. |
+| Put the token in the record's origin. | Not built. It changes the formats of the log and the checkpoint. |
+| **Put the token's serial in the encoded instance, for members only.** | Chosen. Logs and checkpoints carry that as it is, and 0.4.0 passes over the field, so it needs no cluster version. |
 
-**What was tried.** [Writes are now told apart](new-writer-let-a-sibling-token-end-a-member.md) by their producer. A renewal names none, and a2e46cfa's clients could never be asked for one, so a sibling could pass for one of those. Stating the streams in the registration would show their names to tokens that may not read them.
+**Fix.** Only the token that registered a member renews it without the definition. Any other waits for that, and is then judged by its rights, so the successor of a rotated token still can. A member that a writer of 0.4.0 registered or updated has no serial, and goes by its tenant until it ends: refusing its holder would cost a live lease. Backups have no registrations.
 
-**What is left to try.** Record the token with the registration. That changes the record and the checkpoint, and was not built.
-
-**Test.** `TestANewWriterLetsNoTokenTouchAMemberWithoutTheRightToItsStreams` is expected to fail for a renewal.
+**Tests.** `TestANewWriterLetsNoTokenTouchAMemberWithoutTheRightToItsStreams`, `TestAnotherTokenWithTheRightRenewsAMemberOnceTheDefinitionIsThere` and `TestAMembersTokenOutlastsAnUpdateAndACheckpointAndOldDataGoesByTheTenant`.

@@ -66,6 +66,8 @@ type Write struct {
 	Producer uint64
 	// Tenant pays for the state that the write adds.
 	Tenant access.Tenant
+	// Token is the one that sent it.
+	Token access.TokenID
 	// Offset is where its record will be.
 	Offset record.Offset
 	// Arrived is when it reached this node.

@@ -19,10 +19,12 @@ func (s *shard) checkMembership(w *write) verdict {
 	return s.checkMember(w.session, key, stated.GetMeta(), func(present *registry.Registration) bool { return present.Holder == w.Producer })
 }
 
-// checkMembersRenewal judges a renewal. That names no producer, so any token of the member's tenant may be its holder's.
+// checkMembersRenewal judges a renewal. That names no producer, so its token must show that it is the holder's.
 func (s *shard) checkMembersRenewal(session *Session, r *api.Renew) verdict {
 	key := registry.Key{Service: r.Service, Instance: r.Instance}
-	return s.checkMember(session, key, nil, func(present *registry.Registration) bool { return present.Tenant() == session.tenant })
+	return s.checkMember(session, key, nil, func(present *registry.Registration) bool {
+		return present.RegisteredWith(session.tenant, session.token)
+	})
 }
 
 // checkMember judges a request about an instance, which gives it meta unless that is nil.

@@ -77,7 +77,7 @@ func (s *shard) newWrite(session *Session, r *api.Request, arrived time.Duration
 	op := operation.Of(r)
 	w := s.node.appending.newWrite()
 	w.session, w.request, w.op, w.priority, w.machine = session, r, op, op.Priority, s.machine(op.Machine)
-	w.Write = machine.Write{Write: r.Write, Producer: session.producer(r.Write.Producer), Tenant: session.tenant, Offset: s.Next(), Arrived: arrived}
+	w.Write = machine.Write{Write: r.Write, Producer: session.producer(r.Write.Producer), Tenant: session.tenant, Token: session.token, Offset: s.Next(), Arrived: arrived}
 	if op.Restores && (w.Restoring || w.Command != nil) && session.runsCluster() {
 		w.Tenant = access.NoTenant
 	}

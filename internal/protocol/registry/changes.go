@@ -60,22 +60,31 @@ func (l *Leases) mayReplace(w machine.Write) api.Code {
 	return api.Code_OK
 }
 
+// A Caller is whoever registers an instance, as in machine.Write.
+type Caller struct {
+	Producer uint64
+	Tenant   access.Tenant
+	Token    access.TokenID
+}
+
 // Register starts an incarnation with the record at offset. With ifAbsent it takes only a name that is free or unheard.
-// Here and below, token is the tenant that writes.
-func (l *Leases) Register(in *api.Instance, ifAbsent bool, producer uint64, token access.Tenant, offset record.Offset, arrived time.Duration) Change {
+func (l *Leases) Register(in *api.Instance, ifAbsent bool, by Caller, offset record.Offset, arrived time.Duration) Change {
 	if holder := l.current(Key{in.Service, in.Instance}); ifAbsent && holder != nil && !holder.Unheard {
 		return Change{Refusal: api.Code_CONFLICT}
 	}
-	reg := Registration{Incarnation: uint64(offset) + 1, TTL: time.Duration(in.TtlMs) * time.Millisecond, Holder: producer, OnBehalfOf: in.Holder}
+	reg := Registration{Incarnation: uint64(offset) + 1, TTL: time.Duration(in.TtlMs) * time.Millisecond, Holder: by.Producer, OnBehalfOf: in.Holder}
 	reg.Lock, reg.linger, reg.statesLinger = ifAbsent, time.Duration(in.GetLingerMs())*time.Millisecond, in.LingerMs != nil
-	change := l.set(record.Registered, in, reg, token, offset)
+	if _, isMember := api.GroupOfMembers(in.Service); isMember {
+		reg.registrant = by.Token
+	}
+	change := l.set(record.Registered, in, reg, by.Tenant, offset)
 	if change.Refusal == api.Code_OK {
 		l.arrived[offset] = arrived
 	}
 	return change
 }
 
-// Update changes what an incarnation says of itself, but not its lease.
+// Update changes what an incarnation says of itself, but not its lease. Here and below, token is the tenant that writes.
 func (l *Leases) Update(in *api.Instance, token access.Tenant, offset record.Offset) Change {
 	reg := l.current(Key{in.Service, in.Instance})
 	if code := Check(reg, in.Incarnation); code != api.Code_OK {

@@ -93,7 +93,7 @@ func (c *newCluster) act(h *holder) {
 		return
 	case h.heard == 0:
 		h.in.Incarnation = uint64(h.shard.next) + 1
-		h.shard.propose("s", h.token, h.shard.Register(h.in, false, 1, h.token, h.shard.next, c.now))
+		h.shard.propose("s", h.token, h.shard.Register(h.in, false, Caller{Producer: 1, Tenant: h.token}, h.shard.next, c.now))
 		h.shard.commitAt(1, c.now)
 	case !h.stays && c.random.Float64() < c.abandoned*h.every.Seconds():
 		h.hasGiven = true

@@ -341,7 +341,7 @@ func TestADeadLeaseWithATTLOfAnHourGoesAThousandthLateWithAWarning(t *testing.T)
 // The writer is behind on the tenant for four sweeps, and then the epoch ends. The lease is late because of the hold's grace.
 func TestAChangeOfEpochDoesNotHideWhyALeaseIsLate(t *testing.T) {
 	p, now := newPipeline(), time.Hour
-	p.propose("s", 0, p.Register(&api.Instance{Service: "s", Instance: "a", TtlMs: 10_000}, false, 1, 0, p.next, now))
+	p.propose("s", 0, p.Register(&api.Instance{Service: "s", Instance: "a", TtlMs: 10_000}, false, Caller{Producer: 1}, p.next, now))
 	p.commitAt(1, now)
 	run := func(length time.Duration, reason api.HoldReason, lag time.Duration) {
 		for end := now + length; now < end; now += sweep {

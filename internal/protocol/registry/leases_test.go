@@ -174,7 +174,7 @@ func TestTheLongestLeaseOutlivesItsTTLOnlyWithAWarning(t *testing.T) {
 func TestALeaseThatIsLateAsItCommitsIsWarnedOfAtOnce(t *testing.T) {
 	p := newPipeline()
 	in := &api.Instance{Service: "s", Instance: "a", TtlMs: 1000}
-	p.propose(in.Service, 0, p.Register(in, false, 1, 0, p.next, time.Hour-5*sec))
+	p.propose(in.Service, 0, p.Register(in, false, Caller{Producer: 1}, p.next, time.Hour-5*sec))
 	p.commit(1)
 	if reason := p.Held(time.Hour); reason != api.HoldBacklog {
 		t.Errorf("the warning is %q", reason)

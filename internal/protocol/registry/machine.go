@@ -58,7 +58,7 @@ func (m *Machine) Propose(w machine.Write) machine.Proposal {
 	if w.Update != nil {
 		return l.Update(w.Update, w.Tenant, w.Offset)
 	}
-	return l.Register(w.Register, w.IfAbsent, w.Producer, w.Tenant, w.Offset, w.Arrived)
+	return l.Register(w.Register, w.IfAbsent, Caller{Producer: w.Producer, Tenant: w.Tenant, Token: w.Token}, w.Offset, w.Arrived)
 }
 
 // Frees reports whether a write removes a registration that exists.

@@ -77,7 +77,7 @@ func (p *pipeline) flipAll(now time.Duration) {
 }
 
 func (p *pipeline) register(in *api.Instance, token access.Tenant) bool {
-	return p.propose(in.Service, token, p.Register(in, false, 1, token, p.next, time.Hour))
+	return p.propose(in.Service, token, p.Register(in, false, Caller{Producer: 1, Tenant: token}, p.next, time.Hour))
 }
 
 func (p *pipeline) saveCursor(name string, size int, token access.Tenant) bool {

@@ -39,6 +39,8 @@ type Registration struct {
 	Holder, OnBehalfOf uint64
 	// tenant is that of the token that registered it. An update changes neither this nor the holder.
 	tenant access.Tenant
+	// registrant is that token, if this is a member of a group and its writer recorded it.
+	registrant access.TokenID
 	// Data is the encoded api.Instance.
 	Data []byte
 
@@ -51,8 +53,11 @@ type Registration struct {
 	follows uint64
 }
 
-// Tenant returns that of the token that registered it.
-func (r *Registration) Tenant() access.Tenant { return r.tenant }
+// RegisteredWith reports whether a token of a tenant registered this member of a group.
+// Release 0.4.0 recorded only the tenant, so any of its tokens may have.
+func (r *Registration) RegisteredWith(tenant access.Tenant, token access.TokenID) bool {
+	return r.tenant == tenant && (r.registrant == token || r.registrant == access.NoToken)
+}
 
 // Meta decodes the metadata.
 func (r *Registration) Meta() map[string]string {
@@ -92,7 +97,7 @@ func parse(data []byte, holder uint64, token access.Tenant) (*Registration, erro
 	return &Registration{
 		Key: Key{in.Service, in.Instance}, Incarnation: in.Incarnation, Revision: api.RevisionOf(&in), TTL: time.Duration(in.TtlMs) * time.Millisecond,
 		linger: time.Duration(in.GetLingerMs()) * time.Millisecond, statesLinger: in.LingerMs != nil, Standing: in.Standing(),
-		Holder: holder, OnBehalfOf: in.Holder, tenant: token, Data: data, token: token, size: size,
+		Holder: holder, OnBehalfOf: in.Holder, tenant: token, registrant: access.TokenID(in.Registrant), Data: data, token: token, size: size,
 	}, nil
 }
 

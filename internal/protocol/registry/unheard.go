@@ -60,6 +60,7 @@ func (l *Leases) flip(t *lease, reg Registration, offset record.Offset) Flip {
 // stamp sets the fields of an instance that only the cluster changes once it is registered.
 func (r *Registration) stamp(in *api.Instance) {
 	in.Unheard, in.Lock, in.HeardAmong, in.MarkedAt, in.LingerMs = r.Unheard, r.Lock, r.HeardAmong, r.MarkedAt, nil
+	in.Registrant = uint64(r.registrant)
 	if r.statesLinger {
 		in.LingerMs = new(uint32(r.linger / time.Millisecond))
 	}

@@ -28,7 +28,7 @@ func TestLeasesThatKeepLapsingDoNotKeepAnotherFromItsMark(t *testing.T) {
 	} {
 		p := newPipeline()
 		for i := range others {
-			p.propose("s", c.tenant, p.Register(lingering(fmt.Sprint(i), 1000), c.locks, 1, c.tenant, p.next, start))
+			p.propose("s", c.tenant, p.Register(lingering(fmt.Sprint(i), 1000), c.locks, Caller{Producer: 1, Tenant: c.tenant}, p.next, start))
 		}
 		p.register(lingering("dead", 10_000), 0)
 		p.commitAt(others+1, start)

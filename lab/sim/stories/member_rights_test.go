@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -85,9 +84,6 @@ func TestANewWriterLetsNoTokenTouchAMemberWithoutTheRightToItsStreams(t *testing
 		},
 	} {
 		t.Run(way, func(t *testing.T) {
-			if way == "renewal" && knownbug.Expect(t, "new-writer-lets-a-sibling-token-touch-a-member", `the new writer answered OK`) {
-				return
-			}
 			s := beginWithMember(t)
 			code := s.ask(siblingToken, touch(s)).Code
 			s.expect(code == api.Code_DENIED, "the writer that has the definition answered %v", code)
@@ -105,4 +101,16 @@ func TestAMemberRenewsAndLeavesAtAWriterThatLacksTheDefinition(t *testing.T) {
 		code := s.ask(auditorsToken, r).Code
 		s.expect(code == api.Code_OK, "%v got %v", r, code)
 	}
+}
+
+// The successor of a rotated token may read the streams, but only the definition shows that.
+func TestAnotherTokenWithTheRightRenewsAMemberOnceTheDefinitionIsThere(t *testing.T) {
+	const successor = siblingToken + 1
+	s := beginWithMember(t)
+	rights := s.Map().Tokens.Find(auditorsToken).Rights
+	s.ChangeTokens(access.Change{Create: &access.Token{Serial: successor, Name: "successor", Sponsor: auditorsTenant, Rights: rights}})
+	s.ChangeTokens(access.Change{Revoke: auditorsToken, Descendants: access.KeepDescendants})
+	s.After(time.Second, s.restartWithoutTheDefinition())
+	code := s.ask(successor, s.renewal()).Code
+	s.expect(code == api.Code_OK, "the renewal got %v", code)
 }
