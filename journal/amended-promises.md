@@ -200,6 +200,18 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **New:** The same, while the group is also within its share of a node's 1,572,864.
 - **Why:** weaker, and not restored. The old line lets one tenant's groups hold 53 GB on a node, against promise 68, and a node that runs out of memory holds up every stream ([the bug](bugs/groups-with-members-hold-uncharged-memory.md)). Keeping both would take a dispatcher that keeps its waiting streams on disk. A group that is alone meets the new bound at 393,216 such streams on a node, which is more than the old one allows while that node writes fewer than 96 shards. The line changed in 0.4.0, and was not recorded here then.
 
+## 44: tokens without the voters
+
+- **Old:** For callers with tokens, the two must also reach most of the members or most of the voters.
+- **New:** For callers with tokens, the two must also reach most of the voters, or for 15 minutes most of the members.
+- **Why:** weaker. It is the only way to keep promise 73 when [most members are removed](bugs/removed-majority-keeps-a-revoked-token.md).
+
+## 37: holders that are cut off with a minority
+
+- **Old:** it noted an exception for fewer than ten clients.
+- **New:** the exception is gone, and the line stands.
+- **Why:** [any absent node now holds every silent lease](bugs/holders-cut-off-long-after-a-node.md). Promise 40 is unchanged, but its "limits on a hold" are wider.
+
 ## Exceptions that were noted after failing runs
 
 These lines stand as they were, so the runs count as breaches. Only the pages have changed, to say what an independent check measured.
