@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -91,9 +90,6 @@ type shardArchiver struct {
 
 // SweepArchive starts the jobs that are due, and tells the map of those that are done.
 func (h *History) SweepArchive(now time.Duration) {
-	if h.Map.ClusterVersion() < api.ClusterVersionHeaders {
-		return
-	}
 	if h.Archive != nil {
 		h.expireArchiveReads(now)
 		h.followEras(now)

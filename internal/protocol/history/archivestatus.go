@@ -125,8 +125,6 @@ func (h *History) archiveFlagsProblem() string {
 		return slices.ContainsFunc(h.Map.Members, func(n shardmap.Member) bool { return n.ID != h.ID() && has(n.Archive) })
 	}
 	switch {
-	case h.Archive != nil && h.Map.ClusterVersion() < api.ClusterVersionHeaders:
-		return "--archive has no effect until `tideline upgrade finish`"
 	case h.Archive == nil && slices.ContainsFunc(h.shards, func(s *Shard) bool { return s.hasEvictedFrom(0) }):
 		return "some records are only in the archive, which this node can't read: restart it with --archive"
 	case h.Archive == nil && anyMember(func(f shardmap.ArchiveFlags) bool { return f.On }):
