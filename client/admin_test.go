@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/operator"
 )
 
 func TestStatusFindsEveryMemberFromOneAddress(t *testing.T) {
@@ -34,47 +35,15 @@ func TestStatusHasEachNodesTimeOfDay(t *testing.T) {
 	}
 }
 
-func TestNoLossIsAcceptedByAClockThatMostNodesContradict(t *testing.T) {
-	const now = 1_800_000_000
-	for _, c := range []struct {
-		clocks  []int64
-		refused bool
-	}{
-		{[]int64{now + 60, now + 60, now}, true},
-		{[]int64{now - 60, now - 86400, now}, true},
-		{[]int64{now + 1<<40, 0, 0}, true},
-		{[]int64{now + 30, now + 30, now + 30}, false},
-		{[]int64{now + 86400, now - 86400, now}, false},
-		{[]int64{now + 86400, now}, false},
-		{[]int64{0, 0, 0}, false},
-	} {
-		var s client.Status
-		for _, clock := range c.clocks {
-			s.Nodes = append(s.Nodes, &api.NodeStatus{UnixSeconds: clock})
-		}
-		if why := client.ClockRefusal(s, time.Unix(now, 0)); (why != "") != c.refused {
-			t.Errorf("with clocks of %v, the refusal is %q", c.clocks, why)
-		}
-	}
-}
-
-func TestAcceptLossChecksItsClockAgainstTheNodes(t *testing.T) {
-	ctx, c := connect(t, client.Config{})
-	for shift, want := range map[time.Duration]error{-time.Hour: client.ErrInvalid, 0: nil, time.Hour: client.ErrInvalid} {
-		c.ShiftClock(shift)
-		wantError(t, c.AcceptLoss(ctx, nil, client.LossOptions{}), want)
-	}
-}
-
 func TestAChangeThatTheClusterWillNotMakeIsAnError(t *testing.T) {
 	ctx, c := connect(t, client.Config{})
-	wantError(t, c.Drain(ctx, nodes[0]), client.ErrInvalid) // Only two would be left.
-	wantError(t, c.Remove(ctx, "nowhere:1"), client.ErrInvalid)
-	wantError(t, c.AcceptLoss(ctx, nil, client.LossOptions{}), nil)
+	wantError(t, operator.New(c).Drain(ctx, nodes[0]), client.ErrInvalid) // Only two would be left.
+	wantError(t, operator.New(c).Remove(ctx, "nowhere:1"), client.ErrInvalid)
+	wantError(t, operator.New(c).AcceptLoss(ctx, nil, operator.LossOptions{}), nil)
 
 	brief, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 	defer cancel()
-	wantError(t, c.AcceptLoss(brief, []*api.Loss{{From: 0, To: 1}}, client.LossOptions{LockTTL: -1}), client.ErrOutcomeUnknown) // It isn't lost.
+	wantError(t, operator.New(c).AcceptLoss(brief, []*api.Loss{{From: 0, To: 1}}, operator.LossOptions{LockTTL: -1}), client.ErrOutcomeUnknown) // It isn't lost.
 }
 
 func TestAddressesAreChecked(t *testing.T) {
@@ -133,8 +102,8 @@ func TestOnlyACurrentMapShowsThatAMemberWasDrainedOrRemoved(t *testing.T) {
 				return &laggard{forwarder{answers: make(chan *api.Response, 16)}, c.refusal, c.mapVersion}
 			}))
 			defer admin.Close()
-			wantError(t, admin.Drain(t.Context(), "new:1"), c.want)
-			wantError(t, admin.Remove(t.Context(), "new:1"), c.want)
+			wantError(t, operator.New(admin).Drain(t.Context(), "new:1"), c.want)
+			wantError(t, operator.New(admin).Remove(t.Context(), "new:1"), c.want)
 		})
 	}
 }

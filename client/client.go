@@ -14,6 +14,8 @@
 //   - [Client.WatchStream] and its siblings deliver changes in order, once each, and
 //     can resume from a [Cursor].
 //
+// Package operator has the calls that found, repair, upgrade and restore a cluster.
+//
 // # Deadlines and errors
 //
 // A call ends by its context's deadline, or after Config.Timeout if there is none. One that
@@ -56,7 +58,6 @@ type Client struct {
 type driver struct {
 	config       Config
 	born         time.Time           // the zero of the session's clock
-	timeOfDay    func() time.Time    // only for AcceptLoss and Recover
 	pending      *semaphore.Weighted // bytes of appends that have not ended
 	awaitingKeys *semaphore.Weighted // see maxAwaitingKeys
 	ready        chan struct{}       // closed when the first routes arrive
@@ -87,7 +88,6 @@ func New(config Config) (*Client, error) {
 	c := &Client{driver: &driver{
 		config:       config,
 		born:         time.Now(),
-		timeOfDay:    time.Now,
 		pending:      semaphore.NewWeighted(int64(config.MaxPendingBytes)),
 		awaitingKeys: semaphore.NewWeighted(maxAwaitingKeys),
 		ready:        make(chan struct{}),

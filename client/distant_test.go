@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/request"
+	"github.com/harborline/tideline/operator"
 )
 
 // A distantNode writes 256 shards of 2,000 events, and answers after 20 ms. An event's time in seconds is its offset.
@@ -137,7 +138,7 @@ func TestACommandListsMoreGroupsThanFitInOneTimeout(t *testing.T) {
 func TestEachPieceOfACutHasItsOwnTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		if _, _, err := connectFromAfar(t, false).CutShards(t.Context()); err != nil || time.Since(began) < distantTimeout {
+		if _, _, err := operator.New(connectFromAfar(t, false)).CutShards(t.Context()); err != nil || time.Since(began) < distantTimeout {
 			t.Errorf("a cut of many pieces ended after %v with %v", time.Since(began), err)
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/operator"
 )
 
 // The first made every backup fail, and the second every list of groups over HTTP.
@@ -34,7 +35,7 @@ func TestCreatingAGroupAgainHasEachShardBegin(t *testing.T) {
 	}
 	for shard := range uint32(testShards) {
 		begun := false
-		for _, entry := range must(c.ExportState(ctx, "progress", shard, "")) {
+		for _, entry := range must(operator.New(c).ExportState(ctx, "progress", shard, "")) {
 			begun = begun || entry.Name == name
 		}
 		if !begun {

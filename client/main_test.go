@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/operator"
 )
 
 // These tests run real nodes, in processes of their own. If they imported the server, `go mod tidy`
@@ -82,9 +83,9 @@ func startTunedCluster(dir string, retention time.Duration, tuning map[string]an
 			running.Wait()
 		}
 	}
-	operator := must(client.New(client.Config{Addrs: c.addrs, Timeout: time.Minute}))
-	defer operator.Close()
-	must(operator.Init(context.Background()))
+	admin := must(client.New(client.Config{Addrs: c.addrs, Timeout: time.Minute}))
+	defer admin.Close()
+	must(operator.New(admin).Init(context.Background()))
 	return c
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/operator"
 )
 
 // The caller has a tunnel to one node, and a cluster of its own at the addresses that the nodes advertise.
@@ -23,7 +24,7 @@ func TestAnUpgradeFinishesThroughATunnelBesideAnotherCluster(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, "tcp", to)
 	}
 	ctx, c := connect(t, client.Config{Addrs: []string{tunnel}, Dial: dial})
-	if version, err := c.FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {
+	if version, err := operator.New(c).FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {
 		t.Errorf("got version %d and %v", version, err)
 	}
 }

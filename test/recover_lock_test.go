@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/operator"
 )
 
 // Only the lost disks know of the first holder, so nothing but the wait keeps the second from running beside it.
@@ -26,7 +27,7 @@ func TestARecoveryGivesNoLockAwayWhileItsLostHolderMayRun(t *testing.T) {
 	heldUntil := first.LeaseStatus().Until
 
 	check(t, survivor.Start())
-	_, err = c.ownClient().Recover(deadline(t), client.RecoverOptions{Lost: []string{lost[0].Addr, lost[1].Addr}, LockTTL: client.DefaultTTL})
+	_, err = operator.New(c.ownClient()).Recover(deadline(t), operator.RecoverOptions{Lost: []string{lost[0].Addr, lost[1].Addr}, LockTTL: client.DefaultTTL})
 	check(t, err)
 	if early := time.Until(heldUntil); early > 0 {
 		t.Errorf("the lock is free %v before its holder has to stop", early)
@@ -47,7 +48,7 @@ func recoverWithoutAValueAndALock(t *testing.T, first ...func(cluster)) cluster 
 	check(t, err)
 	localcluster.Kill(lost...)
 	check(t, survivor.Start())
-	_, err = c.ownClient().Recover(deadline(t), client.RecoverOptions{Lost: []string{lost[0].Addr, lost[1].Addr}})
+	_, err = operator.New(c.ownClient()).Recover(deadline(t), operator.RecoverOptions{Lost: []string{lost[0].Addr, lost[1].Addr}})
 	check(t, err)
 	for _, n := range lost {
 		check(t, os.RemoveAll(n.Dir))
@@ -74,7 +75,7 @@ func TestLocksAndValuesWaitForTheOperatorAfterARecovery(t *testing.T) {
 
 	status, err := own.Status(deadline(t)) // The command would take --lock-ttl from the tests' environment.
 	check(t, err)
-	check(t, own.ConfirmRecovery(deadline(t), overview.Newest(status)))
+	check(t, operator.New(own).ConfirmRecovery(deadline(t), overview.Newest(status)))
 	eventually(t, "the state is served", func() bool {
 		_, err := own.Get(deadline(t), "limit")
 		return errors.Is(err, client.ErrNoValue)

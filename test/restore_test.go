@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/operator"
 )
 
 func (s shell) backUp() (file string) {
@@ -120,13 +121,13 @@ func TestABackupOfAnUnfinishedRestoreReplacesNoCompleteOne(t *testing.T) {
 	t.Parallel()
 	c, file := startCluster(t, localcluster.Config{}), filepath.Join(t.TempDir(), "backup")
 	own := c.ownClient()
-	_, err := own.BeginRestore(deadline(t), 1, 0, false)
+	_, err := operator.New(own).BeginRestore(deadline(t), 1, 0, false)
 	check(t, err)
 	c.start("backup", file).finish(1)
 	if left, _ := filepath.Glob(file + "*"); len(left) != 1 || left[0] != file+".incomplete" {
 		t.Errorf("it left %q", left)
 	}
-	check(t, own.EndRestore(deadline(t), 1, false))
+	check(t, operator.New(own).EndRestore(deadline(t), 1, false))
 	check(t, c.WaitRepaired(deadline(t)))
 	c.run("backup", file)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/operator"
 )
 
 // A way is one operation through one way in. try returns "allowed", "denied", or what else happened.
@@ -111,7 +112,7 @@ func (c secureCluster) sessionWays() (ways []way) {
 	add("all namespaces", readsAll, func(cl *client.Client) error { return errOf(cl.Namespaces(ctx, "")) })
 	add("set namespace", runsAll, func(cl *client.Client) error { return cl.SetNamespace(ctx, "app/", client.NamespaceOptions{}) })
 	add("create a monitor", runsAll, func(cl *client.Client) error { return errOf(cl.CreateToken(ctx, "sees", client.Rights{Monitor: true})) })
-	add("accept loss", runsAll, func(cl *client.Client) error { return cl.AcceptLoss(ctx, nil, client.LossOptions{}) })
+	add("accept loss", runsAll, func(cl *client.Client) error { return operator.New(cl).AcceptLoss(ctx, nil, operator.LossOptions{}) })
 	add("create token", runsAll, func(cl *client.Client) error { return errOf(cl.CreateToken(ctx, "made", readsAll)) })
 	add("revoke token", runsAll, func(cl *client.Client) error {
 		if err := cl.RevokeToken(ctx, "made"); !errors.Is(err, client.ErrInvalid) {

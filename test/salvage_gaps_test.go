@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/archivetest"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
+	"github.com/harborline/tideline/operator"
 )
 
 // These tests back up a data directory that lacks something which its cluster had.
@@ -22,7 +23,7 @@ func TestAStaleDirectorysRetentionDropsNoRestoredEvent(t *testing.T) {
 	t.Parallel()
 	source, file := startCluster(t, localcluster.Config{}), filepath.Join(t.TempDir(), "backup")
 	source.run("namespace", "set", "orders", "--retention", "2s")
-	defer source.ownClient().HoldRetention(t.Context())() // So that a slow test has its event.
+	defer operator.New(source.ownClient()).HoldRetention(t.Context())() // So that a slow test has its event.
 	source.run("append", "orders", "precious")
 	source.untilSavedBy(source.Node(0), "precious")
 	source.Node(0).Kill()
@@ -36,7 +37,7 @@ func TestAStaleDirectorysRetentionDropsNoRestoredEvent(t *testing.T) {
 
 	target := startCluster(t, localcluster.Config{})
 	own := target.ownClient()
-	release := own.HoldRetention(t.Context())
+	release := operator.New(own).HoldRetention(t.Context())
 	target.run("restore", files[0], "--unsure", "keep")
 	if events := target.read("orders"); len(events) != 1 {
 		t.Fatalf("the restore gave %+v", events)

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/operator"
 )
 
 // appendToEveryShard appends an event to a stream in each shard, and returns those streams.
@@ -145,7 +146,7 @@ func TestANodeThatHasFoundDamageIsNotVouchedForAfterAnotherRestart(t *testing.T)
 	cl, err := client.New(client.Config{Addrs: []string{damaged.Addr}, Timeout: patience})
 	check(t, err)
 	defer cl.Close()
-	if err := cl.Vouch(deadline(t), status); err == nil || !strings.Contains(err.Error(), "has lost data") {
+	if err := operator.New(cl).Vouch(deadline(t), status); err == nil || !strings.Contains(err.Error(), "has lost data") {
 		t.Fatalf("vouching for the damaged node gave %v", err)
 	}
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/operator"
 )
 
 // A stream whose first events are gone keeps its head, and a read says that its start may be trimmed. So a backup
@@ -66,7 +67,7 @@ func (t *taking) copyHeads(ctx context.Context, s *takingShard) error {
 	for from, to := uint64(0), min(max(s.horizon, s.voidBelow), s.moment.end); from < to; {
 		var next uint64
 		floors, err := outwaitStall(func() (floors []*api.BackupPart_Floor, err error) {
-			floors, next, err = t.client.ListRemoved(ctx, s.id, from, to)
+			floors, next, err = operator.New(t.client).ListRemoved(ctx, s.id, from, to)
 			return floors, err
 		})
 		if err != nil {

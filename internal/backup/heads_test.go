@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/operator"
 )
 
 func TestHeadsAndTrimmedStartsOutlastRestores(t *testing.T) {
@@ -108,7 +109,7 @@ func TestNoReaderGetsARestoredHead(t *testing.T) {
 			t.Errorf("%s ends with %+v", stream, got)
 		}
 	}
-	if _, err := c.RestoreTrim(ctx, "whole", false); !errors.Is(err, client.ErrConflict) {
+	if _, err := operator.New(c).RestoreTrim(ctx, "whole", false); !errors.Is(err, client.ErrConflict) {
 		t.Errorf("after the restore, its kind of trim gave %v", err)
 	}
 }
@@ -206,7 +207,7 @@ func TestARestoredHeadIsNoEventBeforeItsFloorRises(t *testing.T) {
 	c, nodes := start(t, 1)
 	cluster, err := c.Cluster(ctx)
 	check(t, err)
-	floor, err := c.BeginRestore(ctx, 1, 0, false)
+	floor, err := operator.New(c).BeginRestore(ctx, 1, 0, false)
 	check(t, err)
 	// Without the claim it can't raise the floor, which leaves every node with a map from before that.
 	r := &restoring{client: c, cluster: cluster, id: 2, result: Restored{Floor: floor}, contents: &Contents{

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/operator"
 )
 
 // Where the old cluster had lost records, the new one gets a loss too. Otherwise a stream with a hole would read as whole.
@@ -46,7 +47,7 @@ func (r *restoring) restoreLosses(ctx context.Context, old uint32, before uint64
 		s.reach(s.losses[0] - 1)
 		for _, shard := range r.heirsOf(old) {
 			if r.ends[shard] != r.lastLoss[shard] { // One stands for all that no event separates.
-				next, err := r.client.RestoreLoss(ctx, r.id, shard)
+				next, err := operator.New(r.client).RestoreLoss(ctx, r.id, shard)
 				if err != nil {
 					return fmt.Errorf("marking a loss in shard %d: %w", shard, err)
 				}

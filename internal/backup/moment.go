@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/operator"
 )
 
 // A moment is all that a backup has of a shard at one position, but for the events before it.
@@ -33,8 +34,8 @@ func (m *moment) retains(stream string, offset uint64) bool {
 
 // moveToNow makes the present the moment that the backup is of.
 func (t *taking) moveToNow(ctx context.Context) error {
-	cuts, err := outwaitStall(func() (cuts []client.ShardCut, err error) {
-		cuts, t.together, err = t.client.CutShards(ctx)
+	cuts, err := outwaitStall(func() (cuts []operator.ShardCut, err error) {
+		cuts, t.together, err = operator.New(t.client).CutShards(ctx)
 		return cuts, err
 	})
 	switch {
@@ -48,10 +49,10 @@ func (t *taking) moveToNow(ctx context.Context) error {
 	if t.namespaces, err = takeNamespaces(ctx, t.client); err != nil {
 		return fmt.Errorf("reading the namespaces: %w", err)
 	}
-	t.unconfirmed = slices.ContainsFunc(cuts, func(cut client.ShardCut) bool { return cut.Unconfirmed })
-	t.inDoubt = slices.ContainsFunc(cuts, func(cut client.ShardCut) bool { return cut.InDoubt })
+	t.unconfirmed = slices.ContainsFunc(cuts, func(cut operator.ShardCut) bool { return cut.Unconfirmed })
+	t.inDoubt = slices.ContainsFunc(cuts, func(cut operator.ShardCut) bool { return cut.InDoubt })
 	// Some writer may have yet to hear of its end.
-	t.halfRestored = !slices.ContainsFunc(cuts, func(cut client.ShardCut) bool { return !cut.HalfRestored })
+	t.halfRestored = !slices.ContainsFunc(cuts, func(cut operator.ShardCut) bool { return !cut.HalfRestored })
 	known, moments := len(t.groups), make([]*moment, len(cuts))
 	for id, cut := range cuts {
 		if moments[id], err = t.momentOf(ctx, uint32(id), cut); err != nil {
@@ -62,7 +63,7 @@ func (t *taking) moveToNow(ctx context.Context) error {
 	return t.eachShard(func(s *takingShard) error { return t.sendPage(s, t.move(s, moments[s.id], t.groups[known:])) })
 }
 
-func (t *taking) momentOf(ctx context.Context, shard uint32, cut client.ShardCut) (*moment, error) {
+func (t *taking) momentOf(ctx context.Context, shard uint32, cut operator.ShardCut) (*moment, error) {
 	var sections []shardlog.Section
 	if err := codec.Decode(cut.State, &sections); err != nil {
 		return nil, err

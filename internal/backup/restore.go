@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/request"
+	"github.com/harborline/tideline/operator"
 )
 
 // A restore looks at the horizons once in each timing.LongestMarkGap. It counts looks and not
@@ -96,7 +97,7 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 	if err != nil {
 		return Restored{}, err
 	}
-	release := c.HoldRetention(ctx)
+	release := operator.New(c).HoldRetention(ctx)
 	defer release()
 	r.result = Restored{Cluster: cluster.ID, Floor: floor, RaisedQuotas: map[string]uint64{}}
 	err = r.restoreRetentions(ctx)
@@ -126,7 +127,7 @@ func RestoreParts(ctx context.Context, c *client.Client, file Parts, contents *C
 		err = r.restoreLimits(ctx)
 	}
 	if err == nil {
-		err = c.EndRestore(ctx, r.id, contents.InDoubt || len(contents.UnsureState) > 0 && o.Unsure != KeepUnsure)
+		err = operator.New(c).EndRestore(ctx, r.id, contents.InDoubt || len(contents.UnsureState) > 0 && o.Unsure != KeepUnsure)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("%w (if the link or the cluster is slow, raise --timeout)", err)

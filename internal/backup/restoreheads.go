@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/operator"
 )
 
 // Before a stream's events, a restore removes something of it in the way that the old cluster had: in a namespace whose
@@ -192,9 +193,9 @@ func (r *restoring) writeHeads(ctx context.Context, b headBatch, ends []uint64) 
 		writing.Go(func() (err error) {
 			var ack client.Ack
 			if deleted := r.contents.removed[stream].Deleted; i < len(b.trimmed) {
-				ack, err = r.client.RestoreTrim(writes, stream, deleted)
+				ack, err = operator.New(r.client).RestoreTrim(writes, stream, deleted)
 			} else if !deleted {
-				ack, err = r.client.RestoreHead(writes, stream)
+				ack, err = operator.New(r.client).RestoreHead(writes, stream)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -213,7 +214,7 @@ func (r *restoring) writeHeads(ctx context.Context, b headBatch, ends []uint64) 
 	}
 	const floorsPerCall = 1024
 	for some := range slices.Chunk(floors, floorsPerCall) {
-		if err := r.client.RestoreFloors(ctx, r.id, some); err != nil {
+		if err := operator.New(r.client).RestoreFloors(ctx, r.id, some); err != nil {
 			return fmt.Errorf("raising the floors: %w", err)
 		}
 	}

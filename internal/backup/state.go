@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/groups"
+	"github.com/harborline/tideline/operator"
 )
 
 // This file restores the entries of each machine.Durable.
@@ -43,7 +44,7 @@ func (r *restoring) importMachine(ctx context.Context, states []*api.BackupPart_
 	for _, entries := range byShard {
 		importing.Go(func() error {
 			for _, entry := range entries {
-				if err := r.client.ImportState(ctx, entry); err != nil {
+				if err := operator.New(r.client).ImportState(ctx, entry); err != nil {
 					return fmt.Errorf("restoring %q of the %s: %w", entry.Name, entry.Machine, err)
 				}
 			}

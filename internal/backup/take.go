@@ -30,6 +30,7 @@ import (
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/operator"
 )
 
 // Rounds is how many turns each shard has. The last holds every shard's newest records.
@@ -41,7 +42,7 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if err != nil {
 		return err
 	}
-	release := c.HoldRetention(ctx)
+	release := operator.New(c).HoldRetention(ctx)
 	defer release()
 	t := taking{client: c, cluster: cluster, send: send, copied: new(nameFilter)}
 	for id := range uint32(cluster.Shards) {

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/operator"
 )
 
 // claimTarget makes sure that a cluster is new, and that no other restore gets it. It returns the lowest offset that a record can now have.
@@ -28,7 +29,7 @@ func claimTarget(ctx context.Context, c *client.Client, cluster client.Cluster, 
 	}
 	// The fences' tokens have no say, since any writer may name any number.
 	givenOut := shardmap.FloorAfterBackup(record.Offset(contents.lastOffset), contents.Began.Unix(), time.Now().Unix())
-	floor, err := c.BeginRestore(ctx, id, max(above, uint64(givenOut)), contents.Unconfirmed)
+	floor, err := operator.New(c).BeginRestore(ctx, id, max(above, uint64(givenOut)), contents.Unconfirmed)
 	if err != nil {
 		return 0, whyUnclaimed(err)
 	}
@@ -79,7 +80,7 @@ func findData(ctx context.Context, c *client.Client, cluster client.Cluster) (st
 	}
 	for _, machine := range operation.BackedUp() {
 		for shard := range uint32(cluster.Shards) {
-			if entries, err := c.ExportState(ctx, machine, shard, ""); len(entries) > 0 || err != nil {
+			if entries, err := operator.New(c).ExportState(ctx, machine, shard, ""); len(entries) > 0 || err != nil {
 				return machine, err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
+	"github.com/harborline/tideline/operator"
 )
 
 func TestABackupOfDirectoriesIsCompleteOnlyIfTheirRestoreHadEnded(t *testing.T) {
@@ -16,11 +17,11 @@ func TestABackupOfDirectoriesIsCompleteOnlyIfTheirRestoreHadEnded(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, cluster := start(t, 1)
-			_, err := c.BeginRestore(t.Context(), 7, 100, false)
+			_, err := operator.New(c).BeginRestore(t.Context(), 7, 100, false)
 			check(t, err)
 			_, err = c.Append(t.Context(), "s", []byte("restored"))
 			if check(t, err); ended {
-				check(t, c.EndRestore(t.Context(), 7, false))
+				check(t, operator.New(c).EndRestore(t.Context(), 7, false))
 			}
 			localcluster.Kill(cluster.Nodes()...)
 			args := []string{"backup", filepath.Join(t.TempDir(), "backup")}
@@ -38,11 +39,11 @@ func TestABackupOfDirectoriesIsCompleteOnlyIfTheirRestoreHadEnded(t *testing.T) 
 func TestABackupOfDirectoriesHasTheDoubtWithWhichTheirRestoreJustEnded(t *testing.T) {
 	t.Parallel()
 	c, cluster := start(t, 1)
-	_, err := c.BeginRestore(t.Context(), 7, 100, false)
+	_, err := operator.New(c).BeginRestore(t.Context(), 7, 100, false)
 	check(t, err)
 	_, err = c.Append(t.Context(), "s", []byte("restored"))
 	check(t, err)
-	check(t, c.EndRestore(t.Context(), 7, true))
+	check(t, operator.New(c).EndRestore(t.Context(), 7, true))
 	contents, err := Verify(bytes.NewReader(salvage(t, cluster, "")), quiet)
 	if check(t, err); !contents.InDoubt {
 		t.Error("the backup's state passes for sure")

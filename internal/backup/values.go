@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/operator"
 )
 
 // This file restores values, saved cursors and fences.
@@ -47,7 +48,7 @@ func (r *restoring) saveCursors(ctx context.Context) error {
 	if err := r.putValues(ctx, unsure); err != nil { // They come last, so that one range of each shard has them all.
 		return err
 	}
-	return r.client.RestoreUnsure(ctx, r.id, rangesOf(unsure))
+	return operator.New(r.client).RestoreUnsure(ctx, r.id, rangesOf(unsure))
 }
 
 // A putValue is a value, and where it has been put.

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/operator"
 )
 
 func newAcceptLossCommand() *cobra.Command {
@@ -99,7 +100,7 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, lockTTL time.Durat
 	if lockTTL, err = announceLockWait(in, lockTTL); err != nil {
 		return err
 	}
-	if err := in.client.AcceptLoss(ctx, losses, client.LossOptions{LockTTL: lockTTL}); err != nil {
+	if err := operator.New(in.client).AcceptLoss(ctx, losses, operator.LossOptions{LockTTL: lockTTL}); err != nil {
 		return err
 	}
 	in.out.note("The cluster has given these up. Look at `tideline status` again, since one loss can hide another.")

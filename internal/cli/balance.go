@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/operator"
 )
 
 func newBalanceCommand() *cobra.Command {
@@ -73,7 +74,7 @@ func balanceNodes(ctx context.Context, in invocation, apply bool) error {
 		return in.out.result(line, "That would move %d shards, and copy %s. To do so, add --apply.", 2*len(plan.Swaps), humanize.IBytes(plan.Copied))
 	}
 	for i, swap := range plan.Swaps {
-		if err := in.client.SwapHomes(ctx, overview.Newest(status), swap[0], swap[1]); err != nil {
+		if err := operator.New(in.client).SwapHomes(ctx, overview.Newest(status), swap[0], swap[1]); err != nil {
 			return fmt.Errorf("%d of %d shards are moving, and the rest stay: %w", 2*i, 2*len(plan.Swaps), err)
 		}
 	}

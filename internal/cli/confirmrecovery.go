@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/operator"
 )
 
 func newConfirmRecoveryCommand() *cobra.Command {
@@ -83,15 +84,15 @@ func confirmRecovery(ctx context.Context, in invocation, yes bool, lockTTL time.
 		return errors.New("nothing was changed: if these namespaces and values are right, and none is missing, add --yes")
 	}
 	if lockTTL, err = announceLockWait(in, lockTTL); err == nil && lockTTL != 0 {
-		err = in.client.ConfirmLocks(ctx, node, lockTTL)
+		err = operator.New(in.client).ConfirmLocks(ctx, node, lockTTL)
 	}
 	if err == nil && leftOut {
-		err = in.client.ConfirmLeftOut(ctx, node)
+		err = operator.New(in.client).ConfirmLeftOut(ctx, node)
 	}
 	if err != nil {
 		return err
 	}
-	if err := in.client.ConfirmRecovery(ctx, node); err != nil {
+	if err := operator.New(in.client).ConfirmRecovery(ctx, node); err != nil {
 		return err
 	}
 	if lockTTL == 0 && node.LocksInDoubt {
@@ -130,7 +131,7 @@ func listUnsureValues(ctx context.Context, in invocation) error {
 }
 
 func listUnsureTrims(ctx context.Context, in invocation) error {
-	trims, err := in.client.UnsureTrims(ctx)
+	trims, err := operator.New(in.client).UnsureTrims(ctx)
 	if err != nil {
 		return fmt.Errorf("list the trims and deletions that were left out: %w", err)
 	}
@@ -148,7 +149,7 @@ func listUnsureTrims(ctx context.Context, in invocation) error {
 }
 
 func listUnsureChanges(ctx context.Context, in invocation) error {
-	changes, err := in.client.UnsureChanges(ctx)
+	changes, err := operator.New(in.client).UnsureChanges(ctx)
 	if err != nil {
 		return fmt.Errorf("list the changes of groups and fences that were left out: %w", err)
 	}
@@ -161,7 +162,7 @@ func listUnsureChanges(ctx context.Context, in invocation) error {
 	return nil
 }
 
-func describeUnsure(c client.UnsureChange) (line map[string]any, text string) {
+func describeUnsure(c operator.UnsureChange) (line map[string]any, text string) {
 	name := printable(c.Name)
 	switch c.Kind {
 	case api.UnsureGroupDeletion:

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/operator"
 )
 
 func newInitCommand() *cobra.Command {
@@ -43,7 +45,7 @@ func runInit(ctx context.Context, in invocation, lost []string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, in.config.Timeout)
 	defer cancel()
-	founding, err := in.client.Init(ctx, lost...)
+	founding, err := operator.New(in.client).Init(ctx, lost...)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/operator"
 )
 
 const drainPollInterval = 250 * time.Millisecond
@@ -100,7 +101,7 @@ func drainNode(ctx context.Context, in invocation) error {
 	if _, err := statusWithMember(ctx, in, addr); err != nil {
 		return err
 	}
-	if err := in.client.Drain(ctx, addr); err != nil {
+	if err := operator.New(in.client).Drain(ctx, addr); err != nil {
 		return err
 	}
 
@@ -140,9 +141,9 @@ func removeNode(ctx context.Context, in invocation, force bool) error {
 	if overview.IsRunningMember(status, addr) {
 		return fmt.Errorf("nothing was changed: %s is running: drain it and stop it first", addr)
 	}
-	remove := in.client.Remove
+	remove := operator.New(in.client).Remove
 	if force {
-		remove = in.client.ForceRemove
+		remove = operator.New(in.client).ForceRemove
 	}
 	if others := slices.DeleteFunc(overview.Absent(status), func(a string) bool { return a == addr }); len(others) > 0 {
 		if in.out.note(removalWarning, strings.Join(others, ", ")); force {

@@ -9,11 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/operator"
 )
 
 func newRecoverCommand() *cobra.Command {
-	var options client.RecoverOptions
+	var options operator.RecoverOptions
 	cmd := clientCommand(&cobra.Command{
 		Use:   "recover --lost NODE,...",
 		Short: "Go on without a quorum that is gone for good, as a new history",
@@ -58,7 +58,7 @@ If voters have lost only their Raft logs, leave --lost out, and keep them runnin
 	return cmd
 }
 
-// addAboveFlag adds --above. For what it gains and when to use it, see client.RecoverOptions.
+// addAboveFlag adds --above. For what it gains and when to use it, see operator.RecoverOptions.
 func addAboveFlag(cmd *cobra.Command, above *uint64) {
 	cmd.Flags().Uint64Var(above, "above", 0, "have every new offset and fencing token exceed `N`")
 	withoutEnv(cmd, "above")
@@ -95,11 +95,11 @@ func noteDoubts(in invocation, lockTTL time.Duration) {
 	}
 }
 
-func runRecover(ctx context.Context, in invocation, options client.RecoverOptions) (err error) {
+func runRecover(ctx context.Context, in invocation, options operator.RecoverOptions) (err error) {
 	if options.LockTTL, err = announceLockWait(in, options.LockTTL); err != nil {
 		return err
 	}
-	recovery, err := in.client.Recover(ctx, options)
+	recovery, err := operator.New(in.client).Recover(ctx, options)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/operator"
 )
 
 func newUpgradeCommand() *cobra.Command {
@@ -29,7 +31,7 @@ It can't be undone: afterwards a node with an older binary refuses to start.
 }
 
 func finishUpgrade(ctx context.Context, in invocation) error {
-	version, err := in.client.FinishUpgrade(ctx)
+	version, err := operator.New(in.client).FinishUpgrade(ctx)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/operator"
 )
 
 const vouchRisk = `By vouching, you say that:
@@ -69,7 +70,7 @@ func vouch(ctx context.Context, in invocation, yes bool) error {
 		if node.DiskDamaged {
 			line.Type, text = "damaged", "has found damage on its disk, and is left out"
 		} else if yes {
-			if err := in.client.Vouch(ctx, node); err != nil {
+			if err := operator.New(in.client).Vouch(ctx, node); err != nil {
 				failures = append(failures, fmt.Errorf("vouch for %s: %w", node.Address, err))
 				continue
 			}

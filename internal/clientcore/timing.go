@@ -25,6 +25,14 @@ const (
 	directAfter = 5 * time.Second
 )
 
+// Requests to a particular node, such as an operator's.
+const (
+	// AdminTimeout is how long one node gets to answer one request.
+	AdminTimeout = 2 * time.Second
+	// AdminInterval is the time between tries, of a status or of a change.
+	AdminInterval = 100 * time.Millisecond
+)
+
 // surveyPatience is how long a mark waits for a shard that doesn't answer.
 const surveyPatience = 250 * time.Millisecond
 

@@ -31,6 +31,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/operator"
 )
 
 // Config describes a cluster. Its zero value is three nodes of this program.
@@ -141,14 +142,14 @@ func (c *Cluster) Init(ctx context.Context) error {
 		if i := slices.Index(statuses, nil); i >= 0 {
 			return fmt.Errorf("node %d doesn't answer", i)
 		}
-		operator, err := c.operator()
+		admin, err := c.operator()
 		if err != nil {
 			return err
 		}
-		defer operator.Close()
+		defer admin.Close()
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout) // So that a crash is soon noticed.
 		defer cancel()
-		_, err = operator.Init(ctx)
+		_, err = operator.New(admin).Init(ctx)
 		return err
 	})
 }

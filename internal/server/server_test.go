@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/storage"
+	"github.com/harborline/tideline/operator"
 )
 
 var freeAddr = clustertest.FreeAddr
@@ -25,10 +26,10 @@ var freeAddr = clustertest.FreeAddr
 func found(t *testing.T, config client.Config) {
 	t.Helper()
 	config.Timeout = time.Minute
-	operator, err := client.New(config)
+	admin, err := client.New(config)
 	check(t, err)
-	defer operator.Close()
-	_, err = operator.Init(t.Context())
+	defer admin.Close()
+	_, err = operator.New(admin).Init(t.Context())
 	check(t, err)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/lab/bench/workload"
+	"github.com/harborline/tideline/operator"
 )
 
 // install makes the path that nodes are started by lead to another program.
@@ -40,7 +41,7 @@ func (s *suite) upgradeTo(ctx context.Context, binary string) error {
 			return err
 		}
 	}
-	if version, err := s.clients[0].FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {
+	if version, err := operator.New(s.clients[0]).FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {
 		return fmt.Errorf("finishing the upgrade gave version %d, %v", version, err)
 	}
 	return s.strikeEach(ctx, workload.Event{Do: workload.Kill, Disk: workload.DiskSame})

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
+	"github.com/harborline/tideline/operator"
 )
 
 // An upgraded is a cluster of today's nodes on a fixture's directories.
@@ -289,7 +290,7 @@ func (u upgraded) upgradeFinishes() {
 	if version := status.Nodes[0].ClusterVersion; version != uint32(api.OldestClusterVersion) {
 		t.Errorf("the old cluster is at version %d", version)
 	}
-	if version, err := u.root.FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {
+	if version, err := operator.New(u.root).FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {
 		t.Errorf("finishing the upgrade gave version %d, %v", version, err)
 	}
 }

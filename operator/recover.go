@@ -1,4 +1,4 @@
-package client
+package operator
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
@@ -26,7 +27,7 @@ type RecoverOptions struct {
 	Above uint64
 	// LockTTL is the longest TTL of any lock or group member. The call waits that long first, since the lost
 	// records may have granted a lock, whose holder stops only then. A negative one says that there is no holder.
-	// Zero says that it isn't known: shards that lose records then grant no lock for 24 h, or until [Client.ConfirmLocks].
+	// Zero says that it isn't known: shards that lose records then grant no lock for 24 h, or until [Operator.ConfirmLocks].
 	LockTTL time.Duration
 }
 
@@ -41,16 +42,16 @@ type Recovery struct {
 // as a new history. Whatever only the lost disks had is given up, acknowledged writes included. No node can
 // know that those are not just cut off, and if they are, the cluster splits in two: make sure that they are stopped.
 //
-// Every token is revoked, since the lost disks alone may have known that one was. Until [Client.ConfirmRecovery],
+// Every token is revoked, since the lost disks alone may have known that one was. Until [Operator.ConfirmRecovery],
 // no event ages out, and state that may have gone back is answered with ErrLost.
 //
 // If it can see that the order is a mistake, it changes nothing and fails with ErrConflict. It takes a
 // node's certificate where there are tokens. It checks this machine's clock as AcceptLoss does.
-func (c *Client) Recover(ctx context.Context, o RecoverOptions) (Recovery, error) {
+func (op *Operator) Recover(ctx context.Context, o RecoverOptions) (Recovery, error) {
 	// A survivor that restarts during the wait may have renewed a lock until then, and forgotten that it was committed.
 	var waitedWith []*api.Order_Party
 	for {
-		recovery, err := c.recoverIf(ctx, o, func(survivors []*api.Order_Party) bool {
+		recovery, err := op.recoverIf(ctx, o, func(survivors []*api.Order_Party) bool {
 			same := slices.EqualFunc(survivors, waitedWith, func(a, b *api.Order_Party) bool { return a.Boot == b.Boot })
 			waitedWith = survivors
 			return same
@@ -77,17 +78,17 @@ func outwaitLocks(ctx context.Context, ttl time.Duration) error {
 }
 
 // recoverIf gives the order if hasWaited agrees, and otherwise fails with errLocksMayBeHeld.
-func (c *Client) recoverIf(ctx context.Context, o RecoverOptions, hasWaited func([]*api.Order_Party) bool) (Recovery, error) {
-	deadline := c.deadline(ctx)
-	ctx, cancel := c.until(ctx, deadline)
+func (op *Operator) recoverIf(ctx context.Context, o RecoverOptions, hasWaited func([]*api.Order_Party) bool) (Recovery, error) {
+	deadline := op.calls.Deadline(ctx)
+	ctx, cancel := op.calls.Until(ctx, deadline)
 	defer cancel()
 	// A node that has just stopped may not be missed yet, and one that has just started may not answer.
-	for patientUntil := min(c.now()+conflictPatience, deadline-2*adminTimeout); ; {
-		status, err := c.statusWith(ctx, func(n *api.NodeStatus) []string { return append(membersOf(n), n.Join...) })
+	for patientUntil := min(op.calls.Now()+conflictPatience, deadline-2*clientcore.AdminTimeout); ; {
+		status, err := op.calls.StatusWithJoinLists(ctx)
 		if err != nil {
 			return Recovery{}, err
 		}
-		now, err := c.checkClock(status)
+		now, err := op.checkClock(status)
 		if err != nil {
 			return Recovery{}, err
 		}
@@ -96,9 +97,9 @@ func (c *Client) recoverIf(ctx context.Context, o RecoverOptions, hasWaited func
 			return Recovery{}, errLocksMayBeHeld
 		}
 		if err == nil {
-			err = c.order(ctx, deadline, newest.Address, &api.Admin{Recover: order, LocksOutwaited: o.LockTTL != 0, UnixSeconds: now.Unix()})
+			err = op.order(ctx, deadline, newest.Address, &api.Admin{Recover: order, LocksOutwaited: o.LockTTL != 0, UnixSeconds: now.Unix()})
 		}
-		if errors.Is(err, ErrConflict) && c.now() < patientUntil && pause(ctx) {
+		if errors.Is(err, client.ErrConflict) && op.calls.Now() < patientUntil && op.calls.Pause(ctx) {
 			continue
 		}
 		if err != nil {
@@ -113,8 +114,8 @@ func (c *Client) recoverIf(ctx context.Context, o RecoverOptions, hasWaited func
 }
 
 // checkClock returns this machine's time of day, unless most nodes contradict it.
-func (c *Client) checkClock(status Status) (time.Time, error) {
-	now := c.timeOfDay()
+func (op *Operator) checkClock(status client.Status) (time.Time, error) {
+	now := op.timeOfDay()
 	if why := clockRefusal(status, now); why != "" {
 		return now, invalid("%s", why)
 	}
@@ -123,9 +124,9 @@ func (c *Client) checkClock(status Status) (time.Time, error) {
 
 // planRecovery returns the order, and the node with the newest map, which is to carry it out. It refuses
 // what the caller can see to be wrong and that node may not, since the network may keep it from some nodes.
-func planRecovery(s Status, o RecoverOptions) (order *api.Order, newest *api.NodeStatus, err error) {
+func planRecovery(s client.Status, o RecoverOptions) (order *api.Order, newest *api.NodeStatus, err error) {
 	refuse := func(format string, args ...any) (*api.Order, *api.NodeStatus, error) {
-		return nil, nil, fmt.Errorf("nothing was changed: %w", &clientcore.Error{Cause: ErrConflict, Detail: fmt.Sprintf(format, args...)})
+		return nil, nil, fmt.Errorf("nothing was changed: %w", &clientcore.Error{Cause: client.ErrConflict, Detail: fmt.Sprintf(format, args...)})
 	}
 	if err := checkReleases(s); err != nil {
 		return nil, nil, err

@@ -1,4 +1,4 @@
-package client
+package operator
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // holdGap is the time between renewals of a hold, and how long each is tried. The cluster keeps one for 30 s.
@@ -17,16 +19,16 @@ const holdGap = 5 * time.Second
 // admin of all names. The hold lapses soon after ctx ends, keeps events for a limited time, and gives way to
 // --max-bytes. If the cluster doesn't agree within seconds, the call returns anyway and goes on asking.
 // So the caller must still be ready for ErrTrimmed.
-func (c *Client) HoldRetention(ctx context.Context) (release func()) {
+func (op *Operator) HoldRetention(ctx context.Context) (release func()) {
 	id := rand.Uint64() | 1
 	ctx, cancel := context.WithCancel(ctx)
-	c.changeHold(ctx, &api.Admin{Hold: id})
+	op.changeHold(ctx, &api.Admin{Hold: id})
 	var renewing sync.WaitGroup
 	renewing.Go(func() {
 		for {
 			select {
 			case <-time.After(holdGap):
-				c.changeHold(ctx, &api.Admin{Hold: id})
+				op.changeHold(ctx, &api.Admin{Hold: id})
 			case <-ctx.Done():
 				return
 			}
@@ -35,24 +37,24 @@ func (c *Client) HoldRetention(ctx context.Context) (release func()) {
 	return func() {
 		cancel()
 		renewing.Wait()
-		c.changeHold(context.WithoutCancel(ctx), &api.Admin{Hold: id, ReleaseHold: true})
+		op.changeHold(context.WithoutCancel(ctx), &api.Admin{Hold: id, ReleaseHold: true})
 	}
 }
 
 // changeHold asks one node after another, until one has the change in its map.
-func (c *Client) changeHold(ctx context.Context, change *api.Admin) {
+func (op *Operator) changeHold(ctx context.Context, change *api.Admin) {
 	ctx, cancel := context.WithTimeout(ctx, holdGap)
 	defer cancel()
 	// It begins anywhere, so that a node with an old map can't be the only one to get the renewals.
 	for try := rand.N(1 << 16); ctx.Err() == nil; try++ {
-		if nodes := c.nodes(); len(nodes) > 0 {
-			err := c.askOne(ctx, c.now()+adminTimeout, nodes[try%len(nodes)], change).Err
-			if err == nil || errors.Is(err, ErrClosed) || errors.Is(err, ErrDenied) {
+		if nodes := op.calls.Nodes(); len(nodes) > 0 {
+			err := op.calls.AskOne(ctx, op.calls.Now()+clientcore.AdminTimeout, nodes[try%len(nodes)], change).Err
+			if err == nil || errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrDenied) {
 				return
 			}
 		}
 		select {
-		case <-time.After(adminInterval):
+		case <-time.After(clientcore.AdminInterval):
 		case <-ctx.Done():
 		}
 	}

@@ -1,4 +1,4 @@
-package client
+package operator
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
@@ -34,25 +35,25 @@ const (
 	firstCutHold = 250 * time.Millisecond
 )
 
-var errCutGone = &clientcore.Error{Cause: ErrConflict, Detail: "a shard's writer changed while its state was being read"}
+var errCutGone = &clientcore.Error{Cause: client.ErrConflict, Detail: "a shard's writer changed while its state was being read"}
 
 // CutShards is for a backup. It returns every shard as it was at one moment, for which writes wait about one round trip. If the
 // shards never answer closely enough together, each is of its own moment, and together is false. It takes an admin of all names.
 // Without a deadline in ctx, each piece of a state has Config.Timeout.
-func (c *Client) CutShards(ctx context.Context) (shards []ShardCut, together bool, err error) {
+func (op *Operator) CutShards(ctx context.Context) (shards []ShardCut, together bool, err error) {
 	backup := rand.Uint64()
 	for attempt, hold := uint64(1), firstCutHold; ; attempt, hold = attempt+1, min(2*hold, api.LongestCut) {
 		cut := &api.Cut{Backup: backup, Attempt: attempt, HoldMs: uint32(hold.Milliseconds()), Format: api.BackupFormat}
-		began, together, err := c.cut(ctx, cut)
+		began, together, err := op.cut(ctx, cut)
 		if err == nil && (together || attempt == cutAttempts) {
-			shards, err = eachShardUnbounded(ctx, c, func(ctx context.Context, shard uint32) (ShardCut, error) {
-				return c.readCut(ctx, shard, cut, began[shard])
+			shards, err = eachShard(ctx, op, func(ctx context.Context, shard uint32) (ShardCut, error) {
+				return op.readCut(ctx, shard, cut, began[shard])
 			})
 			if err == nil {
 				return shards, together, nil
 			}
 		}
-		if err != nil && (!errors.Is(err, ErrConflict) || attempt == cutAttempts) {
+		if err != nil && (!errors.Is(err, client.ErrConflict) || attempt == cutAttempts) {
 			return nil, false, err
 		}
 		select {
@@ -63,9 +64,9 @@ func (c *Client) CutShards(ctx context.Context) (shards []ShardCut, together boo
 	}
 }
 
-func (c *Client) cut(ctx context.Context, cut *api.Cut) (began []*api.Response, together bool, _ error) {
+func (op *Operator) cut(ctx context.Context, cut *api.Cut) (began []*api.Response, together bool, _ error) {
 	everywhere := func(operation string) ([]*api.Response, error) {
-		return c.askEveryShard(ctx, &api.Lookup{Filter: &api.Filter{}, Command: &api.Command{Operation: operation, Args: marshal(cut)}})
+		return op.calls.AskEveryShard(ctx, &api.Lookup{Filter: &api.Filter{}, Command: &api.Command{Operation: operation, Args: marshal(cut)}})
 	}
 	began, err := everywhere(api.OpBeginCut)
 	if err != nil {
@@ -82,12 +83,12 @@ func (c *Client) cut(ctx context.Context, cut *api.Cut) (began []*api.Response, 
 // isSameCut is false if a late copy of a request has begun the cut again, at another writer.
 func isSameCut(a, b *api.Response) bool { return a.Epoch == b.Epoch && a.Offset == b.Offset }
 
-func (c *Client) readCut(ctx context.Context, shard uint32, cut *api.Cut, began *api.Response) (ShardCut, error) {
+func (op *Operator) readCut(ctx context.Context, shard uint32, cut *api.Cut, began *api.Response) (ShardCut, error) {
 	s := ShardCut{End: began.Offset, Horizon: began.Horizon, Floors: began.Floors, Unconfirmed: began.Unconfirmed, InDoubt: began.StateInDoubt, HalfRestored: began.HalfRestored}
 	s.UnsureValues = began.UnsureValues
 	for {
 		piece := &api.Cut{Backup: cut.Backup, Attempt: cut.Attempt, Format: cut.Format, At: uint64(len(s.State))}
-		r := c.lookUpIn(ctx, shard, api.OpReadCut, "", marshal(piece))
+		r := op.calls.LookUpIn(ctx, shard, api.OpReadCut, "", marshal(piece))
 		if r.Err != nil || !isSameCut(r.Response, began) {
 			return s, cmp.Or(r.Err, error(errCutGone))
 		}

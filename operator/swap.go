@@ -1,4 +1,4 @@
-package client
+package operator
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 
 // SwapHomes has two shards exchange the homes that a node's status lists for them. It returns when the cluster has
 // agreed to that, not when the new homes have copied the history. It fails with ErrConflict if the homes have changed.
-func (c *Client) SwapHomes(ctx context.Context, node *api.NodeStatus, a, b uint32) error {
+func (op *Operator) SwapHomes(ctx context.Context, node *api.NodeStatus, a, b uint32) error {
 	var swap []*api.ShardStatus
 	for _, shard := range []uint32{a, b} {
 		if int(shard) >= len(node.GetShards()) {
@@ -16,5 +16,5 @@ func (c *Client) SwapHomes(ctx context.Context, node *api.NodeStatus, a, b uint3
 		}
 		swap = append(swap, &api.ShardStatus{Shard: shard, Homes: node.Shards[shard].Homes})
 	}
-	return c.askOne(ctx, c.deadline(ctx), node.Address, &api.Admin{SwapHomes: swap}).Err
+	return op.calls.AskOne(ctx, op.calls.Deadline(ctx), node.Address, &api.Admin{SwapHomes: swap}).Err
 }

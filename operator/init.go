@@ -1,4 +1,4 @@
-package client
+package operator
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
@@ -31,20 +32,20 @@ type Founding struct {
 //
 // If a node belongs to a cluster, or hears one that it is to join, Init changes nothing and fails
 // with ErrConflict. Nodes with TLS have no tokens yet, so it takes a node's certificate.
-func (c *Client) Init(ctx context.Context, absent ...string) (Founding, error) {
-	deadline := c.deadline(ctx)
-	ctx, cancel := c.until(ctx, deadline)
+func (op *Operator) Init(ctx context.Context, absent ...string) (Founding, error) {
+	deadline := op.calls.Deadline(ctx)
+	ctx, cancel := op.calls.Until(ctx, deadline)
 	defer cancel()
-	founders, err := c.meetEmpty(ctx, deadline, c.config.Addrs)
+	founders, err := op.meetEmpty(ctx, deadline, op.calls.Seeds())
 	if err == nil && len(founders) < leastFounders {
-		addrs := slices.Clone(c.config.Addrs)
+		addrs := slices.Clone(op.calls.Seeds())
 		for _, f := range founders {
 			addrs = append(addrs, slices.DeleteFunc(f.Join, func(addr string) bool { return addr == f.Address || slices.Contains(absent, addr) })...)
 		}
-		founders, err = c.meetEmpty(ctx, deadline, addrs)
+		founders, err = op.meetEmpty(ctx, deadline, addrs)
 	}
 	if err == nil {
-		err = c.addNeighbours(ctx, deadline, founders, absent)
+		err = op.addNeighbours(ctx, deadline, founders, absent)
 	}
 	if err != nil {
 		return Founding{}, err
@@ -57,10 +58,10 @@ func (c *Client) Init(ctx context.Context, absent ...string) (Founding, error) {
 		order.Nodes = append(order.Nodes, &api.Order_Party{Address: addr, Boot: founders[addr].Boot})
 		dialled = append(dialled, founders[addr].dialled)
 	}
-	if err := c.order(ctx, deadline, dialled[0], &api.Admin{Found: order}); err != nil {
+	if err := op.order(ctx, deadline, dialled[0], &api.Admin{Found: order}); err != nil {
 		return Founding{}, err
 	}
-	err = c.awaitStatuses(ctx, deadline, dialled, func(_ string, n *api.NodeStatus) (bool, error) {
+	err = op.awaitStatuses(ctx, deadline, dialled, func(_ string, n *api.NodeStatus) (bool, error) {
 		return n.Cluster == order.Id && n.Ready, nil
 	})
 	if err != nil {
@@ -76,11 +77,11 @@ type founder struct {
 }
 
 // meetEmpty waits for the nodes at addrs, and returns them by the addresses that they advertise.
-func (c *Client) meetEmpty(ctx context.Context, deadline time.Duration, addrs []string) (map[string]founder, error) {
+func (op *Operator) meetEmpty(ctx context.Context, deadline time.Duration, addrs []string) (map[string]founder, error) {
 	founders := map[string]founder{}
-	err := c.awaitStatuses(ctx, deadline, addrs, func(addr string, n *api.NodeStatus) (bool, error) {
+	err := op.awaitStatuses(ctx, deadline, addrs, func(addr string, n *api.NodeStatus) (bool, error) {
 		if n.Cluster != 0 {
-			return false, &clientcore.Error{Cause: ErrConflict, Detail: fmt.Sprintf("%s belongs to cluster %016x already", addr, n.Cluster)}
+			return false, &clientcore.Error{Cause: client.ErrConflict, Detail: fmt.Sprintf("%s belongs to cluster %016x already", addr, n.Cluster)}
 		}
 		founders[n.Address] = founder{n, addr}
 		return true, nil
@@ -93,7 +94,7 @@ func (c *Client) meetEmpty(ctx context.Context, deadline time.Duration, addrs []
 
 // addNeighbours waits for an empty node at each address that a founder's --join names, and adds those whose own name a founder.
 // They would join at once anyway. As founders, they can't be given to an Init that runs at the same time.
-func (c *Client) addNeighbours(ctx context.Context, deadline time.Duration, founders map[string]founder, absent []string) error {
+func (op *Operator) addNeighbours(ctx context.Context, deadline time.Duration, founders map[string]founder, absent []string) error {
 	isFounder := func(addr string) bool { return founders[addr].NodeStatus != nil }
 	for settled := slices.Clone(absent); ; {
 		var addrs []string
@@ -104,7 +105,7 @@ func (c *Client) addNeighbours(ctx context.Context, deadline time.Duration, foun
 		if len(addrs) == 0 {
 			return nil
 		}
-		met, err := c.meetEmpty(ctx, deadline, addrs)
+		met, err := op.meetEmpty(ctx, deadline, addrs)
 		if errors.Is(err, context.DeadlineExceeded) {
 			return fmt.Errorf("%w. A silent node in --join may be in a cluster already: start it, mend the network, or name it in --lost if it is in none", err)
 		} else if err != nil {
@@ -122,25 +123,25 @@ func (c *Client) addNeighbours(ctx context.Context, deadline time.Duration, foun
 func newOrder() *api.Order { return &api.Order{Id: rand.Uint64() | 1} }
 
 // order repeats an operator's order to one node, until that has carried it out or refused it.
-func (c *Client) order(ctx context.Context, deadline time.Duration, addr string, a *api.Admin) error {
+func (op *Operator) order(ctx context.Context, deadline time.Duration, addr string, a *api.Admin) error {
 	for {
-		err := c.await(ctx, func(done func(clientcore.Result)) clientcore.Op { return c.session.Admin(addr, a, deadline, done) }).Err
+		err := op.calls.AskUntil(ctx, deadline, addr, a).Err
 		switch {
-		case err == nil, errors.Is(err, ErrClosed):
+		case err == nil, errors.Is(err, client.ErrClosed):
 			return err
-		case errors.Is(err, ErrConflict), errors.Is(err, ErrDenied), errors.Is(err, ErrInvalid):
+		case errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrInvalid):
 			return fmt.Errorf("nothing was changed: %w", err)
-		case !pause(ctx):
-			return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: fmt.Sprintf("the order may yet take effect, so look at the status: %v", err)}
+		case !op.calls.Pause(ctx):
+			return &clientcore.Error{Outcome: client.ErrOutcomeUnknown, Cause: ctx.Err(), Detail: fmt.Sprintf("the order may yet take effect, so look at the status: %v", err)}
 		}
 	}
 }
 
 // awaitStatuses asks the nodes at addrs for their status, until one round of answers has satisfied judge of them all.
-func (c *Client) awaitStatuses(ctx context.Context, deadline time.Duration, addrs []string, judge func(addr string, n *api.NodeStatus) (satisfied bool, err error)) error {
+func (op *Operator) awaitStatuses(ctx context.Context, deadline time.Duration, addrs []string, judge func(addr string, n *api.NodeStatus) (satisfied bool, err error)) error {
 	var awaited []string
 	for {
-		results, err := c.ask(ctx, deadline, addrs, &api.Admin{Status: true})
+		results, err := op.calls.Ask(ctx, deadline, addrs, &api.Admin{Status: true})
 		if err != nil {
 			return err
 		}
@@ -149,7 +150,7 @@ func (c *Client) awaitStatuses(ctx context.Context, deadline time.Duration, addr
 			n := r.Response.GetStatus()
 			if n == nil {
 				unmet = append(unmet, fmt.Sprintf("%s (%v)", addrs[i], r.Err))
-				if errors.Is(r.Err, ErrDenied) || errors.Is(r.Err, ErrClosed) || errors.Is(r.Err, ErrInvalid) {
+				if errors.Is(r.Err, client.ErrDenied) || errors.Is(r.Err, client.ErrClosed) || errors.Is(r.Err, client.ErrInvalid) {
 					err = r.Err
 				}
 			} else if satisfied, refusal := judge(addrs[i], n); refusal != nil {
@@ -161,20 +162,11 @@ func (c *Client) awaitStatuses(ctx context.Context, deadline time.Duration, addr
 		if err != nil || len(unmet) == 0 {
 			return err
 		}
-		if awaited == nil || c.now() < deadline { // A round that the deadline has cut short would blame every node.
+		if awaited == nil || op.calls.Now() < deadline { // A round that the deadline has cut short would blame every node.
 			awaited = unmet
 		}
-		if !pause(ctx) {
+		if !op.calls.Pause(ctx) {
 			return fmt.Errorf("still waiting for %s: %w", strings.Join(awaited, ", "), ctx.Err())
 		}
 	}
-}
-
-// pause waits before the next try of an operator's request, and reports whether ctx allows one.
-func pause(ctx context.Context) bool {
-	select {
-	case <-time.After(adminInterval):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
