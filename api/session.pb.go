@@ -328,7 +328,7 @@ func (x Filter_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Filter_Kind.Descriptor instead.
 func (Filter_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Tokens_Descendants int32
@@ -378,7 +378,7 @@ func (x Tokens_Descendants) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tokens_Descendants.Descriptor instead.
 func (Tokens_Descendants) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Response_Limit int32
@@ -431,7 +431,7 @@ func (x Response_Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Response_Limit.Descriptor instead.
 func (Response_Limit) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type Entry_Kind int32
@@ -501,7 +501,7 @@ func (x Entry_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Entry_Kind.Descriptor instead.
 func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // A Request sets exactly one of the fields from hello on.
@@ -551,9 +551,11 @@ type Request struct {
 	// With ping: asks whether the cluster has room for hedges. Send none after BUSY.
 	Hedge bool `protobuf:"varint,42,opt,name=hedge,proto3" json:"hedge,omitempty"`
 	// With ping: which other nodes the client would rather hear of a failover from.
-	Informants    *Informants `protobuf:"bytes,43,opt,name=informants,proto3" json:"informants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Informants *Informants `protobuf:"bytes,43,opt,name=informants,proto3" json:"informants,omitempty"`
+	// The first and only request of its connection, which needs no Hello and no token.
+	NoticeExchange *NoticeExchange `protobuf:"bytes,201,opt,name=notice_exchange,json=noticeExchange,proto3" json:"notice_exchange,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -747,6 +749,103 @@ func (x *Request) GetInformants() *Informants {
 	return nil
 }
 
+func (x *Request) GetNoticeExchange() *NoticeExchange {
+	if x != nil {
+		return x.NoticeExchange
+	}
+	return nil
+}
+
+// A client that is answered by nodes of two histories of a cluster has them exchange notices, so that the superseded one stops.
+// It sends one a NoticeExchange that has only the cluster, and then each answer to the other node, four in all.
+// A node without TLS, or of another cluster, answers with none.
+type NoticeExchange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// What the other node is to answer, within 10 s.
+	Challenge []byte `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// The other node's challenge, and a notice of this one's history.
+	Answered []byte `protobuf:"bytes,3,opt,name=answered,proto3" json:"answered,omitempty"`
+	Notice   []byte `protobuf:"bytes,4,opt,name=notice,proto3" json:"notice,omitempty"`
+	// The node's chain of certificates, in DER, and its signature of answered and notice.
+	Certificates  [][]byte `protobuf:"bytes,5,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	Signature     []byte   `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoticeExchange) Reset() {
+	*x = NoticeExchange{}
+	mi := &file_api_session_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoticeExchange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoticeExchange) ProtoMessage() {}
+
+func (x *NoticeExchange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoticeExchange.ProtoReflect.Descriptor instead.
+func (*NoticeExchange) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NoticeExchange) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *NoticeExchange) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+func (x *NoticeExchange) GetAnswered() []byte {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
+func (x *NoticeExchange) GetNotice() []byte {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
+}
+
+func (x *NoticeExchange) GetCertificates() [][]byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *NoticeExchange) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // A client ranks the nodes that push routes to it, so that only one of them tells it of a failover at once.
 type Informants struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -758,7 +857,7 @@ type Informants struct {
 
 func (x *Informants) Reset() {
 	*x = Informants{}
-	mi := &file_api_session_proto_msgTypes[1]
+	mi := &file_api_session_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +869,7 @@ func (x *Informants) String() string {
 func (*Informants) ProtoMessage() {}
 
 func (x *Informants) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[1]
+	mi := &file_api_session_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +882,7 @@ func (x *Informants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Informants.ProtoReflect.Descriptor instead.
 func (*Informants) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{1}
+	return file_api_session_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Informants) GetBefore() []string {
@@ -807,7 +906,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_api_session_proto_msgTypes[2]
+	mi := &file_api_session_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +918,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[2]
+	mi := &file_api_session_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +931,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{2}
+	return file_api_session_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hello) GetVersion() uint32 {
@@ -949,7 +1048,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_session_proto_msgTypes[3]
+	mi := &file_api_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1060,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[3]
+	mi := &file_api_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1073,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{3}
+	return file_api_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Write) GetProducer() uint64 {
@@ -1207,7 +1306,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_api_session_proto_msgTypes[4]
+	mi := &file_api_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1318,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[4]
+	mi := &file_api_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1331,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{4}
+	return file_api_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Command) GetOperation() string {
@@ -1261,7 +1360,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_session_proto_msgTypes[5]
+	mi := &file_api_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1372,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[5]
+	mi := &file_api_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1385,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{5}
+	return file_api_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fence) GetLock() string {
@@ -1315,7 +1414,7 @@ type FenceChange struct {
 
 func (x *FenceChange) Reset() {
 	*x = FenceChange{}
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1426,7 @@ func (x *FenceChange) String() string {
 func (*FenceChange) ProtoMessage() {}
 
 func (x *FenceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1439,7 @@ func (x *FenceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceChange.ProtoReflect.Descriptor instead.
 func (*FenceChange) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{6}
+	return file_api_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FenceChange) GetOfCursor() bool {
@@ -1369,7 +1468,7 @@ type KeptFence struct {
 
 func (x *KeptFence) Reset() {
 	*x = KeptFence{}
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1480,7 @@ func (x *KeptFence) String() string {
 func (*KeptFence) ProtoMessage() {}
 
 func (x *KeptFence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1493,7 @@ func (x *KeptFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFence.ProtoReflect.Descriptor instead.
 func (*KeptFence) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{7}
+	return file_api_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeptFence) GetName() string {
@@ -1435,7 +1534,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1546,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1559,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{8}
+	return file_api_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Want) GetLeast() uint32 {
@@ -1495,7 +1594,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1606,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1619,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{9}
+	return file_api_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Offer) GetProducer() uint64 {
@@ -1573,7 +1672,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1684,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1697,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{10}
+	return file_api_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Renew) GetService() string {
@@ -1649,7 +1748,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1760,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1773,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{11}
+	return file_api_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Filter) GetKind() Filter_Kind {
@@ -1725,7 +1824,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1836,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1849,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{12}
+	return file_api_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lookup) GetFilter() *Filter {
@@ -1834,7 +1933,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1945,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1958,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13}
+	return file_api_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cut) GetBackup() uint64 {
@@ -1908,7 +2007,7 @@ type Arc struct {
 
 func (x *Arc) Reset() {
 	*x = Arc{}
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2019,7 @@ func (x *Arc) String() string {
 func (*Arc) ProtoMessage() {}
 
 func (x *Arc) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2032,7 @@ func (x *Arc) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arc.ProtoReflect.Descriptor instead.
 func (*Arc) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14}
+	return file_api_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Arc) GetStart() uint64 {
@@ -1983,7 +2082,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2094,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2107,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15}
+	return file_api_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Scan) GetFilter() *Filter {
@@ -2129,7 +2228,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2240,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2253,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16}
+	return file_api_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Subscribe) GetFilter() *Filter {
@@ -2314,7 +2413,7 @@ type Admin struct {
 
 func (x *Admin) Reset() {
 	*x = Admin{}
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2425,7 @@ func (x *Admin) String() string {
 func (*Admin) ProtoMessage() {}
 
 func (x *Admin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2438,7 @@ func (x *Admin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admin.ProtoReflect.Descriptor instead.
 func (*Admin) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17}
+	return file_api_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Admin) GetStatus() bool {
@@ -2574,7 +2673,7 @@ type NamespaceChange struct {
 
 func (x *NamespaceChange) Reset() {
 	*x = NamespaceChange{}
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2685,7 @@ func (x *NamespaceChange) String() string {
 func (*NamespaceChange) ProtoMessage() {}
 
 func (x *NamespaceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2698,7 @@ func (x *NamespaceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceChange.ProtoReflect.Descriptor instead.
 func (*NamespaceChange) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18}
+	return file_api_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NamespaceChange) GetId() uint64 {
@@ -2637,7 +2736,7 @@ type NamespaceTable struct {
 
 func (x *NamespaceTable) Reset() {
 	*x = NamespaceTable{}
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2748,7 @@ func (x *NamespaceTable) String() string {
 func (*NamespaceTable) ProtoMessage() {}
 
 func (x *NamespaceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2761,7 @@ func (x *NamespaceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceTable.ProtoReflect.Descriptor instead.
 func (*NamespaceTable) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19}
+	return file_api_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NamespaceTable) GetRevision() uint64 {
@@ -2711,7 +2810,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2822,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2835,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20}
+	return file_api_session_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Order) GetId() uint64 {
@@ -2790,7 +2889,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2901,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2914,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21}
+	return file_api_session_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Tokens) GetCreate() *Token {
@@ -2874,7 +2973,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +2985,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +2998,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22}
+	return file_api_session_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TokenList) GetIssued() uint64 {
@@ -2970,7 +3069,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3081,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3094,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{23}
+	return file_api_session_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Token) GetSerial() uint64 {
@@ -3166,14 +3265,15 @@ type Response struct {
 	// The answer to list_namespaces.
 	Namespaces *NamespaceTable `protobuf:"bytes,132,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
 	// The history that this answer's offsets are of. A cluster's first is 0.
-	History       uint64 `protobuf:"fixed64,200,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History        uint64          `protobuf:"fixed64,200,opt,name=history,proto3" json:"history,omitempty"`
+	NoticeExchange *NoticeExchange `protobuf:"bytes,201,opt,name=notice_exchange,json=noticeExchange,proto3" json:"notice_exchange,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3285,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3298,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{24}
+	return file_api_session_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Response) GetId() uint64 {
@@ -3551,6 +3651,13 @@ func (x *Response) GetHistory() uint64 {
 	return 0
 }
 
+func (x *Response) GetNoticeExchange() *NoticeExchange {
+	if x != nil {
+		return x.NoticeExchange
+	}
+	return nil
+}
+
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Entry_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=tideline.v1.Entry_Kind" json:"kind,omitempty"`
@@ -3572,7 +3679,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3691,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3704,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{25}
+	return file_api_session_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Entry) GetKind() Entry_Kind {
@@ -3690,7 +3797,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3809,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3822,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{26}
+	return file_api_session_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Instance) GetService() string {
@@ -3846,7 +3953,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +3965,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +3978,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{27}
+	return file_api_session_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Instances) GetInstances() []*Instance {
@@ -3903,7 +4010,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4022,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4035,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{28}
+	return file_api_session_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Routes) GetCluster() uint64 {
@@ -3998,7 +4105,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4117,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[29]
+	mi := &file_api_session_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4130,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{29}
+	return file_api_session_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *History) GetId() uint64 {
@@ -4057,7 +4164,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4176,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[30]
+	mi := &file_api_session_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4189,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{30}
+	return file_api_session_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -4215,7 +4322,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4334,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[31]
+	mi := &file_api_session_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4347,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{31}
+	return file_api_session_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -4622,7 +4729,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4634,7 +4741,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[32]
+	mi := &file_api_session_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4647,7 +4754,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{32}
+	return file_api_session_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -4756,7 +4863,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4875,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[33]
+	mi := &file_api_session_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4888,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{33}
+	return file_api_session_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -4875,7 +4982,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4887,7 +4994,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[34]
+	mi := &file_api_session_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4900,7 +5007,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{34}
+	return file_api_session_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -4948,7 +5055,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[35]
+	mi := &file_api_session_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4960,7 +5067,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[35]
+	mi := &file_api_session_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4973,7 +5080,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{35}
+	return file_api_session_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -5023,7 +5130,7 @@ type Subscribe_Part struct {
 
 func (x *Subscribe_Part) Reset() {
 	*x = Subscribe_Part{}
-	mi := &file_api_session_proto_msgTypes[36]
+	mi := &file_api_session_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5035,7 +5142,7 @@ func (x *Subscribe_Part) String() string {
 func (*Subscribe_Part) ProtoMessage() {}
 
 func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[36]
+	mi := &file_api_session_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5048,7 +5155,7 @@ func (x *Subscribe_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe_Part.ProtoReflect.Descriptor instead.
 func (*Subscribe_Part) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Subscribe_Part) GetShard() uint32 {
@@ -5090,7 +5197,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[37]
+	mi := &file_api_session_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5102,7 +5209,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[37]
+	mi := &file_api_session_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5115,7 +5222,7 @@ func (x *Order_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order_Party.ProtoReflect.Descriptor instead.
 func (*Order_Party) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Order_Party) GetAddress() string {
@@ -5136,7 +5243,7 @@ var File_api_session_proto protoreflect.FileDescriptor
 
 const file_api_session_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/session.proto\x12\vtideline.v1\x1a\x10api/groups.proto\x1a\x12api/tideline.proto\"\xc0\x06\n" +
+	"\x11api/session.proto\x12\vtideline.v1\x1a\x10api/groups.proto\x1a\x12api/tideline.proto\"\x87\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -5164,8 +5271,16 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05hedge\x18* \x01(\bR\x05hedge\x127\n" +
 	"\n" +
 	"informants\x18+ \x01(\v2\x17.tideline.v1.InformantsR\n" +
-	"informantsB\x0f\n" +
-	"\r_token_serial\"$\n" +
+	"informants\x12E\n" +
+	"\x0fnotice_exchange\x18\xc9\x01 \x01(\v2\x1b.tideline.v1.NoticeExchangeR\x0enoticeExchangeB\x0f\n" +
+	"\r_token_serial\"\xbe\x01\n" +
+	"\x0eNoticeExchange\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1c\n" +
+	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x1a\n" +
+	"\banswered\x18\x03 \x01(\fR\banswered\x12\x16\n" +
+	"\x06notice\x18\x04 \x01(\fR\x06notice\x12\"\n" +
+	"\fcertificates\x18\x05 \x03(\fR\fcertificates\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\"$\n" +
 	"\n" +
 	"Informants\x12\x16\n" +
 	"\x06before\x18\x01 \x03(\tR\x06before\"Q\n" +
@@ -5428,7 +5543,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xe7\x0e\n" +
+	"\x06_maker\"\xae\x0f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5486,7 +5601,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"namespaces\x18\x84\x01 \x01(\v2\x1b.tideline.v1.NamespaceTableR\n" +
 	"namespaces\x12\x19\n" +
-	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x1a:\n" +
+	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x12E\n" +
+	"\x0fnotice_exchange\x18\xc9\x01 \x01(\v2\x1b.tideline.v1.NoticeExchangeR\x0enoticeExchange\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"7\n" +
@@ -5723,7 +5839,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),                   // 0: tideline.v1.Code
 	(Restart)(0),                // 1: tideline.v1.Restart
@@ -5732,134 +5848,137 @@ var file_api_session_proto_goTypes = []any{
 	(Response_Limit)(0),         // 4: tideline.v1.Response.Limit
 	(Entry_Kind)(0),             // 5: tideline.v1.Entry.Kind
 	(*Request)(nil),             // 6: tideline.v1.Request
-	(*Informants)(nil),          // 7: tideline.v1.Informants
-	(*Hello)(nil),               // 8: tideline.v1.Hello
-	(*Write)(nil),               // 9: tideline.v1.Write
-	(*Command)(nil),             // 10: tideline.v1.Command
-	(*Fence)(nil),               // 11: tideline.v1.Fence
-	(*FenceChange)(nil),         // 12: tideline.v1.FenceChange
-	(*KeptFence)(nil),           // 13: tideline.v1.KeptFence
-	(*Want)(nil),                // 14: tideline.v1.Want
-	(*Offer)(nil),               // 15: tideline.v1.Offer
-	(*Renew)(nil),               // 16: tideline.v1.Renew
-	(*Filter)(nil),              // 17: tideline.v1.Filter
-	(*Lookup)(nil),              // 18: tideline.v1.Lookup
-	(*Cut)(nil),                 // 19: tideline.v1.Cut
-	(*Arc)(nil),                 // 20: tideline.v1.Arc
-	(*Scan)(nil),                // 21: tideline.v1.Scan
-	(*Subscribe)(nil),           // 22: tideline.v1.Subscribe
-	(*Admin)(nil),               // 23: tideline.v1.Admin
-	(*NamespaceChange)(nil),     // 24: tideline.v1.NamespaceChange
-	(*NamespaceTable)(nil),      // 25: tideline.v1.NamespaceTable
-	(*Order)(nil),               // 26: tideline.v1.Order
-	(*Tokens)(nil),              // 27: tideline.v1.Tokens
-	(*TokenList)(nil),           // 28: tideline.v1.TokenList
-	(*Token)(nil),               // 29: tideline.v1.Token
-	(*Response)(nil),            // 30: tideline.v1.Response
-	(*Entry)(nil),               // 31: tideline.v1.Entry
-	(*Instance)(nil),            // 32: tideline.v1.Instance
-	(*Instances)(nil),           // 33: tideline.v1.Instances
-	(*Routes)(nil),              // 34: tideline.v1.Routes
-	(*History)(nil),             // 35: tideline.v1.History
-	(*Route)(nil),               // 36: tideline.v1.Route
-	(*NodeStatus)(nil),          // 37: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),        // 38: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),         // 39: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil),       // 40: tideline.v1.SegmentStatus
-	(*Loss)(nil),                // 41: tideline.v1.Loss
-	(*Subscribe_Part)(nil),      // 42: tideline.v1.Subscribe.Part
-	(*Order_Party)(nil),         // 43: tideline.v1.Order.Party
-	nil,                         // 44: tideline.v1.Response.CursorsEntry
-	nil,                         // 45: tideline.v1.Instance.MetaEntry
-	nil,                         // 46: tideline.v1.NodeStatus.CountersEntry
-	(*RunAck)(nil),              // 47: tideline.v1.RunAck
-	(*GroupRef)(nil),            // 48: tideline.v1.GroupRef
-	(*BackupPart_Page)(nil),     // 49: tideline.v1.BackupPart.Page
-	(*SetNamespaceRequest)(nil), // 50: tideline.v1.SetNamespaceRequest
-	(*Namespace)(nil),           // 51: tideline.v1.Namespace
-	(*BackupPart_Floor)(nil),    // 52: tideline.v1.BackupPart.Floor
-	(*Run)(nil),                 // 53: tideline.v1.Run
-	(*ArchiveStatus)(nil),       // 54: tideline.v1.ArchiveStatus
-	(*HotStream)(nil),           // 55: tideline.v1.HotStream
-	(*GroupSummary)(nil),        // 56: tideline.v1.GroupSummary
-	(*Problem)(nil),             // 57: tideline.v1.Problem
+	(*NoticeExchange)(nil),      // 7: tideline.v1.NoticeExchange
+	(*Informants)(nil),          // 8: tideline.v1.Informants
+	(*Hello)(nil),               // 9: tideline.v1.Hello
+	(*Write)(nil),               // 10: tideline.v1.Write
+	(*Command)(nil),             // 11: tideline.v1.Command
+	(*Fence)(nil),               // 12: tideline.v1.Fence
+	(*FenceChange)(nil),         // 13: tideline.v1.FenceChange
+	(*KeptFence)(nil),           // 14: tideline.v1.KeptFence
+	(*Want)(nil),                // 15: tideline.v1.Want
+	(*Offer)(nil),               // 16: tideline.v1.Offer
+	(*Renew)(nil),               // 17: tideline.v1.Renew
+	(*Filter)(nil),              // 18: tideline.v1.Filter
+	(*Lookup)(nil),              // 19: tideline.v1.Lookup
+	(*Cut)(nil),                 // 20: tideline.v1.Cut
+	(*Arc)(nil),                 // 21: tideline.v1.Arc
+	(*Scan)(nil),                // 22: tideline.v1.Scan
+	(*Subscribe)(nil),           // 23: tideline.v1.Subscribe
+	(*Admin)(nil),               // 24: tideline.v1.Admin
+	(*NamespaceChange)(nil),     // 25: tideline.v1.NamespaceChange
+	(*NamespaceTable)(nil),      // 26: tideline.v1.NamespaceTable
+	(*Order)(nil),               // 27: tideline.v1.Order
+	(*Tokens)(nil),              // 28: tideline.v1.Tokens
+	(*TokenList)(nil),           // 29: tideline.v1.TokenList
+	(*Token)(nil),               // 30: tideline.v1.Token
+	(*Response)(nil),            // 31: tideline.v1.Response
+	(*Entry)(nil),               // 32: tideline.v1.Entry
+	(*Instance)(nil),            // 33: tideline.v1.Instance
+	(*Instances)(nil),           // 34: tideline.v1.Instances
+	(*Routes)(nil),              // 35: tideline.v1.Routes
+	(*History)(nil),             // 36: tideline.v1.History
+	(*Route)(nil),               // 37: tideline.v1.Route
+	(*NodeStatus)(nil),          // 38: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),        // 39: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),         // 40: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil),       // 41: tideline.v1.SegmentStatus
+	(*Loss)(nil),                // 42: tideline.v1.Loss
+	(*Subscribe_Part)(nil),      // 43: tideline.v1.Subscribe.Part
+	(*Order_Party)(nil),         // 44: tideline.v1.Order.Party
+	nil,                         // 45: tideline.v1.Response.CursorsEntry
+	nil,                         // 46: tideline.v1.Instance.MetaEntry
+	nil,                         // 47: tideline.v1.NodeStatus.CountersEntry
+	(*RunAck)(nil),              // 48: tideline.v1.RunAck
+	(*GroupRef)(nil),            // 49: tideline.v1.GroupRef
+	(*BackupPart_Page)(nil),     // 50: tideline.v1.BackupPart.Page
+	(*SetNamespaceRequest)(nil), // 51: tideline.v1.SetNamespaceRequest
+	(*Namespace)(nil),           // 52: tideline.v1.Namespace
+	(*BackupPart_Floor)(nil),    // 53: tideline.v1.BackupPart.Floor
+	(*Run)(nil),                 // 54: tideline.v1.Run
+	(*ArchiveStatus)(nil),       // 55: tideline.v1.ArchiveStatus
+	(*HotStream)(nil),           // 56: tideline.v1.HotStream
+	(*GroupSummary)(nil),        // 57: tideline.v1.GroupSummary
+	(*Problem)(nil),             // 58: tideline.v1.Problem
 }
 var file_api_session_proto_depIdxs = []int32{
-	8,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
-	9,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
-	16, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
-	18, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
-	21, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
-	22, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	47, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
-	23, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	27, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
-	14, // 9: tideline.v1.Request.want:type_name -> tideline.v1.Want
-	15, // 10: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
-	7,  // 11: tideline.v1.Request.informants:type_name -> tideline.v1.Informants
-	32, // 12: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	32, // 13: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	32, // 14: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
-	11, // 15: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
-	12, // 16: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
-	10, // 17: tideline.v1.Write.command:type_name -> tideline.v1.Command
-	11, // 18: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
-	2,  // 19: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
-	17, // 20: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
-	10, // 21: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
-	20, // 22: tideline.v1.Lookup.subset:type_name -> tideline.v1.Arc
-	17, // 23: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
-	17, // 24: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	42, // 25: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
-	48, // 26: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
-	20, // 27: tideline.v1.Subscribe.subset:type_name -> tideline.v1.Arc
-	41, // 28: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	26, // 29: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	26, // 30: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	49, // 31: tideline.v1.Admin.restore_floors:type_name -> tideline.v1.BackupPart.Page
-	41, // 32: tideline.v1.Admin.restore_unsure:type_name -> tideline.v1.Loss
-	24, // 33: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
-	39, // 34: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
-	50, // 35: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
-	51, // 36: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
-	43, // 37: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	29, // 38: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	3,  // 39: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
-	29, // 40: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 41: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	31, // 42: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 43: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	41, // 44: tideline.v1.Response.unsure_values:type_name -> tideline.v1.Loss
-	52, // 45: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
-	44, // 46: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	13, // 47: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	0,  // 48: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	53, // 49: tideline.v1.Response.run:type_name -> tideline.v1.Run
-	34, // 50: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	37, // 51: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	28, // 52: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 53: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
-	25, // 54: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
-	5,  // 55: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	45, // 56: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	32, // 57: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	36, // 58: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	35, // 59: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	38, // 60: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	39, // 61: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	41, // 62: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	46, // 63: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	54, // 64: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
-	25, // 65: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	55, // 66: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
-	56, // 67: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
-	57, // 68: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
-	40, // 69: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	9,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
+	10, // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
+	17, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
+	19, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
+	22, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
+	23, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
+	48, // 6: tideline.v1.Request.acks:type_name -> tideline.v1.RunAck
+	24, // 7: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	28, // 8: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	15, // 9: tideline.v1.Request.want:type_name -> tideline.v1.Want
+	16, // 10: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
+	8,  // 11: tideline.v1.Request.informants:type_name -> tideline.v1.Informants
+	7,  // 12: tideline.v1.Request.notice_exchange:type_name -> tideline.v1.NoticeExchange
+	33, // 13: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	33, // 14: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	33, // 15: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	12, // 16: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
+	13, // 17: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
+	11, // 18: tideline.v1.Write.command:type_name -> tideline.v1.Command
+	12, // 19: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
+	2,  // 20: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
+	18, // 21: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
+	11, // 22: tideline.v1.Lookup.command:type_name -> tideline.v1.Command
+	21, // 23: tideline.v1.Lookup.subset:type_name -> tideline.v1.Arc
+	18, // 24: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
+	18, // 25: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
+	43, // 26: tideline.v1.Subscribe.parts:type_name -> tideline.v1.Subscribe.Part
+	49, // 27: tideline.v1.Subscribe.group:type_name -> tideline.v1.GroupRef
+	21, // 28: tideline.v1.Subscribe.subset:type_name -> tideline.v1.Arc
+	42, // 29: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	27, // 30: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	27, // 31: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	50, // 32: tideline.v1.Admin.restore_floors:type_name -> tideline.v1.BackupPart.Page
+	42, // 33: tideline.v1.Admin.restore_unsure:type_name -> tideline.v1.Loss
+	25, // 34: tideline.v1.Admin.set_namespace:type_name -> tideline.v1.NamespaceChange
+	40, // 35: tideline.v1.Admin.swap_homes:type_name -> tideline.v1.ShardStatus
+	51, // 36: tideline.v1.NamespaceChange.request:type_name -> tideline.v1.SetNamespaceRequest
+	52, // 37: tideline.v1.NamespaceTable.namespaces:type_name -> tideline.v1.Namespace
+	44, // 38: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	30, // 39: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	3,  // 40: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
+	30, // 41: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 42: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	32, // 43: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 44: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	42, // 45: tideline.v1.Response.unsure_values:type_name -> tideline.v1.Loss
+	53, // 46: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
+	45, // 47: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	14, // 48: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	0,  // 49: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
+	54, // 50: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	35, // 51: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	38, // 52: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	29, // 53: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 54: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
+	26, // 55: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
+	7,  // 56: tideline.v1.Response.notice_exchange:type_name -> tideline.v1.NoticeExchange
+	5,  // 57: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	46, // 58: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	33, // 59: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	37, // 60: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	36, // 61: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	39, // 62: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	40, // 63: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	42, // 64: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	47, // 65: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	55, // 66: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	26, // 67: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	56, // 68: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	57, // 69: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	58, // 70: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	41, // 71: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -5870,24 +5989,24 @@ func file_api_session_proto_init() {
 	file_api_groups_proto_init()
 	file_api_tideline_proto_init()
 	file_api_session_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[3].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[13].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[23].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[24].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

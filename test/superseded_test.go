@@ -6,7 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
+	"github.com/harborline/tideline/internal/server/certs"
 )
 
 // expectAllToExit starts every node, and wants each to exit with these words.
@@ -78,4 +81,54 @@ func TestRecoverRefusesBesideASilentAddressInJoinUnlessItIsLost(t *testing.T) {
 	localcluster.Kill(c.Nodes()[1:3]...)
 	c.start("recover", "--addr", survivor, lostFlag(c.Nodes()[1:3])).fails(silent + " of --join doesn't answer")
 	c.run("recover", "--addr", survivor, lostFlag(c.Nodes()[1:]))
+}
+
+// Each node comes back at a port that only the clients know, so that none can reach another.
+func TestAClientThatReachesTwoHistoriesStopsTheEarlier(t *testing.T) {
+	t.Parallel()
+	args := make([][]string, 3)
+	c := startSecure(t, localcluster.Config{NodeArgs: args})
+	cluster, err := c.admin.Cluster(deadline(t))
+	check(t, err)
+	check(t, c.admin.Close())
+	localcluster.Kill(c.Nodes()[1:]...)
+	c.run("recover", "--certs", c.Node(0).Certs(), "--addr", c.Node(0).Addr, lostFlag(c.Nodes()[1:]))
+	c.Node(0).Kill()
+	var hidden []string
+	for i, n := range c.Nodes() {
+		hidden = append(hidden, clustertest.FreeAddr(t))
+		args[i] = []string{"--listen", hidden[i], "--advertise", n.Addr}
+		check(t, n.Start())
+	}
+	operator, err := certs.Load(c.Node(0).Certs())
+	check(t, err)
+
+	for i, config := range []client.Config{
+		{TLS: c.trust, Token: c.root}, // The recovery has revoked it.
+		{TLS: operator.Client},
+	} {
+		earlier := c.Node(1 + i)
+		if !earlier.Running() {
+			t.Fatalf("%s has stopped before any client has met it: %v", earlier.Addr, earlier.Crash())
+		}
+		config.Addrs, config.OnlyAddrs, config.Cluster = []string{hidden[0], hidden[1+i]}, true, cluster.ID
+		both, err := client.New(config)
+		check(t, err)
+		select {
+		case exit := <-c.Crashes():
+			if earlier.Running() || !strings.Contains(exit.Error(), "a client has brought word") {
+				t.Fatal(exit)
+			}
+		case <-deadline(t).Done():
+			t.Fatalf("%s runs on", earlier.Addr)
+		}
+		check(t, both.Close())
+		marks, err := filepath.Glob(filepath.Join(earlier.Dir, "superseded-*"))
+		if err != nil || len(marks) != 1 {
+			t.Errorf("%s has left the marks %v: %v", earlier.Addr, marks, err)
+		}
+	}
+	if !c.Node(0).Running() {
+		t.Errorf("the later history has stopped: %v", c.Node(0).Crash())
+	}
 }

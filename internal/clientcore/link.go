@@ -180,6 +180,9 @@ func (l *link) sendProbe() {
 func (l *link) onAnswer(r *api.Response) {
 	s := l.s
 	s.release(&l.probe)
+	if l.state == dialling && r.Code != api.Code_INVALID { // That is another cluster's answer.
+		defer s.noteHistory(l.node, r.History) // By then the cluster's id is known, if this answer has it.
+	}
 	switch {
 	case l.joined():
 		l.cutOff = r.CutOff

@@ -27,6 +27,8 @@ type node struct {
 	wanted   bool   // work has been sent to it
 	rest     timer  // armed while it must not be dialled
 	lot      uint64 // its rank among the informants; see informants.go
+	// history is the one that it named when it was last dialled, or nil. See notices.go.
+	history *uint64
 	// lostShard is set until moveWatches runs, and shunned while that takes watches away.
 	lostShard, shunned bool
 	hearing

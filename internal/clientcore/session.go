@@ -133,6 +133,8 @@ type Session struct {
 	links    map[LinkID]*link
 	lastLink LinkID
 	attempts attempts
+	// exchanges have links of their own, which are not in links.
+	exchanges []*exchange
 	// overdue has the leases that remember a renewal, by its id. See overdue.go.
 	overdue map[uint64]*Lease
 	vigil   vigil
@@ -176,6 +178,9 @@ func New(config Config, world World) *Session {
 
 // Receive takes a response that arrived on a link. It does not modify it.
 func (s *Session) Receive(id LinkID, r *api.Response) {
+	if s.receiveExchange(id, r) {
+		return
+	}
 	if r.History != 0 && r.History != s.History() && s.links[id].joined() {
 		s.fail(s.links[id], s.otherHistory(r.History)) // The next Hello decides whether to follow the node.
 		return
@@ -254,6 +259,9 @@ func (s *Session) Close() {
 		s.timers.stop(&n.rest)
 		s.timers.stop(&n.search)
 		s.timers.stop(&n.pause)
+	}
+	for len(s.exchanges) > 0 {
+		s.exchanges[0].forget()
 	}
 	s.timers.stop(&s.sweep)
 	s.timers.stop(&s.stalls.check)

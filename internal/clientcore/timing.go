@@ -23,6 +23,8 @@ const (
 	widenInterval = 500 * time.Millisecond
 	// directAfter is how often a node that is reached by a detour is tried directly again.
 	directAfter = 5 * time.Second
+	// exchangeLasts is the time that an exchange of notices gets. See notices.go.
+	exchangeLasts = 5 * time.Second
 )
 
 // Requests to a particular node, such as an operator's.

@@ -85,13 +85,18 @@ func (l *eventLoop) greet(conn *transport.Conn, evict func()) *guard.Pass {
 		if payload, err := frame.Read(conn, maxGreetingBytes); err != nil || r.UnmarshalVT(payload) != nil {
 			return nil
 		}
+		if r.NoticeExchange != nil {
+			answer := &api.Response{Id: r.Id, NoticeExchange: l.notary.answer(r.NoticeExchange, now())}
+			_, _ = conn.Write(frame.AppendMessage(nil, answer)) // The client's next meeting of the two begins another.
+			return nil
+		}
 		if r.Hello != nil {
 			if pass, refusal = l.admit(conn, r.Hello.Token, evict); refusal == nil {
 				conn.Unread(frame.AppendMessage(nil, r))
 				return pass
 			}
 		}
-		answer := &api.Response{Id: r.Id, Code: api.Code_DENIED, Message: refusal.Error()}
+		answer := &api.Response{Id: r.Id, Code: api.Code_DENIED, Message: refusal.Error(), History: l.notary.history()}
 		if guard.Passing(refusal) || refusal == guard.ErrTooManyConnections {
 			answer.Code = api.Code_RETRY
 		}

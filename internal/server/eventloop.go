@@ -47,6 +47,8 @@ type eventLoop struct {
 	// poller has the connections of clients and peers.
 	poller *poller.Poller
 	guard  *guard.Guard
+	// notary is set before the first turn.
+	notary *notary
 	// handshakeLag and recentStatus are the port's. They are set before the first turn.
 	recentStatus *statusCache
 	handshakeLag func() time.Duration
@@ -131,6 +133,7 @@ func (l *eventLoop) step() (next time.Duration) {
 	}
 	l.clockBase.Store(l.node.ClockBase())
 	l.tokensGoodUntil.Store(int64(l.node.TokensGoodUntil()))
+	l.notary.follow(l.node.Map())
 
 	switch {
 	case l.node.Err() != nil:

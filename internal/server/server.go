@@ -30,7 +30,9 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/server/archive/bucket"
+	"github.com/harborline/tideline/internal/server/certs"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/server/nameserver"
 	"github.com/harborline/tideline/internal/server/storage"
@@ -93,6 +95,8 @@ type Config struct {
 
 	// serverTLS and clientTLS come from Certs, and are nil without.
 	serverTLS, clientTLS func() *tls.Config
+	// signer comes from Certs too.
+	signer *certs.Identity
 	// certProblems is for node.World.Problems.
 	certProblems func() []*api.Problem
 	// certEnds is for metrics.Source.CertificateEnds.
@@ -118,6 +122,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	if id != nil {
 		c.serverTLS, c.clientTLS, c.certProblems, c.certEnds = id.Server, id.Client, id.Problems, id.Ends
+		c.signer = id
 		following, stop := context.WithCancel(ctx)
 		defer stop()
 		go id.Follow(following, c.Log)
@@ -157,6 +162,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	defer l.poller.Close(flushLimit)
 	l.guard = guard.New(c.Certs == "", c.Limits)
 	l.guard.InDoubt, l.guard.Cluster, l.guard.TimeOfDay = l.tokensInDoubt, l.cluster.Load, l.timeOfDay
+	l.notary = newNotary(c.signer, c.Node.Addr, func(n shardmap.Notice) { l.inbox.post(func() { l.node.HearOf(n) }) })
 	store, err := storage.Open(storage.Options{
 		Dir: c.Dir, NoteDir: storage.DefaultNoteDir(), FS: c.FS, MaxBytes: c.MaxBytes, PackAfter: c.PackAfter, Log: c.Log, Stalls: l.stalls,
 		Post: l.inbox.post,

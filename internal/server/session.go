@@ -233,6 +233,8 @@ func (s *session) handle(r *api.Request) {
 	switch {
 	case r.To != "" && (r.Tokens != nil || r.Hello != nil):
 		s.Send(&api.Response{Id: r.Id, Code: api.Code_INVALID, Message: "this request can't be forwarded"})
+	case r.NoticeExchange != nil && s.pass.Serial == access.NoToken: // Any other caller's goes to greet.
+		s.Send(&api.Response{Id: r.Id, NoticeExchange: s.loop.notary.answer(r.NoticeExchange, now())})
 	case r.Tokens != nil:
 		s.opened().UpdateRoutes() // By these a revocation tells whether the absent nodes could serve a shard.
 		s.Send(s.manageTokens(r))

@@ -47,6 +47,9 @@ type T interface {
 // Its faults and limits, such as Drift, Tamper and MaxBytes, are off so that a story meets only
 // what it is about: set one to test what handles it (journal/plain-switches.md).
 type Config struct {
+	// WithoutTLS has the nodes take no part in a client's exchange of notices between two histories. Nothing else is encrypted here anyway.
+	WithoutTLS bool
+
 	// Parallel has nodes apply as those with many CPUs do.
 	Parallel bool
 	// NoProofs makes a node that is killed lose its note, so it must pass the restart check.

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/flat"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim/check"
 )
 
@@ -81,6 +82,10 @@ func (l *link) request(r *api.Request) {
 
 // handle gives an append to the node as a server does, in memory that the node may overwrite.
 func (l *link) handle(r *api.Request) {
+	if r.NoticeExchange != nil {
+		l.exchangeNotices(r)
+		return
+	}
 	if r.Write != nil {
 		if encoded := frame.Marshal(nil, r); new(flat.Decoder).Decode(encoded) != nil {
 			a := flat.Append{Encoded: encoded, Producer: r.Write.Producer, Shard: r.Shard}
@@ -92,6 +97,22 @@ func (l *link) handle(r *api.Request) {
 		}
 	}
 	l.session.Handle(r)
+}
+
+// exchangeNotices stands for the server's part, without its challenges and signatures: no client here forges or keeps a notice.
+func (l *link) exchangeNotices(r *api.Request) {
+	n, answer := l.process.node, &api.Response{Id: r.Id}
+	if l.cluster.config.WithoutTLS {
+		l.Send(answer)
+		return
+	}
+	if notice, err := shardmap.DecodeNotice(r.NoticeExchange.Notice); err == nil {
+		n.HearOf(notice)
+	}
+	if m := n.Map(); m != nil {
+		answer.NoticeExchange = &api.NoticeExchange{Cluster: m.Cluster, Notice: m.Notice(l.machine.Addr).Encode()}
+	}
+	l.Send(answer)
 }
 
 // SendFlat implements flat.Conn.

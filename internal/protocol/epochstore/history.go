@@ -18,7 +18,7 @@ import (
 //   - It follows a descendant that has it as a member, if it has had no part in its own history since the fork.
 //   - Otherwise it stops, with its records and its map as they are, and stays so until an operator has chosen.
 //
-// lab/model/histories has a model of that rule. Change that first.
+// A client that reaches both may bring the news too (notice.go). lab/model/histories has a model of that rule. Change that first.
 
 // ErrSuperseded means that the node has heard of a history that supersedes its own. Whoever runs the node
 // must not start it again under this identity without an operator's word, since it may not hear a second time.
@@ -60,12 +60,16 @@ func (s *Store) consider(m *shardmap.Map) {
 
 // mayFollow reports whether m descends from this node's history, and the node can be its member without taking anything from that.
 func (s *Store) mayFollow(m *shardmap.Map) bool {
-	own := s.known()
-	fork, descends := m.ChildOf(own.History())
-	if !descends || !m.Has(s.host.ID()) || own.Version > fork.ForkedAt || s.hasVotedSinceMove(m, fork) {
+	fork, descends := m.ChildOf(s.known().History())
+	if !descends || !m.Has(s.host.ID()) || !s.hasRestedSince(fork) || s.hasVotedSinceMove(m, fork) {
 		return false
 	}
-	return s.host.Map == nil || m.Addr(s.host.ID()) == s.host.From.Addr && (fork.ID == s.pledge.order || !s.Available())
+	return s.host.Map == nil || m.Addr(s.host.ID()) == s.host.From.Addr
+}
+
+// hasRestedSince reports whether this node has seen no sign that its own history has gone on from a fork.
+func (s *Store) hasRestedSince(fork shardmap.History) bool {
+	return s.known().Version <= fork.ForkedAt && (s.host.Map == nil || fork.ID == s.pledge.order || !s.Available())
 }
 
 // giveWayTo stops the node, and passes m on to the other members, which its own nodes may not know of or reach.

@@ -17,6 +17,8 @@ type MetaMessages struct {
 	Proposals     []Proposal     `cbor:"5,keyasint,omitempty"`
 	// Map is for a writer that may have no way to ask for it, or for the members of a new history.
 	Map []byte `cbor:"6,keyasint,omitempty"`
+	// Notice is for the fellow members of a node that it has stopped. It needs api.ClusterVersion4.
+	Notice *shardmap.Notice `cbor:"201,keyasint,omitempty"`
 	// Tokens comes with records and confirmations, for a node whose map may lack a revocation.
 	Tokens *LiveTokens `cbor:"7,keyasint,omitempty"`
 	// Thawing says that the sender has been paused, and takes no token yet.

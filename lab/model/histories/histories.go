@@ -5,6 +5,8 @@
 //   - Some history is stopped by no other, whoever hears of whom.
 //
 // One node stands for each history, since each decides alone. Nodes that follow a descendant are left out: they become its own.
+//
+// notices.go models how that news travels with a client, which can't be trusted.
 package histories
 
 import (
@@ -43,6 +45,13 @@ var Searches = []model.Search{
 	siblingsStay.search("flaw/siblings-stay"),
 	siblingsBothStop.search("flaw/siblings-both-stop"),
 	restartForgets.search("flaw/a-restart-forgets"),
+
+	soundNotices.search("notices"),
+	noticesAreIgnored.search("flaw/notices-are-ignored"),
+	anyoneSigns.search("flaw/anyone-signs-a-notice"),
+	noticesLast.search("flaw/a-notice-lasts"),
+	challengesLast.search("flaw/a-challenge-lasts"),
+	challengesAreForeseen.search("flaw/a-challenge-is-foreseen"),
 }
 
 func (f flaw) search(name string) model.Search {

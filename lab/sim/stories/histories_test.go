@@ -333,11 +333,11 @@ func TestNodesWithAQuorumNeverFollowARecovery(t *testing.T) {
 	s.expectList(s.NewClientOf(working...).Read(orders), "in the parent")
 }
 
-// The operator is wrong: the disk is an old copy, and the members that have joined since go on.
-func TestARecoveryBesideASoundStoreNeverPassesForIt(t *testing.T) {
-	s := begin(t, sim.Config{})
+// recoverBesideASoundStore has the operator be wrong: the disk is an old copy, and the members that have joined since go on.
+// It returns a watch of the parent's client, and a client of the child.
+func (s *story) recoverBesideASoundStore() (restored *sim.Node, newer []*sim.Node, w *sim.Watch, other *sim.Client) {
 	restored, retired, newer, old := s.outgrowADisk()
-	w := s.client.Watch(sim.Stream(orders))
+	w = s.client.Watch(sim.Stream(orders))
 	restored.Crash()
 	restored.Disk = old
 	s.Isolate(newer...)
@@ -347,9 +347,24 @@ func TestARecoveryBesideASoundStoreNeverPassesForIt(t *testing.T) {
 	s.WaivePromises()
 	s.Run(time.Second)
 	s.recover(newer...)
-	other := s.NewClientOf(restored)
+	other = s.NewClientOf(restored)
 	other.Append(orders, "in the child").Must()
+	return restored, newer, w, other
+}
 
+func TestAClientOfASoundStoreStopsItOnceItHasMetARecovery(t *testing.T) {
+	s := begin(t, sim.Config{})
+	restored, newer, _, _ := s.recoverBesideASoundStore()
+	s.client.Admin(restored, &api.Admin{Status: true})
+	s.expectSuperseded(newer...)
+	s.save("in the child too")
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), "in the child", "in the child too")
+}
+
+func TestARecoveryBesideASoundStoreNeverPassesForIt(t *testing.T) {
+	s := begin(t, sim.Config{WithoutTLS: true})
+	restored, newer, w, other := s.recoverBesideASoundStore()
 	s.expect(s.client.Admin(restored, &api.Admin{Status: true}).Wait().Err != nil, "a client of the parent uses a node of the child")
 	s.save("in the parent")
 	s.expectList(s.client.Read(orders), "acknowledged", "in the parent")
