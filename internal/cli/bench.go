@@ -28,7 +28,7 @@ type benchCommand struct {
 	config               bench.Config
 	addr, nodeFlags, api string
 	part, start, records string
-	calm                 bool
+	calm, noStamps       bool
 	skew                 time.Duration
 	credentials          credentialFlags
 	verdict
@@ -77,6 +77,9 @@ workloads/README.md describes the files and the report.`,
 	f.StringVar(&c.Dir, "data", "", "keep the data and logs of the bench's own cluster in `DIR`")
 	f.StringVar(&c.NodeBinary, "node-binary", "", "run its nodes from this `PROGRAM`, such as an earlier release (default: this one)")
 	f.StringVar(&b.nodeFlags, "node-flags", "", "more `FLAGS` for each of its nodes, like '--pprof --log-level debug'")
+	// Spares the nodes the cost of their stamps, which is under 1% of their CPU. Off, since the report then lacks
+	// the stages: turn it on to compare with a build that has none, to the last percent (journal/stamps.md).
+	f.BoolVar(&b.noStamps, "no-stamps", false, "don't have its nodes time the stages of appends and failovers")
 	// Finds records that repair left with fewer than three copies, which no client can see. Off unless
 	// an event calls for it, since it reads every disk: turn it on after a change to repair (journal/plain-switches.md).
 	f.BoolVar(&c.VerifyCopies, "verify-copies", false, "count each record's copies on disk at the end (default: if an event harms a disk or changes the members)")
@@ -109,6 +112,7 @@ workloads/README.md describes the files and the report.`,
 func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 	c := b.config
 	c.Progress, c.NodeArgs = cmd.ErrOrStderr(), strings.Fields(b.nodeFlags)
+	c.Stamps = !b.noStamps
 	if c.Scale == 0 {
 		return usagef("--scale must be positive")
 	}
@@ -246,13 +250,14 @@ func newBenchWorkerCommand() *cobra.Command {
 
 // A verdict is how a bench's report is given out.
 type verdict struct {
-	file        string
-	json, steps bool
+	file               string
+	json, steps, brief bool
 }
 
 func (v *verdict) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&v.file, "report", "", "write the report to `FILE`, as JSON")
 	cmd.Flags().BoolVar(&v.json, "json", false, "print the report as one line of JSON, instead of the summary")
+	cmd.Flags().BoolVar(&v.brief, "brief", false, "print only where the time went and the main figures, instead of the summary")
 	// Shows where a failover's time goes. Off, since it makes the summary long: turn it on to trace a slow failover
 	// (journal/detecting-by-the-stream.md).
 	cmd.Flags().BoolVar(&v.steps, "steps", false, "add to the summary a timeline of the second after each fault")
@@ -265,7 +270,11 @@ func (v *verdict) announce(cmd *cobra.Command, result *report.Report) (err error
 		if v.steps {
 			result.PrintSteps(cmd.OutOrStdout())
 		}
-		result.Print(cmd.OutOrStdout())
+		if v.brief {
+			result.PrintBrief(cmd.OutOrStdout())
+		} else {
+			result.Print(cmd.OutOrStdout())
+		}
 	}
 	if v.file != "" {
 		text, jsonErr := json.MarshalIndent(result, "", "  ")

@@ -159,6 +159,10 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	// Shows where a running node's time and memory go. Off, since it exposes the process and a profile
 	// takes CPU: turn it on to look into a slow or large node (journal/plain-switches.md).
 	f.BoolVar(&c.Profiling, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
+	// Lets the bench split waits into stages. Off, since only the bench reads the files: it sets the flag
+	// for its own nodes, by the variable, which an earlier release ignores (journal/stamps.md).
+	f.StringVar(&c.StampDir, "stamps", "", "")
+	cobra.CheckErr(f.MarkHidden("stamps"))
 	f.StringVar(&s.logLevel, "log-level", "info", "the least that is logged: `debug|info|warn|error`")
 	f.StringVar(&s.logFormat, "log-format", "text", "the log's format: `text|json`")
 	for _, name := range []string{"data", "listen", "join"} {

@@ -97,6 +97,8 @@ type input struct {
 	surcharge int
 	// queuedAt is set in the class of renewals, and for some writes.
 	queuedAt time.Duration
+	// readAt is when an append was read, if the node takes stamps.
+	readAt time.Duration
 }
 
 // anonymous pays for the requests of sessions that have no tenant. Were they charged to

@@ -72,6 +72,8 @@ type Config struct {
 	StopDelay time.Duration
 	// Profiling serves /debug/pprof/ on the port.
 	Profiling bool
+	// StampDir, if set, gets a file with the times of a sample of appends, of each change of epoch, and of the threads.
+	StampDir string
 	// Log defaults to slog.Default.
 	Log *slog.Logger
 
@@ -157,9 +159,14 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	defer l.poller.Close(flushLimit)
 	l.guard = guard.New(c.Certs == "", c.Limits)
 	l.guard.InDoubt, l.guard.Cluster, l.guard.TimeOfDay = l.tokensInDoubt, l.cluster.Load, l.timeOfDay
+	stamps, closeStamps, err := c.openStamps(l)
+	if err != nil {
+		return err
+	}
+	defer closeStamps()
 	store, err := storage.Open(storage.Options{
 		Dir: c.Dir, NoteDir: storage.DefaultNoteDir(), FS: c.FS, MaxBytes: c.MaxBytes, PackAfter: c.PackAfter, Log: c.Log, Stalls: l.stalls,
-		Post: l.inbox.post,
+		Post: l.inbox.post, Stamps: stamps,
 		Fail: func(err error) { l.end(fmt.Errorf("the disk under %s failed: %w", c.Dir, err)) },
 	})
 	if err != nil {
@@ -244,6 +251,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 
 		SettleCopy: settleCopy,
 	})
+	l.node.StampTo(stamps)
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {
 		return err

@@ -95,6 +95,9 @@ func (s *session) Frame(payload []byte) error {
 		in := input{session: s, request: r, payer: payerOf(s.pass)}
 		if isAppend {
 			in.request, in.append = nil, waiting.appends.Copy(payload)
+			if waiting.timed {
+				in.readAt = now()
+			}
 		}
 		waiting.list = append(waiting.list, arrival{in, classOf(r), weightOf(r, len(payload))})
 	}
@@ -105,6 +108,7 @@ func (s *session) Frame(payload []byte) error {
 type arrivals struct {
 	list    []arrival
 	appends flat.Decoder
+	timed   bool // Each append gets its readAt.
 	_       [64]byte
 }
 

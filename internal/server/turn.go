@@ -28,6 +28,8 @@ type turnInputs struct {
 	prefetches prefetch.Queue
 	// deferredAt is when the last turn stopped serving clients.
 	deferredAt time.Duration
+	// readAt is that of the input which is being handled, or 0.
+	readAt time.Duration
 
 	spent [classes]struct {
 		inputs int
@@ -50,7 +52,9 @@ func (t *turnInputs) handle(b *inbox, began time.Duration, one func(*input)) (at
 			if c == appends && t.spent[c].inputs%appendsPerPrefetch == 0 {
 				prefetchAppends(&t.prefetches, inputs[i:])
 			}
+			t.readAt = inputs[i].readAt
 			one(&inputs[i])
+			t.readAt = 0
 			inputs[i] = input{}
 			t.spent[c].inputs++
 			if c != appends || i%appendsPerLook == 0 || i == len(inputs)-1 {

@@ -74,6 +74,8 @@ type Config struct {
 	Port int
 	// NodeArgs are more flags for each of its nodes.
 	NodeArgs []string
+	// Stamps has them time the stages of appends and failovers, if their build can.
+	Stamps bool
 	// VerifyCopies reads the nodes' disks at the end, to count each record's copies.
 	VerifyCopies bool
 	// CountAllocations reads its nodes' metrics when warm-up ends, and when the load does.
@@ -93,6 +95,7 @@ type run struct {
 	observer *client.Client
 	members  []string            // The nodes' addresses, in the order that the report numbers them.
 	cpus     localcluster.CPUSet // The nodes' and the clients'.
+	stampDir string              // Empty without Stamps.
 	// releaseCores is nil unless this process is kept off the nodes' cores.
 	releaseCores func() error
 	packed       uint64  // Bytes.
@@ -128,14 +131,17 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 	if err != nil || r.Part != nil {
 		return nil, errors.Join(append(problems, err)...)
 	}
+	if err := r.readStamps(j.figures); err != nil {
+		r.say("the report lacks some of the nodes' stamps: %v", err)
+	}
 	result := j.finish()
 	result.BytesPacked = r.packed
 	if result.AppendsAcked > 0 {
 		result.AllocationsPerAppend = r.allocations / float64(result.AppendsAcked)
 	}
 	if r.injector != nil {
-		if err := r.addNodesAccounts(result); err != nil {
-			r.say("the report lacks what only the nodes know: %v", err)
+		if err := r.addLogged(result); err != nil {
+			r.say("the report lacks what the nodes logged: %v", err)
 		}
 	}
 	if r.injector != nil && r.VerifyCopies {
@@ -241,6 +247,7 @@ func (r *run) direct(ctx context.Context, workers []*worker) (problems []error, 
 	helpers.Go(func() error { meterMachine(ctx, r.own, r.cpus, r.injector != nil); return nil })
 	if r.injector != nil {
 		helpers.Go(func() error { meter(ctx, r.own, history.Servers, r.injector.Cluster().Usage); return nil })
+		helpers.Go(func() error { r.meterNodes(ctx); return nil })
 		helpers.Go(func() error { r.packed = countPacked(ctx, r.own, r.injector.Cluster()); return nil })
 		helpers.Go(func() error { problems = r.injectEvents(ctx); return nil })
 	}

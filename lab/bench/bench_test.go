@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
+	"github.com/harborline/tideline/lab/bench/history"
 	"github.com/harborline/tideline/lab/bench/report"
 	"github.com/harborline/tideline/lab/bench/workload"
 )
@@ -99,5 +100,27 @@ func TestExecutionsGoOnThroughAWipedNodeWhileTheirStreamsArePacked(t *testing.T)
 	r, err := Run(t.Context(), Config{Binary: clustertest.Binary(t), Workers: 2, Progress: t.Output(), Workload: w, VerifyCopies: true, NodeArgs: []string{"--pack-after", "100ms"}})
 	if requirePass(t, r, err); r.StepsDue < 100 || r.StepsAcked != r.StepsDue || r.BytesPacked == 0 || r.RecordsVerified == 0 {
 		t.Errorf("%d of %d steps were acked, %d bytes packed and %d records verified", r.StepsAcked, r.StepsDue, r.BytesPacked, r.RecordsVerified)
+	}
+}
+
+// The stamps of three processes and the clients' records must agree on the sample, and on the order of its points.
+func TestStampsSplitTheWaitsOfARun(t *testing.T) {
+	t.Parallel()
+	w := smallWorkload(t, "")
+	w.Appends.Rate = 1000
+	r, err := Run(t.Context(), Config{Binary: clustertest.Binary(t), Stamps: true, Progress: t.Output(), Workload: w})
+	requirePass(t, r, err)
+	if r.Stages == nil || r.Stages.Samples < r.Stages.Incomplete {
+		t.Fatalf("the stages are %+v", r.Stages)
+	}
+	for _, stage := range r.Stages.Each {
+		if stage.Median < -history.ClockError.Seconds()*1000 {
+			t.Errorf("a stage ends before it begins: %+v", stage)
+		}
+	}
+	for _, work := range r.Work { // There is none on systems without /proc.
+		if work.Cores == 0 || work.Protocol == nil || work.Protocol.Turns == 0 {
+			t.Errorf("a node did nothing: %+v", work)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -77,6 +78,10 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("node_cores: %w", err)
 	}
+	env, err := r.askForStamps()
+	if err != nil {
+		return err
+	}
 	command := "serve"
 	if r.Floor {
 		command = floor.Command
@@ -84,7 +89,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.injector, err = faults.Start(ctx, faults.Config{
 		Cluster: localcluster.Config{
 			Binary: cmp.Or(r.NodeBinary, r.Binary), Args: append(args, r.NodeArgs...), Dir: r.Dir, Port: r.Port, Secure: r.Secure,
-			Command: command, Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(), CPUs: cpus,
+			Command: command, Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(), CPUs: cpus, Env: env,
 		},
 		Events:       w.Events,
 		Zones:        w.Zones,
@@ -137,6 +142,7 @@ func (r *run) close() (err error) {
 	if r.injector != nil {
 		err = r.injector.Close()
 	}
+	err = errors.Join(err, os.RemoveAll(r.stampDir))
 	if r.releaseCores != nil {
 		err = errors.Join(err, r.releaseCores())
 	}

@@ -18,8 +18,8 @@ var (
 	logAttribute = regexp.MustCompile(` (\w+)=("[^"]*"|\S*)`)
 )
 
-// addNodesAccounts adds what the nodes have logged to the report.
-func (r *run) addNodesAccounts(result *report.Report) error {
+// addLogged adds what the nodes have logged to the report.
+func (r *run) addLogged(result *report.Report) error {
 	var lines []report.Logged
 	for _, node := range r.injector.Cluster().Nodes() {
 		log, err := os.ReadFile(node.Log)

@@ -21,7 +21,7 @@ const (
 	timesWritten = 3 * 2
 	// A run that writes less than leastTouched doesn't wait for this.
 	leastTouched = 1 << 30
-	// nodeHeap is about what a busy node takes.
+	// nodeHeap is about what a busy node takes. An idle one takes less than it writes.
 	nodeHeap = 1 << 30
 )
 
@@ -33,7 +33,7 @@ func (r *run) touchMemory() {
 		return
 	}
 	_, ready := heapSizes(r.plan, 1)
-	if bytes = min(bytes+ready+w.Nodes*nodeHeap, freeMemory()/2); bytes == 0 {
+	if bytes = min(bytes+ready+min(w.Nodes*nodeHeap, bytes), freeMemory()/2); bytes == 0 {
 		return
 	}
 	began := time.Now()

@@ -13,7 +13,9 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/stamp"
 	realserver "github.com/harborline/tideline/internal/server"
+	"github.com/harborline/tideline/internal/server/stampfile"
 	"github.com/harborline/tideline/lab/bench/draw"
 	"github.com/harborline/tideline/lab/bench/workload"
 )
@@ -24,12 +26,15 @@ type shape struct {
 	clients, streams, perRound int
 	// watched adds the watchers of streams and shards that workloads/failover.json has.
 	watched bool
+	// stamped gives the nodes a file for their stamps.
+	stamped bool
 }
 
 const shards = 256
 
 var shapes = []shape{
 	{name: "calm", clients: 1500, streams: 10000, perRound: 90, watched: true}, // Each node has as much as one of failover.json's five.
+	{name: "stamped", clients: 1500, streams: 10000, perRound: 90, watched: true, stamped: true},
 	{name: "pipelined", clients: 16, streams: 10000, perRound: 2000},
 	{name: "hot", clients: 16, streams: 1, perRound: 1000},
 }
@@ -84,6 +89,9 @@ func newLoad(tb testing.TB, s shape) *load {
 		}
 		l.clients = append(l.clients, c)
 	}
+	if s.stamped {
+		l.takeStamps()
+	}
 	if s.watched {
 		l.subscribe()
 	}
@@ -91,6 +99,15 @@ func newLoad(tb testing.TB, s shape) *load {
 		l.round(time.Millisecond)
 	}
 	return l
+}
+
+func (l *load) takeStamps() {
+	for _, server := range l.servers {
+		file, err := stampfile.Create(l.TempDir(), server.addr)
+		l.check(err)
+		l.Cleanup(func() { l.check(file.Close()) })
+		server.StampTo(func(s stamp.Stamp) { file.Add(s, time.Now()) })
+	}
 }
 
 func (l *load) subscribe() {

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/stamp"
 )
 
 // A Host is used only in the node's turns.
@@ -29,6 +30,8 @@ type Host struct {
 	Disk  disk.Disk
 	Log   *slog.Logger
 	Count func(coverage.Branch)
+	// Stamps is nil unless somebody times the stages of appends and failovers.
+	Stamps stamp.Sink
 	// Parallel is as in node.World.
 	Parallel func(items, records int, work func(int, *prefetch.Queue))
 	// Background is as in node.World.

@@ -69,7 +69,7 @@ func (p plainWrites) Answer(r dedup.Reply, o dedup.Outcome) {
 		p.session.Send(s.answer(r.Request, o))
 		return
 	}
-	p.session.SendFlat(n.watches.Slabs.Acks.New(s.position(r.Request, o)), flat.AckBytes)
+	p.session.SendFlat(n.watches.Slabs.Acks.New(s.position(r.Request, o)).Stamped(n.host.Stamps, s.ID), flat.AckBytes)
 }
 
 // position says where a committed write is.

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/stamp"
 )
 
 // This file turns syncs into a commit. The writer counts its own and those that
@@ -17,9 +18,10 @@ func (s *Shard) onSynced(epoch record.Epoch, tail record.Offset) {
 		return
 	}
 	s.require(s.synced <= tail, "syncs finish in order")
+	s.stampRecords(stamp.SyncSeen, s.synced, tail)
 	s.synced = tail
 	if s.writer != nil {
-		s.advanceCommit()
+		s.advanceCommit(stamp.CommittedBySync)
 	} else {
 		s.acknowledge(false)
 	}
@@ -41,16 +43,17 @@ func (s *Shard) onAck(from peer.Sender, ack peer.Ack) {
 		f.rewind(ack.Tail)
 		s.log.dirty.add(s)
 	}
-	s.advanceCommit()
+	s.advanceCommit(stamp.CommittedByAck)
 }
 
 // advanceCommit commits what any two replicas have synced.
-func (s *Shard) advanceCommit() {
+func (s *Shard) advanceCommit(why stamp.Point) {
 	tails := append(make([]record.Offset, 0, shardmap.Copies), s.synced)
 	for i := range s.writer.followers {
 		tails = append(tails, s.writer.followers[i].synced)
 	}
 	if commit := syncedOnTwo(tails); commit > s.commit {
+		s.stampRecords(why, s.commit, commit)
 		s.commit = commit
 		s.checkInvariants()
 		s.log.untold.add(s)

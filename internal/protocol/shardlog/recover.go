@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/stamp"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -42,6 +43,7 @@ func (s *Shard) WillEndOnAGuess() bool {
 func (s *Shard) startRecovery(reason shardmap.Reason, writer shardmap.NodeID) {
 	confirmed := s.Info().IsAbandoned() && !s.WillEndOnAGuess()
 	s.recovery = &recovery{reason: reason, writer: writer, confirmed: confirmed, rebuiltIn: s.Info().RebuiltIn, began: s.log.Now()}
+	s.stampStep(stamp.Sealing)
 	if !slices.Contains(s.log.recovering, s) {
 		s.log.recovering = append(s.log.recovering, s)
 	}
@@ -138,6 +140,7 @@ func (s *Shard) press(now time.Duration) {
 	case !r.safe():
 		s.sendCopies(now)
 	default:
+		s.stampStep(stamp.TailSafe)
 		s.proposeClose()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/stamp"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -144,6 +145,7 @@ func (l *Log) finishGroupCommit(commit pendingSync) {
 func (s *Shard) store() (bytes int) {
 	records, bytes := s.window.appendRecords(s.log.scratch, s.tail, s.window.end(), math.MaxInt)
 	if len(records) > 0 {
+		s.stampRecords(stamp.Stored, s.tail, s.window.end())
 		s.log.Disk.Append(record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: s.tail, Records: records})
 		s.tail = s.window.end()
 	}

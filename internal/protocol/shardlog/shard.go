@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/placement"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/stamp"
 )
 
 // A Shard is one shard at one node. invariants.go says how its offsets are ordered.
@@ -136,6 +137,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 	}
 	if next.Writer() == s.log.Self() {
 		s.writer = s.log.newWriter(next, s.dedup)
+		s.stampStep(stamp.EpochEntered)
 	}
 
 	if deposed != nil {

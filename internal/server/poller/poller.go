@@ -102,6 +102,8 @@ type Poller struct {
 	closed  atomic.Bool
 	pace    pace
 	crew    crew
+	// reportSpell is nil until ReportSpells is called.
+	reportSpell atomic.Pointer[func(Spell)]
 
 	// sets has them all, in the order of writing: control, replication, bulk, and then ordinary.
 	sets, ordinary             []*set

@@ -41,6 +41,7 @@ type thread struct {
 	prefetches prefetch.Queue
 	encoded    []byte
 	spent      spent
+	spells     spells
 	lapAt      time.Duration
 	// unfinished counts the rounds in a row that have run out of time.
 	unfinished int
@@ -69,6 +70,7 @@ func (t *thread) run(name string, round func(*thread) (done bool)) {
 			p.pace.waited += max(now-began-t.spent.sleeping-ran, 0)
 		}
 		p.countRound(t, ran, done)
+		t.countSpell(now-began, ran)
 		began = now
 	}
 }

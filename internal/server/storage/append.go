@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/stamp"
 	"github.com/harborline/tideline/internal/server/stall"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
@@ -131,14 +132,22 @@ func (a *appender) commit(runs []record.Run) {
 	a.release()
 	for len(runs) > 0 {
 		n := batchLength(runs)
+		a.stamp(stamp.SyncBegan, runs[:n])
 		if a.log.attempt(func() error { return a.log.writeBatch(&a.log.live, runs[:n], a.log.clock.now()) }) != nil {
 			return
 		}
+		a.stamp(stamp.Synced, runs[:n])
 		runs, a.synced = runs[n:], a.synced+uint64(n)
 		a.release()
 		if a.log.closeIfFull(&a.log.live) {
 			a.janitor.notify()
 		}
+	}
+}
+
+func (a *appender) stamp(p stamp.Point, runs []record.Run) {
+	for _, run := range runs {
+		a.log.stamps.Records(p, run.Shard, run.Epoch, run.First, run.End())
 	}
 }
 

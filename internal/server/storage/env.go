@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harborline/tideline/internal/protocol/stamp"
 	"github.com/harborline/tideline/internal/server/stall"
 )
 
@@ -24,6 +25,7 @@ type env struct {
 	space        *space
 	logger       *slog.Logger
 	stalls       *stall.Log
+	stamps       stamp.Sink
 	post         func(func())
 	onFail       func(error)
 	closing      chan struct{}

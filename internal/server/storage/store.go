@@ -65,6 +65,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/stamp"
 	"github.com/harborline/tideline/internal/server/stall"
 )
 
@@ -82,6 +83,8 @@ type Options struct {
 	Log       *slog.Logger
 	// Stalls, if set, is told of slow syncs.
 	Stalls *stall.Log
+	// Stamps, if set, is told as each batch of new records begins, and once it is synced.
+	Stamps stamp.Sink
 	// Post runs a callback in a turn of the node, in order of call. It is called
 	// from any goroutine, and must not wait for a caller that is in Close or
 	// RenewIdentity.
@@ -190,6 +193,7 @@ func open(o Options, t tuning) (*Store, error) {
 		dir:     directory{privateFS{cmp.Or(o.FS, vfs.Default)}, o.Dir},
 		logger:  cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		stalls:  o.Stalls,
+		stamps:  o.Stamps,
 		tuning:  t,
 		post:    o.Post,
 		onFail:  o.Fail,

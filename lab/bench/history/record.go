@@ -95,6 +95,19 @@ const (
 	Collecting
 	// Machine is what a whole machine did from Due to Got: Members has the numbers, indexed by MachineSteal and so on.
 	Machine
+	// Work is what the node with the index in Offset, and the address in Text, did from Due to Got:
+	// Members has the numbers, indexed by WorkRan and so on.
+	Work
+)
+
+// Indexes into the Members of a Work record. All but WorkSyncs are nanoseconds.
+const (
+	WorkRan      = iota
+	WorkInKernel // Part of WorkRan.
+	WorkQueued   // Its threads were ready, and the kernel ran others.
+	WorkSyncs    // Of its log, or 0 if that is not known.
+	WorkSyncing
+	WorkFields
 )
 
 // Indexes into the Members of a Machine record.

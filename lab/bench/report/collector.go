@@ -36,6 +36,11 @@ type Collector struct {
 
 	servers, clients, checker usage
 	machines                  machines
+
+	samples samples
+	steps   []stampedStep
+	spells  []spell
+	work    []history.Record
 }
 
 type minute struct {
@@ -70,6 +75,7 @@ func NewCollector(w *workload.Workload, measured time.Duration) *Collector {
 		minutes:  make([]minute, (w.Duration.D()+time.Minute-1)/time.Minute),
 		series:   newSeries(measured, w.Duration.D()),
 		terms:    terms{},
+		samples:  samples{},
 
 		calmByWriter: map[uint64]int{},
 	}
@@ -120,6 +126,10 @@ func (c *Collector) Observe(r *history.Record) {
 		c.collections.add(r)
 	case history.Machine:
 		c.machines.add(r)
+	case history.Work:
+		if len(r.Members) >= history.WorkFields {
+			c.work = append(c.work, *r)
+		}
 	case history.Usage:
 		c.onUsage(r)
 	}
@@ -145,6 +155,9 @@ func (c *Collector) onAppend(r *history.Record) {
 		c.payload += r.Bytes
 		if c.isCalm(r.Due, r.Due) {
 			c.calmByWriter[r.Node]++
+			if r.Role != history.Silenced && !c.collections.excuse(r.Due, true) {
+				c.samples.addAck(r)
+			}
 		}
 	}
 }
@@ -377,6 +390,8 @@ func (c *Collector) Report(found check.Result) *Report {
 	for _, writer := range writers {
 		r.CalmAppendsByWriter = append(r.CalmAppendsByWriter, c.calmByWriter[writer])
 	}
+
+	r.Stages, r.Work = c.samples.report(writers), c.reportWork()
 
 	r.Events = []Event{}
 	moves := c.terms.moves()

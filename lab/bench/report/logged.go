@@ -29,10 +29,16 @@ type Logged struct {
 	Attributes map[string]string
 }
 
+func (l Logged) shards() []string { return strings.Fields(strings.Trim(l.Attributes["shards"], "[]")) }
+
 // AddLogged takes the lines of all the nodes, in order of time, from a run that was measured between two times.
 func (r *Report) AddLogged(lines []Logged, from, to time.Duration) {
 	for i := range r.Events {
-		r.Events[i].addLogged(lines)
+		e := &r.Events[i]
+		e.addLogged(lines)
+		if e.Failover != nil {
+			r.addLoggedFailover(e, lines)
+		}
 	}
 	// Otherwise the logs have another format, or a level that leaves out the changes of epoch.
 	if slices.ContainsFunc(lines, func(l Logged) bool { return l.Message == logListening }) {
@@ -86,7 +92,7 @@ func (r *Report) countFalseAlarms(lines []Logged, from, to time.Duration) (count
 		if suspect == "" || r.touched(slices.Index(r.Nodes, suspect), l.At) {
 			continue
 		}
-		for shard := range strings.FieldsSeq(strings.Trim(l.Attributes["shards"], "[]")) {
+		for _, shard := range l.shards() {
 			if last, counted := countedAt[shard]; !counted || l.At-last >= sameChange {
 				countedAt[shard] = l.At
 				count++

@@ -111,6 +111,7 @@ func (r *Report) Print(out io.Writer) {
 	}
 
 	r.printEvents(line)
+	r.printWhere(line)
 
 	line("")
 	for _, f := range r.Findings {
@@ -122,13 +123,17 @@ func (r *Report) Print(out io.Writer) {
 	for _, unchecked := range r.Unchecked {
 		line("not checked: %s", unchecked)
 	}
-	verdict := "PASS"
-	if r.Failed() {
-		verdict = "FAIL"
-	} else if r.AppendsAcked < r.AppendsDue || r.LiveLeasesLost > 0 || r.Undelivered > 0 {
-		verdict = "SAFE, BUT NOT ALL WAS SERVED"
+	line("%s: %d violations of P1 to P5 in %d observations", r.verdict(), r.Violations, r.Checked)
+}
+
+func (r *Report) verdict() string {
+	switch {
+	case r.Failed():
+		return "FAIL"
+	case r.AppendsAcked < r.AppendsDue || r.LiveLeasesLost > 0 || r.Undelivered > 0:
+		return "SAFE, BUT NOT ALL WAS SERVED"
 	}
-	line("%s: %d violations of P1 to P5 in %d observations", verdict, r.Violations, r.Checked)
+	return "PASS"
 }
 
 // printEvents writes a table of the events, and then what became of the nodes that they struck.

@@ -92,6 +92,9 @@ type Report struct {
 	RecordsVerified uint64 `json:"records_verified,omitempty"`
 	RecordsShort    uint64 `json:"records_short_of_copies,omitempty"`
 
+	Stages *Stages `json:"stages,omitempty"`
+	Work   []Work  `json:"node_work,omitempty"`
+
 	Events  []Event  `json:"events"`
 	Minutes []Minute `json:"minutes"`
 	Seconds []Second `json:"seconds"`
@@ -138,6 +141,8 @@ type Event struct {
 
 	Nodes []Struck `json:"nodes,omitempty"`
 	Burst *Burst   `json:"burst,omitempty"`
+
+	Failover *Failover `json:"failover,omitempty"`
 
 	// Steps count from StruckAt, which is on the run's clock.
 	Steps    []Step        `json:"steps,omitempty"`

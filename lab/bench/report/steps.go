@@ -23,16 +23,26 @@ type Step struct {
 	Count  int     `json:"count"`
 	First  float64 `json:"first_ms"`
 	Median float64 `json:"median_ms"`
+	P90    float64 `json:"p90_ms"`
 	Last   float64 `json:"last_ms"`
 }
+
+// newStep sorts times, which must not be empty.
+func newStep(what string, times []time.Duration) Step {
+	slices.Sort(times)
+	n := len(times)
+	return Step{what, n, milliseconds(times[0]), milliseconds(times[n/2]), milliseconds(nineTenths(times)), milliseconds(times[n-1])}
+}
+
+// nineTenths returns when 90% of some sorted times had come.
+func nineTenths(times []time.Duration) time.Duration { return times[(9*len(times)+9)/10-1] }
 
 // AddStep adds a step that happened at the given times, if there are any. It sorts times.
 func (e *Event) AddStep(what string, times ...time.Duration) {
 	if len(times) == 0 {
 		return
 	}
-	slices.Sort(times)
-	e.Steps = append(e.Steps, Step{what, len(times), milliseconds(times[0]), milliseconds(times[len(times)/2]), milliseconds(times[len(times)-1])})
+	e.Steps = append(e.Steps, newStep(what, times))
 	slices.SortStableFunc(e.Steps, func(a, b Step) int { return cmp.Compare(a.First, b.First) })
 }
 
@@ -59,12 +69,14 @@ func (c *Collector) addSteps(out *Event, e *event, moves []move) {
 			struck[history.NodeID(c.members[node])] = true
 		}
 	}
-	servedAt := map[uint32]time.Duration{}
+	servedAt, firstMoves := map[uint32]time.Duration{}, map[uint32]move{}
 	for _, m := range moves {
 		if _, seen := servedAt[m.shard]; !seen && struck[m.from] && m.at >= e.began && m.at < e.struck+StepsSpan {
 			servedAt[m.shard] = m.at - e.struck
+			firstMoves[m.shard] = m
 		}
 	}
+	out.Failover = c.reportFailover(e, firstMoves, struck)
 	var heldUp []time.Duration
 	var longest, longestElsewhere ack
 	for _, a := range e.acks {

@@ -17,10 +17,10 @@ func TestStepsTellMovedShardsFromTheOthers(t *testing.T) {
 
 	e := s.Report(check.Result{}).Events[0]
 	want := []Step{
-		{"a moved shard's first acknowledgement", 1, 40, 40, 40},
-		{"an append that had waited for that is acknowledged", 2, 40, 50, 50},
-		{"the moved shards' longest wait ends: 48.0 ms", 1, 50, 50, 50},
-		{"the other shards' longest wait ends: 20.0 ms", 1, 65, 65, 65},
+		{"a moved shard's first acknowledgement", 1, 40, 40, 40, 40},
+		{"an append that had waited for that is acknowledged", 2, 40, 50, 50, 50},
+		{"the moved shards' longest wait ends: 48.0 ms", 1, 50, 50, 50, 50},
+		{"the other shards' longest wait ends: 20.0 ms", 1, 65, 65, 65, 65},
 	}
 	if !slices.Equal(e.Steps, want) || e.LongestAppendDue != 10.002 {
 		t.Errorf("the longest wait began at %v s, and the steps are\n%v, want\n%v", e.LongestAppendDue, e.Steps, want)
