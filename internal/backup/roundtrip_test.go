@@ -157,7 +157,10 @@ func salvageAs(t *testing.T, cluster *localcluster.Cluster, archive, suffix stri
 		}
 	} else {
 		args = append(args, "--from-archive", archive)
-		untilArchived(t, cluster)
+		finish := exec.CommandContext(t.Context(), clustertest.Binary(t), "archive", "finish", "--yes", "--addr", cluster.Addrs()[0])
+		if output, err := finish.CombinedOutput(); err != nil {
+			t.Fatalf("finishing the archive gave %v: %s", err, output)
+		}
 	}
 	localcluster.Kill(cluster.Nodes()...)
 	if output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), args...).CombinedOutput(); (err != nil) != (suffix != "") {
@@ -166,16 +169,6 @@ func salvageAs(t *testing.T, cluster *localcluster.Cluster, archive, suffix stri
 	file, err := os.ReadFile(path + suffix)
 	check(t, err)
 	return file
-}
-
-func untilArchived(t *testing.T, cluster *localcluster.Cluster) {
-	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
-		statuses := cluster.Statuses(t.Context())
-		if len(statuses) == len(cluster.Nodes()) && !slices.ContainsFunc(statuses, func(s *api.NodeStatus) bool { return s.GetArchive().GetUnarchivedRecords() > 0 }) {
-			return
-		}
-	}
-	t.Fatal("some records are never archived")
 }
 
 func TestARestoreGivesAStateThatTheClusterHadDuringTheBackup(t *testing.T) {
