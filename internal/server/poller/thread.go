@@ -60,6 +60,7 @@ func (t *thread) run(name string, round func(*thread) (done bool)) {
 	p := t.poller
 	began := p.now()
 	watch := p.config.Stalls.Watch(name, began)
+	defer t.spells.queue.Close()
 	for !p.closed.Load() {
 		t.spent = spent{}
 		done := round(t)
