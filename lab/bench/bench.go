@@ -131,18 +131,13 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 	if err != nil || r.Part != nil {
 		return nil, errors.Join(append(problems, err)...)
 	}
-	if err := r.readStamps(j.figures); err != nil {
-		r.say("the report lacks some of the nodes' stamps: %v", err)
+	if err := errors.Join(r.readLogs(j.figures), r.readStamps(j.figures)); err != nil {
+		r.say("the report lacks some of what the nodes logged or stamped: %v", err)
 	}
 	result := j.finish()
 	result.BytesPacked = r.packed
 	if result.AppendsAcked > 0 {
 		result.AllocationsPerAppend = r.allocations / float64(result.AppendsAcked)
-	}
-	if r.injector != nil {
-		if err := r.addLogged(result); err != nil {
-			r.say("the report lacks what the nodes logged: %v", err)
-		}
 	}
 	if r.injector != nil && r.VerifyCopies {
 		problems = append(problems, r.verifyCopies(ctx, result)...)

@@ -18,8 +18,11 @@ var (
 	logAttribute = regexp.MustCompile(` (\w+)=("[^"]*"|\S*)`)
 )
 
-// addLogged adds what the nodes have logged to the report.
-func (r *run) addLogged(result *report.Report) error {
+// readLogs gives figures what the bench's own nodes have logged.
+func (r *run) readLogs(figures *report.Collector) error {
+	if r.injector == nil {
+		return nil
+	}
 	var lines []report.Logged
 	for _, node := range r.injector.Cluster().Nodes() {
 		log, err := os.ReadFile(node.Log)
@@ -33,7 +36,7 @@ func (r *run) addLogged(result *report.Report) error {
 		lines = append(lines, parsed...)
 	}
 	slices.SortStableFunc(lines, func(a, b report.Logged) int { return cmp.Compare(a.At, b.At) })
-	result.AddLogged(lines, r.plan.Measured(), r.plan.End())
+	figures.AddLogged(lines)
 	return nil
 }
 

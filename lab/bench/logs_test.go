@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/lab/bench/check"
 	"github.com/harborline/tideline/lab/bench/history"
 	"github.com/harborline/tideline/lab/bench/report"
 )
@@ -19,24 +20,32 @@ func TestFalseAlarmsAreChangesOfEpochForNodesThatNoEventTouched(t *testing.T) {
 		}
 		lines = append(lines, parsed...)
 	}
-	const s = time.Second
+	const s, ms = time.Second, time.Millisecond
 	log(1, 1*s, `msg="ended epochs" reason="writer unreachable" writer=c:1 took=2ms shards=[1]`)     // In warm-up.
 	log(1, 3*s, `msg="ended epochs" reason="writer unreachable" writer=a:1 took=2ms shards="[1 2]"`) // Two, before the event.
 	log(2, 3*s, `msg="ended epochs" reason="writer unreachable" writer=a:1 took=2ms shards=[2]`)     // A rival.
-	log(1, 4*s, `msg="ended epochs" reason="writer moving home" writer=b:1 took=2ms shards="[1 2]"`)
-	log(1, 6*s, `msg="suspecting a node" peer=a:1`)
-	log(1, 6*s, `msg="ended epochs" reason="writer unreachable" writer=a:1 took=2ms shards="[1 2]"`)
-	log(1, 7*s, `msg="ended epochs" reason="follower failed" writer=b:1 took=2ms shards=[3]`)
-	log(0, 7*s, `msg="ended epochs" reason="writer unreachable" writer=b:1 took=2s shards=[4]`)
-	log(1, 8*s, `msg="suspecting a node" peer=c:1`)
-	log(1, 8*s, `msg="ended epochs" reason="follower failed" writer=b:1 took=2ms shards=[5]`) // The third.
+	log(1, 3500*ms, `msg="ended epochs" reason="writer moving home" writer=b:1 took=2ms shards="[1 2]"`)
+	log(1, 4200*ms, `msg="suspecting a node" peer=a:1`)
+	log(1, 4200*ms, `msg="ended epochs" reason="writer unreachable" writer=a:1 took=2ms shards="[1 2]"`)
+	log(1, 4400*ms, `msg="ended epochs" reason="follower failed" writer=b:1 took=2ms shards=[3]`)
+	log(0, 4400*ms, `msg="ended epochs" reason="writer unreachable" writer=b:1 took=2s shards=[4]`)
+	log(1, 4600*ms, `msg="suspecting a node" peer=c:1`)
+	log(1, 4600*ms, `msg="ended epochs" reason="follower failed" writer=b:1 took=2ms shards=[5]`) // The third.
 
-	r := report.Report{Nodes: []string{"a:1", "b:1", "c:1"}, Events: []report.Event{{StruckAt: 5 * s, Nodes: []report.Struck{{Node: 0}}}}}
-	if r.AddLogged(lines, 2*s, 9*s); r.FalseAlarms != nil {
+	falseAlarms := func() *int {
+		c := report.NewCollector(smallWorkload(t, `{"at": "2s", "do": "kill", "node": 0}`), 2*s)
+		for index, addr := range []string{"a:1", "b:1", "c:1"} {
+			c.Observe(&history.Record{Op: history.Member, Offset: uint64(index), Text: addr})
+		}
+		c.Observe(&history.Record{Op: history.EventEnded, Sent: 4 * s, Got: 4 * s, Members: []uint64{0}})
+		c.AddLogged(lines)
+		return c.Report(check.Result{}).FalseAlarms
+	}
+	if falseAlarms() != nil {
 		t.Error("false alarms were counted in logs that may not show them")
 	}
 	log(0, 0, "msg=listening")
-	if r.AddLogged(lines, 2*s, 9*s); *r.FalseAlarms != 3 {
-		t.Errorf("got %d false alarms, want 3", *r.FalseAlarms)
+	if got := *falseAlarms(); got != 3 {
+		t.Errorf("got %d false alarms, want 3", got)
 	}
 }

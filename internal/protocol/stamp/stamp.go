@@ -33,6 +33,8 @@ const (
 	Sealing = RecordPoints + iota
 	TailSafe
 	CloseProposed
+	// CloseAtLeader is when the epoch store's leader gives the close to Raft.
+	CloseAtLeader
 	// EpochEntered is stamped by the new writer.
 	EpochEntered
 )

@@ -37,6 +37,7 @@ type Collector struct {
 	servers, clients, checker usage
 	machines                  machines
 
+	logged  []Logged
 	samples samples
 	steps   []stampedStep
 	spells  []spell
@@ -398,6 +399,7 @@ func (c *Collector) Report(found check.Result) *Report {
 	for _, e := range c.events {
 		r.Events = append(r.Events, c.reportEvent(e, &r, moves))
 	}
+	r.addLogged(c.logged, c.measured, c.end)
 	for i := range c.minutes {
 		m := &c.minutes[i]
 		r.LongestAppendWait = max(r.LongestAppendWait, m.waits[appendWait].longestMs())

@@ -22,8 +22,6 @@ type Failover struct {
 	Takers []Taker `json:"takers"`
 	// Threads are those of all the takers, from the fault until 90% of the shards had acknowledged their held appends.
 	Threads
-
-	takerOf map[uint32]int
 }
 
 // A Taker got some Shards, and had acknowledged the last of the appends that they Held at Done.
@@ -34,39 +32,25 @@ type Taker struct {
 	Done   float64 `json:"done_ms"`
 }
 
-const (
-	suspectedStep = "suspected"
-	enteredStep   = "new epoch"
-	firstAckStep  = "first ack"
-	heldAckedStep = "held appends acked"
-)
-
-// failoverSteps has their names in order, and the points of those that are stamped.
-var failoverSteps = []struct {
-	name  string
-	point stamp.Point
-}{
-	{name: suspectedStep}, {"seal", stamp.Sealing}, {"tail safe", stamp.TailSafe}, {"close proposed", stamp.CloseProposed},
-	{enteredStep, stamp.EpochEntered}, {name: firstAckStep}, {name: heldAckedStep},
-}
-
 type stampedStep struct {
 	stamp.Stamp
 	node uint64
 	at   time.Duration
 }
 
-// addStep adds a step that each of some shards took at a time, unless there are none or the step is known already.
-func (f *Failover) addStep(what string, byShard map[uint32]time.Duration) {
-	if len(byShard) == 0 || slices.ContainsFunc(f.Steps, func(s Step) bool { return s.What == what }) {
-		return
+// shardTimes has when each of some shards first took a step, counted from the fault.
+type shardTimes map[uint32]time.Duration
+
+func (t shardTimes) note(shard uint32, at time.Duration) {
+	if known, ok := t[shard]; !ok || at < known {
+		t[shard] = at
 	}
-	rank := map[string]int{}
-	for i, step := range failoverSteps {
-		rank[step.name] = i
+}
+
+func (f *Failover) addStep(what string, times shardTimes) {
+	if len(times) > 0 {
+		f.Steps = append(f.Steps, newStep(what, slices.Collect(maps.Values(times))))
 	}
-	f.Steps = append(f.Steps, newStep(what, slices.Collect(maps.Values(byShard))))
-	slices.SortFunc(f.Steps, func(a, b Step) int { return cmp.Compare(rank[a.What], rank[b.What]) })
 }
 
 // reportFailover takes the first move of each shard from a struck node, and returns nil if there is none.
@@ -74,35 +58,39 @@ func (c *Collector) reportFailover(e *event, moved map[uint32]move, struck map[u
 	if len(moved) == 0 {
 		return nil
 	}
-	writers, _ := c.writers()
-	f := &Failover{Shards: len(moved), takerOf: map[uint32]int{}}
-	served, held := map[uint32]time.Duration{}, map[uint32]int{}
-	for shard, m := range moved {
-		served[shard] = m.at - e.struck
-		f.takerOf[shard] = slices.Index(writers, m.to)
+	stamped := func(point stamp.Point) shardTimes {
+		times := shardTimes{}
+		for _, s := range c.steps {
+			if m, ok := moved[uint32(s.Shard)]; ok && s.Point == point && !struck[s.node] && e.struck <= s.at && s.at <= m.at {
+				times.note(m.shard, s.at-e.struck)
+			}
+		}
+		return times
 	}
-	f.addStep(firstAckStep, served)
+	suspected, entered := c.loggedSteps(e, moved, struck)
+	maps.Copy(entered, stamped(stamp.EpochEntered))
 
-	done := map[uint32]time.Duration{}
+	// An append was held if it fell due before the new epoch. A quiet shard may have none, and its first may come much later.
+	first, done, held := shardTimes{}, shardTimes{}, map[uint32]int{}
 	for _, a := range e.acks {
-		if m, ok := moved[a.shard]; ok && a.due < m.at && a.got >= m.at && !struck[a.writer] {
+		if m, ok := moved[a.shard]; ok && a.due-e.struck < cmp.Or(entered[a.shard], m.at-e.struck) && a.got >= m.at && !struck[a.writer] {
+			first.note(a.shard, a.got-e.struck)
 			done[a.shard] = max(done[a.shard], a.got-e.struck)
 			held[a.shard]++
 		}
 	}
-	f.addStep(heldAckedStep, done)
 
-	for _, step := range failoverSteps {
-		first := map[uint32]time.Duration{}
-		for _, s := range c.steps {
-			shard := uint32(s.Shard)
-			if m, ok := moved[shard]; ok && s.Point == step.point && !struck[s.node] && e.struck <= s.at && s.at <= m.at {
-				first[shard] = min(cmp.Or(first[shard], history.Never), s.at-e.struck)
-			}
-		}
-		f.addStep(step.name, first)
-	}
+	f := &Failover{Shards: len(moved)}
+	f.addStep("suspected", suspected)
+	f.addStep("seal", stamped(stamp.Sealing))
+	f.addStep("tail safe", stamped(stamp.TailSafe))
+	f.addStep("close proposed", stamped(stamp.CloseProposed))
+	f.addStep("close at leader", stamped(stamp.CloseAtLeader))
+	f.addStep("new epoch", entered)
+	f.addStep("first held acked", first)
+	f.addStep("all held acked", done)
 
+	writers, _ := c.writers()
 	var takers []uint64
 	for node, id := range writers {
 		t := Taker{Node: node}
@@ -124,27 +112,25 @@ func (c *Collector) reportFailover(e *event, moved map[uint32]move, struck map[u
 	return f
 }
 
-// addLoggedFailover adds when each shard's new writer first suspected a struck node. For nodes
-// that have no stamps, it also takes the new epoch from when they logged the end of the last.
-func (r *Report) addLoggedFailover(e *Event, lines []Logged) {
-	suspected, ended := map[uint32]time.Duration{}, map[uint32]time.Duration{}
-	for _, l := range slices.Backward(lines) { // So the first of each is what remains.
-		since := l.At - e.StruckAt
-		if since <= -logPrecision || since >= StepsSpan || e.struck(l.Node) {
+// loggedSteps returns when each shard's new writer first suspected a struck node, and when any node logged the end of its epoch.
+func (c *Collector) loggedSteps(e *event, moved map[uint32]move, struck map[uint64]bool) (suspected, ended shardTimes) {
+	suspected, ended = shardTimes{}, shardTimes{}
+	for _, l := range c.logged {
+		since := l.At - e.struck
+		if since <= -logPrecision || since >= StepsSpan || l.Node >= len(c.members) {
 			continue
 		}
-		isSuspicion := l.Message == logSuspected && e.struck(slices.Index(r.Nodes, l.Attributes["peer"]))
-		isEnd := l.Message == logEnded && e.struck(slices.Index(r.Nodes, l.Attributes["writer"]))
+		isSuspicion := l.Message == logSuspected && struck[history.NodeID(l.Attributes["peer"])]
+		isEnd := l.Message == logEnded && struck[history.NodeID(l.Attributes["writer"])]
 		shards := l.shards()
-		for shard, taker := range e.Failover.takerOf {
-			if isSuspicion && taker == l.Node {
-				suspected[shard] = since
+		for shard, m := range moved {
+			if isSuspicion && m.to == history.NodeID(c.members[l.Node]) {
+				suspected.note(shard, since)
 			}
 			if isEnd && slices.Contains(shards, strconv.Itoa(int(shard))) {
-				ended[shard] = since
+				ended.note(shard, since)
 			}
 		}
 	}
-	e.Failover.addStep(suspectedStep, suspected)
-	e.Failover.addStep(enteredStep, ended)
+	return suspected, ended
 }

@@ -31,14 +31,13 @@ type Logged struct {
 
 func (l Logged) shards() []string { return strings.Fields(strings.Trim(l.Attributes["shards"], "[]")) }
 
-// AddLogged takes the lines of all the nodes, in order of time, from a run that was measured between two times.
-func (r *Report) AddLogged(lines []Logged, from, to time.Duration) {
+// AddLogged takes the lines of all the nodes, in order of time.
+func (c *Collector) AddLogged(lines []Logged) { c.logged = lines }
+
+// addLogged adds the events' logged steps, and the false alarms between two times.
+func (r *Report) addLogged(lines []Logged, from, to time.Duration) {
 	for i := range r.Events {
-		e := &r.Events[i]
-		e.addLogged(lines)
-		if e.Failover != nil {
-			r.addLoggedFailover(e, lines)
-		}
+		r.Events[i].addLogged(lines)
 	}
 	// Otherwise the logs have another format, or a level that leaves out the changes of epoch.
 	if slices.ContainsFunc(lines, func(l Logged) bool { return l.Message == logListening }) {

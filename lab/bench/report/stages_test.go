@@ -103,20 +103,21 @@ func TestAFailoverHasEachStepForHalfNineTenthsAndTheLastOfItsShards(t *testing.T
 	}
 	s.AddSpell(storyNodes[1], struck+20*ms, poller.Spell{Protocol: true, Length: 20 * ms, Ran: 10 * ms, InTurns: 8 * ms, Queued: 4 * ms})
 	s.AddSpell(storyNodes[1], struck+sec, poller.Spell{Protocol: true, Length: 20 * ms})
-	r := s.Report(check.Result{})
-	r.AddLogged([]Logged{
+	s.ack(9*sec, ms, 10, 1, 0) // This shard moves too, but is so quiet that nothing is held.
+	s.ack(10*sec+500*ms, ms, 10, 2, 1)
+	s.AddLogged([]Logged{
 		{2, struck + 10*ms, logSuspected, map[string]string{"peer": storyNodes[0]}},
 		{1, struck + 15*ms, logSuspected, map[string]string{"peer": storyNodes[2]}},
 		{1, struck + 20*ms, logSuspected, map[string]string{"peer": storyNodes[0]}},
-		{1, struck + 50*ms, logEnded, map[string]string{"writer": storyNodes[0], "shards": "[1 2 11]"}},
-	}, warmup, history.Never)
+		{1, struck + 50*ms, logEnded, map[string]string{"writer": storyNodes[0], "shards": "[1 2 10 11]"}},
+	})
 
-	f := r.Events[0].Failover
+	f := s.Report(check.Result{}).Events[0].Failover
 	want := []Step{
-		{"suspected", 10, 20, 20, 20, 20}, {"seal", 10, 30, 35, 38, 39}, {"new epoch", 2, 50, 50, 50, 50},
-		{"first ack", 10, 60, 65, 68, 69}, {"held appends acked", 10, 80, 85, 88, 89},
+		{"suspected", 11, 20, 20, 20, 20}, {"seal", 10, 30, 35, 38, 39}, {"new epoch", 3, 50, 50, 50, 50},
+		{"first held acked", 10, 60, 65, 68, 69}, {"all held acked", 10, 80, 85, 88, 89},
 	}
-	if !slices.Equal(f.Steps, want) || !slices.Equal(f.Takers, []Taker{{1, 10, 20, 89}}) || *f.Protocol != (Shares{1, 0.4, 0.1, 0.2, 0.3}) {
+	if !slices.Equal(f.Steps, want) || !slices.Equal(f.Takers, []Taker{{1, 11, 20, 89}}) || *f.Protocol != (Shares{1, 0.4, 0.1, 0.2, 0.3}) {
 		t.Errorf("got %+v and %+v", f, f.Protocol)
 	}
 }
@@ -125,9 +126,7 @@ func TestTheBriefOfFiveNodesAndAFaultFitsIn2000Characters(t *testing.T) {
 	shares := &Shares{12.5, 0.25, 0.25, 0.25, 0.25}
 	threads := Threads{shares, shares}
 	f := &Failover{Shards: 256, Threads: threads, Takers: slices.Repeat([]Taker{{1, 100, 10000, 1000}}, 4)}
-	for _, step := range failoverSteps {
-		f.Steps = append(f.Steps, Step{step.name, 1, 100, 100, 100, 100})
-	}
+	f.Steps = slices.Repeat([]Step{{"first held acked", 1, 100, 100, 100, 100}}, 8)
 	r := Report{
 		Workload: "silent", AppendsDue: 1e7, FalseAlarms: new(1000), Machines: Machines{new(10.0), new(10.0), new(10.0)},
 		Work:   slices.Repeat([]Work{{LogSyncing: new(0.5), MeanSync: new(10.0), Threads: threads}}, 5),
