@@ -132,7 +132,7 @@ func gatewayRegistry(t *testing.T, a, b api.TidelineClient) {
 	check(t, err)
 	_, err = b.Register(ctx, &api.RegisterRequest{Registration: instance, IfAbsent: true})
 	expectCode(t, err, codes.FailedPrecondition)
-	current, err := b.Register(ctx, &api.RegisterRequest{Registration: instance})
+	current, err := b.Register(ctx, &api.RegisterRequest{Registration: instance, Replaces: &old.Incarnation})
 	check(t, err)
 
 	_, err = a.Renew(ctx, &api.LeaseRequest{Service: "api", Instance: "a", Incarnation: old.Incarnation})

@@ -97,13 +97,14 @@ func TestAWriteSaysWhatItReplaces(t *testing.T) {
 		save := func(cursor, more string) reply {
 			return c.call("/v1/save-cursor", `{"name": "reader", "cursor": %q%s}`, cursor, more)
 		}
+		const forwards = `, "only_forwards": true`
 		var saved reply
 		for _, cursor := range []string{cursors[0], cursors[1], cursors[1]} {
-			if saved = save(cursor, ""); saved.Code != "" {
+			if saved = save(cursor, forwards); saved.Code != "" {
 				t.Fatalf("a move forwards, or its repeat, got %+v", saved)
 			}
 		}
-		for _, refused := range []reply{save(cursors[0], ""), save("", ""), save(cursors[2], `, "revision": 0`)} {
+		for _, refused := range []reply{save(cursors[0], forwards), save("", forwards), save(cursors[2], ""), save("", ""), save(cursors[2], `, "revision": 0`)} {
 			if found := refused.Conflict; refused.Code != "FAILED_PRECONDITION" || found == nil || found.Revision != saved.Revision || found.Cursor != cursors[1] {
 				t.Fatalf("got %+v, with the conflict %+v", refused, found)
 			}
