@@ -22,12 +22,16 @@ func (c Config) openStamps(l *eventLoop) (_ stamp.Sink, closeFile func(), _ erro
 	}
 	l.poller.ReportSpells(file.AddSpell)
 	sink := func(s stamp.Stamp) {
-		at := time.Now()
-		file.Add(s, at)
+		var sinceRead time.Duration
 		// A request has no offset when it is read, so nobody knew then whether it was in the sample. Only a turn numbers it.
 		if s.Point == stamp.Numbered && l.inputs.readAt != 0 {
+			sinceRead = now() - l.inputs.readAt
+		}
+		at := time.Now()
+		file.Add(s, at)
+		if sinceRead > 0 {
 			s.Point = stamp.Read
-			file.Add(s, at.Add(l.inputs.readAt-now()))
+			file.Add(s, at.Add(-sinceRead))
 		}
 	}
 	return sink, func() {

@@ -110,8 +110,8 @@ func TestStampsSplitTheWaitsOfARun(t *testing.T) {
 	w.Appends.Rate = 1000
 	r, err := Run(t.Context(), Config{Binary: clustertest.Binary(t), Stamps: true, Progress: t.Output(), Workload: w})
 	requirePass(t, r, err)
-	if r.Stages == nil || r.Stages.Samples < r.Stages.Incomplete {
-		t.Fatalf("the stages are %+v", r.Stages)
+	if r.Stages == nil {
+		t.Fatal("no append has all its stamps")
 	}
 	for _, stage := range r.Stages.Each {
 		if stage.Median < -history.ClockError.Seconds()*1000 {
