@@ -19,6 +19,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Amended promises](amended-promises.md)
 - [Appends without allocations](appends-without-allocations.md)
 - [A cluster deletes from the archive only what it has uploaded since it last started](archive-eras.md)
+- [A pack stays in the trash before it is deleted](archive-trash.md)
 - [The archive has packs of its own, and the map says which count](archive.md)
 - [A node's right to accept tokens is a lease](authority-lapses.md)
 - [A backup cuts every shard at one moment](backup-at-one-moment.md)
