@@ -75,7 +75,7 @@ workloads/README.md describes the files and the report.`,
 	// a cluster that will use --certs (journal/plain-switches.md).
 	f.BoolVar(&c.Secure, "secure", false, "turn on TLS and tokens in the bench's own cluster")
 	f.StringVar(&c.Dir, "data", "", "keep the data and logs of the bench's own cluster in `DIR`")
-	f.StringVar(&c.NodeBinary, "node-binary", "", "run its nodes from this `PROGRAM`, such as an earlier release (default: this one)")
+	f.StringVar(&c.NodeBinary, "node-binary", "", "run its nodes from the program in `FILE`, such as an earlier release (default: this one)")
 	f.StringVar(&b.nodeFlags, "node-flags", "", "more `FLAGS` for each of its nodes, like '--pprof --log-level debug'")
 	// Spares the nodes the cost of their stamps, which is under 1% of their CPU. Off, since the report then lacks
 	// the stages: turn it on to compare with a build that has none, to the last percent (journal/stamps.md).

@@ -161,7 +161,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.BoolVar(&c.Profiling, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
 	// Lets the bench split waits into stages. Off, since only the bench reads the files: it sets the flag
 	// for its own nodes, by the variable, which an earlier release ignores (journal/stamps.md).
-	f.StringVar(&c.StampDir, "stamps", "", "")
+	f.StringVar(&c.StampDir, "stamps", "", "write the times of sampled appends and of failovers into `DIR`")
 	cobra.CheckErr(f.MarkHidden("stamps"))
 	f.StringVar(&s.logLevel, "log-level", "info", "the least that is logged: `debug|info|warn|error`")
 	f.StringVar(&s.logFormat, "log-format", "text", "the log's format: `text|json`")
