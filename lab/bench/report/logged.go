@@ -29,8 +29,13 @@ type Logged struct {
 	Attributes map[string]string
 }
 
-// AddLogged takes the lines of all the nodes, in order of time, from a run that was measured between two times.
-func (r *Report) AddLogged(lines []Logged, from, to time.Duration) {
+func (l Logged) shards() []string { return strings.Fields(strings.Trim(l.Attributes["shards"], "[]")) }
+
+// AddLogged takes the lines of all the nodes, in order of time.
+func (c *Collector) AddLogged(lines []Logged) { c.logged = lines }
+
+// addLogged adds the events' logged steps, and the false alarms between two times.
+func (r *Report) addLogged(lines []Logged, from, to time.Duration) {
 	for i := range r.Events {
 		r.Events[i].addLogged(lines)
 	}
@@ -86,7 +91,7 @@ func (r *Report) countFalseAlarms(lines []Logged, from, to time.Duration) (count
 		if suspect == "" || r.touched(slices.Index(r.Nodes, suspect), l.At) {
 			continue
 		}
-		for shard := range strings.FieldsSeq(strings.Trim(l.Attributes["shards"], "[]")) {
+		for _, shard := range l.shards() {
 			if last, counted := countedAt[shard]; !counted || l.At-last >= sameChange {
 				countedAt[shard] = l.At
 				count++
