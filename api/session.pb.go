@@ -3204,6 +3204,8 @@ type Response struct {
 	StateInDoubt bool `protobuf:"varint,221,opt,name=state_in_doubt,json=stateInDoubt,proto3" json:"state_in_doubt,omitempty"`
 	// Of a cut: a restore had claimed the cluster, and not ended.
 	HalfRestored bool `protobuf:"varint,137,opt,name=half_restored,json=halfRestored,proto3" json:"half_restored,omitempty"`
+	// Of a cut: how far the cluster's offsets have been ahead of the time of day.
+	OffsetLead uint64 `protobuf:"varint,270,opt,name=offset_lead,json=offsetLead,proto3" json:"offset_lead,omitempty"`
 	// Of a cut: a value is unsure for good if the offset before its revision is in one of these.
 	UnsureValues []*Loss `protobuf:"bytes,222,rep,name=unsure_values,json=unsureValues,proto3" json:"unsure_values,omitempty"`
 	// Where the retained log begins, of the shard or of the scan's streams.
@@ -3418,6 +3420,13 @@ func (x *Response) GetHalfRestored() bool {
 		return x.HalfRestored
 	}
 	return false
+}
+
+func (x *Response) GetOffsetLead() uint64 {
+	if x != nil {
+		return x.OffsetLead
+	}
+	return 0
 }
 
 func (x *Response) GetUnsureValues() []*Loss {
@@ -4322,6 +4331,8 @@ type NodeStatus struct {
 	Findings []*Problem `protobuf:"bytes,167,rep,name=findings,proto3" json:"findings,omitempty"`
 	// When the first of the tokens that expire does so, in Unix milliseconds, or 0.
 	NextTokenExpiryMs int64 `protobuf:"varint,168,opt,name=next_token_expiry_ms,json=nextTokenExpiryMs,proto3" json:"next_token_expiry_ms,omitempty"`
+	// How far this machine's clock is ahead of the median of the members' clocks.
+	ClockSkewMs int64 `protobuf:"zigzag64,270,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	// As in StatusResponse and NodeSummary.
 	ClusterVersion       uint32 `protobuf:"varint,180,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	NewestClusterVersion uint32 `protobuf:"varint,181,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
@@ -4698,6 +4709,13 @@ func (x *NodeStatus) GetFindings() []*Problem {
 func (x *NodeStatus) GetNextTokenExpiryMs() int64 {
 	if x != nil {
 		return x.NextTokenExpiryMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClockSkewMs() int64 {
+	if x != nil {
+		return x.ClockSkewMs
 	}
 	return 0
 }
@@ -5552,7 +5570,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xae\x0f\n" +
+	"\x06_maker\"\xd0\x0f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5572,7 +5590,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\aapplied\x18\x9d\x01 \x01(\x04R\aapplied\x12!\n" +
 	"\vunconfirmed\x18\x9e\x01 \x01(\bR\vunconfirmed\x12%\n" +
 	"\x0estate_in_doubt\x18\xdd\x01 \x01(\bR\fstateInDoubt\x12$\n" +
-	"\rhalf_restored\x18\x89\x01 \x01(\bR\fhalfRestored\x127\n" +
+	"\rhalf_restored\x18\x89\x01 \x01(\bR\fhalfRestored\x12 \n" +
+	"\voffset_lead\x18\x8e\x02 \x01(\x04R\n" +
+	"offsetLead\x127\n" +
 	"\runsure_values\x18\xde\x01 \x03(\v2\x11.tideline.v1.LossR\funsureValues\x12\x18\n" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12#\n" +
 	"\rthinned_below\x18- \x01(\x04R\fthinnedBelow\x126\n" +
@@ -5692,7 +5712,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1c\n" +
-	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\xed\x0f\n" +
+	"\tsuccessor\x18\x05 \x01(\rR\tsuccessor\"\x92\x10\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -5755,7 +5775,8 @@ const file_api_session_proto_rawDesc = "" +
 	"hotStreams\x122\n" +
 	"\x06groups\x18\xa6\x01 \x03(\v2\x19.tideline.v1.GroupSummaryR\x06groups\x121\n" +
 	"\bfindings\x18\xa7\x01 \x03(\v2\x14.tideline.v1.ProblemR\bfindings\x120\n" +
-	"\x14next_token_expiry_ms\x18\xa8\x01 \x01(\x03R\x11nextTokenExpiryMs\x12(\n" +
+	"\x14next_token_expiry_ms\x18\xa8\x01 \x01(\x03R\x11nextTokenExpiryMs\x12#\n" +
+	"\rclock_skew_ms\x18\x8e\x02 \x01(\x12R\vclockSkewMs\x12(\n" +
 	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\x125\n" +
 	"\x16newest_cluster_version\x18\xb5\x01 \x01(\rR\x14newestClusterVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +

@@ -25,6 +25,8 @@ type ShardCut struct {
 	InDoubt bool
 	// HalfRestored says that a restore had claimed the cluster, and not ended.
 	HalfRestored bool
+	// OffsetLead is how far the cluster's offsets have been ahead of the time of day.
+	OffsetLead uint64
 	// UnsureValues has the offset before the revision of each value that stays unsure after ConfirmRecovery.
 	UnsureValues []*api.Loss
 }
@@ -85,6 +87,7 @@ func isSameCut(a, b *api.Response) bool { return a.Epoch == b.Epoch && a.Offset 
 
 func (op *Operator) readCut(ctx context.Context, shard uint32, cut *api.Cut, began *api.Response) (ShardCut, error) {
 	s := ShardCut{End: began.Offset, Horizon: began.Horizon, Floors: began.Floors, Unconfirmed: began.Unconfirmed, InDoubt: began.StateInDoubt, HalfRestored: began.HalfRestored}
+	s.OffsetLead = began.OffsetLead
 	s.UnsureValues = began.UnsureValues
 	for {
 		piece := &api.Cut{Backup: cut.Backup, Attempt: cut.Attempt, Format: cut.Format, At: uint64(len(s.State))}

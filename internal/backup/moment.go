@@ -50,6 +50,9 @@ func (t *taking) moveToNow(ctx context.Context) error {
 		return fmt.Errorf("reading the namespaces: %w", err)
 	}
 	t.unconfirmed = slices.ContainsFunc(cuts, func(cut operator.ShardCut) bool { return cut.Unconfirmed })
+	for _, cut := range cuts {
+		t.lead = max(t.lead, cut.OffsetLead)
+	}
 	t.inDoubt = slices.ContainsFunc(cuts, func(cut operator.ShardCut) bool { return cut.InDoubt })
 	// Some writer may have yet to hear of its end.
 	t.halfRestored = !slices.ContainsFunc(cuts, func(cut operator.ShardCut) bool { return !cut.HalfRestored })

@@ -90,6 +90,7 @@ type taking struct {
 	unconfirmed  bool
 	inDoubt      bool
 	halfRestored bool
+	lead         uint64
 	groups       GroupPrefixes
 }
 

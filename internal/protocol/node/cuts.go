@@ -106,6 +106,7 @@ func (s *shard) beginCut(session *Session, r *api.Request, c *cut) {
 			answer := s.answerOf(c, r)
 			answer.Horizon, answer.Floors = uint64(c.horizon), wireFloors(c.floors)
 			answer.Unconfirmed, answer.StateInDoubt = s.node.host.Map.UnconfirmedRecovery() != 0, s.doubtsState()
+			answer.OffsetLead = uint64(s.Info().Lead)
 			answer.HalfRestored = s.node.host.Map.IsBeingRestored()
 			for _, r := range s.Info().UnsureValues() {
 				answer.UnsureValues = append(answer.UnsureValues, &api.Loss{From: uint64(r.From), To: uint64(r.To)})

@@ -44,6 +44,7 @@ func (n *Node) Status() *api.NodeStatus {
 	status.NewestClusterVersion = uint32(n.config.Tuning.NewestVersion)
 	maps.Copy(status.Counters, n.counters)
 	status.UnixSeconds = n.timeOfDay.read().Unix()
+	status.ClockSkewMs = n.timeOfDay.own - n.timeOfDay.median
 	m := n.host.Map
 	if m == nil {
 		if status.MovedFrom = n.store.MovedFrom(); status.MovedFrom != "" {

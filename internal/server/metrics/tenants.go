@@ -87,4 +87,5 @@ func (s scrape) expiries(status *api.NodeStatus, certificateEnds func() time.Tim
 	}
 	s.gauge("certificate_end_timestamp_seconds", "When this node's certificate or its authority's ends, or +Inf.", certificate)
 	s.gauge("token_expiry_timestamp_seconds", "When the next token expires, or +Inf.", token)
+	s.gauge("clock_skew_seconds", "How far this machine's clock is ahead of the median of the members' clocks.", float64(status.ClockSkewMs)/1000)
 }

@@ -545,6 +545,17 @@ var All = append([]Mutant{
 	{"23vt", "a leap keeps what a deposed writer never committed", []Edit{
 		{"protocol/shardlog/close.go", " WriterSealed: s.hasSealedWriter(),", ""},
 	}},
+	{"23vc", "a close passes the leap that a vouch calls for", []Edit{
+		{"protocol/epochstore/raft.go", "\ts.proposeLeap()\n\tif s.dueWord() != nil {", "\tif false {"},
+		{"protocol/epochstore/campaign.go", "\ts.proposeLeap()\n", ""},
+		{"protocol/epochstore/store.go", "s.onRaft(e.From, m)", "s.onRaft(e.From, m); s.proposeLeap()"},
+	}},
+	{"23vd", "a cold start goes on at the next offset", []Edit{
+		{"protocol/shardlog/seal.go", "if !current && !s.isProvedIn(at.Epoch) {", "if s.log.Vouched && !current && !s.isProvedIn(at.Epoch) {"},
+	}},
+	{"23vl", "a leap ignores the lead over the clock", []Edit{
+		{"protocol/shardmap/leaps.go", "c.LeapTo + s.Lead", "c.LeapTo"},
+	}},
 	{"23w", "a disk of the parent brings its checkpoints to a moved cluster", []Edit{
 		{"protocol/shardlog/reclaim.go", "!indexed || !known", "true || !indexed || !known"},
 	}},
