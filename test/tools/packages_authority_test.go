@@ -3,13 +3,21 @@
 package tools
 
 import (
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
+	"github.com/harborline/tideline/internal/server/certs"
 )
 
 // These begin with another authority's file. They empty it, as a copy does at first, and then give it the cluster's.
@@ -43,4 +51,28 @@ func checkNewAuthority(t *testing.T, l language, dir string) {
 	check(t, os.WriteFile(filepath.Join(dir, "authority"+l.extension), []byte(authorityChangers[l.name]), 0o644))
 	env := []string{addrVariable(c.Addrs()...), "TIDELINE_CA=" + old.CA(), "NEW_CA=" + c.CA(), "TIDELINE_TOKEN=" + token}
 	expect(t, run(t, "env", script(dir, l.exec("authority"), env...)...), "ANSWERED")
+}
+
+// checkCertificateForAName wants TLS to check the name that the client was given, and not the address that it dials.
+func checkCertificateForAName(t *testing.T, l language, dir string) {
+	files := t.TempDir()
+	authority, err := certs.OpenAuthority(files)
+	check(t, err)
+	check(t, authority.Issue(filepath.Join(files, "node"), []string{"localhost"}, time.Hour))
+	secured, err := credentials.NewServerTLSFromFile(filepath.Join(files, "node", certs.CertFile), filepath.Join(files, "node", certs.KeyFile))
+	check(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	server := grpc.NewServer(grpc.Creds(secured))
+	api.RegisterTidelineServer(server, new(uselessNode))
+	go server.Serve(listener)
+	defer server.Stop()
+
+	check(t, os.WriteFile(filepath.Join(dir, "reader"+l.extension), []byte(l.reader), 0o644))
+	read := func(host, seconds string) string {
+		addr := strings.Replace(listener.Addr().String(), "127.0.0.1", host, 1)
+		return run(t, "env", script(dir, l.exec("reader")+" "+seconds, addrVariable(addr), "TIDELINE_CA="+filepath.Join(files, certs.CAFile))...)
+	}
+	expect(t, read("localhost", "60"), "UNIMPLEMENTED") // That is this node's answer.
+	expect(t, read("127.0.0.1", "1"), "DEADLINE_EXCEEDED")
 }

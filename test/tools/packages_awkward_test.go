@@ -57,6 +57,10 @@ func (n *awkwardNode) Watch(_ *api.WatchRequest, call api.Tideline_WatchServer) 
 	return status.Error(codes.DataLoss, "lost")
 }
 
+func (n *awkwardNode) RenewPipeline(call api.Tideline_RenewPipelineServer) error {
+	return serveRenewals(call, "", n.Renew)
+}
+
 // Renew fails once at the client's own node. Any other connection has reached a frozen one.
 func (n *awkwardNode) Renew(ctx context.Context, r *api.LeaseRequest) (*api.RenewResponse, error) {
 	if _, own := n.pipelines.Load(callerOf(ctx)); !own || r.Instance != "a" || n.tries.Add(1) == 1 {

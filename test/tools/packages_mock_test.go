@@ -41,6 +41,36 @@ func (n *uselessNode) Register(context.Context, *api.RegisterRequest) (*api.Regi
 	return &api.RegisterResponse{Incarnation: 1}, nil
 }
 
+// serveRenewals serves a call of RenewPipeline that has one message, as the packages send it. It gives the node's name, and
+// then each lease the outcome that renew returns.
+func serveRenewals(call api.Tideline_RenewPipelineServer, node string, renew func(context.Context, *api.LeaseRequest) (*api.RenewResponse, error)) error {
+	r, err := call.Recv()
+	if err != nil {
+		return err
+	}
+	outcomes := make(chan *api.Outcome, len(r.Leases))
+	for i, lease := range r.Leases {
+		go func() {
+			_, err := renew(call.Context(), lease)
+			outcomes <- &api.Outcome{Index: uint64(i), Code: uint32(status.Code(err))}
+		}()
+	}
+	err = call.Send(&api.Outcomes{Node: node})
+	for left := len(r.Leases); left > 0 && err == nil; {
+		message := &api.Outcomes{Outcomes: []*api.Outcome{<-outcomes}}
+		for len(outcomes) > 0 {
+			message.Outcomes = append(message.Outcomes, <-outcomes)
+		}
+		left -= len(message.Outcomes)
+		err = call.Send(message)
+	}
+	return err
+}
+
+func (n *uselessNode) RenewPipeline(call api.Tideline_RenewPipelineServer) error {
+	return serveRenewals(call, "", n.Renew)
+}
+
 func (n *uselessNode) Renew(ctx context.Context, _ *api.LeaseRequest) (*api.RenewResponse, error) {
 	const halfTTL, rounding = 1500 * time.Millisecond, 100 * time.Millisecond
 	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > halfTTL+rounding {

@@ -123,16 +123,21 @@ func TestPackages(t *testing.T) {
 			t.Run(l.name+"/early member", func(t *testing.T) { checkMemberThatStartsInAnOutage(t, l, dirs[l.name]) })
 			t.Run(l.name+"/new cluster", func(t *testing.T) { checkNewClusterIsLeftAlone(t, l, dirs[l.name]) })
 			t.Run(l.name+"/frozen node behind nginx", func(t *testing.T) { checkFrozenNodeBehindNginx(t, l, dirs[l.name]) })
+			t.Run(l.name+"/certificate for a name", func(t *testing.T) { checkCertificateForAName(t, l, dirs[l.name]) })
+			t.Run(l.name+"/unanswered renewals", func(t *testing.T) { checkUnansweredRenewals(t, l, dirs[l.name]) })
+			for name, test := range map[string]func(*testing.T, language, string){
+				"slow renewals": checkSlowRenewals, "renewals beside a dead shard": checkRenewalsBesideADeadShard, "twin": checkTwin,
+			} {
+				t.Run(l.name+"/"+name, func(t *testing.T) {
+					t.Parallel()
+					test(t, l, dirs[l.name])
+				})
+			}
 			t.Run(l.name+"/detours", func(t *testing.T) {
 				t.Parallel()
 				checkDetours(t, l, dirs[l.name])
 			})
 		}
-		t.Run("node/slow renewals", func(t *testing.T) {
-			t.Parallel()
-			checkSlowRenewals(t, dirs["node"])
-		})
-		t.Run("python/unanswered renewals", func(t *testing.T) { checkUnansweredRenewals(t, dirs["python"]) })
 		t.Run("node/calls that are reset together", func(t *testing.T) { checkResets(t, dirs["node"]) })
 		t.Run("node/slow uplink", func(t *testing.T) { checkSlowUplink(t, dirs["node"]) })
 		t.Run("workers from git", func(t *testing.T) {

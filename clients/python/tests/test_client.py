@@ -303,6 +303,58 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             await asyncio.gather(*(self.assert_refused("DEADLINE_EXCEEDED", call) for call in calls))
         self.assertRaisesRegex(RefusedError, "use HOST:PORT", Tideline, "localhost")
 
+    def name_server(self, answer):
+        """Has `answer` give the addresses of every name. Returns a name for the cluster, and a node's IP address."""
+        ip, port = os.environ["TIDELINE_ADDR"].split(",")[0].split(":")
+
+        def look_up(host, *_, **__):
+            self.assertEqual(host, "nodes.test")
+            return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (one, 0)) for one in answer()]
+
+        self.enterContext(mock.patch("socket.getaddrinfo", look_up))
+        return f"nodes.test:{port}", ip
+
+    async def test_a_look_up_may_take_longer_than_any_dial(self):
+        answer = mock.Mock(side_effect=lambda: time.sleep(2) or [ip])
+        addr, ip = self.name_server(answer)
+        async with Tideline(addr, timeout=60) as client, Tideline(addr, timeout=0.2) as hasty:
+            with self.assertRaisesRegex(RefusedError, "the look-up of nodes.test has had no answer"):
+                await hasty.get(self.name)
+            self.assertIsNone(await client.get(self.name))
+
+    async def test_every_address_of_a_name_is_tried_and_outlasts_the_name_server(self):
+        answer = mock.Mock()
+        addr, ip = self.name_server(answer)
+        silent = [f"127.199.{os.getpid() % 256}.{i}" for i in (1, 2)]
+        for one in silent:
+            self.enterContext(socket.create_server((one, int(addr.split(":")[1]))))
+        answer.side_effect = itertools.chain([[*silent, ip]], itertools.repeat(socket.gaierror("it is down")))
+        async with Tideline(addr, timeout=60) as client, asyncio.timeout(120):
+            while answer.call_count < 3:
+                await client.get(self.name)
+                if node := client._cluster.node:
+                    node.close()
+            self.assertIsNone(await client.get(self.name))
+
+    async def test_a_name_is_looked_up_again_at_a_bounded_rate_until_it_leads_to_a_node(self):
+        answer, began = mock.Mock(side_effect=socket.gaierror("no such name")), time.monotonic()
+        addr, ip = self.name_server(answer)
+        async with Tideline(addr, timeout=1) as client, asyncio.timeout(120):
+
+            async def outcome():
+                [result] = await asyncio.gather(client.get(self.name), return_exceptions=True)
+                return str(result)
+
+            for addresses, wanted in (None, "nodes.test has failed: no such name"), (["127.199.0.9"], "refused"):
+                if addresses:
+                    answer.side_effect = itertools.repeat(addresses)
+                while wanted not in await outcome():
+                    pass
+            answer.side_effect = itertools.repeat([ip])
+            while await outcome() != "None":
+                pass
+        self.assertLessEqual(answer.call_count, 1 + time.monotonic() - began)
+
     async def test_a_list_of_instances_follows_the_registry_and_a_replaced_lease_ends(self):
         lists = self.client.watch_instances(self.name)
         self.assertEqual(await anext(lists), [])
@@ -332,16 +384,17 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertTrue((await self.stored()).draining)
 
     async def test_a_renewal_names_the_last_update(self):
-        unary, named = Connection.unary, asyncio.Queue()
+        answers, named = Connection.answers, asyncio.Queue()
 
-        async def noting(node, method, request, *rest):
-            if method == "Renew":
-                named.put_nowait(request.revision)
-            return await unary(node, method, request, *rest)
+        def noting(node, method, request, *rest):
+            if method == "RenewPipeline":
+                for renewal in request.leases:
+                    named.put_nowait(renewal.revision)
+            return answers(node, method, request, *rest)
 
         lease = await self.client.register(self.name, "a", ttl=3, linger=600)
         await update(lease, draining=True)
-        with mock.patch.object(Connection, "unary", noting):
+        with mock.patch.object(Connection, "answers", noting):
             self.assertGreater(await named.get(), lease.incarnation)
 
     async def test_an_update_builds_on_what_is_stored_whether_or_not_a_conflict_has_room_for_that(self):
@@ -605,7 +658,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
         async def handle(event):
             async with self.client.lock(f"{self.name}/{uuid.uuid4()}", ttl=600) as lock:
-                arrived.put_nowait((event.data, lock._lease._keeper))
+                arrived.put_nowait((event.data, lock._lease._cluster.renewals._loop))
                 await asyncio.Future()
 
         member = asyncio.create_task(self.client.consume(self.name, f"{self.name}/", handle, park_after=1, ttl=600))
@@ -676,7 +729,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
         async def at_once(_):
             client._cluster._move = mock.Mock()  # A client that is between two nodes waits for no leave.
-            client._cluster._current = mock.Mock(addr=client._cluster.addr_after(0))
+            client._cluster.node = mock.Mock(addr=client._cluster.addr)
             begun.set()
             await client.close()
 

@@ -7,7 +7,9 @@ import type { Config } from "./config.js";
 import { Connection, type Method, prepare, type Request, type Response } from "./connection.js";
 import { fromStatus, hasCode, isTransient, RefusedError, TidelineError, UnknownOutcomeError } from "./errors.js";
 import type { Outcomes } from "./generated/tideline.js";
+import { type Address, Names } from "./names.js";
 import { Producer } from "./producer.js";
+import { Renewals } from "./renewals.js";
 import { Condition, msSince, now, onAbort, pause, RETRY_PAUSE, Watchdog } from "./waiting.js";
 
 /** The silence that a node is allowed. It doubles after each lap in which no node would do. */
@@ -17,8 +19,6 @@ const LONGEST_SILENCE = 1600;
 const SETTLED_AFTER = 10_000;
 /** How long a node keeps a caller that waits for a shard beyond its reach. */
 const STRANDED_AFTER = 1000;
-/** A spare connection takes new calls for so long, and is closed after twice that. So a dead one is soon replaced. */
-export const SPARE_LIFE = 5000;
 /** How long closing waits for members to leave, and for what is being deregistered. The rest expires. */
 const LONGEST_FAREWELL = 2000;
 /** A lock or a member waits through any outage, even at a wrong address. So the client warns of one that lasts so long. */
@@ -38,15 +38,15 @@ interface Policy extends CallOptions {
 /** Uses one node at a time, and leaves it when its pulse stops. See THE PULSE in `api/tideline.proto`. */
 export class Cluster {
   readonly producer: Producer;
+  readonly names: Names;
+  readonly renewals = new Renewals(this);
+  /** The address that the client is at, or is trying, and its connection while the node has a pulse. */
+  addr?: Address;
+  node?: Connection;
   readonly #life = new AbortController();
   readonly #closing = new AbortController();
-  /** Each client has an order of its own, so those that leave a node spread over all the others. */
-  readonly #addrs: string[];
-  readonly #spares = new Map<string, Connection>();
   readonly #farewells = new Set<Promise<unknown>>();
   readonly #changed = new Condition();
-  #current?: Connection;
-  #visits = 0;
   /** Why the last node was left, while there is no current one. */
   #trouble?: TidelineError;
   #warnAt = now() + WARN_AFTER;
@@ -56,14 +56,8 @@ export class Cluster {
   constructor(readonly config: Config) {
     setMaxListeners(0, this.closed, this.closing);
     this.producer = new Producer(config);
-    const ranked = config.addrs.map((addr) => ({ addr, rank: Math.random() }));
-    this.#addrs = ranked.sort((a, b) => a.rank - b.rank).map(({ addr }) => addr);
+    this.names = new Names(config.addrs);
     void this.#roam();
-  }
-
-  /** How many tries count as one at every node. One address may stand for several. */
-  get lap(): number {
-    return Math.max(this.#addrs.length, 3);
   }
 
   get closed(): AbortSignal {
@@ -84,7 +78,7 @@ export class Cluster {
   async close(): Promise<void> {
     const deadline = now() + LONGEST_FAREWELL;
     this.#closing.abort(new RefusedError("CANCELLED", "the client is closed"));
-    while (this.#farewells.size > 0 && this.#current && now() < deadline) await pause(5);
+    while (this.#farewells.size > 0 && this.node && now() < deadline) await pause(5);
     this.#life.abort(this.closing.reason);
   }
 
@@ -100,9 +94,12 @@ export class Cluster {
 
   async #roam(): Promise<void> {
     const sweeper = setInterval(() => this.producer.expire(now(), () => this.#timedOut()), 100);
-    for (let silence = SHORTEST_SILENCE, failures = 0; !this.closed.aborted; this.#visits++) {
+    await this.#awaitAddresses();
+    for (let silence = SHORTEST_SILENCE, failures = 0; !this.closed.aborted;) {
       const began = now();
-      const why = await this.#visit(this.addrAfter(0), silence);
+      this.addr = this.addrAfter(1);
+      const why = await this.#visit(this.addr, silence);
+      if (!this.closed.aborted) this.names.refresh(this.addr);
       this.producer.detach(why);
       if (why.code === "UNAUTHENTICATED") this.producer.expire(Infinity, () => why);
       if (now() - began >= SETTLED_AFTER) {
@@ -111,18 +108,28 @@ export class Cluster {
       }
       this.producer.slowStart(now() - began >= STRANDED_AFTER);
       // The whole cluster may be busy, with a crowd such as this client is part of.
-      if (++failures % this.#addrs.length === 0) await pause(silence / 8);
-      if (failures % this.lap === 0) silence = Math.min(2 * silence, LONGEST_SILENCE);
+      if (++failures % this.names.addresses.length === 0) await pause(silence / 8);
+      // One address may stand for several nodes.
+      if (failures % Math.max(this.names.addresses.length, 3) === 0) silence = Math.min(2 * silence, LONGEST_SILENCE);
     }
     clearInterval(sweeper);
     this.producer.expire(Infinity, () => this.closed.reason as TidelineError);
   }
 
+  async #awaitAddresses(): Promise<void> {
+    this.names.refresh();
+    while (this.names.addresses.length === 0 && !this.closed.aborted) {
+      this.names.refresh();
+      this.#move(undefined, this.names.explain());
+      await this.names.answered.wait(250, this.closed).catch(() => undefined);
+    }
+  }
+
   /** Uses a node for as long as it is good, and returns why it no longer is. */
-  async #visit(addr: string, silence: number): Promise<TidelineError> {
+  async #visit(addr: Address, silence: number): Promise<TidelineError> {
     let end!: (why: TidelineError) => void;
     const ended = new Promise<TidelineError>((resolve) => (end = resolve));
-    const leave = (why: string) => end(new TidelineError("UNAVAILABLE", `${addr} ${why}`));
+    const leave = (why: string) => end(new TidelineError("UNAVAILABLE", `${addr.toString()} ${why}`));
     const unhook = onAbort([this.closed], () => leave("was left, since the client is closed"));
     // It runs from the dial on, since a frozen node's kernel still accepts connections.
     let watchdog = new Watchdog(silence, () => leave("is silent"));
@@ -139,10 +146,11 @@ export class Cluster {
         clock.hear(message.unixMs);
         this.#clock = clock;
       }
+      connection.name ||= message.node;
       if (message.cluster) this.config.metadata.set("tideline-cluster", message.cluster); // No other will serve it now.
       this.producer.receive(message);
       if (message.cutOff) leave("is cut off from the cluster, or from a shard");
-      else if (!this.#current) this.#move(connection, undefined);
+      else if (!this.node) this.#move(connection, undefined);
     };
     const pipeline = connection.pipeline().on("data", receive);
     pipeline.on("error", (error: ServiceError) => end(fromStatus(error)));
@@ -153,20 +161,20 @@ export class Cluster {
     unhook();
     watchdog.stop();
     clearTimeout(settling);
-    this.#move(undefined, why);
+    this.#move(undefined, this.names.explain(why));
     connection.close(why.message);
     return why;
   }
 
   #move(to: Connection | undefined, trouble: TidelineError | undefined): void {
-    if (this.#current) {
+    if (this.node) {
       this.#warnAt = now() + WARN_AFTER;
     } else if (trouble && now() >= this.#warnAt && !this.closed.aborted) {
       this.#warnAt = Infinity;
       const warning = `no node has served this client for ${WARN_AFTER / 1000} s, and it goes on trying`;
       process.emitWarning(`${warning} ${this.config.addrs.join(",")}: ${trouble.message}`, "TidelineWarning");
     }
-    this.#current = to;
+    this.node = to;
     this.#trouble = trouble;
     this.#changed.notify();
   }
@@ -180,33 +188,17 @@ export class Cluster {
   async current(deadline: number, signal?: AbortSignal): Promise<Connection> {
     this.closed.throwIfAborted();
     signal?.throwIfAborted();
-    while (!this.#current) {
+    while (!this.node) {
       if (now() >= deadline) throw this.#timedOut();
       await this.#changed.wait(deadline - now(), signal, this.closed);
       if (this.#trouble?.code === "UNAUTHENTICATED") throw this.#trouble;
     }
-    return this.#current;
+    return this.node;
   }
 
   /** The address that is so many steps after the current node's. */
-  addrAfter(steps: number): string {
-    return this.#addrs[(this.#visits + steps) % this.#addrs.length];
-  }
-
-  /** A connection that carries no appends, for one call of at most SPARE_LIFE. */
-  spare(addr: string): Connection {
-    const known = this.#spares.get(addr);
-    if (known) return known;
-    const spare = new Connection(addr, this.config);
-    this.#spares.set(addr, spare);
-    setTimeout(() => this.retire(spare), SPARE_LIFE).unref();
-    setTimeout(() => spare.close(), 2 * SPARE_LIFE).unref();
-    return spare;
-  }
-
-  /** Gives a spare no more calls. Behind a balancer, the next one to its address may reach another node. */
-  retire(spare: Connection): void {
-    if (this.#spares.get(spare.addr) === spare) this.#spares.delete(spare.addr);
+  addrAfter(steps: number): Address {
+    return this.names.after(this.addr, steps);
   }
 
   /** Makes a call until it has a final answer, at whichever node the client is with. */
@@ -226,11 +218,7 @@ export class Cluster {
   /** Is `call` for a read whose answer comes in pages. They are all from one try. */
   async gather<M extends Method>(method: M, request: Request<M>, policy: Policy): Promise<Response<M>[]> {
     const call = prepare(method, request);
-    return await this.#repeat(policy, async (node, timeoutMs) => {
-      const pages: Response<M>[] = [];
-      for await (const page of node.stream(call, timeoutMs, policy.signal)) pages.push(page);
-      return pages;
-    });
+    return await this.#repeat(policy, (node, timeoutMs) => node.pages(call, timeoutMs, policy.signal));
   }
 
   async #repeat<Answer>(

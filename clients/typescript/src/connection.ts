@@ -3,6 +3,7 @@ import { Client, type ClientDuplexStream, type ServiceError } from "@grpc/grpc-j
 import type { Config } from "./config.js";
 import { fromStatus, TidelineError } from "./errors.js";
 import { type DeepPartial, Outcomes, TidelineDefinition } from "./generated/tideline.js";
+import type { Address } from "./names.js";
 import { Sockets } from "./sockets.js";
 import { onAbort } from "./waiting.js";
 
@@ -47,9 +48,6 @@ const channelOptions = {
   "grpc.enable_retries": 0,
   "grpc.enable_channelz": 0,
   "grpc.max_receive_message_length": -1,
-  "grpc.service_config_disable_resolution": 1,
-  // One name may stand for all the nodes.
-  "grpc.service_config": JSON.stringify({ loadBalancingConfig: [{ pick_first: { shuffleAddressList: true } }] }),
 };
 
 /** A node takes 4,096 calls on a connection, and further ones wait. Calls that have no end must leave room for the rest. */
@@ -64,19 +62,23 @@ function afterReading(cancel: () => void): void {
 
 /** One connection to one node. It repeats nothing. */
 export class Connection {
+  /** What the node calls itself, once it has said. */
+  name = "";
   readonly #sockets: Sockets;
   readonly #client: Client;
   readonly #calls = new Set<{ cancel(): void }>();
   #closed?: TidelineError;
+  #closing = false;
   /** Another connection to the node, for the streams that would crowd this one. */
   #overflow?: Connection;
 
   constructor(
-    readonly addr: string,
+    readonly addr: Address,
     private readonly config: Config,
   ) {
-    this.#sockets = new Sockets(addr.replace(/^\[|\]?:\d+$/g, ""), config.tls?.());
-    this.#client = new Client(`dns:${addr}`, this.#sockets, channelOptions);
+    this.#sockets = new Sockets(addr.host, config.tls?.());
+    const options = { ...channelOptions, "grpc.default_authority": addr.given };
+    this.#client = new Client(`${addr.ip.includes(":") ? "ipv6" : "ipv4"}:${addr.target}`, this.#sockets, options);
   }
 
   unary<Answer>({ path, body, decode }: Call<Answer>, timeoutMs: number, signal?: AbortSignal): Promise<Answer> {
@@ -92,7 +94,7 @@ export class Connection {
         options,
         (error, answer) => {
           unhook();
-          this.#calls.delete(call);
+          this.#forget(call);
           if (error) reject(this.#explain(error, signal));
           else resolve(answer as Answer);
         },
@@ -105,7 +107,7 @@ export class Connection {
   /** Yields a call's answers. */
   async *stream<Answer>(request: Call<Answer>, timeoutMs: number, signal?: AbortSignal): AsyncGenerator<Answer, void> {
     this.#checkOpen();
-    if (this.#calls.size >= CROWDED_AT) {
+    if (timeoutMs === Infinity && this.#calls.size >= CROWDED_AT) {
       this.#overflow ??= new Connection(this.addr, this.config);
       yield* this.#overflow.stream(request, timeoutMs, signal);
       return;
@@ -127,9 +129,16 @@ export class Connection {
       throw this.#explain(error as ServiceError, signal);
     } finally {
       unhook();
-      this.#calls.delete(call);
+      this.#forget(call);
       afterReading(() => call.cancel());
     }
+  }
+
+  /** Returns all of a call's answers. */
+  async pages<Answer>(request: Call<Answer>, timeoutMs: number, signal?: AbortSignal): Promise<Answer[]> {
+    const pages: Answer[] = [];
+    for await (const page of this.stream(request, timeoutMs, signal)) pages.push(page);
+    return pages;
   }
 
   /** Opens an AppendPipeline, which takes encoded messages. */
@@ -140,12 +149,22 @@ export class Connection {
     return call;
   }
 
+  #forget(call: { cancel(): void }): void {
+    this.#calls.delete(call);
+    if (this.#closing && this.#calls.size === 0) this.close();
+  }
+
   #checkOpen(): void {
     if (this.#closed) throw this.#closed;
   }
 
   #explain(error: ServiceError, signal?: AbortSignal): Error {
     return signal?.aborted ? (signal.reason as Error) : (this.#closed ?? fromStatus(error));
+  }
+
+  closeWhenIdle(): void {
+    this.#closing = true;
+    if (this.#calls.size === 0) this.close();
   }
 
   /** Ends every call. Each fails as UNAVAILABLE, which leaves its outcome open. */

@@ -120,7 +120,7 @@ class Member {
     this.#receive(call).catch(this.#end);
     while (!this.joined && !this.#work.signal.aborted) {
       await this.#changed.wait(1000);
-      if (!this.joined && cluster.addrAfter(0) !== this.connection.addr) {
+      if (!this.joined && cluster.addr !== this.connection.addr) {
         this.#end(new TidelineError("UNAVAILABLE", "the client has left the node that was to take the member in"));
       }
     }

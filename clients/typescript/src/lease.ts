@@ -1,11 +1,11 @@
 import { createHash } from "node:crypto";
 import { setMaxListeners } from "node:events";
 
-import { type CallOptions, type Cluster, SPARE_LIFE } from "./cluster.js";
-import { type Call, type Connection, prepare } from "./connection.js";
-import { ConflictError, hasCode, lastAnswer, LeaseLostError, TidelineError, UnknownOutcomeError } from "./errors.js";
-import { type FencingToken, Registration, WriteResponse } from "./generated/tideline.js";
-import { Condition, now, onAbort, pause, RETRY_PAUSE } from "./waiting.js";
+import type { CallOptions, Cluster } from "./cluster.js";
+import { ConflictError, hasCode, lastAnswer, LeaseLostError, UnknownOutcomeError } from "./errors.js";
+import { type FencingToken, LeaseRequest, Registration, WriteResponse } from "./generated/tideline.js";
+import { Renewal } from "./renewals.js";
+import { now } from "./waiting.js";
 
 export const DEFAULT_TTL = 10_000;
 const MAX_NAME_BYTES = 255;
@@ -69,8 +69,7 @@ export class Lease implements AsyncDisposable {
   /** As it was last acknowledged, and as it was last sent in an update that may have been stored. */
   #registration: Registration;
   #asked: Registration;
-  /** When the last acknowledged renewal, or the registration, was sent. */
-  #renewed: number;
+  readonly #renewal: Renewal;
   #updating: Promise<unknown> = Promise.resolve();
 
   /** @internal */
@@ -78,12 +77,9 @@ export class Lease implements AsyncDisposable {
     this.write = write;
     this.#cluster = cluster;
     this.#registration = this.#asked = registration;
-    this.#renewed = sent;
     setMaxListeners(0, this.signal);
-    const end = (why: unknown) => this.#life.abort(why);
-    void this.#keep()
-      .catch(end)
-      .finally(onAbort([cluster.closed], end));
+    this.#renewal = new Renewal(LeaseRequest.create(registration), registration.ttlMs, sent, (why) => this.#end(why));
+    cluster.renewals.add(this.#renewal);
   }
 
   /** Rises with every registration of this name. */
@@ -103,7 +99,7 @@ export class Lease implements AsyncDisposable {
    * the only one should stop. Renewing goes on, so it may rise again. It is right even just after a pause.
    */
   get remainingMs(): number {
-    return this.signal.aborted ? 0 : Math.max(this.#renewed + this.#registration.ttlMs - now(), 0);
+    return this.signal.aborted ? 0 : Math.max(this.#renewal.renewed + this.#renewal.ttlMs - now(), 0);
   }
 
   /** Aborts when the lease has ended for good. To come back, register again. */
@@ -111,77 +107,9 @@ export class Lease implements AsyncDisposable {
     return this.#life.signal;
   }
 
-  async #keep(): Promise<never> {
-    for (;;) {
-      await new Condition().wait(this.#renewed + this.#registration.ttlMs / 3 - now(), this.signal);
-      await this.#renew();
-    }
-  }
-
-  /** Makes tries until one settles it. A slow try holds up no other, and its answer still counts. */
-  async #renew(): Promise<void> {
-    // It names the last update's revision, so that the lease ends if a recovery undoes that.
-    const renewal = prepare("renew", this.#registration);
-    const race = new AbortController();
-    setMaxListeners(0, race.signal);
-    const unhook = onAbort([this.signal], (why) => race.abort(why));
-    try {
-      await new Promise<void>((resolve, reject) => {
-        const attempt = (tries: number, detour: boolean) => {
-          const laps = Math.floor(tries / this.#cluster.lap);
-          const patience = Math.min((this.#registration.ttlMs / 6) * Math.min(1 + laps / 2, 3), SPARE_LIFE);
-          const failed = new Condition();
-          this.#try(renewal, tries, detour, patience, race.signal).then(
-            (renewed) => (renewed ? resolve() : failed.notify()),
-            reject,
-          );
-          return failed.wait(patience, race.signal);
-        };
-        const insist = async (detour: boolean) => {
-          for (let tries = 1; ; tries++) {
-            await pause(RETRY_PAUSE, race.signal);
-            await attempt(tries, detour);
-          }
-        };
-        // The client's node may only look well, and a spare may reach a frozen one. So neither way waits for the other.
-        attempt(0, false)
-          .then(() => Promise.all([insist(false), insist(true)]))
-          .catch(reject);
-      });
-    } finally {
-      unhook();
-      race.abort();
-    }
-  }
-
-  /** Makes one try, at the client's node or on a detour to each of the others in turn. */
-  async #try(
-    renewal: Call<unknown>,
-    tries: number,
-    detour: boolean,
-    patience: number,
-    signal: AbortSignal,
-  ): Promise<boolean> {
-    const cluster = this.#cluster;
-    const sent = now();
-    // Answers that each take over half the TTL could not keep the lease.
-    const deadline = sent + Math.min(this.#registration.ttlMs / 2, SPARE_LIFE);
-    let node: Connection | undefined;
-    let retiring: NodeJS.Timeout | undefined;
-    try {
-      node = detour ? cluster.spare(cluster.addrAfter(tries)) : await cluster.current(deadline, signal);
-      retiring = setTimeout((slow) => cluster.retire(slow), patience, node);
-      await node.unary(renewal, deadline - now(), signal);
-    } catch (error) {
-      if (node && hasCode(error, "DEADLINE_EXCEEDED")) cluster.retire(node);
-      if (!hasCode(error, "NOT_FOUND", "ALREADY_EXISTS", "UNAUTHENTICATED", "PERMISSION_DENIED")) return false;
-      const { code, message } = error as TidelineError;
-      throw new LeaseLostError(code, message);
-    } finally {
-      clearTimeout(retiring);
-    }
-    this.#renewed = Math.max(this.#renewed, sent);
-    return true;
+  #end(why: unknown): void {
+    this.#cluster.renewals.remove(this.#renewal);
+    this.#life.abort(why);
   }
 
   /** Changes what the registry says about the instance. What is left out stays as it is. It is safe to repeat. */
@@ -200,6 +128,7 @@ export class Lease implements AsyncDisposable {
       try {
         const { revision } = await this.#cluster.call("update", { registration }, { deadline, inDoubt: "repeat" });
         this.#registration = this.#asked = { ...registration, revision };
+        this.#renewal.request.revision = revision; // The lease then ends if a recovery undoes the update.
         return;
       } catch (error) {
         // A conflict after a try whose answer was lost leaves the outcome unknown: an equal state may be another's.
@@ -227,7 +156,7 @@ export class Lease implements AsyncDisposable {
 
   /** Stops renewing, and leaves the instance to expire. */
   abandon(): void {
-    this.#life.abort(new LeaseLostError("CANCELLED", "the holder has ended the lease"));
+    this.#end(new LeaseLostError("CANCELLED", "the holder has ended the lease"));
   }
 
   /** Ends the lease and removes the instance, unless it is gone. If this fails, it still goes after its TTL. */

@@ -1,5 +1,6 @@
 // What the conformance suite doesn't cover. It needs an unused cluster without TLS at TIDELINE_ADDR.
 import assert from "node:assert/strict";
+import dns from "node:dns/promises";
 import { EventEmitter, once } from "node:events";
 import { createServer } from "node:net";
 import { after, test } from "node:test";
@@ -229,6 +230,58 @@ test("a resync whose async handler fails is not acknowledged", async (t) => {
   assert.deepEqual(told.slice(0, 2), ["resync", "resync"]);
 });
 
+/** Has `answer` give the addresses of every name. Returns a client that knows the cluster by a name, and the look-ups. */
+function named(t, answer, timeoutMs) {
+  const [ip, port] = process.env.TIDELINE_ADDR.split(",")[0].split(":");
+  const { mock } = t.mock.method(dns, "lookup", async (host) => {
+    assert.equal(host, "nodes.test");
+    return (await answer(ip, Number(port))).map((address) => ({ address, family: 4 }));
+  });
+  const caller = new Tideline({ addrs: `nodes.test:${port}`, timeoutMs });
+  t.after(() => caller.close());
+  return [caller, mock];
+}
+
+test("a look-up may take longer than any dial", async (t) => {
+  const [[patient], [hasty]] = [60_000, 200].map((timeoutMs) => named(t, (ip) => setTimeout(2000, [ip]), timeoutMs));
+  await assert.rejects(hasty.get(unique()), /the look-up of nodes.test has had no answer/);
+  assert.equal(await patient.get(unique()), undefined);
+});
+
+test("every address of a name is tried, and outlasts the name server", { timeout: 120_000 }, async (t) => {
+  const { Cluster } = await import(new URL("cluster.js", import.meta.resolve("@harborline/tideline")));
+  const current = t.mock.method(Cluster.prototype, "current").mock;
+  const silent = [1, 2].map((i) => `127.199.${process.pid % 256}.${i}`);
+  let lookUps = 0;
+  const answer = (ip, port) => {
+    if (lookUps++ > 0) throw new Error("it is down");
+    for (const host of silent)
+      createServer((socket) => socket.unref())
+        .listen(port, host)
+        .unref();
+    return [...silent, ip];
+  };
+  const [caller] = named(t, answer, 60_000);
+  while (lookUps < 3) {
+    await caller.get(unique());
+    current.calls.at(-1).this.node?.close();
+  }
+  assert.equal(await caller.get(unique()), undefined);
+});
+
+test("a name is looked up again at a bounded rate until it leads to a node", { timeout: 120_000 }, async (t) => {
+  const began = performance.now();
+  let answer = () => Promise.reject(new Error("no such name"));
+  const [caller, lookUps] = named(t, (ip) => answer(ip), 1000);
+  const outcome = () => caller.get(unique()).then(() => "answered", String);
+  while (!(await outcome()).includes("nodes.test has failed: no such name"));
+  answer = () => ["127.199.0.9"];
+  while (!(await outcome()).includes("ECONNREFUSED"));
+  answer = (ip) => [ip];
+  while ((await outcome()) !== "answered");
+  assert.ok(lookUps.callCount() <= 1 + (performance.now() - began) / 1000);
+});
+
 test("a header may have any name", async () => {
   const [stream, headers] = [unique(), JSON.parse('{"__proto__": "a", "constructor": "b", "é": "\\ufeff"}')];
   await client.append(stream, "x", { headers });
@@ -337,14 +390,17 @@ test("an update takes its arguments at the call, and is stored beside an operato
 });
 
 test("a renewal names the last update", async (t) => {
-  const { LeaseRequest } = await import(new URL("generated/tideline.js", import.meta.resolve("@harborline/tideline")));
-  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  const inner = (name) => import(new URL(name, import.meta.resolve("@harborline/tideline")));
+  const [{ Connection }, { RenewManyRequest }] = await Promise.all([
+    inner("connection.js"),
+    inner("generated/tideline.js"),
+  ]);
   const lease = await client.register(unique(), "a", { ttlMs: 3000, lingerMs: 600_000 });
   await update(lease, { draining: true });
-  const { mock } = t.mock.method(Connection.prototype, "unary");
+  const { mock } = t.mock.method(Connection.prototype, "stream");
   const namesIt = ({ arguments: [call] }) => {
-    const renewal = call.path.endsWith("/Renew") && LeaseRequest.decode(call.body);
-    return renewal.incarnation === lease.incarnation && renewal.revision > lease.incarnation;
+    const renewals = call.path.endsWith("/RenewPipeline") ? RenewManyRequest.decode(call.body).leases : [];
+    return renewals.some(({ incarnation, revision }) => incarnation === lease.incarnation && revision > incarnation);
   };
   const signal = AbortSignal.timeout(60_000);
   while (!mock.calls.some(namesIt)) await setTimeout(100, undefined, { signal });

@@ -3,7 +3,6 @@ import contextlib
 import logging
 import math
 import os
-import random
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine
 from contextvars import ContextVar
@@ -18,7 +17,9 @@ from ._config import Config
 from ._connection import Connection
 from ._errors import RefusedError, TidelineError, is_transient, unknown
 from ._leeway import allow
+from ._names import Address, Names
 from ._producer import Producer
+from ._renewals import Renewals
 from ._waiting import Watchdog, ms_since, pause, wait
 from .tideline_pb2 import ConsumeRequest, ReadRequest, WatchRequest
 
@@ -28,8 +29,6 @@ SHORTEST_SILENCE, LONGEST_SILENCE = 0.4, 1.6
 SETTLED_AFTER = 10
 # How long a node keeps a caller that waits for a shard beyond its reach.
 STRANDED_AFTER = 1
-# A spare connection takes new calls for so long, and is closed after twice that. So a dead one is soon replaced.
-SPARE_LIFE = 5
 # How long closing waits for members to leave, and for what is being deregistered. The rest expires.
 LONGEST_FAREWELL = 2
 # A lock or a member waits through any outage, even at a wrong address. So the client warns of one that lasts so long.
@@ -75,19 +74,17 @@ class Cluster:
         self.unawaited: asyncio.Task[None] | None = None
         # Each group's member that has yet to leave, and what tells it that the client is closing.
         self.members: dict[object, Callable[[], None]] = {}
-        # Each client has an order of its own, so those that leave a node spread over all the others.
-        self._addrs = random.sample(config.addrs, len(config.addrs))
-        # How many tries count as one at every node. One address may stand for several.
-        self.lap = max(len(config.addrs), 3)
-        self._visits = 0
-        self._current: Connection | None = None
+        self.names = Names(config.addrs)
+        self.renewals = Renewals(self)
+        # The address that the client is at, or is trying, and its connection while the node has a pulse.
+        self.addr: Address | None = None
+        self.node: Connection | None = None
         # Why the last node was left, while there is no current one.
         self._trouble: TidelineError | None = None
         self._warn_at = monotonic() + WARN_AFTER
         # That of the last node to tell the time.
         self._clock: NodeClock | None = None
         self._changed = asyncio.Event()
-        self._spares: dict[str, Connection] = {}
         self._connections: set[Connection] = set()
         self._tasks: set[asyncio.Task[None]] = set()
         self._farewells: set[asyncio.Task[None]] = set()
@@ -117,7 +114,7 @@ class Cluster:
         """Starts a deregistration that goes on without its caller."""
         return _track(work, self._farewells)
 
-    def dial(self, addr: str) -> Connection:
+    def dial(self, addr: Address) -> Connection:
         if self.closed:
             raise closed_error()
         connection = Connection(addr, self.config, self._forget)
@@ -155,7 +152,7 @@ class Cluster:
     async def _leave(self) -> None:
         deadline = monotonic() + LONGEST_FAREWELL
         try:
-            while (self._farewells or self.members) and self._current and monotonic() < deadline:
+            while (self._farewells or self.members) and self.node and monotonic() < deadline:
                 for end in self.members.values():
                     end()
                 await pause(0.005)
@@ -192,22 +189,31 @@ class Cluster:
 
     async def _roam(self) -> None:
         silence, failures = SHORTEST_SILENCE, 0
+        await self._await_addresses()
         while True:
             began = monotonic()
-            await self._visit(self.addr_after(0), silence)
-            self._visits += 1
+            self.addr = self.addr_after(1)
+            await self._visit(self.addr, silence)
+            self.names.refresh(self.addr)
             if monotonic() - began >= SETTLED_AFTER:
                 silence, failures = SHORTEST_SILENCE, 0
                 continue
             self.producer.slow_start(monotonic() - began >= STRANDED_AFTER)
             failures += 1
-            if failures % len(self._addrs) == 0:
+            if failures % len(self.names.addresses) == 0:
                 # The whole cluster may be busy, with a crowd such as this client is part of.
                 await pause(silence / 8)
-            if failures % self.lap == 0:
+            if failures % max(len(self.names.addresses), 3) == 0:  # One address may stand for several nodes.
                 silence = min(2 * silence, LONGEST_SILENCE)
 
-    async def _visit(self, addr: str, silence: float) -> None:
+    async def _await_addresses(self) -> None:
+        self.names.refresh()
+        while not self.names.addresses:
+            self._move(None, self.names.explain(None))
+            await self.names.await_answer(0.25)
+            self.names.refresh()
+
+    async def _visit(self, addr: Address, silence: float) -> None:
         """Uses a node for as long as it is good."""
         clock, node = NodeClock(), self.dial(addr)
         # It runs from the dial on, since a frozen node's kernel still accepts connections.
@@ -222,7 +228,7 @@ class Cluster:
             if not sending.cancelling():
                 sending.remove_done_callback(self._halt_if_cancelled)
             sending.cancel()
-        self._move(None, why)
+        self._move(None, self.names.explain(why))
         node.close(why.message)
         self.producer.detach(why)
         if why.code == "UNAUTHENTICATED":
@@ -246,22 +252,23 @@ class Cluster:
             if message.unix_ms:
                 clock.hear(message.unix_ms)
                 self._clock = clock
+            node.name = message.node or node.name
             if message.cluster:
                 self.config.metadata["tideline-cluster"] = message.cluster  # No other will serve it now.
             self.producer.receive(message)
             if message.cut_off:
                 raise TidelineError("UNAVAILABLE", f"{node.addr} is cut off from the cluster, or from a shard")
-            if not self._current:
+            if not self.node:
                 self._move(node, None)
 
     def _move(self, to: Connection | None, trouble: TidelineError | None) -> None:
-        if self._current:
+        if self.node:
             self._warn_at = monotonic() + WARN_AFTER
         elif trouble and monotonic() >= self._warn_at:
             self._warn_at = math.inf
             warning = "no node has served this client for %d s, and it goes on trying %s: %s"
             log.warning(warning, WARN_AFTER, ",".join(self.config.addrs), trouble.message)
-        self._current, self._trouble = to, trouble
+        self.node, self._trouble = to, trouble
         self._changed.set()
 
     def _timed_out(self, why: TidelineError | None) -> RefusedError:
@@ -271,8 +278,8 @@ class Cluster:
     async def current(self, deadline: float) -> Connection:
         """Waits until the client is with a node that has a pulse."""
         while not self.closed:
-            if self._current:
-                return self._current
+            if self.node:
+                return self.node
             if self.halted:
                 raise halted_error()
             if monotonic() >= deadline:
@@ -282,22 +289,9 @@ class Cluster:
                 raise RefusedError(self._trouble.code, self._trouble.message)
         raise closed_error()
 
-    def addr_after(self, steps: int) -> str:
+    def addr_after(self, steps: int) -> Address:
         """The address that is so many steps after the current node's."""
-        return self._addrs[(self._visits + steps) % len(self._addrs)]
-
-    def spare(self, addr: str) -> Connection:
-        """A connection that carries no appends, for one call of at most SPARE_LIFE."""
-        if addr not in self._spares:
-            self._spares[addr] = self.dial(addr)
-            asyncio.get_running_loop().call_later(SPARE_LIFE, self.retire, self._spares[addr])
-            asyncio.get_running_loop().call_later(2 * SPARE_LIFE, self._spares[addr].close)
-        return self._spares[addr]
-
-    def retire(self, spare: Connection) -> None:
-        """Gives a spare no more calls. Behind a balancer, the next one to its address may reach another node."""
-        if self._spares.get(spare.addr) is spare:
-            del self._spares[spare.addr]
+        return self.names.after(self.addr, steps)
 
     async def call(self, method: str, request: Message, _: type[T], in_doubt: InDoubt = None, deadline: float = 0) -> T:
         return await self.repeat(lambda node, seconds: node.unary(method, request, seconds), in_doubt, deadline)

@@ -1,9 +1,9 @@
 import asyncio
 import contextlib
 import functools
-import json
 from collections.abc import AsyncGenerator, Callable, Iterator
 from typing import Any
+from urllib.parse import quote
 
 import grpc
 from google.protobuf.message import Message
@@ -12,6 +12,7 @@ from google.protobuf.message_factory import GetMessageClass
 from . import tideline_pb2
 from ._config import Config
 from ._errors import TidelineError, from_status
+from ._names import Address
 from ._waiting import Watchdog
 
 SERVICE = tideline_pb2.DESCRIPTOR.services_by_name["Tideline"]
@@ -29,9 +30,6 @@ _OPTIONS = {
     "grpc.max_receive_message_length": -1,
     # A conflict's trailer has a whole registration in it.
     "grpc.max_metadata_size": 1 << 20,
-    "grpc.service_config_disable_resolution": 1,
-    # One name may stand for all the nodes.
-    "grpc.service_config": json.dumps({"loadBalancingConfig": [{"pick_first": {"shuffleAddressList": True}}]}),
 }
 
 
@@ -50,8 +48,10 @@ def _describe(method: str) -> tuple[str, Any, Any]:
 class Connection:
     """One connection to one node. It repeats nothing, and fails only with TidelineError."""
 
-    def __init__(self, addr: str, config: Config, on_close: Callable[["Connection"], None]) -> None:
+    def __init__(self, addr: Address, config: Config, on_close: Callable[["Connection"], None]) -> None:
         self.addr = addr
+        # What the node calls itself, once it has said.
+        self.name = ""
         self._tls = config.tls
         self.channel = self._dial()
         # Each channel, with the number of its calls that have no end. More are dialled only for those.
@@ -60,9 +60,11 @@ class Connection:
         self._on_close = on_close
         self._calls: set[grpc.aio.Call] = set()
         self._closed = ""
+        self._closing = False
 
     def _dial(self) -> grpc.aio.Channel:
-        target, options = f"dns:///{self.addr}", list(_OPTIONS.items())
+        target = f"{'ipv6' if ':' in self.addr.ip else 'ipv4'}:{quote(self.addr.target, safe='[]:')}"
+        options = [*_OPTIONS.items(), ("grpc.default_authority", self.addr.given)]  # TLS checks the authority's host.
         if self._tls:
             return grpc.aio.secure_channel(target, self._tls.credentials(), options)
         return grpc.aio.insecure_channel(target, options)
@@ -91,6 +93,8 @@ class Connection:
         finally:
             self._calls.remove(call)
             call.cancel()
+            if self._closing and not self._calls:
+                self.close()
 
     async def result(self, step: Any, watchdog: Watchdog | None = None) -> Any:
         """Awaits a step of a call. gRPC's CancelledError for a cancelled call must not pass for the task's own.
@@ -118,12 +122,14 @@ class Connection:
         with self._call(self.channel.unary_unary, method, request, seconds=seconds) as call:
             return await self.result(call)
 
-    async def pages(self, method: str, request: Message, seconds: float) -> list[Any]:
+    async def answers(self, method: str, request: Message, seconds: float) -> AsyncGenerator[Any]:
+        """Yields the answers of a call that has one request and an end."""
         with self._call(self.channel.unary_stream, method, request, seconds=seconds) as call:
-            pages = []
-            while (page := await self.result(call.read())) is not grpc.aio.EOF:
-                pages.append(page)
-            return pages
+            while (answer := await self.result(call.read())) is not grpc.aio.EOF:
+                yield answer
+
+    async def pages(self, method: str, request: Message, seconds: float) -> list[Any]:
+        return [page async for page in self.answers(method, request, seconds)]
 
     async def stream(self, method: str, request: Message, silence: float) -> AsyncGenerator[Any]:
         """Yields the answers of a call that has no end. It raises SilenceError after so many seconds without one."""
@@ -145,6 +151,11 @@ class Connection:
         if (answer := await self.result(call.read(), watchdog)) is grpc.aio.EOF:
             raise TidelineError("UNAVAILABLE", f"{self.addr} has ended the call")
         return answer
+
+    def close_when_idle(self) -> None:
+        self._closing = True
+        if not self._calls:
+            self.close()
 
     def close(self, why: str = "the connection is closed") -> None:
         """Ends every call. Each fails as UNAVAILABLE, which leaves its outcome open."""

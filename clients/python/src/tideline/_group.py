@@ -141,7 +141,7 @@ class _Member:
     async def _serve(self, cluster: Cluster) -> None:
         while not self.name and not self._why:
             await wait(self._changed, 1)
-            if not self.name and cluster.addr_after(0) != self._node.addr:
+            if not self.name and cluster.addr != self._node.addr:
                 self.end(TidelineError("UNAVAILABLE", "the client has left the node that was to take the member in"))
 
         # This goes on while handlers finish, or their streams could pass to another member under them.

@@ -1,7 +1,6 @@
 import asyncio
 import contextlib
 import hashlib
-import itertools
 import uuid
 from collections.abc import Mapping
 from copy import deepcopy
@@ -9,9 +8,9 @@ from time import monotonic
 from typing import Self
 
 from . import tideline_pb2 as api
-from ._cluster import SPARE_LIFE, Cluster
+from ._cluster import Cluster
 from ._errors import ConflictError, LeaseLostError, TidelineError, UnknownOutcomeError, last_answer
-from ._waiting import pause
+from ._renewals import Renewal
 
 MAX_NAME_BYTES = 255
 
@@ -54,12 +53,10 @@ class Lease:
         self._name = api.LeaseRequest(
             service=registration.service, instance=registration.instance, incarnation=self.incarnation
         )
-        self._ttl = registration.ttl_ms / 1000
-        # When the last acknowledged renewal, or the registration, was sent.
-        self._renewed = sent
         self._updating = asyncio.Lock()
-        self._keeper = cluster.spawn(self._keep())
-        self._keeper.add_done_callback(lambda _: self.abandon())
+        self._ended = asyncio.Event()
+        self._renewal = Renewal(self._name, registration.ttl_ms / 1000, sent, self._end)
+        cluster.renewals.add(self._renewal)
 
     @property
     def fence(self) -> api.FencingToken:
@@ -75,50 +72,18 @@ class Lease:
 
         At 0 it is at risk, and a holder that must be the only one should stop. Renewing goes on, so it may rise again.
         """
-        return 0 if self.error else max(self._renewed + self._ttl - monotonic(), 0)
+        return 0 if self.error else max(self._renewal.renewed + self._renewal.ttl - monotonic(), 0)
 
     async def ended(self) -> LeaseLostError:
         """Waits until the lease has ended, and returns why."""
-        await asyncio.wait([self._keeper])
+        await self._ended.wait()
         assert self.error
         return self.error
 
-    async def _keep(self) -> None:
-        while not (self._cluster.closed or self.error):
-            await asyncio.sleep(self._renewed + self._ttl / 3 - monotonic())
-            if await self._renew(0, detour=False):
-                continue
-            # The client's node may only look well, and a spare may reach a frozen one. So neither waits for the other.
-            ways = [self._cluster.spawn(self._insist(detour)) for detour in (False, True)]
-            try:
-                done, _ = await asyncio.wait(ways, return_when=asyncio.FIRST_COMPLETED)
-                done.pop().result()
-            finally:
-                for way in ways:
-                    way.cancel()
-
-    async def _insist(self, detour: bool) -> None:
-        for tries in itertools.count(1):
-            await pause()
-            if self._cluster.closed or await self._renew(tries, detour):
-                return
-
-    async def _renew(self, tries: int, detour: bool) -> bool:
-        """Makes one try, at the client's node or on a detour to each other in turn. Reports whether that settles it."""
-        cluster, sent, node = self._cluster, monotonic(), None
-        laps = tries // cluster.lap
-        deadline = sent + min(self._ttl / 6 * min(1 + laps / 2, 3), SPARE_LIFE)
-        try:
-            node = cluster.spare(cluster.addr_after(tries)) if detour else await cluster.current(deadline)
-            await node.unary("Renew", self._name, deadline - monotonic())
-            self._renewed = max(self._renewed, sent)
-        except TidelineError as error:
-            if node and error.code == "DEADLINE_EXCEEDED":
-                cluster.retire(node)
-            if error.code not in ("NOT_FOUND", "ALREADY_EXISTS", "UNAUTHENTICATED", "PERMISSION_DENIED"):
-                return False
-            self.error = self.error or LeaseLostError(error.code, error.message)
-        return True
+    def _end(self, why: LeaseLostError | None) -> None:
+        self.error = self.error or why or LeaseLostError("CANCELLED", "the holder has ended the lease")
+        self._cluster.renewals.remove(self._renewal)
+        self._ended.set()
 
     async def update(
         self, *, endpoint: str | None = None, meta: Mapping[str, str] | None = None, draining: bool | None = None
@@ -177,8 +142,7 @@ class Lease:
 
     def abandon(self) -> None:
         """Stops renewing, and leaves the instance to expire."""
-        self.error = self.error or LeaseLostError("CANCELLED", "the holder has ended the lease")
-        self._keeper.cancel()
+        self._end(None)
 
     async def deregister(self) -> None:
         """Ends the lease and removes the instance, unless it is gone. If this fails, it still goes after its TTL."""

@@ -1,0 +1,149 @@
+import type { Cluster } from "./cluster.js";
+import { type Connection, prepare } from "./connection.js";
+import { fromCode, hasCode, LeaseLostError, TidelineError } from "./errors.js";
+import type { LeaseRequest } from "./generated/tideline.js";
+import { Twin } from "./twin.js";
+import { Condition, now, pause, RETRY_PAUSE } from "./waiting.js";
+
+/** A node's limits on a batch, and on its time. */
+const MAX_BATCH = 1000;
+const LONGEST_TRY = 30_000;
+/** The pause after a failed try doubles up to this while they fail. It is at most a sixth of the TTL. */
+const LONGEST_PAUSE = 1000;
+/** A try joins the batch of another once this much of its own wait is over. So leases come to be renewed together. */
+const READY_AFTER = 0.75;
+
+/** How far the renewing of one lease has got. */
+export class Renewal {
+  /** When the last try was sent, and on which connection. */
+  sent = -Infinity;
+  way?: Connection;
+  /** The next try may be sent from the first of these times, and must be at the second. */
+  ready = Infinity;
+  due = Infinity;
+  backoff = RETRY_PAUSE;
+
+  constructor(
+    readonly request: LeaseRequest,
+    readonly ttlMs: number,
+    /** When the last acknowledged try, or the registration, was sent. */
+    public renewed: number,
+    readonly end: (why: unknown) => void,
+  ) {}
+}
+
+/**
+ * Renews all of a client's leases, in batches.
+ *
+ * A lease is renewed at the client's node after a third of its TTL. If that fails, or has no answer for a sixth,
+ * further tries go to the twin and the client's node in turn. Each try runs on for half the TTL, and any answer
+ * counts. So however long an outage lasts, a lease has about four tries under way at most, and no timer of its own.
+ *
+ * Each batch is one call of RenewPipeline. With RenewMany, a dead shard would hold up the outcomes of the others.
+ */
+export class Renewals {
+  readonly #cluster: Cluster;
+  readonly #twin: Twin;
+  readonly #leases = new Set<Renewal>();
+  readonly #woken = new Condition();
+  #wakeAt = Infinity;
+  /** The loop begins with the first lease. */
+  #running = false;
+
+  constructor(cluster: Cluster) {
+    this.#cluster = cluster;
+    this.#twin = new Twin(cluster);
+  }
+
+  add(lease: Renewal): void {
+    const { closed } = this.#cluster;
+    if (closed.aborted) return lease.end(closed.reason);
+    this.#leases.add(lease);
+    this.#schedule(lease, lease.renewed, lease.ttlMs / 3);
+    if (this.#running) return;
+    this.#running = true;
+    closed.addEventListener("abort", () => this.#leases.forEach((each) => each.end(closed.reason)));
+    void Promise.allSettled([this.#run(), this.#twin.keep()]); // Both throw once the client is closed.
+  }
+
+  remove(lease: Renewal): void {
+    this.#leases.delete(lease);
+  }
+
+  #schedule(lease: Renewal, start: number, ms: number): void {
+    lease.ready = start + READY_AFTER * ms;
+    lease.due = start + ms;
+    if (lease.due < this.#wakeAt) {
+      this.#wakeAt = lease.due;
+      this.#woken.notify();
+    }
+  }
+
+  async #run(): Promise<never> {
+    const { closed } = this.#cluster;
+    for (;;) {
+      this.#wakeAt = Infinity;
+      for (const { due } of this.#leases) this.#wakeAt = Math.min(this.#wakeAt, due);
+      const own = this.#cluster.node ?? this.#twin.connection;
+      if (this.#wakeAt > now()) await this.#woken.wait(this.#wakeAt - now(), closed);
+      else if (own) this.#sendReady(own, this.#twin.connection ?? own);
+      else await pause(RETRY_PAUSE, closed);
+    }
+  }
+
+  #sendReady(own: Connection, twin: Connection): void {
+    const sent = now();
+    const toOwn: Renewal[] = [];
+    const toTwin: Renewal[] = [];
+    for (const lease of this.#leases) {
+      if (lease.ready > sent) continue;
+      const unanswered = lease.sent > lease.renewed;
+      if (unanswered && lease.way === this.#twin.connection) this.#twin.doubt();
+      lease.way = unanswered && lease.way !== twin ? twin : own;
+      lease.sent = sent;
+      this.#schedule(lease, sent, lease.ttlMs / 6);
+      (lease.way === own ? toOwn : toTwin).push(lease);
+    }
+    while (toOwn.length > 0) void this.#try(own, toOwn.splice(0, MAX_BATCH), sent);
+    while (toTwin.length > 0) void this.#try(twin, toTwin.splice(0, MAX_BATCH), sent);
+  }
+
+  async #try(node: Connection, batch: Renewal[], sent: number): Promise<void> {
+    // Answers that each take over half the TTL could not keep a lease.
+    const timeoutMs = Math.min(Math.floor(Math.max(...batch.map(({ ttlMs }) => ttlMs)) / 2), LONGEST_TRY);
+    const call = prepare("renewPipeline", { leases: batch.map(({ request }) => request), timeoutMs });
+    const waiting = new Set(batch);
+    const jitter = 0.5 + Math.random(); // One for the batch, so that its leases stay together.
+    let why: unknown;
+    try {
+      for await (const { outcomes } of node.stream(call, timeoutMs, this.#cluster.closed)) {
+        for (const { index, code, message } of outcomes) {
+          const lease = batch[Number(index)];
+          waiting.delete(lease);
+          if (code) this.#fail(lease, sent, fromCode(code, message), jitter);
+          else this.#succeed(lease, sent);
+        }
+      }
+    } catch (error) {
+      why = error;
+    }
+    for (const lease of waiting) this.#fail(lease, sent, why, jitter);
+  }
+
+  #succeed(lease: Renewal, sent: number): void {
+    lease.renewed = Math.max(lease.renewed, sent);
+    lease.backoff = RETRY_PAUSE;
+    // A late answer brings no try forward.
+    if (sent === lease.sent || sent + lease.ttlMs / 3 > lease.due) this.#schedule(lease, sent, lease.ttlMs / 3);
+  }
+
+  #fail(lease: Renewal, sent: number, why: unknown, jitter: number): void {
+    if (hasCode(why, "NOT_FOUND", "ALREADY_EXISTS", "UNAUTHENTICATED", "PERMISSION_DENIED")) {
+      const { code, message } = why as TidelineError;
+      return lease.end(new LeaseLostError(code, message));
+    }
+    if (sent !== lease.sent) return; // An earlier try has had its successor.
+    this.#schedule(lease, now(), Math.min(lease.backoff * jitter, lease.due - now()));
+    lease.backoff = Math.min(2 * lease.backoff, LONGEST_PAUSE);
+  }
+}
