@@ -118,7 +118,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                     await call(**{option: value})
 
     async def test_a_watch_that_is_asked_for_in_a_new_task_misses_no_append(self):
-        for i, since in enumerate(["", "now"] * 100):
+        for i, since in enumerate(["", "0s"] * 100):
             async with contextlib.aclosing(self.client.watch(f"{self.name}/{i}", since=since)) as events:
                 first = asyncio.ensure_future(anext(events))
                 await self.client.append(f"{self.name}/{i}", "early")
@@ -126,7 +126,36 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 await self.client.append(f"{self.name}/{i}", "late")
                 self.assertEqual((await until(events, lambda event: event.type == Event.APPENDED)).data, b"early")
 
-    async def test_a_watch_since_now_misses_no_append_though_its_call_is_slow_to_arrive(self):
+    async def test_a_watch_misses_no_append_that_is_made_before_its_first_event_is_asked_for(self):
+        for i in range(50):
+            async with contextlib.aclosing(self.client.watch(streams=f"{self.name}/{i}/")) as events:
+                await self.client.append(f"{self.name}/{i}/s", "early")
+                await anext(events)
+                await self.client.append(f"{self.name}/{i}/s", "late")
+                self.assertEqual((await until(events, lambda event: event.type == Event.APPENDED)).data, b"early")
+
+    async def test_a_watch_since_now_is_refused(self):
+        for since in "now", " Now ":
+            self.assertRaisesRegex(RefusedError, "await the first event", self.client.watch, self.name, since=since)
+
+    async def test_a_watch_that_is_closed_unread_holds_no_append_and_keeps_no_call(self):
+        for started in False, True:
+            with mock.patch.object(Connection, "stream", stream := mock.Mock()):
+                call = stream.return_value = mock.AsyncMock()
+                call.__aiter__ = lambda _, started=started: answers(started)
+
+                async def answers(started):
+                    yield Event(type=Event.PROGRESS if started else Event.PAGE)
+                    await asyncio.Future()
+
+                events = self.client.watch(self.name)
+                while not stream.called:  # noqa: ASYNC110
+                    await asyncio.sleep(0.01)
+                await events.aclose()
+                await self.client.append(self.name, "stored")
+                call.aclose.assert_awaited()
+
+    async def test_a_watch_without_a_cursor_misses_no_append_though_its_call_is_slow_to_arrive(self):
         stream = Connection.stream
 
         async def slow(*arguments):
@@ -138,7 +167,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
         await self.client.append(f"{self.name}/other", "connected")
         with mock.patch.object(Connection, "stream", slow):
-            async with contextlib.aclosing(self.client.watch(self.name, since="now")) as events:
+            async with contextlib.aclosing(self.client.watch(self.name)) as events:
                 first = asyncio.ensure_future(anext(events))
                 early = self.client.append(self.name, "early")
                 await asyncio.gather(first, early)
@@ -227,13 +256,11 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             self.assertIn(b"before the read", read)
             self.assertNotIn(overtook[-1], read)
 
-            await append("before the watch")
-            async with contextlib.aclosing(self.client.watch(self.name, since="now")) as events:
+            async with contextlib.aclosing(self.client.watch(self.name, since="0s")) as events:
                 watched, overtaker = [(await anext(events)).data], overtook[-1]
                 await other.append(self.name, "end")
                 await until(events, lambda event: watched.append(event.data) or event.data == b"end")
             self.assertIn(overtaker, watched)
-            self.assertNotIn(b"before the watch", watched)
 
     def test_a_nodes_time_lies_between_the_earliest_and_the_latest(self):
         for name, (first_delay, passed, gained, slept) in {

@@ -53,10 +53,13 @@ export type WatchSource =
 export interface WatchOptions extends CallOptions {
   /**
    * A cursor. Without one, the watch misses nothing that anyone writes after its first event, a PROGRESS or SNAPSHOT
-   * that comes at once. Nor does it miss what this client appends after that event has been asked for.
+   * that comes at once. Nor does it miss what this client appends to the streams after this call.
    */
   after?: string;
-  /** For streams, without a cursor: start at "oldest", or at a time as in `read`. */
+  /**
+   * For streams, without a cursor: start at "oldest", or at a time as in `read`.
+   * "now" is refused, since `watch` returns before a node can fix that moment.
+   */
   since?: string;
 }
 
@@ -142,7 +145,7 @@ export class Tideline implements AsyncDisposable {
    * It throws DATA_LOSS if it reaches lost records, until that loss is accepted.
    */
   watch(source: WatchSource, { after, since, signal }: WatchOptions = {}): AsyncGenerator<api.Event, never> {
-    return watch(this.#cluster, { ...source, after, since }, now(), signal);
+    return watch(this.#cluster, { ...source, after, since }, signal);
   }
 
   /** Registers an instance, in place of any of that name, and renews it until the lease ends. */

@@ -20,7 +20,10 @@ const LONGEST_BACKOFF = 10_000;
 const STEADY = 10_000;
 
 export interface ConsumeOptions {
-  /** Where a new group starts: "oldest", which is the default, "now", a time in RFC 3339, or a duration ago like "2h". */
+  /**
+   * Where a new group starts: "oldest", which is the default, a time in RFC 3339, or a duration ago like "2h".
+   * For "now", first make the group with `call("createGroup", ...)`, which returns once that moment is fixed.
+   */
   from?: string;
   /** For a new group: an event that has failed so often is set aside. By default it is retried for ever. */
   parkAfter?: number;

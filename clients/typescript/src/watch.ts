@@ -1,4 +1,5 @@
 import type { Cluster } from "./cluster.js";
+import { invalid } from "./config.js";
 import { Connection, prepare, type Request } from "./connection.js";
 import { hasCode, isTransient, RefusedError, TidelineError } from "./errors.js";
 import type { Event, Registration } from "./generated/tideline.js";
@@ -15,22 +16,42 @@ export function mayResume(error: unknown, begun: boolean): boolean {
   return isTransient(error) || hasCode(error, "DATA_LOSS") || (begun && hasCode(error, "RESOURCE_EXHAUSTED"));
 }
 
-/** A node fixes where a watch without a cursor starts. No append that the client makes meanwhile may overtake that. */
-export async function* watch(
-  cluster: Cluster,
-  request: Request<"watch">,
-  asked: number,
-  signal?: AbortSignal,
-): AsyncGenerator<Event, never> {
+export function watch(cluster: Cluster, request: Request<"watch">, signal?: AbortSignal): AsyncGenerator<Event, never> {
   const { stream, streams, after, since } = request;
-  const events = follow(cluster, request, asked, signal);
+  if (!after && /^\s*now\s*$/i.test(since ?? "")) {
+    throw invalid(
+      `a watch can't start since "now", since this call returns before a node can fix that moment: ` +
+        `leave out since, and await the first event, or use "0s" to start just before this call`,
+    );
+  }
   const isFixed = after || since === "oldest" || since?.includes(":"); // Only a time of day has a colon.
-  if (isFixed || (stream ?? streams) === undefined) return yield* events;
+  if (isFixed || (stream ?? streams) === undefined) return follow(cluster, request, now(), signal);
+  const started = startAtOnce(cluster, request, signal);
+  void started.next();
+  return started;
+}
+
+/**
+ * Has a node fix where a watch starts, and keeps back the client's appends to its streams until then.
+ * `watch` runs it up to its first yield, which is no event. So it starts, and can be closed, before any is asked for.
+ */
+async function* startAtOnce(cluster: Cluster, request: Request<"watch">, signal?: AbortSignal): AsyncGenerator<Event, never> {
+  const { stream, streams } = request;
   const release = cluster.producer.hold((name) => (streams === undefined ? name === stream : name.startsWith(streams)));
+  const wanted = new AbortController();
+  const unhook = onAbort([signal], (why) => wanted.abort(why));
+  const events = follow(cluster, request, now(), wanted.signal);
+  const first = events.next();
+  first.then(release, release);
   try {
-    yield (await events.next().finally(release)).value;
+    yield undefined as never;
+    const { value } = await first;
+    signal?.throwIfAborted();
+    yield value;
     return yield* events;
   } finally {
+    unhook();
+    wanted.abort();
     await events.return(undefined as never);
   }
 }

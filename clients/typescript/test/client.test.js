@@ -96,10 +96,44 @@ test("a put and a waiter get past a loss that a get reports", async (t) => {
   assert.deepEqual(Object.values(refusals).flat(), []);
 });
 
-test("a watch since now misses no append that follows it", async () => {
+test("a watch since now is refused", () => {
+  for (const since of ["now", " Now "]) {
+    assert.throws(() => client.watch({ stream: unique() }, { since }), refused("INVALID_ARGUMENT"));
+  }
+});
+
+test("a watch misses no append that is made before its first event is asked for", async () => {
+  for (let i = 0; i < 50; i++) {
+    const streams = unique();
+    const events = client.watch({ streams });
+    await client.append(`${streams}/s`, "early");
+    await events.next();
+    await client.append(`${streams}/s`, "late");
+    assert.equal((await until(events, ({ type }) => type === "APPENDED")).data.toString(), "early");
+  }
+});
+
+test("a watch that is closed unread holds no append and keeps no call", async (t) => {
+  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  for (const type of ["PAGE", "PROGRESS"]) {
+    const [stream, signals] = [unique(), []];
+    t.mock.method(Connection.prototype, "stream", async function* (call, _, signal) {
+      if (call.body.includes(stream)) signals.push(signal);
+      yield { type };
+      await setTimeout(600_000, undefined, { signal });
+    });
+    const events = client.watch({ stream });
+    while (signals.length === 0) await setTimeout(10);
+    await events.return();
+    await client.append(stream, "stored");
+    assert.ok(signals[0].aborted);
+  }
+});
+
+test("a watch without a cursor misses no append that follows it", async () => {
   for (let i = 0; i < 50; i++) {
     const stream = unique();
-    const events = client.watch({ stream }, { since: "now" });
+    const events = client.watch({ stream }, { since: i % 2 ? "0s" : "" });
     const first = until(events, ({ type }) => type === "APPENDED");
     await client.append(stream, "early");
     while (!(await Promise.race([first, setTimeout(100)]))) await client.append(stream, "late");
@@ -108,7 +142,7 @@ test("a watch since now misses no append that follows it", async () => {
   }
 });
 
-test("a watch since now misses no append, though its call is slow to arrive", async (t) => {
+test("a watch without a cursor misses no append, though its call is slow to arrive", async (t) => {
   const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
   const [{ stream }, name] = [Connection.prototype, unique()];
   await client.append(unique(), "connected");
@@ -117,7 +151,7 @@ test("a watch since now misses no append, though its call is slow to arrive", as
     await setTimeout(50);
     yield* stream.apply(this, rest);
   });
-  const events = client.watch({ stream: name }, { since: "now" });
+  const events = client.watch({ stream: name });
   const first = events.next();
   const early = client.append(name, "early");
   await Promise.all([first, early]);
@@ -202,14 +236,13 @@ test("now is the time of the call, though that is slow to arrive", async (t) => 
   const read = texts(await client.read(stream, { until: "now" }));
   assert.deepEqual([read.includes("before the read"), read.includes(overtook.at(-1))], [true, false]);
 
-  await append("before the watch");
-  const events = client.watch({ stream }, { since: "now" });
+  const events = client.watch({ stream }, { since: "0s" });
   const watched = [String((await events.next()).value.data)];
   const overtaker = overtook.at(-1);
   await other.append(stream, "end");
   await until(events, ({ data }) => (watched.push(String(data)), String(data) === "end"));
   await events.return();
-  assert.deepEqual([watched.includes("before the watch"), watched.includes(overtaker)], [false, true]);
+  assert.ok(watched.includes(overtaker));
 });
 
 test("a resync whose async handler fails is not acknowledged", async (t) => {

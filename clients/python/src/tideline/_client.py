@@ -159,11 +159,12 @@ class Tideline:
         """Follows one stream or service, or the `streams`, services (`prefix`) or `values` under a prefix.
 
         It starts `after` a cursor. Without one, it misses nothing that anyone writes after its first event, a PROGRESS
-        or SNAPSHOT that comes at once. Nor does it miss what this client appends while that event is awaited.
+        or SNAPSHOT that comes at once. Nor does it miss what this client appends to the streams after this call.
 
         Events come in order within each stream, service or key, once each, and with no gap but after a RESYNC.
         Once it has begun it outlasts any outage. It raises DATA_LOSS at lost records, until that loss is accepted.
-        A PROGRESS comes every 2 s, with a newer cursor. Streams can also start `since` "oldest", or a time.
+        A PROGRESS comes every 2 s, with a newer cursor. Streams can also start `since` "oldest", or a time as in `read`.
+        "now" is refused, since this call returns before a node can fix that moment.
         """
         if [stream, streams, service, prefix, values].count(None) != 4:
             raise TypeError("give one of stream, streams, service, prefix and values")
@@ -289,7 +290,8 @@ class Tideline:
 
         Args:
             streams: The prefix of the streams' names. The group is created if need be.
-            start: For a new group: "oldest", "now", a time in RFC 3339, or a duration ago such as "2h".
+            start: For a new group: "oldest", a time in RFC 3339, or a duration ago such as "2h". For "now",
+                first make the group with `call("CreateGroup", ...)`, which returns once that moment is fixed.
             park_after: For a new group: an event that has failed so often is set aside. With 0 none ever is.
             ttl: How long this member's streams wait for it if it dies.
             concurrency: How many streams are handled side by side, up to 1,000.

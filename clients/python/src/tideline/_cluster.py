@@ -86,7 +86,7 @@ class Cluster:
         self._clock: NodeClock | None = None
         self._changed = asyncio.Event()
         self._connections: set[Connection] = set()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[Any]] = set()
         self._farewells: set[asyncio.Task[None]] = set()
         self._closings: set[asyncio.Task[None]] = set()
         _open[self] = os.getpid()
@@ -106,7 +106,7 @@ class Cluster:
         if sending.cancelling():  # Not `cancelled`, which it also is if gRPC raises that for a call that has ended.
             self._halt(sending)
 
-    def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """Starts a task that ends with the client."""
         return _track(work, self._tasks)
 
@@ -179,7 +179,7 @@ class Cluster:
         request.waited_ms = ms_since(asked)
         if self._clock:
             request.asked_unix_ms = self._clock.earliest(asked)
-            if not isinstance(request, ConsumeRequest):  # A group's "now" is the moment of its creation.
+            if not isinstance(request, ConsumeRequest):  # A member has no "now" and no end.
                 request.asked_by_unix_ms = self._clock.latest(asked)
 
     async def _sweep(self) -> None:
@@ -321,7 +321,7 @@ class Cluster:
             raise
 
 
-def _track(work: Coroutine[Any, Any, None], tasks: set[asyncio.Task[None]]) -> asyncio.Task[None]:
+def _track(work: Coroutine[Any, Any, T], tasks: set[asyncio.Task[Any]]) -> asyncio.Task[T]:
     task = asyncio.create_task(work)
     tasks.add(task)
     task.add_done_callback(tasks.remove)

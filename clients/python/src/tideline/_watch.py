@@ -2,13 +2,14 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import AsyncGenerator, Callable, Coroutine, Sequence
-from typing import Any, TypeVar
+from collections.abc import AsyncGenerator, Callable, Sequence
+from typing import TypeVar
 
 from . import tideline_pb2 as api
-from ._cluster import Cluster
+from ._cluster import Cluster, closed_error, halted_error
 from ._connection import Connection, SilenceError
-from ._errors import RefusedError, TidelineError, may_resume
+from ._errors import RefusedError, TidelineError, invalid, may_resume
+from ._producer import Hold
 from ._staleness import Freshness, WatchedList
 from ._waiting import pause
 from .tideline_pb2 import Event
@@ -22,54 +23,54 @@ T = TypeVar("T")
 
 
 def watch(cluster: Cluster, request: api.WatchRequest) -> AsyncGenerator[Event]:
-    """A node fixes where a watch without a cursor starts. No append that the client makes meanwhile may pass that."""
+    if request.since.strip().lower() == "now" and not request.after:
+        raise invalid(
+            'a watch can\'t start since "now", since this call returns before a node can fix that moment:'
+            ' leave out since, and await the first event, or use "0s" to start just before this call'
+        )
+    events = _follow(cluster, request, time.monotonic())
+    is_fixed = request.after or request.since == "oldest" or ":" in request.since  # Only a time of day has a colon.
+    if is_fixed or request.WhichOneof("source") not in ("stream", "streams"):
+        return events
 
     def covers(stream: str) -> bool:
         return stream.startswith(request.streams) if request.HasField("streams") else stream == request.stream
 
-    events = _follow(cluster, request, time.monotonic())
-    is_fixed = request.after or request.since == "oldest" or ":" in request.since  # Only a time of day has a colon.
-    if request.WhichOneof("source") in ("stream", "streams") and not is_fixed:
-        return _FromNow(events, lambda: cluster.producer.hold(covers))
-    return events
+    started = _start_at_once(cluster, events, covers)
+    with contextlib.suppress(StopIteration):
+        started.asend(None).send(None)
+    return started
 
 
-_Hold = Callable[[], contextlib.AbstractContextManager[None]]
+async def _start_at_once(cluster: Cluster, events: AsyncGenerator[Event], covers: Hold) -> AsyncGenerator[Event]:
+    """Has a node fix where a watch starts, and keeps back the client's appends to its streams until then.
 
+    `watch` runs it up to its first yield, which is no event. So it starts, and can be closed, before any is asked for.
+    """
 
-class _FromNow(AsyncGenerator[Event]):
-    """Holds from when its first event is asked for. A generator's body would run only once a new task does."""
+    async def fetch() -> Event | TidelineError:
+        try:
+            return await anext(events)
+        except TidelineError as error:
+            return error
 
-    def __init__(self, events: AsyncGenerator[Event], hold: _Hold) -> None:
-        self._events = _hold_until_first(events, hold)
-        self._hold: _Hold | None = hold
-
-    def __anext__(self) -> Coroutine[Any, Any, Event]:
-        return self.asend(None)
-
-    def asend(self, value: None) -> Coroutine[Any, Any, Event]:
-        if self._hold:
-            # A new task has run by the second turn, unless it was cancelled.
-            early, loop = contextlib.ExitStack(), asyncio.get_running_loop()
-            early.enter_context(self._hold())
-            loop.call_soon(loop.call_soon, early.close)
-            self._hold = None
-        return self._events.asend(value)
-
-    def athrow(self, *error: Any) -> Coroutine[Any, Any, Event]:
-        return self._events.athrow(*error)
-
-    def aclose(self) -> Coroutine[Any, Any, None]:
-        return self._events.aclose()
-
-
-async def _hold_until_first(events: AsyncGenerator[Event], hold: _Hold) -> AsyncGenerator[Event]:
-    async with contextlib.aclosing(events):
-        with hold():
-            first = await anext(events)
+    holding = contextlib.ExitStack()
+    holding.enter_context(cluster.producer.hold(covers))
+    fetching = cluster.spawn(fetch())
+    fetching.add_done_callback(lambda _: holding.close())
+    try:
+        yield Event()
+        await asyncio.wait([fetching])
+        if fetching.cancelled():
+            raise closed_error() if cluster.closed else halted_error()
+        if isinstance(first := fetching.result(), TidelineError):
+            raise first
         yield first
         async for event in events:
             yield event
+    finally:
+        if not fetching.cancel():  # Otherwise its cancellation ends the call.
+            await events.aclose()
 
 
 async def _follow(
