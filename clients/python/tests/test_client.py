@@ -410,6 +410,65 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await self.drain(False)
         self.assertTrue((await self.stored()).draining)
 
+    async def manage(self, method, request, response=api.WriteResponse):
+        """Repeats a call whose answer is lost, which a slow machine alone can cause."""
+        while True:
+            with contextlib.suppress(UnknownOutcomeError):
+                return await self.client.call(method, request, response)
+
+    async def test_a_call_that_names_nothing_replaces_what_it_finds(self):
+        name, fence = self.name, api.FencingToken(lock="l", token=2)
+        for text in b"old", b"new":
+            await self.manage("Put", api.PutRequest(key=name, value=text, fence=fence))
+        self.assertEqual((await self.client.get(name)).value, b"new")
+        for condition in {"revision": 1}, {"fence": api.FencingToken(lock="l", token=1)}:
+            with self.assertRaises(ConflictError):
+                await self.manage("Delete", api.DeleteRequest(key=name, **condition))
+        await self.manage("RemoveFence", api.FenceRequest(cursor_name=name, fence=fence))
+        await self.manage("Delete", api.DeleteRequest(key=name, fence=api.FencingToken(lock="l", token=1)))
+        self.assertIsNone(await self.client.get(name))
+
+        old, registration = await self.client.register(name, "a", ttl=600), {"service": name, "instance": "a"}
+        request = api.RegisterRequest(registration={**registration, "ttl_ms": 600_000}, idempotency_key="k")
+        first, repeat = [await self.manage("Register", request, api.RegisterResponse) for _ in range(2)]
+        self.assertTrue(old.incarnation < first.incarnation == repeat.incarnation)
+        with contextlib.suppress(RefusedError):  # A repeat finds it gone.
+            await self.manage("EvictInstance", api.EvictInstanceRequest(**registration))
+        self.assertFalse((await self.client.discover(name)).instances)
+
+        for rate in 10**8, 10**9:
+            await self.manage("SetNamespace", api.SetNamespaceRequest(prefix=name, rate=rate), api.NamespaceChanged)
+        early, late = [(await self.client.append(name, "x")).cursor for _ in range(2)]
+        for cursor in early, late:
+            await self.manage("SaveCursor", api.SaveCursorRequest(name=f"{name}/c", cursor=cursor))
+        with contextlib.suppress(RefusedError):
+            await self.manage("SaveCursor", api.SaveCursorRequest(name=f"{name}/c", cursor=early))
+        self.assertEqual((await self.client.get(f"{name}/c")).value.decode(), late)
+
+    async def test_a_group_is_made_from_now_and_all_its_parked_events_are_discarded(self):
+        group, request = api.Group(group=self.name, streams=self.name), api.ParkedRequest(group=self.name)
+        await self.client.append(f"{self.name}/before", "x")
+        await self.assert_refused("INVALID_ARGUMENT", self.client.consume(self.name, self.name, print, start="now"))
+        with contextlib.suppress(RefusedError):  # A repeat finds it made.
+            making = api.Group(group=self.name, streams=self.name, park_after=1, **{"from": "now"})
+            await self.manage("CreateGroup", making, api.GroupChanged)
+        streams = [f"{self.name}/{i}" for i in range(3)]
+        await asyncio.gather(*(self.client.append(stream, "bad") for stream in streams))
+
+        async def parked():
+            return sorted(one.stream for one in (await self.manage("Parked", request, api.ParkedResponse)).events)
+
+        with self.assertLogs("tideline"):
+            failing = mock.AsyncMock(side_effect=ValueError)
+            member = asyncio.create_task(self.client.consume(group.group, group.streams, failing))
+            async with asyncio.timeout(120):
+                while await parked() != streams:  # noqa: ASYNC110 (only the cluster can tell)
+                    await asyncio.sleep(0.05)
+            member.cancel()
+            await asyncio.wait([member])
+        await self.manage("DiscardParked", request, api.ParkedResponse)
+        self.assertFalse(await parked())
+
     async def test_a_renewal_names_the_last_update(self):
         answers, named = Connection.answers, asyncio.Queue()
 

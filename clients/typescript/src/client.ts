@@ -1,3 +1,4 @@
+import { call } from "./calls.js";
 import { type CallOptions, Cluster } from "./cluster.js";
 import { type ClientOptions, configure } from "./config.js";
 import type { Request, Response } from "./connection.js";
@@ -66,8 +67,6 @@ export interface WatchOptions extends CallOptions {
 /** The calls with one request and one answer. */
 type Unary = { [M in keyof Methods]: Methods[M]["responseStream"] extends false ? M : never }[keyof Methods];
 type Methods = api.TidelineDefinition["methods"];
-
-const READS = /^(read|get|list|load|discover|groups$|parked$|namespaces$|status$|mark$)/;
 
 function bytes(payload: Payload): Buffer {
   if (typeof payload !== "string" && !(payload instanceof Uint8Array)) {
@@ -225,9 +224,11 @@ export class Tideline implements AsyncDisposable {
   /**
    * Makes any call of `api/tideline.proto` that has one answer, such as those that manage groups and fences.
    * Only reads are repeated. A write whose answer is lost throws UnknownOutcomeError.
+   * A write that has no condition replaces or deletes what it finds, and never what is written after it has ended.
+   * But `saveCursor` then only moves a cursor forwards, and may do so late.
    */
   call<M extends Unary>(method: M, request: Request<M>, options: CallOptions = {}): Promise<Response<M>> {
-    return this.#cluster.call(method, request, { ...options, inDoubt: READS.test(method) ? undefined : "fail" });
+    return call(this.#cluster, method, request as Record<string, unknown>, options) as Promise<Response<M>>;
   }
 
   /** Waits for the outcomes of appends, has members leave, and ends all else. Leases and locks expire after their TTL. */

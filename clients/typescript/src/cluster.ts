@@ -149,7 +149,7 @@ export class Cluster {
       connection.name ||= message.node;
       if (message.cluster) this.config.metadata.set("tideline-cluster", message.cluster); // No other will serve it now.
       this.producer.receive(message);
-      if (message.cutOff) leave("is cut off from the cluster, or from a shard");
+      if (message.cutOff && !message.stillServes) leave("is cut off from the cluster, or from a shard");
       else if (!this.node) this.#move(connection, undefined);
     };
     const pipeline = connection.pipeline().on("data", receive);

@@ -35,7 +35,11 @@ export function watch(cluster: Cluster, request: Request<"watch">, signal?: Abor
  * Has a node fix where a watch starts, and keeps back the client's appends to its streams until then.
  * `watch` runs it up to its first yield, which is no event. So it starts, and can be closed, before any is asked for.
  */
-async function* startAtOnce(cluster: Cluster, request: Request<"watch">, signal?: AbortSignal): AsyncGenerator<Event, never> {
+async function* startAtOnce(
+  cluster: Cluster,
+  request: Request<"watch">,
+  signal?: AbortSignal,
+): AsyncGenerator<Event, never> {
   const { stream, streams } = request;
   const release = cluster.producer.hold((name) => (streams === undefined ? name === stream : name.startsWith(streams)));
   const wanted = new AbortController();

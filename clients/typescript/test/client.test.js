@@ -422,6 +422,57 @@ test("an update takes its arguments at the call, and is stored beside an operato
   assert.equal((await stored(service)).draining, true);
 });
 
+/** Repeats a call whose answer is lost, which a slow machine alone can cause. */
+function manage(method, request) {
+  return client
+    .call(method, request)
+    .catch((e) => (e.code === "UNKNOWN" ? manage(method, request) : Promise.reject(e)));
+}
+
+const unlessRefused = (error) => assert.match(error.name, /RefusedError|ConflictError/);
+
+test("a call that names nothing replaces what it finds", async () => {
+  const [name, fence, stale] = [unique(), { lock: "l", token: 2n }, { lock: "l", token: 1n }];
+  for (const text of ["old", "new"]) await manage("put", { key: name, value: Buffer.from(text), fence });
+  assert.equal((await client.get(name)).value.toString(), "new");
+  for (const condition of [{ revision: 1n }, { fence: stale }]) {
+    await assert.rejects(manage("delete", { key: name, ...condition }), ConflictError);
+  }
+  await manage("removeFence", { cursorName: name, fence });
+  await manage("delete", { key: name, fence: stale });
+  assert.equal(await client.get(name), undefined);
+
+  const old = await client.register(name, "a", { ttlMs: 600_000 });
+  const request = { registration: { service: name, instance: "a", ttlMs: 600_000 }, idempotencyKey: "k" };
+  const [first, repeat] = [await manage("register", request), await manage("register", request)];
+  assert.ok(old.incarnation < first.incarnation && first.incarnation === repeat.incarnation);
+  await manage("evictInstance", { service: name, instance: "a" }).catch(unlessRefused); // A repeat finds it gone.
+  assert.equal(await stored(name), undefined);
+
+  for (const rate of [10n ** 8n, 10n ** 9n]) await manage("setNamespace", { prefix: name, rate });
+  const [early, late] = [await client.append(name, "x"), await client.append(name, "x")];
+  for (const { cursor } of [early, late]) await manage("saveCursor", { name: `${name}/c`, cursor });
+  await manage("saveCursor", { name: `${name}/c`, cursor: early.cursor }).catch(unlessRefused);
+  assert.equal((await client.get(`${name}/c`)).value.toString(), late.cursor);
+});
+
+test("a group is made from now, and all its parked events are discarded", { timeout: 120_000 }, async () => {
+  const [group, stop] = [unique(), new AbortController()];
+  await client.append(`${group}/before`, "x");
+  await assert.rejects(client.consume(group, group, assert.fail, { from: "now" }), refused("INVALID_ARGUMENT"));
+  // A repeat finds it made.
+  await manage("createGroup", { group, streams: group, parkAfter: 1, from: "now" }).catch(unlessRefused);
+  const streams = [0, 1, 2].map((i) => `${group}/${i}`);
+  await Promise.all(streams.map((stream) => client.append(stream, "bad")));
+  const parked = async () => (await manage("parked", { group })).events.map(({ stream }) => stream).sort();
+  const member = client.consume(group, group, () => assert.fail(), { signal: stop.signal });
+  while (String(await parked()) !== String(streams)) await setTimeout(50);
+  stop.abort();
+  await member;
+  await manage("discardParked", { group });
+  assert.deepEqual(await parked(), []);
+});
+
 test("a renewal names the last update", async (t) => {
   const inner = (name) => import(new URL(name, import.meta.resolve("@harborline/tideline")));
   const [{ Connection }, { RenewManyRequest }] = await Promise.all([

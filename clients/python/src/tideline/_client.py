@@ -1,6 +1,5 @@
 import asyncio
 import os
-import re
 from collections.abc import AsyncGenerator, Awaitable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
 from time import monotonic
@@ -8,7 +7,7 @@ from typing import Self, TypeVar
 
 from google.protobuf.message import Message
 
-from . import _group, _lock, _values, _watch
+from . import _calls, _group, _lock, _values, _watch
 from . import tideline_pb2 as api
 from ._cluster import Cluster, InDoubt, closed_error, halted_error
 from ._config import configure
@@ -19,7 +18,6 @@ from ._numbers import ms, ttl_ms, whole
 from ._staleness import WatchedList
 
 Response = TypeVar("Response", bound=Message)
-_READS = re.compile("Read|Get|List|Load|Discover|Groups$|Parked$|Namespaces$|Status$|Mark$")
 
 
 def _bytes(payload: str | bytes) -> bytes:
@@ -163,7 +161,7 @@ class Tideline:
 
         Events come in order within each stream, service or key, once each, and with no gap but after a RESYNC.
         Once it has begun it outlasts any outage. It raises DATA_LOSS at lost records, until that loss is accepted.
-        A PROGRESS comes every 2 s, with a newer cursor. Streams can also start `since` "oldest", or a time as in `read`.
+        A PROGRESS comes every 2 s, with a newer cursor. Streams can also start `since` "oldest", or a time.
         "now" is refused, since this call returns before a node can fix that moment.
         """
         if [stream, streams, service, prefix, values].count(None) != 4:
@@ -311,11 +309,14 @@ class Tideline:
         """Makes any call of api/tideline.proto that has one answer, such as those that manage groups and fences.
 
         Only reads are repeated. A write whose answer is lost raises UnknownOutcomeError.
+        A write that has no condition replaces or deletes what it finds, and never what is written after it has ended.
+        But SaveCursor then only moves a cursor forwards, and may do so late.
         """
         found = SERVICE.methods_by_name[method]
         if found.server_streaming or (found.input_type, found.output_type) != (request.DESCRIPTOR, response.DESCRIPTOR):
             raise TypeError(f"{method} is no call from one {type(request).__name__} to one {response.__name__}")
-        return await self._cluster.call(method, request, response, None if _READS.match(method) else "fail")
+        answer: Response = await _calls.call(self._cluster, method, request, self._cluster.deadline())
+        return answer
 
     async def close(self) -> None:
         """Waits for the outcomes of appends, has members leave, and ends all else. Leases expire after their TTL."""

@@ -256,7 +256,7 @@ class Cluster:
             if message.cluster:
                 self.config.metadata["tideline-cluster"] = message.cluster  # No other will serve it now.
             self.producer.receive(message)
-            if message.cut_off:
+            if message.cut_off and not message.still_serves:
                 raise TidelineError("UNAVAILABLE", f"{node.addr} is cut off from the cluster, or from a shard")
             if not self.node:
                 self._move(node, None)
