@@ -26,6 +26,16 @@ So the loss of one machine stopped the main job, which no test had seen: ours al
 
 The bucket had a milder form of the second fault, by reading: its library's 30 s were split among the addresses, so each new connection lost 10 to 15 s to a dead one, of a request's 15 s.
 
+## The packages
+
+The TypeScript and Python packages had the first fault, with 0.4 to 1.6 s for a dial, and follow the same rule in `names.ts` and `_names.py`. They differ in three ways:
+
+- **Each IP address is one more node to try.** They already move on after 0.4 s of silence, which also passes a frozen node that accepts connections. A group's member and a lease's second connection can then choose their node too.
+- **A name is looked up again only once one of its addresses has failed.** Every call names its cluster, so an address that has passed to another pod fails as well. After a failed look-up the gap is 2 s, since a client may have several names.
+- **Each client has its own table.** Python looks up on a daemon thread: the event loop's own threads may all be busy, and `asyncio.run` waits for them at its end.
+
+Each package's own tests replace the resolver, and "certificate for a name" in `TestPackages` has TLS.
+
 ## Results
 
 The review's own scripts, once each, on three busy cores:

@@ -2,6 +2,8 @@ package test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -20,7 +22,8 @@ func TestAnAcknowledgeIsPassedOnOnlyToAMemberAndWithItsOwnToken(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
 	ctx, first := c.grpc(c.root)
-	others, othersFirst := c.grpc(c.token("other", client.Rights{Admin: everyName}))
+	othersToken := c.token("other", client.Rights{Admin: everyName})
+	others, othersFirst := c.grpc(othersToken)
 	second, err := grpc.NewClient(c.addrs[1], grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(c.trust())))
 	check(t, err)
 	defer second.Close()
@@ -57,6 +60,15 @@ func TestAnAcknowledgeIsPassedOnOnlyToAMemberAndWithItsOwnToken(t *testing.T) {
 			return errOf(api.NewTidelineClient(r.conn).Acknowledge(r.ctx, &api.AcknowledgeRequest{Member: r.member}))
 		}); code != r.want {
 			t.Errorf("%s got %v, want %v", r.member, code, r.want)
+		}
+	}
+	for token, want := range map[string]int{c.root: http.StatusOK, othersToken: http.StatusNotFound} {
+		got := http.StatusServiceUnavailable
+		for got == http.StatusServiceUnavailable {
+			got = c.https(0, token, "/v1/acknowledge", fmt.Sprintf(`{"member": %q}`, pulse.Member)).StatusCode
+		}
+		if got != want {
+			t.Errorf("over HTTP it got %d, want %d", got, want)
 		}
 	}
 }

@@ -9,3 +9,5 @@
 **Cost.** A member over gRPC that joined while its node was down joins again when that returns.
 
 **Test.** `TestAMemberBehindNginxAcknowledgesAtItsOwnNode`, and each package's test of a member that can't acknowledge.
+
+**Since then** deploy/nginx.conf [has been deleted](nginx-keeps-calling-a-frozen-node.md), and its tests run behind HAProxy.

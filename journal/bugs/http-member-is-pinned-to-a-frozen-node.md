@@ -9,3 +9,5 @@
 **Cost.** An acknowledgement takes up to one request for each node, and 1 s more if it tries a frozen one. A `leave` that takes over 1 s is answered with an error.
 
 **Test.** `TestAMemberBehindNginxJoinsAgainAtAnotherNode`.
+
+**Since then** deploy/nginx.conf [has been deleted](nginx-keeps-calling-a-frozen-node.md), and its tests run behind HAProxy.

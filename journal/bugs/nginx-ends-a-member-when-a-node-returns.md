@@ -15,3 +15,5 @@
 **Cost.** Such a member's `Acknowledge` takes one hop more, and needs both nodes.
 
 **Tests.** `TestAMemberBehindNginxOutlastsTheReturnOfAnotherNode` failed before. `TestAnAcknowledgeIsPassedOnOnlyToAMemberAndWithItsOwnToken` has TLS and tokens.
+
+**Since then** deploy/nginx.conf [has been deleted](nginx-keeps-calling-a-frozen-node.md), and its tests run behind HAProxy.

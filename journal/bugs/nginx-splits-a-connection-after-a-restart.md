@@ -13,3 +13,5 @@
 **Cost.** While one node of three is down, a third of a package's tries to connect fail and are made again. With 18 clients through a kill and a rolling restart, no call failed, and the longest append and read together took 1 s. In an independent test, the slowest append and read took 2.1 s for 1.1 s with a node killed (one run each), and 1.7 to 4.6 s for 1.0 to 4.5 s with one cut off (five runs each).
 
 **Test.** `TestBehindNginxAPackagesCallsGoToTheNodeOfItsPipeline`. The tester's script showed the bug in two of three runs before, and in none of four after.
+
+**Since then** deploy/nginx.conf [has been deleted](nginx-keeps-calling-a-frozen-node.md), and its tests run behind HAProxy.

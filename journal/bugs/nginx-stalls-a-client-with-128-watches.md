@@ -7,3 +7,5 @@
 **Fix.** deploy/nginx.conf sets the nodes' limit.
 
 **Test.** `TestTheBalancersCarryAsMuchAsANodeDoes` failed before.
+
+**Since then** deploy/nginx.conf [has been deleted](nginx-keeps-calling-a-frozen-node.md), and its tests run behind HAProxy.

@@ -9,3 +9,5 @@
 **Cost.** Up to 64 KiB of nginx's memory for each gRPC call.
 
 **Test.** `TestTheBalancersCarryAsMuchAsANodeDoes` failed before.
+
+**Since then** deploy/nginx.conf [has been deleted](nginx-keeps-calling-a-frozen-node.md), and its tests run behind HAProxy.

@@ -1,10 +1,12 @@
 # Behind one address, a frozen node cost live holders their locks
 
+**Fixed.** Each package keeps [a standing connection to a second node](../package-renewals.md), so no renewal depends on where a new dial lands.
+
 **How it showed.** An independent test of the clients froze one node at a time behind HAProxy. About 20 of 100 locks of 4 s were lost in each package.
 
 **Cause.** Every try after a renewal's first used a spare connection, which was kept for 5 s even if it had reached the frozen node.
 
-**Fix.** After a failed try, the client's own connection and the spares are tried side by side. A spare that times out is replaced. A try's timeout, and the silence that a node is allowed, grow only after three tries, however few the addresses. A balancer can still send every dial to the frozen node by chance, until its own check fails.
+**A first fix.** After a failed try, the client's own connection and the spares are tried side by side. A spare that times out is replaced. A try's timeout, and the silence that a node is allowed, grow only after three tries, however few the addresses. A balancer can still send every dial to the frozen node by chance, until its own check fails.
 
 **Trials.** Before the change to the silence, four runs lost no lock, and one beside several test suites lost 4. After it, with three runs at once beside a suite on four cores, four lost none, and two lost 25 and 10. With six at once, half broke, and two of four controls lost locks too, 9 and 56.
 
@@ -20,8 +22,6 @@
 
 The process needs a quarter of a core when idle, and got 0.18 and 0.14. A freeze has a third of its clients close their connections and dial at once, which stalls the loop that all their renewals run on. With the shorter stall, each loser had time for only two finished dials, and none was answered while the balancer still used the frozen node. With the longer one, tries timed out for every client, and each failure added dials. The cluster is not the delay: in a run that lost every lock, the shards had moved 130 ms after the freeze. Each holder ended its own lock at its TTL, as it must. Nothing was changed, since the one small idea, the last row, gained nothing. TypeScript was not traced.
 
-**Left.** On busy cores, [5 of 40 later runs](../reviews/the-scripts-at-ac492701.md#locks-behind-haproxy) lost locks, and one of those holders was not starved. It shows too seldom for a test that is expected to fail.
+**What that left.** On busy cores, [5 of 40 later runs](../reviews/the-scripts-at-ac492701.md#locks-behind-haproxy) lost locks, and one of those holders was not starved.
 
-**Cost.** Up to twice the renewals while they fail.
-
-**Test.** `TestPackages`, "awkward node".
+**Test.** `TestPackages`, each package's "twin", sends every new connection to the frozen node. Both failed before. "Awkward node" has a second connection that never answers.

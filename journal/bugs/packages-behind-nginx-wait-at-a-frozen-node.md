@@ -11,3 +11,5 @@
 **Cost.** nginx balances the packages by connection, as HAProxy does. It takes the new file and the new packages together.
 
 **Test.** `TestPackages/others/*/frozen_node_behind_nginx`. The tester's script passes, and so does the suite through nginx.
+
+**Since then** deploy/nginx.conf [has been deleted](nginx-keeps-calling-a-frozen-node.md), and its tests run behind HAProxy.

@@ -1,6 +1,6 @@
 # The packages lost a lock when every answer took over a sixth of its TTL
 
-**Fixed** in TypeScript. Python's fix [did more harm](python-renewals-choke-after-a-stall.md) and was undone, so there it is [open](python-drops-a-slow-renewal.md).
+**Superseded** by [renewing in batches](../package-renewals.md), in both packages. This fix stayed only in TypeScript: in Python it [did more harm](python-renewals-choke-after-a-stall.md).
 
 **How it showed.** Found by reading, and shown on three nodes behind a proxy that delayed both ways. Each client held a lock of 3 s for 20 s:
 

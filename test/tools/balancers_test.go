@@ -37,40 +37,20 @@ func (c cluster) shippedConfig(name string, replacements ...string) string {
 func TestCallersBehindHAProxyOutlastARollingRestart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	addr := c.startHAProxy()
-	c.restartUnderCallers(addr, addr)
+	c.restartUnderCallers(c.startHAProxy())
 }
 
-// startHAProxy returns its address.
+// startHAProxy returns its address, once a node has answered there.
 func (c cluster) startHAProxy() string {
 	addr := ownHost() + ":7400"
 	start(c.t, "haproxy", "-db", "-f", c.shippedConfig("haproxy.cfg", "bind :7400", "bind "+addr, "maxconn 8000", "maxconn 100"))
+	await(c.t, func() string { return attempt(c.t, "curl", "-s", "http://"+addr+"/servingz") }, "serving")
 	return addr
 }
 
-// startNginx returns its addresses.
-func (c cluster) startNginx() (grpcAddr, httpAddr string) {
-	t, host, dir := c.t, ownHost(), c.t.TempDir()
-	config := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off;"
-	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-		config += fmt.Sprintf("%s_temp_path %s;", kind, filepath.Join(dir, kind))
-	}
-	config += "include " + c.shippedConfig("nginx.conf", "listen ", "listen "+host+":") + "; }"
-	check(t, os.WriteFile(filepath.Join(dir, "main.conf"), []byte(config), 0o600))
-	start(t, "nginx", "-e", "stderr", "-p", dir, "-c", "main.conf")
-	return host + ":7401", host + ":7402"
-}
-
-func TestCallersBehindNginxOutlastARollingRestart(t *testing.T) {
+func TestAMemberBehindHAProxyJoinsAgainAtAnotherNode(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
-	c.restartUnderCallers(c.startNginx())
-}
-
-func TestAMemberBehindNginxJoinsAgainAtAnotherNode(t *testing.T) {
-	t.Parallel()
-	_, addr := startCluster(t).startNginx()
-	await(t, func() string { return attempt(t, "curl", "-s", "http://"+addr+"/servingz") }, "serving")
+	addr := startCluster(t).startHAProxy()
 	if first, second := joinOverHTTP(t, addr, "node"), joinOverHTTP(t, addr, "node"); first == second {
 		t.Errorf("both calls reached %s, which may be frozen", first)
 	}
@@ -87,37 +67,35 @@ func joinOverHTTP(t *testing.T, addr, field string) (found string) {
 	return found
 }
 
-func TestAMemberBehindNginxAcknowledgesAtItsOwnNode(t *testing.T) {
+func TestAMemberBehindHAProxyAcknowledgesAtItsOwnNode(t *testing.T) {
 	t.Parallel()
-	grpcAddr, httpAddr := startCluster(t).startNginx()
-	await(t, func() string { return attempt(t, "curl", "-s", "http://"+httpAddr+"/servingz") }, "serving")
-	service := clustertest.StockGRPC(t, grpcAddr)
+	addr := startCluster(t).startHAProxy()
+	service := clustertest.StockGRPC(t, addr)
 	batches, err := service.Consume(t.Context(), &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 120_000})
 	check(t, err)
 	pulse, err := batches.Recv()
 	check(t, err)
-	for range 1100 { // That is more than nginx lets a connection carry by default.
+	for range 1100 { // Some proxies replace a connection after 1,000 calls.
 		_, err := service.Acknowledge(t.Context(), &api.AcknowledgeRequest{Member: pulse.Member})
 		check(t, err)
 	}
 
-	member := joinOverHTTP(t, httpAddr, "member")
-	for range 10 {
-		if answer := run(t, "curl", "-s", "http://"+httpAddr+"/v1/acknowledge", "-d", "{"+member+"}"); !strings.Contains(answer, "valid_ms") {
+	member := joinOverHTTP(t, addr, "member")
+	for range 10 { // Each has a connection of its own, so most reach another node.
+		if answer := run(t, "curl", "-s", "http://"+addr+"/v1/acknowledge", "-d", "{"+member+"}"); !strings.Contains(answer, "valid_ms") {
 			t.Fatalf("the answer to {%s} was %s", member, answer)
 		}
 	}
 }
 
-func TestAMemberBehindNginxOutlastsTheReturnOfAnotherNode(t *testing.T) {
+func TestAMemberBehindHAProxyOutlastsTheReturnOfAnotherNode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	grpcAddr, httpAddr := c.startNginx()
-	await(t, func() string { return attempt(t, "curl", "-s", "http://"+httpAddr+"/servingz") }, "serving")
+	addr := c.startHAProxy()
 	check(t, c.Node(0).Stop(t.Context()))
 	members := map[string]api.TidelineClient{}
-	for range 30 { // nginx would have sent about a third of them to the stopped node.
-		service := clustertest.StockGRPC(t, grpcAddr)
+	for range 30 { // A third of them have the stopped node's turn.
+		service := clustertest.StockGRPC(t, addr)
 		batches, err := service.Consume(t.Context(), &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 120_000})
 		check(t, err)
 		pulse, err := batches.Recv()
@@ -159,11 +137,10 @@ func expectLongPipeline(t *testing.T, addr string) {
 }
 
 // restartUnderCallers restarts each node in turn, while a gRPC pipeline appends and a browser's EventSource watches.
-func (c cluster) restartUnderCallers(grpcAddr, httpAddr string) {
+func (c cluster) restartUnderCallers(addr string) {
 	t := c.t
-	await(t, func() string { return attempt(t, "curl", "-s", "http://"+httpAddr+"/servingz") }, "serving")
-	expectLongPipeline(t, grpcAddr)
-	page := openTab(t, "http://"+httpAddr+"/")
+	expectLongPipeline(t, addr)
+	page := openTab(t, "http://"+addr+"/")
 	page.eval(`(() => { window.seen = {state: "waiting", count: 0};
 		new EventSource("/v1/watch?stream=orders").onmessage = m => {
 			const e = JSON.parse(m.data);
@@ -175,7 +152,7 @@ func (c cluster) restartUnderCallers(grpcAddr, httpAddr string) {
 
 	described, err := c.client.Cluster(t.Context())
 	check(t, err)
-	producer := grpcclient.New(grpcclient.Config{Addrs: []string{grpcAddr}, Timeout: 20 * time.Second, Cluster: described})
+	producer := grpcclient.New(grpcclient.Config{Addrs: []string{addr}, Timeout: 20 * time.Second, Cluster: described})
 	defer producer.Close()
 	var appends sync.WaitGroup
 	count, restarted := 0, make(chan struct{})

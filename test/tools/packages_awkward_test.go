@@ -57,6 +57,10 @@ func (n *awkwardNode) Watch(_ *api.WatchRequest, call api.Tideline_WatchServer) 
 	return status.Error(codes.DataLoss, "lost")
 }
 
+func (n *awkwardNode) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.Outcomes, error) {
+	return serveRenewMany(ctx, r, n.Renew)
+}
+
 func (n *awkwardNode) RenewPipeline(call api.Tideline_RenewPipelineServer) error {
 	return serveRenewals(call, "", n.Renew)
 }

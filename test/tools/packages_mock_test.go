@@ -41,20 +41,38 @@ func (n *uselessNode) Register(context.Context, *api.RegisterRequest) (*api.Regi
 	return &api.RegisterResponse{Incarnation: 1}, nil
 }
 
-// serveRenewals serves a call of RenewPipeline that has one message, as the packages send it. It gives the node's name, and
-// then each lease the outcome that renew returns.
-func serveRenewals(call api.Tideline_RenewPipelineServer, node string, renew func(context.Context, *api.LeaseRequest) (*api.RenewResponse, error)) error {
+// A renewer decides one lease's outcome.
+type renewer func(context.Context, *api.LeaseRequest) (*api.RenewResponse, error)
+
+// start renews each lease of a batch by itself, within the batch's timeout.
+func (renew renewer) start(ctx context.Context, r *api.RenewManyRequest) <-chan *api.Outcome {
+	outcomes := make(chan *api.Outcome, len(r.Leases))
+	for i, lease := range r.Leases {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, time.Duration(r.TimeoutMs)*time.Millisecond)
+			defer cancel()
+			_, err := renew(ctx, lease)
+			outcomes <- &api.Outcome{Index: uint64(i), Code: uint32(status.Code(err))}
+		}()
+	}
+	return outcomes
+}
+
+func serveRenewMany(ctx context.Context, r *api.RenewManyRequest, renew renewer) (*api.Outcomes, error) {
+	all, outcomes := new(api.Outcomes), renew.start(ctx, r)
+	for range r.Leases {
+		all.Outcomes = append(all.Outcomes, <-outcomes)
+	}
+	return all, nil
+}
+
+// serveRenewals serves a call of RenewPipeline that has one message, as the packages send it.
+func serveRenewals(call api.Tideline_RenewPipelineServer, node string, renew renewer) error {
 	r, err := call.Recv()
 	if err != nil {
 		return err
 	}
-	outcomes := make(chan *api.Outcome, len(r.Leases))
-	for i, lease := range r.Leases {
-		go func() {
-			_, err := renew(call.Context(), lease)
-			outcomes <- &api.Outcome{Index: uint64(i), Code: uint32(status.Code(err))}
-		}()
-	}
+	outcomes := renew.start(call.Context(), r)
 	err = call.Send(&api.Outcomes{Node: node})
 	for left := len(r.Leases); left > 0 && err == nil; {
 		message := &api.Outcomes{Outcomes: []*api.Outcome{<-outcomes}}
@@ -67,15 +85,27 @@ func serveRenewals(call api.Tideline_RenewPipelineServer, node string, renew fun
 	return err
 }
 
-func (n *uselessNode) RenewPipeline(call api.Tideline_RenewPipelineServer) error {
-	return serveRenewals(call, "", n.Renew)
+func (n *uselessNode) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.Outcomes, error) {
+	n.noteDeadline(ctx)
+	return serveRenewMany(ctx, r, n.Renew)
 }
 
-func (n *uselessNode) Renew(ctx context.Context, _ *api.LeaseRequest) (*api.RenewResponse, error) {
+func (n *uselessNode) RenewPipeline(call api.Tideline_RenewPipelineServer) error {
+	return serveRenewals(call, "", func(ctx context.Context, r *api.LeaseRequest) (*api.RenewResponse, error) {
+		n.noteDeadline(call.Context())
+		return n.Renew(ctx, r)
+	})
+}
+
+// noteDeadline takes the context of a call that renews.
+func (n *uselessNode) noteDeadline(ctx context.Context) {
 	const halfTTL, rounding = 1500 * time.Millisecond, 100 * time.Millisecond
 	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > halfTTL+rounding {
 		n.overlong.Store(true)
 	}
+}
+
+func (n *uselessNode) Renew(ctx context.Context, _ *api.LeaseRequest) (*api.RenewResponse, error) {
 	if n.visitors.Load() > 0 {
 		code := []codes.Code{codes.Canceled, codes.DeadlineExceeded, codes.ResourceExhausted}[n.refusals.Add(1)%3]
 		if code == codes.DeadlineExceeded {

@@ -29,6 +29,10 @@ type slowNode struct {
 	hasRefused atomic.Bool
 }
 
+func (n *slowNode) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.Outcomes, error) {
+	return serveRenewMany(ctx, r, n.Renew)
+}
+
 func (n *slowNode) RenewPipeline(call api.Tideline_RenewPipelineServer) error {
 	return serveRenewals(call, "", n.Renew)
 }
@@ -137,6 +141,12 @@ func (p *peak) add(n int) int {
 	return p.most
 }
 
+func (n *deafNode) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.Outcomes, error) {
+	n.calls.add(1)
+	defer n.calls.add(-1)
+	return serveRenewMany(ctx, r, n.renew)
+}
+
 func (n *deafNode) RenewPipeline(call api.Tideline_RenewPipelineServer) error {
 	n.calls.add(1)
 	defer n.calls.add(-1)
@@ -189,7 +199,7 @@ func checkRenewalsBesideADeadShard(t *testing.T, l language, dir string) {
 type balancedNodes struct {
 	uselessNode
 	mu sync.Mutex
-	// nodes and asked have each connection's node and its number of calls that renew, by the caller's address.
+	// nodes and asked have each connection's node and its number of calls of RenewPipeline, by the caller's address.
 	nodes map[string]string
 	asked map[string]int
 	// own is the node of the last AppendPipeline.
@@ -219,6 +229,14 @@ func (n *balancedNodes) AppendPipeline(call api.Tideline_AppendPipelineServer) e
 		}
 	}
 	return nil
+}
+
+func (n *balancedNodes) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.Outcomes, error) {
+	if _, frozen := n.nodeOf(ctx); frozen {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return serveRenewMany(ctx, r, n.Renew)
 }
 
 func (n *balancedNodes) RenewPipeline(call api.Tideline_RenewPipelineServer) error {

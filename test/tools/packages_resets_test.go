@@ -18,7 +18,7 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-// resetTogether gives each call an empty message. Once it has several, it resets them all in one packet, as nginx does when their node dies.
+// resetTogether gives each call an empty message. Once it has several, it resets them all in one packet, as a proxy may when their node dies.
 func resetTogether(conn net.Conn, rounds *atomic.Int64) {
 	defer conn.Close()
 	var headers bytes.Buffer

@@ -470,17 +470,16 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertFalse(await parked())
 
     async def test_a_renewal_names_the_last_update(self):
-        answers, named = Connection.answers, asyncio.Queue()
+        unary, named = Connection.unary, asyncio.Queue()
 
-        def noting(node, method, request, *rest):
-            if method == "RenewPipeline":
-                for renewal in request.leases:
-                    named.put_nowait(renewal.revision)
-            return answers(node, method, request, *rest)
+        async def noting(node, method, request, *rest):
+            if method == "RenewMany":
+                named.put_nowait(request.leases[0].revision)
+            return await unary(node, method, request, *rest)
 
         lease = await self.client.register(self.name, "a", ttl=3, linger=600)
         await update(lease, draining=True)
-        with mock.patch.object(Connection, "answers", noting):
+        with mock.patch.object(Connection, "unary", noting):
             self.assertGreater(await named.get(), lease.incarnation)
 
     async def test_an_update_builds_on_what_is_stored_whether_or_not_a_conflict_has_room_for_that(self):

@@ -42,7 +42,7 @@ export function prepare<M extends Method>(method: M, request: Request<M>): Call<
 const channelOptions = {
   // A shared socket could be the very one that has gone silent.
   "grpc.use_local_subchannel_pool": 1,
-  // deploy/nginx.conf knows the packages by this.
+  // A proxy that balances calls knows the packages by this. See docs/load-balancers.md.
   "grpc.primary_user_agent": "tideline-typescript",
   "grpc.enable_http_proxy": 0,
   "grpc.enable_retries": 0,

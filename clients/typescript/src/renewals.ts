@@ -1,7 +1,7 @@
 import type { Cluster } from "./cluster.js";
 import { type Connection, prepare } from "./connection.js";
 import { fromCode, hasCode, LeaseLostError, TidelineError } from "./errors.js";
-import type { LeaseRequest } from "./generated/tideline.js";
+import type { LeaseRequest, Outcomes } from "./generated/tideline.js";
 import { Twin } from "./twin.js";
 import { Condition, now, pause, RETRY_PAUSE } from "./waiting.js";
 
@@ -39,7 +39,8 @@ export class Renewal {
  * further tries go to the twin and the client's node in turn. Each try runs on for half the TTL, and any answer
  * counts. So however long an outage lasts, a lease has about four tries under way at most, and no timer of its own.
  *
- * Each batch is one call of RenewPipeline. With RenewMany, a dead shard would hold up the outcomes of the others.
+ * First tries go by RenewMany, which has only one answer. That waits for the slowest shard, so the node gets only
+ * a tenth of the TTL. Further tries go by RenewPipeline, which answers each by itself.
  */
 export class Renewals {
   readonly #cluster: Cluster;
@@ -93,6 +94,7 @@ export class Renewals {
 
   #sendReady(own: Connection, twin: Connection): void {
     const sent = now();
+    const first: Renewal[] = [];
     const toOwn: Renewal[] = [];
     const toTwin: Renewal[] = [];
     for (const lease of this.#leases) {
@@ -102,21 +104,31 @@ export class Renewals {
       lease.way = unanswered && lease.way !== twin ? twin : own;
       lease.sent = sent;
       this.#schedule(lease, sent, lease.ttlMs / 6);
-      (lease.way === own ? toOwn : toTwin).push(lease);
+      if (unanswered) (lease.way === own ? toOwn : toTwin).push(lease);
+      else first.push(lease);
     }
-    while (toOwn.length > 0) void this.#try(own, toOwn.splice(0, MAX_BATCH), sent);
-    while (toTwin.length > 0) void this.#try(twin, toTwin.splice(0, MAX_BATCH), sent);
+    while (first.length > 0) void this.#try(own, first.splice(0, MAX_BATCH), sent, false);
+    while (toOwn.length > 0) void this.#try(own, toOwn.splice(0, MAX_BATCH), sent, true);
+    while (toTwin.length > 0) void this.#try(twin, toTwin.splice(0, MAX_BATCH), sent, true);
   }
 
-  async #try(node: Connection, batch: Renewal[], sent: number): Promise<void> {
+  async *#call(node: Connection, batch: Renewal[], again: boolean): AsyncGenerator<Outcomes, void> {
+    const { closed } = this.#cluster;
+    const leases = batch.map(({ request }) => request);
+    const ttls = batch.map(({ ttlMs }) => ttlMs);
     // Answers that each take over half the TTL could not keep a lease.
-    const timeoutMs = Math.min(Math.floor(Math.max(...batch.map(({ ttlMs }) => ttlMs)) / 2), LONGEST_TRY);
-    const call = prepare("renewPipeline", { leases: batch.map(({ request }) => request), timeoutMs });
+    const timeoutMs = Math.floor(Math.min(Math.max(...ttls) / 2, LONGEST_TRY));
+    if (again) return yield* node.stream(prepare("renewPipeline", { leases, timeoutMs }), timeoutMs, closed);
+    const atNode = Math.floor(Math.min(Math.min(...ttls) / 10, LONGEST_TRY / 2));
+    yield await node.unary(prepare("renewMany", { leases, timeoutMs: atNode }), timeoutMs, closed);
+  }
+
+  async #try(node: Connection, batch: Renewal[], sent: number, again: boolean): Promise<void> {
     const waiting = new Set(batch);
     const jitter = 0.5 + Math.random(); // One for the batch, so that its leases stay together.
     let why: unknown;
     try {
-      for await (const { outcomes } of node.stream(call, timeoutMs, this.#cluster.closed)) {
+      for await (const { outcomes } of this.#call(node, batch, again)) {
         for (const { index, code, message } of outcomes) {
           const lease = batch[Number(index)];
           waiting.delete(lease);

@@ -481,9 +481,9 @@ test("a renewal names the last update", async (t) => {
   ]);
   const lease = await client.register(unique(), "a", { ttlMs: 3000, lingerMs: 600_000 });
   await update(lease, { draining: true });
-  const { mock } = t.mock.method(Connection.prototype, "stream");
+  const { mock } = t.mock.method(Connection.prototype, "unary");
   const namesIt = ({ arguments: [call] }) => {
-    const renewals = call.path.endsWith("/RenewPipeline") ? RenewManyRequest.decode(call.body).leases : [];
+    const renewals = call.path.endsWith("/RenewMany") ? RenewManyRequest.decode(call.body).leases : [];
     return renewals.some(({ incarnation, revision }) => incarnation === lease.incarnation && revision > incarnation);
   };
   const signal = AbortSignal.timeout(60_000);

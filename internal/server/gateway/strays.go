@@ -15,9 +15,8 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-// A member lives in the gateway that has its Consume call, and a proxy that balances gRPC calls can send its
-// Acknowledge elsewhere. nginx does once a node has come back. Such a proxy can't act on a NOT_FOUND as it
-// can on HTTP's 404, so the node passes the call on, with the caller's own token.
+// A member lives in the gateway that has its Consume call, and a balancer can send its Acknowledge elsewhere,
+// as it does when that has a connection of its own. So the node passes the call on, with the caller's own token.
 
 // memberAt is what a caller knows a member by.
 func memberAt(name, addr string) string { return name + "@" + addr }
@@ -32,10 +31,7 @@ func splitMember(member string) (name, addr string) {
 
 // passOn sends an Acknowledge to the member's node. r names no node, so it goes no further than that.
 func (g *Gateway) passOn(ctx context.Context, t *tenant, addr string, r *api.AcknowledgeRequest) (*api.AcknowledgeResponse, error) {
-	headers, overGRPC := metadata.FromIncomingContext(ctx)
-	if !overGRPC {
-		return nil, errNoMember
-	}
+	headers, _ := metadata.FromIncomingContext(ctx)
 	cluster, err := t.client.Cluster(ctx)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -97,6 +98,9 @@ func (rs *routes) serveUnary(w http.ResponseWriter, r *request, kind *calls.Call
 		return invalid(err)
 	}
 	ctx := r.ctx
+	if _, ok := message.(*api.AcknowledgeRequest); ok { // The gateway may pass it on to its member's node, with this token.
+		ctx = metadata.NewIncomingContext(ctx, metadata.MD{"authorization": r.Header.Values("Authorization")})
+	}
 	if header := r.Header.Get("Grpc-Timeout"); header != "" {
 		timeout, err := parseTimeout(header)
 		if err != nil {

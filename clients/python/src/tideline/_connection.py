@@ -23,7 +23,7 @@ CROWDED_AT = 2048
 _OPTIONS = {
     # A shared socket could be the very one that has gone silent.
     "grpc.use_local_subchannel_pool": 1,
-    # deploy/nginx.conf knows the packages by this.
+    # A proxy that balances calls knows the packages by this. See docs/load-balancers.md.
     "grpc.primary_user_agent": "tideline-python",
     "grpc.enable_http_proxy": 0,
     "grpc.enable_retries": 0,

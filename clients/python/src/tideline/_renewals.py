@@ -2,7 +2,8 @@ import asyncio
 import contextlib
 import math
 import random
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Callable
 from dataclasses import dataclass
 from time import monotonic
 from typing import TYPE_CHECKING
@@ -11,7 +12,7 @@ from ._connection import Connection
 from ._errors import LeaseLostError, TidelineError, from_code
 from ._twin import Twin
 from ._waiting import pause, wait
-from .tideline_pb2 import LeaseRequest, RenewManyRequest
+from .tideline_pb2 import LeaseRequest, Outcomes, RenewManyRequest
 
 if TYPE_CHECKING:
     from ._cluster import Cluster
@@ -52,7 +53,8 @@ class Renewals:
     further tries go to the twin and the client's node in turn. Each try runs on for half the TTL, and any answer
     counts. So however long an outage lasts, a lease has about four tries under way at most, and no task of its own.
 
-    Each batch is one call of RenewPipeline. With RenewMany, a dead shard would hold up the outcomes of the others.
+    First tries go by RenewMany, whose one answer takes a busy event loop the fewest turns. That waits for the slowest
+    shard, so the node gets only a tenth of the TTL. Further tries go by RenewPipeline, which answers each by itself.
     """
 
     def __init__(self, cluster: "Cluster") -> None:
@@ -102,7 +104,7 @@ class Renewals:
 
     def _send_ready(self, own: Connection, twin: Connection) -> None:
         now = monotonic()
-        batches: dict[Connection, list[Renewal]] = {own: [], twin: []}
+        batches: defaultdict[tuple[Connection, bool], list[Renewal]] = defaultdict(list)
         for lease in self._leases:
             if lease.ready > now:
                 continue
@@ -112,20 +114,17 @@ class Renewals:
             lease.way = twin if unanswered and lease.way is not twin else own
             lease.sent = now
             self._schedule(lease, now, lease.ttl / 6)
-            batches[lease.way].append(lease)
-        for node, leases in batches.items():
+            batches[lease.way, unanswered].append(lease)
+        for (node, again), leases in batches.items():
             for first in range(0, len(leases), MAX_BATCH):
-                self._cluster.spawn(self._try(node, leases[first : first + MAX_BATCH], now))
+                self._cluster.spawn(self._try(node, leases[first : first + MAX_BATCH], now, again))
 
-    async def _try(self, node: Connection, batch: list[Renewal], sent: float) -> None:
-        # Answers that each take over half the TTL could not keep a lease.
-        seconds = min(max(lease.ttl for lease in batch) / 2, LONGEST_TRY)
-        request = RenewManyRequest(leases=[lease.request for lease in batch], timeout_ms=int(seconds * 1000))
+    async def _try(self, node: Connection, batch: list[Renewal], sent: float, again: bool) -> None:
         waiting = dict(enumerate(batch))
         why = TidelineError("UNAVAILABLE", f"{node.addr} has ended the call")
         jitter = 0.5 + random.random()  # One for the batch, so that its leases stay together.
         try:
-            async with contextlib.aclosing(node.answers("RenewPipeline", request, seconds)) as messages:
+            async with contextlib.aclosing(_call(node, batch, again)) as messages:
                 async for message in messages:
                     for outcome in message.outcomes:
                         lease = waiting.pop(outcome.index)
@@ -151,3 +150,16 @@ class Renewals:
             seconds = min(lease.backoff * jitter, lease.due - monotonic())
             self._schedule(lease, monotonic(), seconds)
             lease.backoff = min(2 * lease.backoff, LONGEST_PAUSE)
+
+
+async def _call(node: Connection, batch: list[Renewal], again: bool) -> AsyncGenerator[Outcomes]:
+    # Answers that each take over half the TTL could not keep a lease.
+    seconds = min(max(lease.ttl for lease in batch) / 2, LONGEST_TRY)
+    at_node = seconds if again else min(min(lease.ttl for lease in batch) / 10, LONGEST_TRY / 2)
+    request = RenewManyRequest(leases=[lease.request for lease in batch], timeout_ms=int(at_node * 1000))
+    if not again:
+        yield await node.unary("RenewMany", request, seconds)
+        return
+    async with contextlib.aclosing(node.answers("RenewPipeline", request, seconds)) as messages:
+        async for message in messages:
+            yield message

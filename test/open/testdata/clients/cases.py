@@ -58,18 +58,6 @@ async def busy(direct):
     ), f"append {append}, get {get}, lease {lease.error.code if lease.error else 'kept'}"
 
 
-async def hold(_):
-    """Holds a lease of 3 s through ADDR for 10 s."""
-    lease = await Tideline(ADDR).register("py-holder", "a", ttl=3)
-    open("ready-Python", "w").close()  # noqa: ASYNC230
-    began = time.monotonic()
-    while (held := time.monotonic() - began) < 10:
-        if not lease.remaining:
-            return True, f"{lease.error or 'at risk'} after {held:.1f} s"
-        await asyncio.sleep(0.01)
-    return False, "held"
-
-
 async def main():
     bug, text = await globals()[sys.argv[1]](Tideline(DIRECT))
     print("BUG" if bug else "OK", text, flush=True)
