@@ -398,7 +398,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         return (await self.client.discover(self.name)).instances[0]
 
     async def drain(self, wanted):
-        request = api.DrainInstanceRequest(service=self.name, instance="a", undo=not wanted)
+        request = api.DrainInstanceRequest(service=self.name, instance="a", undo=not wanted, force=True)
         while (await self.stored()).drained != wanted:
             with contextlib.suppress(UnknownOutcomeError, ConflictError):
                 await self.client.call("DrainInstance", request, api.WriteResponse)
@@ -865,7 +865,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertGreater(max(joined.values()) - min(joined.values()), 1.5)
 
     async def test_a_member_that_joins_again_does_not_revive_a_deleted_group(self):
-        unary, group = Connection.unary, api.Group(group=self.name)
+        unary, group = Connection.unary, api.Group(group=self.name, force=True)
 
         async def lapse(node, method, request, *rest):
             if method == "Acknowledge" and not request.leave:
