@@ -8,4 +8,6 @@
 
 **What was tried.** With a window of 4 MiB the test's append took 9 s. But large answers could then wait ahead of the pulse on a slow downlink, which would move the fault there. A connection for the pipeline alone was not tried: its pulse would no longer show that the connection of the other calls is alive.
 
+Two more ways were read, and not built. Only the connection's window needs to grow, but grpc-js 1.14 sets it and each call's with one option, and a window of megabytes for every unread watch is too much memory. Any bytes from the node could count as its pulse, but the node's window for the connection is 4 MiB, so it may send none for a megabyte of the upload.
+
 **Test.** `make test-open BUGS=typescript-append-beside-a-watch-on-a-slow-link` expects the script to fail.

@@ -139,21 +139,27 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             self.assertRaisesRegex(RefusedError, "await the first event", self.client.watch, self.name, since=since)
 
     async def test_a_watch_that_is_closed_unread_holds_no_append_and_keeps_no_call(self):
-        for started in False, True:
-            with mock.patch.object(Connection, "stream", stream := mock.Mock()):
-                call = stream.return_value = mock.AsyncMock()
-                call.__aiter__ = lambda _, started=started: answers(started)
+        stream, called, closed = Connection.stream, asyncio.Queue(), asyncio.Queue()
 
-                async def answers(started):
-                    yield Event(type=Event.PROGRESS if started else Event.PAGE)
-                    await asyncio.Future()
+        async def answers(kind):
+            try:
+                called.put_nowait(kind)
+                yield Event(type=kind)
+                await asyncio.Future()
+            finally:
+                closed.put_nowait(kind)
 
+        for kind in Event.PAGE, Event.PROGRESS:  # Only the second begins a watch.
+
+            def stand_in(node, method, *rest, kind=kind):
+                return answers(kind) if method == "Watch" else stream(node, method, *rest)
+
+            with mock.patch.object(Connection, "stream", stand_in):
                 events = self.client.watch(self.name)
-                while not stream.called:  # noqa: ASYNC110
-                    await asyncio.sleep(0.01)
+                await asyncio.wait_for(called.get(), 60)
                 await events.aclose()
                 await self.client.append(self.name, "stored")
-                call.aclose.assert_awaited()
+                self.assertEqual(closed.get_nowait(), kind)
 
     async def test_a_watch_without_a_cursor_misses_no_append_though_its_call_is_slow_to_arrive(self):
         stream = Connection.stream
@@ -357,8 +363,10 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             self.enterContext(socket.create_server((one, int(addr.split(":")[1]))))
         answer.side_effect = itertools.chain([[*silent, ip]], itertools.repeat(socket.gaierror("it is down")))
         async with Tideline(addr, timeout=60) as client, asyncio.timeout(120):
-            while answer.call_count < 3:
+            failed = False
+            while not failed:  # The last move follows a look-up that has failed.
                 await client.get(self.name)
+                failed = answer.call_count > 1
                 if node := client._cluster.node:
                     node.close()
             self.assertIsNone(await client.get(self.name))

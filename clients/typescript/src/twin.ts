@@ -74,9 +74,9 @@ export class Twin {
   /** Sends an empty batch, whose answer names the node. gRPC may have connected anew since the last. */
   async #answers(node: Connection, timeoutMs: number): Promise<boolean> {
     try {
-      const messages = await node.pages(prepare("renewPipeline", {}), timeoutMs, this.#cluster.closed);
-      node.name = messages.at(0)?.node ?? "";
-      return !messages.some(({ cutOff }) => cutOff);
+      const [first] = await node.pages(prepare("renewPipeline", {}), timeoutMs, this.#cluster.closed);
+      node.name = first.node;
+      return !first.cutOff;
     } catch {
       return false;
     }

@@ -110,23 +110,25 @@ test("a watch misses no append that is made before its first event is asked for"
     await events.next();
     await client.append(`${streams}/s`, "late");
     assert.equal((await until(events, ({ type }) => type === "APPENDED")).data.toString(), "early");
+    await events.return();
   }
 });
 
 test("a watch that is closed unread holds no append and keeps no call", async (t) => {
   const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
-  for (const type of ["PAGE", "PROGRESS"]) {
-    const [stream, signals] = [unique(), []];
-    t.mock.method(Connection.prototype, "stream", async function* (call, _, signal) {
-      if (call.body.includes(stream)) signals.push(signal);
-      yield { type };
-      await setTimeout(600_000, undefined, { signal });
-    });
+  const [{ stream: answers }, stream, signals] = [Connection.prototype, unique(), []];
+  const types = ["PAGE", "PROGRESS"]; // Only the second begins a watch.
+  t.mock.method(Connection.prototype, "stream", async function* (call, timeoutMs, signal) {
+    if (!call.body.includes(stream)) return yield* answers.call(this, call, timeoutMs, signal);
+    yield { type: types[signals.push(signal) - 1] };
+    await setTimeout(600_000, undefined, { signal });
+  });
+  for (const i of types.keys()) {
     const events = client.watch({ stream });
-    while (signals.length === 0) await setTimeout(10);
+    while (!signals[i]) await setTimeout(10);
     await events.return();
     await client.append(stream, "stored");
-    assert.ok(signals[0].aborted);
+    assert.ok(signals[i].aborted);
   }
 });
 
@@ -276,7 +278,9 @@ function named(t, answer, timeoutMs) {
 }
 
 test("a look-up may take longer than any dial", async (t) => {
-  const [[patient], [hasty]] = [60_000, 200].map((timeoutMs) => named(t, (ip) => setTimeout(2000, [ip]), timeoutMs));
+  const [patient] = named(t, (ip) => setTimeout(2000, [ip]), 60_000);
+  const hasty = new Tideline({ addrs: "nodes.test:1", timeoutMs: 200 });
+  t.after(() => hasty.close());
   await assert.rejects(hasty.get(unique()), /the look-up of nodes.test has had no answer/);
   assert.equal(await patient.get(unique()), undefined);
 });
@@ -295,8 +299,10 @@ test("every address of a name is tried, and outlasts the name server", { timeout
     return [...silent, ip];
   };
   const [caller] = named(t, answer, 60_000);
-  while (lookUps < 3) {
+  // The last move follows a look-up that has failed.
+  for (let failed = false; !failed;) {
     await caller.get(unique());
+    failed = lookUps > 1;
     current.calls.at(-1).this.node?.close();
   }
   assert.equal(await caller.get(unique()), undefined);

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import itertools
 from typing import TYPE_CHECKING
 
@@ -71,11 +72,12 @@ class Twin:
     async def _answers(self, node: Connection, seconds: float) -> bool:
         """Sends an empty batch, whose answer names the node. gRPC may have connected anew since the last."""
         try:
-            messages = await node.pages("RenewPipeline", RenewManyRequest(), seconds)
+            async with contextlib.aclosing(node.stream("RenewPipeline", RenewManyRequest(), seconds)) as messages:
+                first = await anext(messages)
         except TidelineError:
             return False
-        node.name = messages[0].node if messages else ""
-        return not any(message.cut_off for message in messages)
+        node.name = first.node
+        return not first.cut_off
 
     def _is_apart(self, node: Connection) -> bool:
         """Whether a connection has reached another node than the client's, as far as can be told."""
