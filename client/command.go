@@ -70,7 +70,7 @@ func (c *Client) queryShard(ctx context.Context, shard uint32, operation, name s
 }
 
 func (c *Client) lookUpIn(ctx context.Context, shard uint32, operation, name string, args []byte) clientcore.Result {
-	lookup := &api.Lookup{Filter: &api.Filter{Name: name}, Command: &api.Command{Operation: operation, Args: args}, IncludeUnsure: isMending(ctx)}
+	lookup := &api.Lookup{Filter: &api.Filter{Name: name}, Command: &api.Command{Operation: operation, Args: args}, IncludeUnsure: c.origin.Mending}
 	return c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Lookup(shard, lookup, deadline, done)
 	})
@@ -80,7 +80,7 @@ func (c *Client) lookUpIn(ctx context.Context, shard uint32, operation, name str
 func (c *Client) commandShard(ctx context.Context, shard uint32, operation, name string, args []byte) error {
 	w := &api.Write{Name: name, Command: &api.Command{Operation: operation, Args: args}}
 	if operation == api.OpDiscardParked || operation == api.OpRetryParked {
-		clientcore.Relay(ctx, clientcore.Replacing(w))
+		c.origin.Relay(clientcore.Replacing(w))
 	}
 	relayed := w.Relayed
 	r := c.callShard(ctx, shard, func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {

@@ -19,6 +19,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Amended promises](amended-promises.md)
 - [Appends without allocations](appends-without-allocations.md)
 - [A cluster deletes from the archive only what it has uploaded since it last started](archive-eras.md)
+- [A pack stays in the trash before it is deleted](archive-trash.md)
 - [The archive has packs of its own, and the map says which count](archive.md)
 - [A node's right to accept tokens is a lease](authority-lapses.md)
 - [A backup cuts every shard at one moment](backup-at-one-moment.md)
@@ -68,6 +69,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [One rule for names](names.md)
 - [A namespace is a prefix with a floor in each shard, and its writers keep its limits alone](namespaces.md)
 - [Making old epochs cheap](old-epochs.md)
+- [The oldest release that runs](oldest-release.md)
 - [One table of calls, and no gRPC connection in memory](one-front-end.md)
 - [Of two histories that have heard of each other, the later one serves](one-history-serves.md)
 - [A claim frees nothing while the bucket has another history's objects](other-histories-in-the-archive.md)

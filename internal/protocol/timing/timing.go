@@ -204,9 +204,6 @@ const (
 	// RollCallWait is how long a member may leave a roll call unanswered before it is out of reach.
 	// The shortest lease must outlast half of its TTL, this, and a sweep or two.
 	RollCallWait = 500 * time.Millisecond
-	// PartitionSpread is how long after a node its holders may be cut off, and still be taken to be with it.
-	// Links fail, and firewall rules arrive, one after another.
-	PartitionSpread = 20 * time.Second
 )
 
 // QuietProducer is how long the unsettled writes of a producer that has stopped writing count
@@ -331,8 +328,9 @@ const (
 	// A job that has failed is tried again after ArchiveRetry at first, and after LongestArchiveRetry at most.
 	ArchiveRetry        = 500 * time.Millisecond
 	LongestArchiveRetry = 10 * time.Second
-	// LongestCollectionGap is the most time between two looks for a shard's garbage in the bucket.
-	LongestCollectionGap = time.Hour
+	// These bound the time between two looks for a shard's garbage in the bucket.
+	ShortestCollectionGap = 600 * time.Millisecond
+	LongestCollectionGap  = 20 * time.Minute
 	// LongestMarkerGap is the most time between two of a node's looks for its own marker in the bucket.
 	LongestMarkerGap = time.Minute
 )
@@ -414,6 +412,11 @@ const (
 	TokenTrust = time.Second
 	// RevocationWait is how long a revocation waits for the leases of nodes that don't answer.
 	RevocationWait = 2 * TokenTrust
+	// VoterTrust is how long after most voters have answered a node that most members still renew its lease.
+	// It is the time that an operator has to bring a second voter back before callers with tokens are stopped.
+	VoterTrust = 15 * time.Minute
+	// VoterWait is how long a removal of most members waits for that to end, in case they run on.
+	VoterWait = VoterTrust + 5*time.Second
 )
 
 // ClockLead is how far an event's time may be ahead of every other member's clock. See node/timeofday.go.
