@@ -118,7 +118,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                     await call(**{option: value})
 
     async def test_a_watch_that_is_asked_for_in_a_new_task_misses_no_append(self):
-        for i, since in enumerate(["", "now"] * 100):
+        for i, since in enumerate(["", "0s"] * 100):
             async with contextlib.aclosing(self.client.watch(f"{self.name}/{i}", since=since)) as events:
                 first = asyncio.ensure_future(anext(events))
                 await self.client.append(f"{self.name}/{i}", "early")
@@ -126,7 +126,42 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 await self.client.append(f"{self.name}/{i}", "late")
                 self.assertEqual((await until(events, lambda event: event.type == Event.APPENDED)).data, b"early")
 
-    async def test_a_watch_since_now_misses_no_append_though_its_call_is_slow_to_arrive(self):
+    async def test_a_watch_misses_no_append_that_is_made_before_its_first_event_is_asked_for(self):
+        for i in range(50):
+            async with contextlib.aclosing(self.client.watch(streams=f"{self.name}/{i}/")) as events:
+                await self.client.append(f"{self.name}/{i}/s", "early")
+                await anext(events)
+                await self.client.append(f"{self.name}/{i}/s", "late")
+                self.assertEqual((await until(events, lambda event: event.type == Event.APPENDED)).data, b"early")
+
+    async def test_a_watch_since_now_is_refused(self):
+        for since in "now", " Now ":
+            self.assertRaisesRegex(RefusedError, "await the first event", self.client.watch, self.name, since=since)
+
+    async def test_a_watch_that_is_closed_unread_holds_no_append_and_keeps_no_call(self):
+        stream, called, closed = Connection.stream, asyncio.Queue(), asyncio.Queue()
+
+        async def answers(kind):
+            try:
+                called.put_nowait(kind)
+                yield Event(type=kind)
+                await asyncio.Future()
+            finally:
+                closed.put_nowait(kind)
+
+        for kind in Event.PAGE, Event.PROGRESS:  # Only the second begins a watch.
+
+            def stand_in(node, method, *rest, kind=kind):
+                return answers(kind) if method == "Watch" else stream(node, method, *rest)
+
+            with mock.patch.object(Connection, "stream", stand_in):
+                events = self.client.watch(self.name)
+                await asyncio.wait_for(called.get(), 60)
+                await events.aclose()
+                await self.client.append(self.name, "stored")
+                self.assertEqual(closed.get_nowait(), kind)
+
+    async def test_a_watch_without_a_cursor_misses_no_append_though_its_call_is_slow_to_arrive(self):
         stream = Connection.stream
 
         async def slow(*arguments):
@@ -138,7 +173,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
         await self.client.append(f"{self.name}/other", "connected")
         with mock.patch.object(Connection, "stream", slow):
-            async with contextlib.aclosing(self.client.watch(self.name, since="now")) as events:
+            async with contextlib.aclosing(self.client.watch(self.name)) as events:
                 first = asyncio.ensure_future(anext(events))
                 early = self.client.append(self.name, "early")
                 await asyncio.gather(first, early)
@@ -227,13 +262,11 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             self.assertIn(b"before the read", read)
             self.assertNotIn(overtook[-1], read)
 
-            await append("before the watch")
-            async with contextlib.aclosing(self.client.watch(self.name, since="now")) as events:
+            async with contextlib.aclosing(self.client.watch(self.name, since="0s")) as events:
                 watched, overtaker = [(await anext(events)).data], overtook[-1]
                 await other.append(self.name, "end")
                 await until(events, lambda event: watched.append(event.data) or event.data == b"end")
             self.assertIn(overtaker, watched)
-            self.assertNotIn(b"before the watch", watched)
 
     def test_a_nodes_time_lies_between_the_earliest_and_the_latest(self):
         for name, (first_delay, passed, gained, slept) in {
@@ -303,6 +336,60 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             await asyncio.gather(*(self.assert_refused("DEADLINE_EXCEEDED", call) for call in calls))
         self.assertRaisesRegex(RefusedError, "use HOST:PORT", Tideline, "localhost")
 
+    def name_server(self, answer):
+        """Has `answer` give the addresses of every name. Returns a name for the cluster, and a node's IP address."""
+        ip, port = os.environ["TIDELINE_ADDR"].split(",")[0].split(":")
+
+        def look_up(host, *_, **__):
+            self.assertEqual(host, "nodes.test")
+            return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (one, 0)) for one in answer()]
+
+        self.enterContext(mock.patch("socket.getaddrinfo", look_up))
+        return f"nodes.test:{port}", ip
+
+    async def test_a_look_up_may_take_longer_than_any_dial(self):
+        answer = mock.Mock(side_effect=lambda: time.sleep(2) or [ip])
+        addr, ip = self.name_server(answer)
+        async with Tideline(addr, timeout=60) as client, Tideline(addr, timeout=0.2) as hasty:
+            with self.assertRaisesRegex(RefusedError, "the look-up of nodes.test has had no answer"):
+                await hasty.get(self.name)
+            self.assertIsNone(await client.get(self.name))
+
+    async def test_every_address_of_a_name_is_tried_and_outlasts_the_name_server(self):
+        answer = mock.Mock()
+        addr, ip = self.name_server(answer)
+        silent = [f"127.199.{os.getpid() % 256}.{i}" for i in (1, 2)]
+        for one in silent:
+            self.enterContext(socket.create_server((one, int(addr.split(":")[1]))))
+        answer.side_effect = itertools.chain([[*silent, ip]], itertools.repeat(socket.gaierror("it is down")))
+        async with Tideline(addr, timeout=60) as client, asyncio.timeout(120):
+            failed = False
+            while not failed:  # The last move follows a look-up that has failed.
+                await client.get(self.name)
+                failed = answer.call_count > 1
+                if node := client._cluster.node:
+                    node.close()
+            self.assertIsNone(await client.get(self.name))
+
+    async def test_a_name_is_looked_up_again_at_a_bounded_rate_until_it_leads_to_a_node(self):
+        answer, began = mock.Mock(side_effect=socket.gaierror("no such name")), time.monotonic()
+        addr, ip = self.name_server(answer)
+        async with Tideline(addr, timeout=1) as client, asyncio.timeout(120):
+
+            async def outcome():
+                [result] = await asyncio.gather(client.get(self.name), return_exceptions=True)
+                return str(result)
+
+            for addresses, wanted in (None, "nodes.test has failed: no such name"), (["127.199.0.9"], "refused"):
+                if addresses:
+                    answer.side_effect = itertools.repeat(addresses)
+                while wanted not in await outcome():
+                    pass
+            answer.side_effect = itertools.repeat([ip])
+            while await outcome() != "None":
+                pass
+        self.assertLessEqual(answer.call_count, 1 + time.monotonic() - began)
+
     async def test_a_list_of_instances_follows_the_registry_and_a_replaced_lease_ends(self):
         lists = self.client.watch_instances(self.name)
         self.assertEqual(await anext(lists), [])
@@ -331,12 +418,71 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await self.drain(False)
         self.assertTrue((await self.stored()).draining)
 
+    async def manage(self, method, request, response=api.WriteResponse):
+        """Repeats a call whose answer is lost, which a slow machine alone can cause."""
+        while True:
+            with contextlib.suppress(UnknownOutcomeError):
+                return await self.client.call(method, request, response)
+
+    async def test_a_call_that_names_nothing_replaces_what_it_finds(self):
+        name, fence = self.name, api.FencingToken(lock="l", token=2)
+        for text in b"old", b"new":
+            await self.manage("Put", api.PutRequest(key=name, value=text, fence=fence))
+        self.assertEqual((await self.client.get(name)).value, b"new")
+        for condition in {"revision": 1}, {"fence": api.FencingToken(lock="l", token=1)}:
+            with self.assertRaises(ConflictError):
+                await self.manage("Delete", api.DeleteRequest(key=name, **condition))
+        await self.manage("RemoveFence", api.FenceRequest(cursor_name=name, fence=fence))
+        await self.manage("Delete", api.DeleteRequest(key=name, fence=api.FencingToken(lock="l", token=1)))
+        self.assertIsNone(await self.client.get(name))
+
+        old, registration = await self.client.register(name, "a", ttl=600), {"service": name, "instance": "a"}
+        request = api.RegisterRequest(registration={**registration, "ttl_ms": 600_000}, idempotency_key="k")
+        first, repeat = [await self.manage("Register", request, api.RegisterResponse) for _ in range(2)]
+        self.assertTrue(old.incarnation < first.incarnation == repeat.incarnation)
+        with contextlib.suppress(RefusedError):  # A repeat finds it gone.
+            await self.manage("EvictInstance", api.EvictInstanceRequest(**registration))
+        self.assertFalse((await self.client.discover(name)).instances)
+
+        for rate in 10**8, 10**9:
+            await self.manage("SetNamespace", api.SetNamespaceRequest(prefix=name, rate=rate), api.NamespaceChanged)
+        early, late = [(await self.client.append(name, "x")).cursor for _ in range(2)]
+        for cursor in early, late:
+            await self.manage("SaveCursor", api.SaveCursorRequest(name=f"{name}/c", cursor=cursor))
+        with contextlib.suppress(RefusedError):
+            await self.manage("SaveCursor", api.SaveCursorRequest(name=f"{name}/c", cursor=early))
+        self.assertEqual((await self.client.get(f"{name}/c")).value.decode(), late)
+
+    async def test_a_group_is_made_from_now_and_all_its_parked_events_are_discarded(self):
+        group, request = api.Group(group=self.name, streams=self.name), api.ParkedRequest(group=self.name)
+        await self.client.append(f"{self.name}/before", "x")
+        await self.assert_refused("INVALID_ARGUMENT", self.client.consume(self.name, self.name, print, start="now"))
+        with contextlib.suppress(RefusedError):  # A repeat finds it made.
+            making = api.Group(group=self.name, streams=self.name, park_after=1, **{"from": "now"})
+            await self.manage("CreateGroup", making, api.GroupChanged)
+        streams = [f"{self.name}/{i}" for i in range(3)]
+        await asyncio.gather(*(self.client.append(stream, "bad") for stream in streams))
+
+        async def parked():
+            return sorted(one.stream for one in (await self.manage("Parked", request, api.ParkedResponse)).events)
+
+        with self.assertLogs("tideline"):
+            failing = mock.AsyncMock(side_effect=ValueError)
+            member = asyncio.create_task(self.client.consume(group.group, group.streams, failing))
+            async with asyncio.timeout(120):
+                while await parked() != streams:  # noqa: ASYNC110 (only the cluster can tell)
+                    await asyncio.sleep(0.05)
+            member.cancel()
+            await asyncio.wait([member])
+        await self.manage("DiscardParked", request, api.ParkedResponse)
+        self.assertFalse(await parked())
+
     async def test_a_renewal_names_the_last_update(self):
         unary, named = Connection.unary, asyncio.Queue()
 
         async def noting(node, method, request, *rest):
-            if method == "Renew":
-                named.put_nowait(request.revision)
+            if method == "RenewMany":
+                named.put_nowait(request.leases[0].revision)
             return await unary(node, method, request, *rest)
 
         lease = await self.client.register(self.name, "a", ttl=3, linger=600)
@@ -605,7 +751,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
         async def handle(event):
             async with self.client.lock(f"{self.name}/{uuid.uuid4()}", ttl=600) as lock:
-                arrived.put_nowait((event.data, lock._lease._keeper))
+                arrived.put_nowait((event.data, lock._lease._cluster.renewals._loop))
                 await asyncio.Future()
 
         member = asyncio.create_task(self.client.consume(self.name, f"{self.name}/", handle, park_after=1, ttl=600))
@@ -676,7 +822,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
 
         async def at_once(_):
             client._cluster._move = mock.Mock()  # A client that is between two nodes waits for no leave.
-            client._cluster._current = mock.Mock(addr=client._cluster.addr_after(0))
+            client._cluster.node = mock.Mock(addr=client._cluster.addr)
             begun.set()
             await client.close()
 
