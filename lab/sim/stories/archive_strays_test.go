@@ -1,8 +1,9 @@
 package stories
 
 import (
-	"bytes"
+	mapping "maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,15 +144,23 @@ func TestTheArchiveGetsBackPurgedEventsThatTheDisksKeep(t *testing.T) {
 
 // The lost history goes on after the recovery, and purges what the check has already passed.
 func TestTheArchiveIsCheckedAgainOnceItIsMended(t *testing.T) {
-	s, _, lost, events := loseAnArchivedPurge(t, true, trimOrders)
+	purged := map[string][]byte{}
+	s, _, lost, events := loseAnArchivedPurge(t, true, func(s *story, before uint64) {
+		for name, contents := range s.Bucket.Objects {
+			if strings.HasSuffix(name, ".index") || strings.HasSuffix(name, ".pack") {
+				purged[name] = contents
+			}
+		}
+		trimOrders(s, before)
+	})
+	mapping.DeleteFunc(purged, func(name string, _ []byte) bool { return s.Bucket.Objects[name] != nil })
+	mapping.Copy(s.Bucket.Objects, purged)
 	replaceDisks(lost...)
 	s.Settle()
 	s.confirmRecovery()
-	s.Run(30 * time.Second)
-	for _, name := range s.Bucket.Names(".pack") {
-		if bytes.Contains(s.Bucket.Objects[name], []byte(secret)) {
-			delete(s.Bucket.Objects, name)
-		}
+	s.until(func() bool { return s.Map().Shards[0].Archive.Checked.To > 13 })
+	for name := range purged {
+		delete(s.Bucket.Objects, name)
 	}
 	s.expect(!s.bucketHas(secret), "the bucket still has the events")
 	s.expectList(s.readOnceEvicted(), events...)
