@@ -26,6 +26,8 @@ In multiples of `--pack-after`, which is 10 minutes by default:
 
 So the trash lasts 30 minutes, and a trim or a deletion can be undone for an hour. A trash of 4 would leave a quarter of one for the purge itself.
 
+On real nodes with `--pack-after 2s`, a deleted stream's pack went after 19.6 s, where the promise allows 24. With 1 s, a claimed copy was stopped 2 s after its pack was in the trash, and the original read all its events.
+
 Collections now come more often than the trash is emptied. That gave more than was asked for: a clone shares its original's era, so a running original finds the clone's note on a pack that it needs, and deletes the note. The clone then begins its wait again.
 
 ## Costs and limits

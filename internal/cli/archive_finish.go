@@ -66,7 +66,7 @@ func finishArchive(ctx context.Context, in invocation, yes bool) error {
 	if err != nil {
 		return err
 	}
-	return in.out.result(map[string]any{"finished": true}, "The archive is finished, and has every acknowledged write. The cluster takes no more until `tideline archive resume`.")
+	return in.out.result(map[string]any{"finished": true}, "The archive is finished, and has all that the cluster has. That takes no more writes until `tideline archive resume`.")
 }
 
 func resumeWrites(ctx context.Context, in invocation) error {

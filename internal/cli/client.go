@@ -98,7 +98,7 @@ func advice(err error) string {
 		return "Delete or trim some of its streams, or raise the quota with `tideline namespace set`."
 	case errors.Is(err, client.ErrOverRate):
 		return "Append more slowly, or raise the rate with `tideline namespace set`."
-	case errors.Is(err, client.ErrFull):
+	case errors.Is(err, client.ErrFull) && !errors.Is(err, client.ErrReadOnly):
 		return "Free some space on the nodes' disks, raise a --max-bytes that is reached, or add a node. `tideline status` shows which are full."
 	}
 	return ""

@@ -39,6 +39,7 @@ var (
 
 	ErrOverQuota error = overLimit("the namespace is full: it has reached its quota")
 	ErrOverRate  error = overLimit("the namespace is over its rate")
+	ErrReadOnly  error = overLimit("the cluster is read-only")
 
 	// ErrJustStalled is ErrStalled for a write whose shard may only be slow.
 	ErrJustStalled = fmt.Errorf("%w", ErrStalled)
@@ -56,7 +57,7 @@ func (overLimit) Unwrap() error   { return ErrFull }
 var limits = map[api.Response_Limit]error{
 	api.Response_QUOTA:   ErrOverQuota,
 	api.Response_RATE:    ErrOverRate,
-	api.Response_STOPPED: overLimit("the cluster is read-only"),
+	api.Response_STOPPED: ErrReadOnly,
 }
 
 var causes = map[api.Code]error{

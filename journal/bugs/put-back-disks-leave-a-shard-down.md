@@ -12,6 +12,8 @@
 
 If a member has the record, a [refill](put-back-disk-keeps-its-purges.md) should bring it. The second test showed that it didn't: a pass that has ended never asks a disk that is put back later, and the shard stayed down again. Such a find now begins another pass.
 
+**On real nodes,** five were recovered from one. One `accept-loss` brought the shard up, with all 20 other events. In a second run the survivor's map had last heard of a commit after the eighth, and the recovery itself had given up the rest as a loss. Disks that are put back bring nothing back from beyond there, purged or not.
+
 **Cost.** The first purged offset becomes a loss for readers, and the state is in doubt until `confirm-recovery`. It needs cluster version 4.
 
 **Tests.** `TestAShardServesFromPutBackDisksThatPurgedWhatTheMapKnowsNothingOf`, with a hundred purged events and one `accept-loss`, and `TestNoPurgedRecordIsGivenUpWhileAMemberHasIt`.
