@@ -280,7 +280,7 @@ var All = append([]Mutant{
 		{"protocol/node/doubt.go", "w.at - w.late + ", "w.at + "},
 	}},
 	{"14e", "late messages from nodes that are cut off show them to be in reach", []Edit{
-		{"protocol/silence/rollcall.go", "now-a.answeredTo > timing.RollCallWait", "false"},
+		{"protocol/silence/attendance.go", "now-a.answeredTo > timing.RollCallWait", "false"},
 	}},
 	{"14f", "late messages prove that a writer has heard most nodes", []Edit{
 		{"protocol/silence/rollcall.go", "HeardAt: a.provenAt()", "HeardAt: a.heardAt"},
@@ -300,7 +300,7 @@ var All = append([]Mutant{
 		{"protocol/registry/evidence.go", "deadline <= e.ProvenAt &&", ""},
 	}},
 	{"15e", "leases that fall silent with a node run down", []Edit{
-		{"protocol/registry/evidence.go", "return a.Covers(&t.silence, t.expiry.deadline)", "return false"},
+		{"protocol/registry/evidence.go", "e.Absence.Covers(&t.silence, t.expiry.deadline)", "false"},
 	}},
 	{"15f", "a lease that is overdue is listed without a warning", []Edit{
 		{"protocol/registry/warning.go", "at < w.lateAt &&", "false &&"},
@@ -477,13 +477,19 @@ var All = append([]Mutant{
 		{"protocol/node/tokens.go", "command.Introduce = m.Unintroduced()", ""},
 	}},
 	{"22j", "a revocation forgets a removed node that others still count", []Edit{
-		{"protocol/node/authority.go", "(len(list)+removed+1)/2", "(len(list)+0*removed+1)/2"},
+		{"protocol/node/authority.go", "(len(list) + removed + 1) / 2", "(len(list) + 0*removed + 1) / 2"},
 	}},
 	{"22k", "a revocation doesn't wait for a removed node", []Edit{
 		{"protocol/node/authority.go", "len(m.Gone) == 0", "true"},
 	}},
 	{"22l", "a revocation forgets a replaced node that others still count", []Edit{
 		{"protocol/shardmap/members.go", "Unannounced = m.Tokens", "Unannounced = c.Op == Remove && m.Tokens"},
+	}},
+	{"22n", "most members renew each other's right to accept tokens for ever", []Edit{
+		{"protocol/node/authority.go", "a.backedAt+timing.VoterTrust", "timing.Forever"},
+	}},
+	{"22o", "a removal of most members doesn't wait for their right to accept tokens", []Edit{
+		{"protocol/node/introductions.go", "now + timing.VoterWait", "now + 0*timing.VoterWait"},
 	}},
 	{"22m", "a token's expiry ends those that it made", []Edit{
 		{"protocol/node/expiry.go", "access.KeepDescendants", "access.RevokeDescendants"},

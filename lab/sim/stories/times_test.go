@@ -31,16 +31,10 @@ func withHeaders(r *api.Request, headers map[string]string) *api.Request {
 	return r
 }
 
-func TestEventsGetTimesAndHeadersOnlyOnceTheUpgradeIsFinished(t *testing.T) {
-	s := beginAtFirstVersion(t, sim.Config{})
-	s.upgrade(s.Nodes...)
+func TestEachEventOfABatchHasItsHeadersAndTime(t *testing.T) {
+	s := begin(t, sim.Config{})
 	headers := map[string]string{"type": "paid"}
-	s.save("before")
-	s.expect(len(s.Log(0)[0].Record.Fields()) == 0, "a record of the old cluster has fields")
-	s.expectCode(s.Dial(s.Writer(0)).Send(withHeaders(write(1, "early"), headers)), api.Code_INVALID)
-
-	s.finishUpgrade(s.Writer(0))
-	batch := withHeaders(write(2, "first"), headers)
+	batch := withHeaders(write(1, "first"), headers)
 	batch.Write.Events = append(batch.Write.Events, []byte("second"))
 	s.expectCode(s.Dial(s.Writer(0)).Send(batch), api.Code_OK)
 	last := s.lastEntry()
@@ -95,23 +89,19 @@ func TestAGivenTimeStaysBetweenTheShardsLastAndNow(t *testing.T) {
 	}
 }
 
-func TestAWatcherFromBeforeHeadersKeepsItsCredit(t *testing.T) {
+func TestHeadersCountAgainstAWatchersCredit(t *testing.T) {
 	const events = 20
 	s := begin(t, sim.Config{})
 	for i := range uint64(events) {
 		s.expectCode(s.Dial(s.Writer(0)).Send(withHeaders(write(i+1, fmt.Sprint(i)), map[string]string{"k": strings.Repeat("v", 4000)})), api.Code_OK)
 	}
-	for i, want := range []int{events, 1} {
-		counts := i == 1
-		subscribe := &api.Subscribe{Filter: sim.Stream(orders), From: new(uint64), Credit: 2000, CountsHeaders: counts}
-		watch := s.Dial(s.Writer(0)).Send(&api.Request{Subscribe: subscribe})
-		s.Run(time.Second)
-		got := 0
-		for _, answer := range watch.Answers {
-			got += len(answer.Entries)
-		}
-		s.expect(got == want, "a watcher that counts headers (%t) got %d events, not %d", counts, got, want)
+	watch := s.Dial(s.Writer(0)).Send(&api.Request{Subscribe: &api.Subscribe{Filter: sim.Stream(orders), From: new(uint64), Credit: 2000}})
+	s.Run(time.Second)
+	got := 0
+	for _, answer := range watch.Answers {
+		got += len(answer.Entries)
 	}
+	s.expect(got == 1, "the watcher got %d events", got)
 }
 
 func TestALossSaysHowLateItsEventsCanHaveBeen(t *testing.T) {
