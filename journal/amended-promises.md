@@ -212,6 +212,18 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **New:** the exception is gone, and the line stands.
 - **Why:** [any absent node now holds every silent lease](bugs/holders-cut-off-long-after-a-node.md). Promise 40 is unchanged, but its "limits on a hold" are wider.
 
+## 92: erasure in the archive
+
+- **Old:** … Objects from before a restart of the whole cluster or a `recover` stay until `archive claim`.
+- **New:** … Objects from before a restart of the whole cluster, a `recover` or an accepted loss of state stay until `archive claim`.
+- **Why:** weaker, and not restored. After such a loss the archive has the last copy of the lost values, fences and groups. Under the old line [the next snapshots displaced it](bugs/accepted-loss-displaces-the-last-snapshot.md) within a minute. To hold only that snapshot would not do, since a restore needs the packs that go with it, and the snapshot itself has deleted values. Saved data comes before erasure, the operator is present at an `accept-loss`, and status names the hold. The line also notes that another history's objects stay beyond a claim. That is [an open bug](bugs/whole-restart-keeps-removed-events.md), and no exception. The time has not changed: [the trash](archive-trash.md) fits within it.
+
+## 93: a restore from the archive
+
+- **Old:** `restore --from-archive` gives each shard's events up to its last upload, or refuses, and changes none of the old cluster's objects.
+- **New:** The same. Each shard then ends in a loss, unless `archive finish` had returned and writes had not resumed, in which case it has every acknowledged write that the cluster had.
+- **Why:** stronger: [no reader passes over writes that were never uploaded](bugs/half-uploaded-archive-restores-with-success.md).
+
 ## Exceptions that were noted after failing runs
 
 These lines stand as they were, so the runs count as breaches. Only the pages have changed, to say what an independent check measured.
