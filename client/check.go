@@ -1,54 +1,26 @@
 package client
 
 import (
-	"cmp"
-
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/request"
 )
 
-// This file has the checks that a call makes of its arguments, before anything is sent.
-
-func checkName(what, name string) error {
-	if err := api.CheckName(what, name); err != nil {
-		return invalid("%v", err)
-	}
-	return nil
+// fixed returns the part of c that never changes.
+func (c Cluster) fixed() request.Cluster {
+	return request.Cluster{ID: c.ID, Shards: c.Shards, MaxEventBytes: c.MaxEventBytes}
 }
 
-func checkPrefix(prefix string) error {
-	if prefix == "" {
-		return nil
-	}
-	return checkName("prefix", prefix)
-}
+func checkName(what, name string) error { return request.CheckName(what, name) }
 
-func checkInstanceName(service, instance string) error {
-	return cmp.Or(checkName("service", service), checkName("instance", instance))
-}
+func checkPrefix(prefix string) error { return request.CheckPrefix(prefix) }
 
-func (c *Client) checkShard(shard uint32) error {
-	if uint64(shard) >= uint64(c.cluster.Shards) {
-		return invalid("shard %d: this cluster has shards 0 to %d", shard, c.cluster.Shards-1)
-	}
-	return nil
-}
+func (c *Client) checkShard(shard uint32) error { return c.cluster.fixed().CheckShard(shard) }
 
 func (c *Client) checkEvents(events [][]byte, headerBytes int) error {
-	if len(events) == 0 || len(events) > api.MaxBatchEvents {
-		return invalid("a batch of %d events: send 1 to %d at a time", len(events), api.MaxBatchEvents)
-	}
-	total := 0
-	for _, e := range events {
-		if limit := c.cluster.MaxEventBytes; len(e) > limit {
-			return invalid("an event of %d bytes is over this cluster's limit of %d: split it, or store it elsewhere and append a reference", len(e), limit)
-		}
-		total += len(e) + headerBytes
-	}
-	if total > api.MaxBatchBytes {
-		return invalid("a batch of %d bytes is over the limit of %d: split it", total, api.MaxBatchBytes)
-	}
-	return nil
+	return c.cluster.fixed().CheckEvents(events, headerBytes)
 }
+
+func checkKey(key string) error { return request.CheckKey(key) }
 
 func (c *Client) checkHeaders(encoded []byte) error {
 	if len(encoded) == 0 {
@@ -61,13 +33,6 @@ func (c *Client) checkHeaders(encoded []byte) error {
 	defer c.mu.Unlock()
 	if !c.session.KnowsHeaders() {
 		return invalid("the nodes run a release without headers: upgrade them first")
-	}
-	return nil
-}
-
-func checkKey(key string) error {
-	if len(key) > api.MaxKeyBytes {
-		return invalid("an idempotency key of %d bytes is over the limit of %d", len(key), api.MaxKeyBytes)
 	}
 	return nil
 }

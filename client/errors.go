@@ -1,11 +1,11 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // A write or renewal that fails matches exactly one of these outcomes.
@@ -87,18 +87,9 @@ func (e *GapError) Error() string {
 // Unwrap returns the cause.
 func (e *GapError) Unwrap() error { return e.cause }
 
-// refused is the error of a write that was never sent.
-func refused(cause error) error { return &clientcore.Error{Outcome: ErrRefused, Cause: cause} }
+func refused(cause error) error { return request.Refused(cause) }
 
 // unsent is the error of a write that was never sent, and may have an idempotency key.
-// Another call with that key may still take effect, unless the write itself is wrong.
-func unsent(key string, cause error) error {
-	if key == "" || errors.Is(cause, ErrInvalid) || errors.Is(cause, ErrBadCursor) {
-		return refused(cause)
-	}
-	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: cause}
-}
+func unsent(key string, cause error) error { return request.Unsent(key != "", cause) }
 
-func invalid(format string, args ...any) error {
-	return &clientcore.Error{Cause: ErrInvalid, Detail: fmt.Sprintf(format, args...)}
-}
+func invalid(format string, args ...any) error { return request.Invalid(format, args...) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // LeaseState is what a holder can know about its lease.
@@ -121,7 +122,7 @@ func (c *Client) Register(ctx context.Context, in Instance, o LeaseOptions) (*Le
 // Its Ack is empty.
 func (c *Client) Resume(ctx context.Context, in Instance, o LeaseOptions) (*Lease, error) {
 	in.TTL = cmp.Or(in.TTL, DefaultTTL)
-	if err := cmp.Or(checkInstanceName(in.Service, in.Name), checkTTL(in.TTL), o.check(in.TTL)); err != nil {
+	if err := cmp.Or(request.CheckInstanceName(in.Service, in.Name), request.CheckTTL(in.TTL), o.check(in.TTL)); err != nil {
 		return nil, refused(err)
 	}
 	if _, err := c.begin(ctx); err != nil {

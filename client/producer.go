@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // A Producer appends for a caller that numbers its appends, and that may send those
@@ -56,13 +57,13 @@ func (p *Producer) AppendAsync(ctx context.Context, stream string, n Numbering, 
 	}
 	a, err := p.client.admit(ctx, stream, o, events)
 	if err != nil {
-		return n.unsent(err)
+		return request.Unsent(n.Resent, err)
 	}
 	a.done = done
 	n.Sequence = clientcore.Tagged(n.Sequence, n.Mark.nonce, &a.write)
 	if err := p.start(a, n); err != nil {
 		p.client.pending.Release(a.weight)
-		return n.unsent(err)
+		return request.Unsent(n.Resent, err)
 	}
 	return nil
 }
@@ -99,13 +100,4 @@ func (p *Producer) start(a *admitted, n Numbering) error {
 	numbering := clientcore.Numbering{Sequence: n.Sequence, Floor: n.Floor, Mark: n.Mark.offsets, Resent: n.Resent}
 	p.writes.Write(&a.write, numbering, a.deadline, a.finish)
 	return nil
-}
-
-// unsent is the error of an append that this client never sent. If it is resent, an earlier
-// attempt may still take effect, unless the append itself is wrong.
-func (n Numbering) unsent(cause error) error {
-	if !n.Resent || errors.Is(cause, ErrInvalid) || errors.Is(cause, ErrBadCursor) {
-		return refused(cause)
-	}
-	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: cause}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // DefaultTTL is the TTL of an instance that is registered without one.
@@ -76,14 +77,14 @@ func millis(d time.Duration) uint32 { return uint32((d + time.Millisecond - 1).M
 
 // encode validates and copies an instance.
 func (in Instance) encode() (*api.Instance, error) {
-	if err := checkInstanceName(in.Service, in.Name); err != nil {
+	if err := request.CheckInstanceName(in.Service, in.Name); err != nil {
 		return nil, err
 	}
 	if err := api.CheckEndpoint(in.Endpoint); err != nil {
 		return nil, invalid("%v", err)
 	}
 	ttl := cmp.Or(in.TTL, DefaultTTL)
-	if err := checkTTL(ttl); err != nil {
+	if err := request.CheckTTL(ttl); err != nil {
 		return nil, err
 	}
 	out := &api.Instance{
@@ -101,13 +102,6 @@ func (in Instance) encode() (*api.Instance, error) {
 		return nil, invalid("an instance of %d bytes is over the limit of %d: give it less metadata", size, api.MaxInstanceBytes)
 	}
 	return out, nil
-}
-
-func checkTTL(ttl time.Duration) error {
-	if ttl < api.MinTTL || ttl > api.MaxTTL {
-		return invalid("a TTL of %v: use %v to %v", ttl, api.MinTTL, api.MaxTTL)
-	}
-	return nil
 }
 
 // RegisterOnce begins a new incarnation of an instance, which replaces any other.
@@ -256,7 +250,7 @@ func (c *Client) RenewAsync(ctx context.Context, service, instance string, incar
 }
 
 func (c *Client) beginRenewal(ctx context.Context, service, instance string, incarnation uint64) (*api.Renew, time.Duration, error) {
-	if err := checkInstanceName(service, instance); err != nil {
+	if err := request.CheckInstanceName(service, instance); err != nil {
 		return nil, 0, err
 	}
 	deadline, err := c.begin(ctx)

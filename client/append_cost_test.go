@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Checking and encoding pass through package request, where an argument that escaped would cost every append an allocation.
+func TestAdmittingAPlainAppendAllocatesNothing(t *testing.T) {
+	c := &Client{driver: &driver{
+		config: Config{Timeout: time.Minute, MaxPendingBytes: 1 << 20}, pending: semaphore.NewWeighted(1 << 20),
+		ready: make(chan struct{}), cluster: Cluster{ID: 1, Shards: 1, MaxEventBytes: 100},
+	}}
+	close(c.ready)
+	event := make([]byte, 100)
+	allocations := testing.AllocsPerRun(1000, func() {
+		a, err := c.admit(context.Background(), "orders", AppendOptions{}, [][]byte{event})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.pending.Release(a.weight)
+		a.recycle()
+	})
+	if allocations > 0 {
+		t.Errorf("it made %v allocations", allocations)
+	}
+}
