@@ -60,7 +60,7 @@ func (p *Producer) AppendAsync(ctx context.Context, stream string, n Numbering, 
 		return request.Unsent(n.Resent, err)
 	}
 	a.done = done
-	n.Sequence = clientcore.Tagged(n.Sequence, n.Mark.nonce, &a.write)
+	n.Sequence = clientcore.Tagged(n.Sequence, n.Mark.mark.Nonce, &a.write)
 	if err := p.start(a, n); err != nil {
 		p.client.pending.Release(a.weight)
 		return request.Unsent(n.Resent, err)
@@ -88,7 +88,7 @@ func (p *Producer) start(a *admitted, n Numbering) error {
 	if p.abandoned {
 		return ErrClosed
 	}
-	if n.Sequence <= p.last || n.Mark.cluster != c.cluster.ID {
+	if n.Sequence <= p.last || n.Mark.mark.Cluster != c.cluster.ID {
 		return errMisnumbered
 	}
 	if !n.Resent { // To turn a resent append away would leave its outcome unknown.
@@ -97,7 +97,7 @@ func (p *Producer) start(a *admitted, n Numbering) error {
 		}
 	}
 	p.last = n.Sequence
-	numbering := clientcore.Numbering{Sequence: n.Sequence, Floor: n.Floor, Mark: n.Mark.offsets, Resent: n.Resent}
+	numbering := clientcore.Numbering{Sequence: n.Sequence, Floor: n.Floor, Mark: n.Mark.mark.Offsets, Resent: n.Resent}
 	p.writes.Write(&a.write, numbering, a.deadline, a.finish)
 	return nil
 }

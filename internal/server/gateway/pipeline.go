@@ -164,7 +164,7 @@ type pipeline struct {
 	// lately is what has had its outcome sent of late.
 	lately flow.Recent
 	// callersMark is the last that the caller has sent, if any.
-	callersMark client.Mark
+	callersMark request.Mark
 }
 
 // A result is a request, and in the end its outcome. Only an append has an ack.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // This file is PRODUCERS in tideline.proto. The decisions are in clientcore/producer.go.
@@ -79,7 +81,7 @@ func (p *pipeline) readNumbering(r *api.AppendManyRequest) error {
 		}
 		p.producer.mark, p.producer.marked = mark, true
 		p.mu.Lock()
-		p.callersMark = mark
+		p.callersMark, _ = requestCluster(cluster).ParseMark(r.Mark) // It has just been parsed.
 		p.mu.Unlock()
 	}
 	for _, a := range r.Appends {
@@ -114,19 +116,12 @@ func (p *pipeline) startNumbered(ctx context.Context, r *api.AppendRequest, n cl
 // offerMarks gives the pipeline a mark for its caller every api.MarkInterval, until the call ends.
 func (p *pipeline) offerMarks() {
 	for {
-		mark, err := p.client.Mark(p.ctx)
+		mark, err := p.nextMark()
 		if errors.Is(err, context.DeadlineExceeded) && p.ctx.Err() == nil {
 			continue // The client has yet to find the cluster.
 		}
 		if err != nil {
 			return
-		}
-		// The caller will keep this one, though it may know more of a shard that is silent now.
-		p.mu.Lock()
-		mark = mark.Max(p.callersMark)
-		p.mu.Unlock()
-		if p.gateway.ClusterVersion() >= api.ClusterVersion4 {
-			mark = mark.Unique()
 		}
 		select {
 		case p.marks <- mark.Bytes():
@@ -139,4 +134,30 @@ func (p *pipeline) offerMarks() {
 			return
 		}
 	}
+}
+
+func (p *pipeline) nextMark() (request.Mark, error) {
+	own, err := p.client.Mark(p.ctx)
+	if err != nil {
+		return request.Mark{}, err
+	}
+	cluster, err := p.client.Cluster(p.ctx)
+	if err != nil {
+		return request.Mark{}, err
+	}
+	mark, err := requestCluster(cluster).ParseMark(own.Bytes())
+	p.mu.Lock()
+	callers := p.callersMark
+	p.mu.Unlock()
+	// The caller will keep this one, though it may know more of a shard that is silent now.
+	mark = mark.Max(callers)
+	// A node may be late to hear of an upgrade, and a producer can't go back to sequences without a tag.
+	if p.gateway.ClusterVersion() >= api.ClusterVersion4 || callers.Nonce != 0 {
+		mark.Nonce = max(rand.Uint64(), 1)
+	}
+	return mark, err
+}
+
+func requestCluster(c client.Cluster) request.Cluster {
+	return request.Cluster{ID: c.ID, Shards: c.Shards, MaxEventBytes: c.MaxEventBytes}
 }
