@@ -3,13 +3,12 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strings"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/giveway"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // A ConflictError says what a refused write found. It matches ErrConflict or ErrFenced.
@@ -39,15 +38,13 @@ func withConflict(r clientcore.Result, code api.Code) error {
 	if failure == nil || r.Response.GetCode() != code {
 		return r.Err
 	}
-	answer, conflict := r.Response, &ConflictError{cause: failure.Cause}
-	if code == api.Code_FENCED {
-		conflict.FencingToken = answer.Incarnation
-	} else {
-		conflict.Revision, conflict.Incarnation, conflict.Cursor = answer.Revision, answer.Incarnation, Cursor(answer.Cursor)
-		conflict.Seen = answer.Next
+	found := request.ConflictIn(r.Response)
+	conflict := &ConflictError{
+		Revision: found.Revision, Incarnation: found.Incarnation, Cursor: Cursor(found.Value),
+		FencingToken: found.FencingToken, Seen: found.Seen, cause: failure.Cause,
 	}
-	if in := new(api.Instance); len(answer.Instance) > 0 && in.UnmarshalVT(answer.Instance) == nil {
-		conflict.Instance = new(instanceOf(in))
+	if found.Instance != nil {
+		conflict.Instance = new(instanceOf(found.Instance))
 	}
 	return &clientcore.Error{Outcome: failure.Outcome, Cause: conflict, Detail: failure.Detail}
 }
@@ -71,10 +68,7 @@ func (c *Client) replace(ctx context.Context, w *api.Write, called, deadline tim
 
 // withSeenAdvice returns a relayed write's error, which for a conflict says how to try again.
 func withSeenAdvice(r clientcore.Result) error {
-	if failure, ok := errors.AsType[*clientcore.Error](r.Err); ok && r.Response.GetCode() == api.Code_CONFLICT {
-		advice := fmt.Sprintf("the name may have been written since: if you still want this, give seen as %d", r.Response.Next)
-		failure.Detail = strings.TrimPrefix(failure.Detail+"; "+advice, "; ")
-	}
+	request.AddSeenAdvice(r)
 	return withConflict(r, api.Code_CONFLICT)
 }
 

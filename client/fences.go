@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // A Fence keeps a former holder of a lock from writing. A holder can be paused at any moment, so no
@@ -31,17 +32,7 @@ func (l *Lease) Fence() Fence {
 	return Fence{lock, l.instance.Incarnation}
 }
 
-// encode validates a fence. It returns nil for the zero Fence.
-func (f Fence) encode() (*api.Fence, error) {
-	if f == (Fence{}) {
-		return nil, nil
-	}
-	encoded := &api.Fence{Lock: f.Lock, Token: f.Token}
-	if err := api.CheckFence(encoded); err != nil {
-		return nil, invalid("%v", err)
-	}
-	return encoded, nil
-}
+func (f Fence) encode() (*api.Fence, error) { return request.Fence(f).Encode() }
 
 // A KeptFence is a fence on one stream or saved cursor.
 type KeptFence struct {
@@ -79,18 +70,14 @@ func (c *Client) RemoveFence(ctx context.Context, f KeptFence) (Ack, error) {
 }
 
 func (c *Client) changeFence(ctx context.Context, f KeptFence, remove bool) (Ack, error) {
-	w := &api.Write{Name: f.Name, Fence: &api.Fence{Lock: f.Lock, Token: f.Token}, FenceChange: &api.FenceChange{OfCursor: f.OfCursor, Remove: remove}}
-	if err := cmp.Or(api.CheckName("stream or cursor", f.Name), api.CheckFence(w.Fence)); err != nil {
-		return Ack{}, refused(invalid("%v", err))
+	w, err := c.origin.FenceChange(f.Name, request.Fence(f.Fence), &api.FenceChange{OfCursor: f.OfCursor, Remove: remove})
+	if err != nil {
+		return Ack{}, refused(err)
 	}
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return Ack{}, refused(err)
 	}
-	if remove {
-		clientcore.Replacing(w)
-	}
-	w.Restoring = c.origin.Restoring
 	return c.ack(c.replace(ctx, w, c.now(), deadline), 1)
 }
 

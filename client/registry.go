@@ -250,9 +250,10 @@ func (c *Client) RenewAsync(ctx context.Context, service, instance string, incar
 }
 
 func (c *Client) beginRenewal(ctx context.Context, service, instance string, incarnation uint64) (*api.Renew, time.Duration, error) {
-	if err := request.CheckInstanceName(service, instance); err != nil {
+	r, err := c.origin.Renewal(service, instance, incarnation)
+	if err != nil {
 		return nil, 0, err
 	}
 	deadline, err := c.begin(ctx)
-	return &api.Renew{Service: service, Instance: instance, Incarnation: incarnation, Revision: c.origin.Revision, TtlMs: c.origin.TTLMs}, deadline, err
+	return r, deadline, err
 }

@@ -3,9 +3,8 @@ package client
 import (
 	"context"
 
-	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // SaveCursor keeps a cursor in the cluster under a name, so that a consumer can go
@@ -37,10 +36,9 @@ func (c *Client) SaveCursorWith(ctx context.Context, name string, cursor Cursor,
 
 // store gives a name a value, or deletes it if present is false. what is "key", or "cursor" for a value that must be one.
 func (c *Client) store(ctx context.Context, what, name string, data []byte, present bool, o SaveOptions) (Ack, error) {
-	if err := checkName(what, name); err != nil {
-		return Ack{}, refused(err)
-	}
-	fence, err := o.Fence.encode()
+	w, err := c.origin.ValueChange(what, request.Value{
+		Name: name, Data: data, Present: present, IfRevision: o.IfRevision, OnlyForwards: o.OnlyForwards, Fence: request.Fence(o.Fence),
+	})
 	if err != nil {
 		return Ack{}, refused(err)
 	}
@@ -51,15 +49,6 @@ func (c *Client) store(ctx context.Context, what, name string, data []byte, pres
 	if err != nil {
 		return Ack{}, refused(err)
 	}
-	// The field must not be nil even when it is empty, or it would not be sent.
-	w := &api.Write{Name: name, Cursor: append([]byte{}, data...), EmptyValue: present && len(data) == 0, Fence: fence}
-	if o.IfRevision != nil {
-		w.Revision = new(*o.IfRevision)
-	}
-	if w.GetRevision() == 0 && (o.IfRevision != nil || !o.OnlyForwards) { // Every absence has revision 0, so that names none.
-		clientcore.Replacing(w)
-	}
-	w.Restoring = c.origin.Restoring
 	return c.replaceAck(c.replace(ctx, w, c.now(), deadline), present)
 }
 

@@ -3,12 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // A Stream is one that has a retained event.
@@ -87,7 +87,7 @@ func (c *Client) TrimStream(ctx context.Context, stream string, before Cursor) (
 		return Ack{}, refused(invalid("a trim needs a cursor: to remove all events, delete the stream"))
 	}
 	return c.changeStream(ctx, stream, before, func(offset uint64) *api.Write {
-		return &api.Write{Command: &api.Command{Operation: api.OpTrimStream, Args: binary.AppendUvarint(nil, offset)}}
+		return request.Trim(stream, offset)
 	})
 }
 
@@ -96,14 +96,10 @@ func (c *Client) TrimStream(ctx context.Context, stream string, before Cursor) (
 // A call that fails never deletes an event that is appended after it has returned.
 func (c *Client) DeleteStream(ctx context.Context, stream string, ifLast *Cursor) (Ack, error) {
 	return c.changeStream(ctx, stream, *cmp.Or(ifLast, new(Cursor)), func(offset uint64) *api.Write {
-		w := &api.Write{Command: &api.Command{Operation: api.OpDeleteStream}}
-		if ifLast != nil {
-			w.IfNext = &offset
+		if ifLast == nil {
+			return request.Deletion(stream, nil)
 		}
-		if offset == 0 { // That is the head of every absence.
-			clientcore.Replacing(w)
-		}
-		return w
+		return request.Deletion(stream, &offset)
 	})
 }
 
@@ -120,9 +116,7 @@ func (c *Client) changeStream(ctx context.Context, stream string, cursor Cursor,
 	if err != nil {
 		return Ack{}, refused(err)
 	}
-	w := build(offset)
-	w.Name = stream
-	return c.ack(c.replace(ctx, w, c.now(), deadline), 1)
+	return c.ack(c.replace(ctx, build(offset), c.now(), deadline), 1)
 }
 
 // offsetIn returns the offset of a stream's cursor for a write to go by, or 0 for the empty cursor.
