@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // An Ack says where a write is stored. It is on the disks of two nodes, and keeps
@@ -201,14 +202,11 @@ func (a *admitted) run() {
 
 // admit validates an append, waits until there is room for it, and copies it.
 func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, events [][]byte) (*admitted, error) {
-	if err := checkName("stream", stream); err != nil {
-		return nil, err
+	call := request.Append{
+		Stream: stream, IfLast: (*string)(o.IfLast), IdempotencyKey: o.IdempotencyKey, Mark: o.Mark.contents(),
+		Fence: request.Fence(o.Fence), Headers: o.Headers, Time: o.Time,
 	}
-	if err := checkKey(o.IdempotencyKey); err != nil {
-		return nil, err
-	}
-	fence, err := o.Fence.encode()
-	if err != nil {
+	if err := call.Check(); err != nil {
 		return nil, err
 	}
 	var called time.Duration
@@ -219,34 +217,22 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 	if err != nil {
 		return nil, err
 	}
-	headers := api.EncodeHeaders(o.Headers)
-	if err := cmp.Or(c.checkHeaders(headers), c.checkEvents(events, len(headers))); err != nil {
-		return nil, err
-	}
 	a := appends.Get()
-	a.client, a.called, a.deadline, a.weight = c, called, deadline, int64(min(weigh(events, headers), c.config.MaxPendingBytes))
-	if a.write.KeyMark, err = c.keyMark(stream, o.IdempotencyKey, o.Mark); err != nil {
+	if err := cmp.Or(call.Encode(&a.write, c.cluster.fixed(), events), c.checkNodesTake(&a.write)); err != nil {
 		return nil, err
 	}
-	if last := o.IfLast; last != nil {
-		a.write.IfNext = new(uint64)
-		if *a.write.IfNext, err = c.offsetIn(stream, *last); err != nil {
+	if o.IfLast != nil {
+		if err := c.checkHistory(*o.IfLast); err != nil {
 			return nil, err
 		}
 	}
+	a.client, a.called, a.deadline, a.weight = c, called, deadline, int64(min(weigh(events, a.write.Headers), c.config.MaxPendingBytes))
 	if !c.pending.TryAcquire(a.weight) {
 		ctx, cancel := c.until(ctx, deadline)
 		defer cancel()
 		if err := c.pending.Acquire(ctx, a.weight); err != nil {
 			return nil, &clientcore.Error{Cause: err, Detail: "too many earlier appends are unanswered"}
 		}
-	}
-	a.write.Name, a.write.Fence = stream, fence
-	if a.write.Headers = headers; o.Time != nil {
-		a.write.TimeMs = new(max(o.Time.UnixMilli(), 0))
-	}
-	if o.IdempotencyKey != "" {
-		a.write.IdempotencyKey = []byte(o.IdempotencyKey)
 	}
 	a.copyEvents(events)
 	return a, nil

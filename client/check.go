@@ -16,18 +16,10 @@ func checkPrefix(prefix string) error { return request.CheckPrefix(prefix) }
 
 func (c *Client) checkShard(shard uint32) error { return c.cluster.fixed().CheckShard(shard) }
 
-func (c *Client) checkEvents(events [][]byte, headerBytes int) error {
-	return c.cluster.fixed().CheckEvents(events, headerBytes)
-}
-
-func checkKey(key string) error { return request.CheckKey(key) }
-
-func (c *Client) checkHeaders(encoded []byte) error {
-	if len(encoded) == 0 {
+// checkNodesTake fails for an append whose headers the nodes would drop.
+func (c *Client) checkNodesTake(w *api.Write) error {
+	if len(w.Headers) == 0 {
 		return nil
-	}
-	if err := api.CheckHeaders(encoded); err != nil {
-		return invalid("%v", err)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

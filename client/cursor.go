@@ -1,11 +1,10 @@
 package client
 
 import (
-	"fmt"
-	"hash/crc32"
-
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // A Cursor is a place in a cluster's history, from which a read or a watch can go
@@ -20,22 +19,14 @@ import (
 // caller would never learn of the instances that were live at that place.
 type Cursor string
 
-func sourceOf(filter *api.Filter) place.Source {
-	if !filter.HasState() {
-		return place.LogSource
-	}
-	hash := crc32.ChecksumIEEE(append([]byte{byte(filter.Kind)}, filter.Machine+filter.Name...))
-	return max(place.Source(hash), place.LogSource+1)
-}
+func sourceOf(filter *api.Filter) place.Source { return request.SourceOf(filter) }
 
 func serviceSource(service string) place.Source {
 	return sourceOf(&api.Filter{Kind: api.Filter_SERVICE, Name: service})
 }
 
 func cursorAt(cluster, history uint64, from place.Source, shard uint32, next uint64) Cursor {
-	p := place.Place{Cluster: cluster, Source: from, First: shard, Next: make([]uint64, 1)}
-	p.Set(0, history, next)
-	return Cursor(p.String())
+	return Cursor(request.CursorAt(cluster, history, from, shard, next))
 }
 
 // notBefore sets place.Place.NotBefore in a cursor that this package has made.
@@ -48,17 +39,7 @@ func (c Cursor) notBefore(unixMs int64) Cursor {
 	return Cursor(p.String())
 }
 
-// locate parses a cursor that must be this cluster's.
-func (c Cluster) locate(cursor Cursor) (place.Place, error) {
-	if err := place.CheckLength(string(cursor), c.Shards); err != nil {
-		return place.Place{}, err
-	}
-	p, err := place.Parse(string(cursor))
-	if err == nil && p.Cluster != c.ID {
-		err = fmt.Errorf("%w: it is from cluster %016x, and this is %016x; start again without it", ErrBadCursor, p.Cluster, c.ID)
-	}
-	return p, err
-}
+func (c Cluster) locate(cursor Cursor) (place.Place, error) { return c.fixed().Locate(string(cursor)) }
 
 // Locate is the inverse of CursorAt. It fails for a cursor that spans shards.
 func (c Cluster) Locate(cursor Cursor) (shard uint32, next uint64, err error) {
@@ -85,52 +66,15 @@ func (c Cluster) LocateAll(cursor Cursor) (shards []ShardState, err error) {
 	return shards, nil
 }
 
-// offsets returns where a cursor goes on in each of count shards, from first,
-// for a read or a watch of the given source.
 func (c Cluster) offsets(cursor Cursor, want place.Source, first uint32, count int) ([]uint64, error) {
-	p, err := c.locate(cursor)
-	if err != nil {
-		return nil, err
-	}
-	if p.Missed != place.MissedNothing && count == 1 && len(p.Next) == c.Shards && int(first) < c.Shards {
-		p.First, p.Next = first, p.Next[first:][:1] // A restore into other shards can't tell which one has the cursor's stream.
-	}
-	if p.First != first || len(p.Next) != count {
-		return nil, fmt.Errorf("%w: it is for %s, not %s; use one from the same stream, service, prefix or shard",
-			ErrBadCursor, describeShards(p.First, len(p.Next)), describeShards(first, count))
-	}
-	if want != place.LogSource && p.Source != place.AnySource && p.Source != want {
-		return nil, fmt.Errorf("%w: it is not from this service or prefix; start without it, to get a snapshot", ErrBadCursor)
-	}
-	return p.Next, nil
+	return c.fixed().Offsets(string(cursor), want, first, count)
 }
 
-var errNotBegun = fmt.Errorf("%w: it is from a watch that had not read its snapshot, and can only resume that", ErrBadCursor)
-
-// offset returns where a cursor goes on in one shard's log.
 func (c Cluster) offset(cursor Cursor, shard uint32) (uint64, error) {
-	next, err := c.offsets(cursor, place.LogSource, shard, 1)
-	if err != nil {
-		return 0, err
-	}
-	if next[0] == place.NotBegun {
-		return 0, errNotBegun
-	}
-	return next[0], nil
+	return c.fixed().Offset(string(cursor), shard)
 }
 
-// historyOf returns the history of a cursor of one shard, which offset has taken.
-func historyOf(cursor Cursor) uint64 {
-	p, _ := place.Parse(string(cursor))
-	return p.History(0)
-}
-
-func describeShards(first uint32, count int) string {
-	if count == 1 {
-		return fmt.Sprintf("shard %d", first)
-	}
-	return fmt.Sprintf("all %d shards", count)
-}
+func historyOf(cursor Cursor) uint64 { return request.HistoryOf(string(cursor)) }
 
 // descends reports whether a history is the client's own, or an ancestor. Any other may have had other records at the same offsets.
 func (c *Client) descends(history uint64) bool {
@@ -140,4 +84,12 @@ func (c *Client) descends(history uint64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.session.Descends(history)
+}
+
+// checkHistory fails unless a write may go by a cursor, which may be empty.
+func (c *Client) checkHistory(cursor Cursor) error {
+	if cursor != "" && !c.descends(historyOf(cursor)) {
+		return &clientcore.Error{Cause: ErrConflict, Detail: "the cursor is from a history that a recovery has given up"}
+	}
+	return nil
 }

@@ -32,8 +32,6 @@ func (l *Lease) Fence() Fence {
 	return Fence{lock, l.instance.Incarnation}
 }
 
-func (f Fence) encode() (*api.Fence, error) { return request.Fence(f).Encode() }
-
 // A KeptFence is a fence on one stream or saved cursor.
 type KeptFence struct {
 	// Name is the stream's or, with OfCursor, the saved cursor's.

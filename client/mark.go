@@ -76,10 +76,10 @@ func (c Cluster) ParseMark(b []byte) (Mark, error) {
 	return Mark{m}, err
 }
 
-// keyMark returns the api.Write.KeyMark of a write to name, or nil if it has no mark.
-func (c *Client) keyMark(name, key string, m *Mark) (*uint64, error) {
+// contents returns nil for no mark.
+func (m *Mark) contents() *request.Mark {
 	if m == nil {
-		return nil, nil
+		return nil
 	}
-	return c.cluster.fixed().KeyMark(name, key, &m.mark)
+	return &m.mark
 }

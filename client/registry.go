@@ -148,7 +148,7 @@ func (c *Client) RegisterWith(ctx context.Context, in Instance, o RegisterOption
 }
 
 func (c *Client) register(ctx context.Context, in Instance, o RegisterOptions) clientcore.Result {
-	if err := checkKey(o.IdempotencyKey); err != nil {
+	if err := request.CheckKey(o.IdempotencyKey); err != nil {
 		return clientcore.Result{Err: refused(err)}
 	}
 	in.Incarnation = 0
@@ -202,7 +202,7 @@ func (c *Client) change(ctx context.Context, in Instance, key string, mark *Mark
 	w, called := &api.Write{Name: in.Service, IdempotencyKey: []byte(key)}, c.now()
 	deadline, err := c.begin(ctx)
 	if err == nil {
-		w.KeyMark, err = c.keyMark(in.Service, key, mark)
+		w.KeyMark, err = c.cluster.fixed().KeyMark(in.Service, key, mark.contents())
 	}
 	if err != nil {
 		return clientcore.Result{Err: unsent(key, err)}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/request"
 )
 
 // concerns reports whether a reader with this filter has missed something.
@@ -61,7 +62,7 @@ func (w *Watcher) resumeAfter(cursor Cursor, filter *api.Filter) (err error) {
 	w.place.Histories, w.place.NotBefore = p.Histories, p.NotBefore
 	w.underWay = slices.Min(w.place.Next) != place.NotBegun
 	if filter.Kind == api.Filter_STREAMS && slices.Contains(w.place.Next, place.NotBegun) {
-		return errNotBegun
+		return request.ErrNotBegun
 	}
 	if w.registry || w.place.Missed == place.MissedNothing {
 		return nil

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/request"
 )
 
@@ -112,21 +111,12 @@ func (c *Client) changeStream(ctx context.Context, stream string, cursor Cursor,
 	if err != nil {
 		return Ack{}, refused(err)
 	}
-	offset, err := c.offsetIn(stream, cursor)
+	offset, err := c.cluster.fixed().OffsetIn(stream, string(cursor))
+	if err == nil {
+		err = c.checkHistory(cursor)
+	}
 	if err != nil {
 		return Ack{}, refused(err)
 	}
 	return c.ack(c.replace(ctx, build(offset), c.now(), deadline), 1)
-}
-
-// offsetIn returns the offset of a stream's cursor for a write to go by, or 0 for the empty cursor.
-func (c *Client) offsetIn(stream string, cursor Cursor) (uint64, error) {
-	if cursor == "" {
-		return 0, nil
-	}
-	offset, err := c.cluster.offset(cursor, c.cluster.ShardOf(stream))
-	if err == nil && !c.descends(historyOf(cursor)) {
-		err = &clientcore.Error{Cause: ErrConflict, Detail: "the cursor is from a history that a recovery has given up"}
-	}
-	return offset, err
 }

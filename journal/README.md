@@ -92,6 +92,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Renewals: confirmed in memory, or written to the log](renewals.md)
 - [Renewals in batches that keep their phase](renewing-in-batches.md)
 - [Repair and room: files in order of age, and a disk that runs out](repair-and-room.md)
+- [One package for requests, and an origin in place of context values](request-package.md)
 - [A restore skips to the floor first, and readers pass the gap in silence](restoring-above-the-floor.md)
 - [A restore makes heads by removing something of each stream](restoring-heads.md)
 - [Archives, lone disks and other shards all go through the ordinary restore](salvage.md)

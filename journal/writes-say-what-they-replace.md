@@ -51,7 +51,7 @@ With claims, [an earlier run](bugs/abandoned-update.md) of 25 clients on one cur
 
 ## What is left
 
-These are the contract of a call that leaves something out.
+These were the contract of a call that left something out. Since then, [such a call is refused](bugs/late-put-undoes-the-next.md) unless its name is free.
 
 - A bare registration that is late replaces the live incarnation, unless a node has noticed that its caller left.
 - A late registration of a name that is free is listed for one TTL.
