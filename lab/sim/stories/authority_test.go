@@ -218,7 +218,9 @@ func TestANodeThatStartsOrJoinsHoldsNoLease(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := beginWithAdmins(t, sim.Config{Nodes: 5})
 			stopped := s.Others(s.Replicas(0)...)[0]
-			stopped.Stop()
+			if name == "restarts" {
+				stopped.Stop()
+			}
 			s.Run(10 * time.Second)
 			s.client.Register(billing, "dead", time.Second).Must()
 			s.Run(800 * time.Millisecond)
@@ -236,12 +238,19 @@ func TestANodeThatStartsOrJoinsHoldsNoLease(t *testing.T) {
 func TestMembersThatAreCutOffJustAfterTheFirstTokenMissNoRevocation(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 5})
 	larger := s.Others(s.Leader(), slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == s.Leader() })[0])
+	s.Drop(func(m sim.Message) bool { // Heartbeats would tell the leader which map they have.
+		if slices.Contains(larger, m.From) && m.To == s.Leader() {
+			m.Heartbeat = nil
+		}
+		return false
+	})
 	s.ProposeTokens(access.Change{Create: &access.Token{Serial: revokedAdmin, Name: "revoked"}})
 	s.ProposeTokens(access.Change{Create: &access.Token{Serial: liveAdmin, Name: "live"}})
 	s.ProposeTokens(access.Change{Revoke: revokedAdmin})
 	s.until(func() bool {
 		return !slices.ContainsFunc(larger, func(n *sim.Node) bool { return n.Map().Tokens.Spent() == 0 })
 	})
+	s.Run(2 * timing.Tick) // A real node asks the voters from its start, and one here only once there is a token.
 	s.revokeDuringCut(larger...)
 	s.AddNode()
 	s.Isolate(larger...)
