@@ -86,7 +86,7 @@ func (c *Client) TrimStream(ctx context.Context, stream string, before Cursor) (
 		return Ack{}, refused(invalid("a trim needs a cursor: to remove all events, delete the stream"))
 	}
 	return c.changeStream(ctx, stream, before, func(offset uint64) *api.Write {
-		return request.Trim(stream, offset)
+		return request.Trim(offset)
 	})
 }
 
@@ -96,9 +96,9 @@ func (c *Client) TrimStream(ctx context.Context, stream string, before Cursor) (
 func (c *Client) DeleteStream(ctx context.Context, stream string, ifLast *Cursor) (Ack, error) {
 	return c.changeStream(ctx, stream, *cmp.Or(ifLast, new(Cursor)), func(offset uint64) *api.Write {
 		if ifLast == nil {
-			return request.Deletion(stream, nil)
+			return request.Deletion(nil)
 		}
-		return request.Deletion(stream, &offset)
+		return request.Deletion(&offset)
 	})
 }
 
@@ -118,5 +118,7 @@ func (c *Client) changeStream(ctx context.Context, stream string, cursor Cursor,
 	if err != nil {
 		return Ack{}, refused(err)
 	}
-	return c.ack(c.replace(ctx, build(offset), c.now(), deadline), 1)
+	w := build(offset)
+	w.Name = stream
+	return c.ack(c.replace(ctx, w, c.now(), deadline), 1)
 }

@@ -80,14 +80,14 @@ func (o Origin) FenceChange(name string, f Fence, change *api.FenceChange) (*api
 	return w, nil
 }
 
-// Trim returns the write that removes a stream's events before an offset.
-func Trim(stream string, before uint64) *api.Write {
-	return &api.Write{Name: stream, Command: &api.Command{Operation: api.OpTrimStream, Args: binary.AppendUvarint(nil, before)}}
+// Trim returns the write, without its name, that removes a stream's events before an offset.
+func Trim(before uint64) *api.Write {
+	return &api.Write{Command: &api.Command{Operation: api.OpTrimStream, Args: binary.AppendUvarint(nil, before)}}
 }
 
-// Deletion returns the write that deletes a stream. ifNext, unless it is nil, is the offset after its last event.
-func Deletion(stream string, ifNext *uint64) *api.Write {
-	w := &api.Write{Name: stream, Command: &api.Command{Operation: api.OpDeleteStream}, IfNext: ifNext}
+// Deletion returns the write, without its name, that deletes a stream. ifNext, unless it is nil, is the offset after its last event.
+func Deletion(ifNext *uint64) *api.Write {
+	w := &api.Write{Command: &api.Command{Operation: api.OpDeleteStream}, IfNext: ifNext}
 	if w.GetIfNext() == 0 { // That is the head of every absence.
 		clientcore.Replacing(w)
 	}
