@@ -68,7 +68,9 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [One DNS name for each service](names-in-dns.md)
 - [One rule for names](names.md)
 - [A namespace is a prefix with a floor in each shard, and its writers keep its limits alone](namespaces.md)
+- [A client that reaches two histories carries signed notices between them](notices-of-histories.md)
 - [Making old epochs cheap](old-epochs.md)
+- [The oldest release that runs](oldest-release.md)
 - [One table of calls, and no gRPC connection in memory](one-front-end.md)
 - [Of two histories that have heard of each other, the later one serves](one-history-serves.md)
 - [A claim frees nothing while the bucket has another history's objects](other-histories-in-the-archive.md)
