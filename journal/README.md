@@ -75,6 +75,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Of two histories that have heard of each other, the later one serves](one-history-serves.md)
 - [A claim frees nothing while the bucket has another history's objects](other-histories-in-the-archive.md)
 - [Packs and the directory share one sorted file format of our own](pack-format.md)
+- [The packages renew in batches, beside a twin](package-renewals.md)
 - [Packages for TypeScript and Python, and one suite for all clients](packages-for-other-languages.md)
 - [Long history goes into packs, below `disk.History`](packs.md)
 - [Pipelines and the pulse: a first-class way in for other languages](pipelines.md)
@@ -107,6 +108,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Shortening rule 8's waits](shortening-rule-8.md)
 - [The simulator](simulator.md)
 - [Socket threads around a protocol thread](socket-threads.md)
+- [Waits are split into stages by stamps on every 64th offset](stamps.md)
 - [State machines plug in, behind one table and one list of checks](state-machines.md)
 - [Packing keeps pace with the log, and stands still during a failover](steady-packing.md)
 - [Stopping a lock's command in time](stopping-a-locks-command.md)
