@@ -3,14 +3,28 @@ TOOL := go tool -modfile=tools/go.mod
 # Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
 export CGO_ENABLED := 0
 
-.PHONY: audit build compile test test-slow test-tools test-open test-packages bench-packages demo chaos measure floor floor-capacity nosync race fuzz sim sim-long sim-flap sim-noisy sim-cuts sweep sim-mutants heuristics model lint lint-scripts lint-packages generate
+.PHONY: audit build compile test test-timed stalled test-slow test-tools test-open test-packages bench-packages demo chaos measure floor floor-capacity nosync race fuzz sim sim-long sim-flap sim-noisy sim-cuts sweep sim-mutants heuristics model lint lint-scripts lint-packages generate
 
 build:
 	go build -o bin/tideline ./cmd/tideline
 
 YIELD := -exec '"$(CURDIR)/test/yield.sh"'
+# SKIP is a pattern of tests that test, test-slow and race leave out.
+export SKIP
 test:
-	go test -count=1 -timeout 30m $(YIELD) ./...
+	go test -count=1 -timeout 30m -skip "$$SKIP" $(YIELD) ./...
+
+# test-timed runs the tests that a late process can fail, one at a time, and then again under the race detector.
+test-timed:
+	go test -tags slow -count=1 -p 1 -parallel 1 -run "$$(test/timed.sh)" ./test ./internal/server
+	@test/race.sh -p 1 -parallel 1 -run "$$(test/timed.sh)" ./test ./internal/server
+
+# stalled runs the TESTS of PACKAGES COUNT times, and freezes them now and then for up to LONGEST.
+COUNT ?= 30
+LONGEST ?= 300ms
+stalled:
+	go build -o bin/ ./lab/cmd/tideline-stall
+	go test -tags slow -count=$(COUNT) -timeout 0 -exec '"$(CURDIR)/bin/tideline-stall" -longest $(LONGEST)' -run '$(TESTS)' $(or $(PACKAGES),./test)
 
 # compile fills Go's build cache for every kind of test, and runs none.
 compile:
@@ -19,6 +33,7 @@ compile:
 	CGO_ENABLED=1 go list -export -deps -test -race $(RACED) >/dev/null
 	CGO_ENABLED=1 go list -export -deps ./examples/go/... >/dev/null
 	$(TOOL) -n grpcurl >/dev/null
+	$(TOOL) -n staticcheck >/dev/null
 
 # test-slow runs the tests that take long or need root, or those in PACKAGES whose names match TESTS.
 # They need the outside programs that .ci/run installs.
@@ -49,7 +64,7 @@ bench-packages:
 # process that is several times slower can't keep.
 RACED = $(shell go list ./... | grep -Ev '/lab/(sim(/.*)?|bench)$$')
 race:
-	@test/race.sh -timeout 30m $(YIELD) $(or $(PACKAGES),$(RACED))
+	@test/race.sh -timeout 30m -skip "$$SKIP" $(YIELD) $(or $(PACKAGES),$(RACED))
 
 # fuzz runs every fuzzer whose name matches FUZZERS, FOR a while each.
 FUZZERS ?= .

@@ -25,20 +25,20 @@ func (s shell) clientWithin(timeout time.Duration) *client.Client {
 
 func TestBackupUnderLoadAndRestore(t *testing.T) {
 	t.Parallel()
-	ctx, file := deadline(t), filepath.Join(t.TempDir(), "backup")
+	file := filepath.Join(t.TempDir(), "backup")
 	source := startCluster(t, localcluster.Config{})
 	old := source.clientWithin(0)
 
 	// The registration takes an offset, so the events after it come back at other ones.
-	_, err := old.RegisterOnce(ctx, client.Instance{Service: "orders", Name: "a"}, false)
+	_, err := old.RegisterOnce(deadline(t), client.Instance{Service: "orders", Name: "a"}, false)
 	check(t, err)
 	const before, handled = 5000, 1234
 	acks := source.start("append", "orders").feed(numbers(0, before)).finish(0)
-	_, err = old.SaveCursor(ctx, "consumer", client.Cursor(acks[handled-1].Cursor))
+	_, err = old.SaveCursor(deadline(t), "consumer", client.Cursor(acks[handled-1].Cursor))
 	check(t, err)
-	listing, err := old.DiscoverPrefix(ctx, "", client.DiscoverOptions{})
+	listing, err := old.DiscoverPrefix(deadline(t), "", client.DiscoverOptions{})
 	check(t, err)
-	_, err = old.SaveCursor(ctx, "prefix", listing.Cursor())
+	_, err = old.SaveCursor(deadline(t), "prefix", listing.Cursor())
 	check(t, err)
 
 	// Pairs keep arriving, each as one batch.
@@ -46,7 +46,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	load.Go(func() {
 		var err error
 		for i := before; err == nil; i += 2 {
-			_, err = old.Append(ctx, "orders", fmt.Append(nil, i), fmt.Append(nil, i+1))
+			_, err = old.Append(deadline(t), "orders", fmt.Append(nil, i), fmt.Append(nil, i+1))
 		}
 	})
 	source.run("backup", file)
@@ -73,10 +73,10 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 		t.Errorf("after the saved cursor comes %+v, want event %d", next, handled)
 	}
 	target.start("watch", "--prefix", "", "--name", "prefix", "--", "cat").next("resync")
-	if _, err := restored.Read(ctx, "orders", client.ReadOptions{After: client.Cursor(acks[0].Cursor)}); !errors.Is(err, client.ErrBadCursor) {
+	if _, err := restored.Read(deadline(t), "orders", client.ReadOptions{After: client.Cursor(acks[0].Cursor)}); !errors.Is(err, client.ErrBadCursor) {
 		t.Errorf("a cursor of the old cluster gave %v", err)
 	}
-	if listing, err := restored.Discover(ctx, "orders", client.DiscoverOptions{}); err != nil || len(listing.Instances) > 0 {
+	if listing, err := restored.Discover(deadline(t), "orders", client.DiscoverOptions{}); err != nil || len(listing.Instances) > 0 {
 		t.Errorf("the restored registry has %v (%v)", listing.Instances, err)
 	}
 }

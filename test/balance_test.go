@@ -13,10 +13,10 @@ import (
 func TestBalanceMovesShardsOffTheFullestDisk(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, localcluster.Config{Nodes: 5, Shards: 10, Args: []string{"--pack-after", "100ms"}})
-	c, ctx := cluster{nodes, shell{t, nodes.Addrs()}}, deadline(t)
+	c := cluster{nodes, shell{t, nodes.Addrs()}}
 	own, full := c.ownClient(), c.Node(0).Addr
 	shardsOfFull := func() (shards []*api.ShardStatus) {
-		status, err := own.Status(ctx)
+		status, err := own.Status(deadline(t))
 		check(t, err)
 		if i := slices.IndexFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Address == full }); i >= 0 {
 			shards = status.Nodes[i].Shards
@@ -30,7 +30,7 @@ func TestBalanceMovesShardsOffTheFullestDisk(t *testing.T) {
 	var large []*api.ShardStatus
 	eventually(t, "the node lists its shards", func() bool { large = shardsOfFull(); return len(large) > 0 })
 	for _, shard := range large {
-		check(t, errOf(own.Append(ctx, streams[shard.Shard], make([]byte, 100_000))))
+		check(t, errOf(own.Append(deadline(t), streams[shard.Shard], make([]byte, 100_000))))
 	}
 	packed := func() int {
 		return len(slices.DeleteFunc(shardsOfFull(), func(s *api.ShardStatus) bool { return s.PackedBytes == 0 }))
@@ -42,7 +42,7 @@ func TestBalanceMovesShardsOffTheFullestDisk(t *testing.T) {
 		return 0 < left && left < len(large)
 	})
 	for _, shard := range large {
-		if page, err := own.ReadLast(ctx, streams[shard.Shard], 1, 0); err != nil || len(page.Events) != 1 {
+		if page, err := own.ReadLast(deadline(t), streams[shard.Shard], 1, 0); err != nil || len(page.Events) != 1 {
 			t.Errorf("shard %d has %d events: %v", shard.Shard, len(page.Events), err)
 		}
 	}

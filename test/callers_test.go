@@ -66,7 +66,6 @@ func TestCallersWithoutTheGoClient(t *testing.T) {
 		"a lock over HTTP": lockOverHTTP, "values over HTTP": valuesOverHTTP,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			test(t, c)
 		})
 	}

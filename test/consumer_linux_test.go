@@ -39,7 +39,6 @@ func TestANamedWatchSkipsNothingWhenItsConsumerDies(t *testing.T) {
 	c := startCluster(t, localcluster.Config{})
 	for name, fatal := range map[string]int{"first": 0, "middle": 50, "last": 99} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			sh := c.in(t)
 			sh.consumeNumbers(name, fmt.Sprintf(`! grep -q '"data":"%d"'`, fatal), "--max-batch", "1").fails("exit status 1")
 			sh.expectToGoOnWith(name, fatal)
@@ -67,7 +66,6 @@ func TestAStoppedWatchRepeatsTheEventThatItsConsumerIsBusyWith(t *testing.T) {
 		"it-finishes":          {50, "sleep 1", syscall.SIGTERM, 0, 51},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			sh := c.in(t)
 			watch := sh.consumeNumbers(name, fmt.Sprintf(`if grep '"data":"%d"'; then %s; fi`, stop.busyWith, stop.script), "--max-batch", "1")
 			watch.next("event")

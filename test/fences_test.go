@@ -13,10 +13,10 @@ import (
 
 func TestAFormerHolderIsFencedByEveryWayInAndAfterARestore(t *testing.T) {
 	t.Parallel()
-	c, ctx := startCluster(t, localcluster.Config{}), deadline(t)
+	c := startCluster(t, localcluster.Config{})
 	c.run("append", "reports", "first", "--fence", "job=5")
 	cursor := c.start("append", "reports", "--fence", "job=7").feed("second\nthird\n").finish(0)[0].Cursor
-	check(t, errOf(c.ownClient().SaveCursorWith(ctx, "reader", client.Cursor(cursor), client.SaveOptions{Fence: client.Fence{Lock: "job", Token: 7}})))
+	check(t, errOf(c.ownClient().SaveCursorWith(deadline(t), "reader", client.Cursor(cursor), client.SaveOptions{Fence: client.Fence{Lock: "job", Token: 7}})))
 
 	expectFenced := func(c cluster) {
 		t.Helper()
@@ -25,12 +25,12 @@ func TestAFormerHolderIsFencedByEveryWayInAndAfterARestore(t *testing.T) {
 		c.start("watch", "--stream", "reports", "--name", "reader", "--fence", "job=6", "--", "cat").fails("has taken token 7")
 		c.start("fence", "remove", "reports", "job=6").fails("has taken token 7")
 
-		err := errOf(c.ownClient().AppendWith(ctx, "reports", client.AppendOptions{Fence: client.Fence{Lock: "job", Token: 6}}, []byte("stale")))
+		err := errOf(c.ownClient().AppendWith(deadline(t), "reports", client.AppendOptions{Fence: client.Fence{Lock: "job", Token: 6}}, []byte("stale")))
 		if found, _ := errors.AsType[*client.ConflictError](err); !errors.Is(err, client.ErrFenced) || !errors.Is(err, client.ErrRefused) || found.FencingToken != 7 {
 			t.Errorf("the Go client got %v", err)
 		}
 		service, stale := api.NewTidelineClient(dialGRPC(t, c.Node(1))), &api.FencingToken{Lock: "job", Token: 6}
-		if found := conflictOf(t, errOf(service.SaveCursor(ctx, &api.SaveCursorRequest{Name: "reader", Fence: stale})), "take the lock again"); found.FencingToken != 7 {
+		if found := conflictOf(t, errOf(service.SaveCursor(deadline(t), &api.SaveCursorRequest{Name: "reader", Fence: stale})), "take the lock again"); found.FencingToken != 7 {
 			t.Errorf("gRPC got %v", found)
 		}
 		if r := c.call("/v1/append?stream=reports&fence.lock=job&fence.token=6", "stale"); r.Code != "FAILED_PRECONDITION" || r.Conflict.FencingToken != "7" {
@@ -53,7 +53,7 @@ func TestAFormerHolderIsFencedByEveryWayInAndAfterARestore(t *testing.T) {
 	c.run("fence", "remove", "reports", "job=7")
 	c.run("append", "reports", "again", "--fence", "job=2")
 	c.run("fence", "raise", "reader", "job=9", "--cursor")
-	fences, err := c.ownClient().Fences(ctx, "re")
+	fences, err := c.ownClient().Fences(deadline(t), "re")
 	check(t, err)
 	if want := []client.KeptFence{
 		{Name: "reader", OfCursor: true, Fence: client.Fence{Lock: "job", Token: 9}},

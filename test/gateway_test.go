@@ -84,37 +84,36 @@ func TestGateway(t *testing.T) {
 }
 
 func gatewayLog(t *testing.T, a, b api.TidelineClient) {
-	ctx := deadline(t)
-	batch, err := a.Append(ctx, &api.AppendRequest{Stream: "s", Events: payloads("0", "1"), IfLast: new("")})
+	batch, err := a.Append(deadline(t), &api.AppendRequest{Stream: "s", Events: payloads("0", "1"), IfLast: new("")})
 	check(t, err)
-	_, err = b.Append(ctx, &api.AppendRequest{Stream: "s", Events: payloads("no"), IfLast: new("")})
+	_, err = b.Append(deadline(t), &api.AppendRequest{Stream: "s", Events: payloads("no"), IfLast: new("")})
 	expectCode(t, err, codes.FailedPrecondition)
-	_, err = b.Append(ctx, &api.AppendRequest{Stream: "s", Events: payloads("2"), IfLast: &batch.Cursor})
+	_, err = b.Append(deadline(t), &api.AppendRequest{Stream: "s", Events: payloads("2"), IfLast: &batch.Cursor})
 	check(t, err)
-	_, err = b.Append(ctx, &api.AppendRequest{Stream: "s"})
+	_, err = b.Append(deadline(t), &api.AppendRequest{Stream: "s"})
 	expectCode(t, err, codes.InvalidArgument)
 
 	stream := &api.ReadRequest_Stream{Stream: "s"}
-	page, err := b.Read(ctx, &api.ReadRequest{Source: stream})
+	page, err := b.Read(deadline(t), &api.ReadRequest{Source: stream})
 	check(t, err)
 	if len(page.Events) != 3 || page.Events[0].Offset != batch.Offset || page.Events[1].Cursor != batch.Cursor || page.More {
 		t.Errorf("after %v, a read gave %v", batch, page)
 	}
-	last, err := a.ReadLast(ctx, &api.ReadLastRequest{Stream: "s", Count: 1})
+	last, err := a.ReadLast(deadline(t), &api.ReadLastRequest{Stream: "s", Count: 1})
 	check(t, err)
 	if len(last.Events) != 1 || string(last.Events[0].Data) != "2" {
 		t.Errorf("the last event is %v", last)
 	}
-	_, err = b.Read(ctx, &api.ReadRequest{Source: stream, After: "garbled"})
+	_, err = b.Read(deadline(t), &api.ReadRequest{Source: stream, After: "garbled"})
 	expectCode(t, err, codes.InvalidArgument)
-	_, err = b.Read(ctx, &api.ReadRequest{})
+	_, err = b.Read(deadline(t), &api.ReadRequest{})
 	expectCode(t, err, codes.InvalidArgument)
 
-	_, err = a.SaveCursor(ctx, &api.SaveCursorRequest{Name: "consumer", Cursor: batch.Cursor})
+	_, err = a.SaveCursor(deadline(t), &api.SaveCursorRequest{Name: "consumer", Cursor: batch.Cursor})
 	check(t, err)
-	saved, err := b.LoadCursor(ctx, &api.LoadCursorRequest{Name: "consumer"})
+	saved, err := b.LoadCursor(deadline(t), &api.LoadCursorRequest{Name: "consumer"})
 	check(t, err)
-	watch, err := b.Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "s"}, After: saved.Cursor})
+	watch, err := b.Watch(deadline(t), &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "s"}, After: saved.Cursor})
 	check(t, err)
 	if e := nextEvent(t, watch, api.Event_APPENDED); string(e.Data) != "2" {
 		t.Errorf("the watch resumed with %v", e)
@@ -122,56 +121,54 @@ func gatewayLog(t *testing.T, a, b api.TidelineClient) {
 }
 
 func gatewayRegistry(t *testing.T, a, b api.TidelineClient) {
-	ctx := deadline(t)
-	watch, err := b.Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Service{Service: "api"}})
+	watch, err := b.Watch(deadline(t), &api.WatchRequest{Source: &api.WatchRequest_Service{Service: "api"}})
 	check(t, err)
 	nextEvent(t, watch, api.Event_SNAPSHOT)
 
 	instance := &api.Registration{Service: "api", Instance: "a", Endpoint: "10.0.0.1:80", TtlMs: 600_000}
-	old, err := a.Register(ctx, &api.RegisterRequest{Registration: instance})
+	old, err := a.Register(deadline(t), &api.RegisterRequest{Registration: instance})
 	check(t, err)
-	_, err = b.Register(ctx, &api.RegisterRequest{Registration: instance, IfAbsent: true})
+	_, err = b.Register(deadline(t), &api.RegisterRequest{Registration: instance, IfAbsent: true})
 	expectCode(t, err, codes.FailedPrecondition)
-	current, err := b.Register(ctx, &api.RegisterRequest{Registration: instance, Replaces: &old.Incarnation})
+	current, err := b.Register(deadline(t), &api.RegisterRequest{Registration: instance, Replaces: &old.Incarnation})
 	check(t, err)
 
-	_, err = a.Renew(ctx, &api.LeaseRequest{Service: "api", Instance: "a", Incarnation: old.Incarnation})
+	_, err = a.Renew(deadline(t), &api.LeaseRequest{Service: "api", Instance: "a", Incarnation: old.Incarnation})
 	expectCode(t, err, codes.AlreadyExists)
 	lease := &api.LeaseRequest{Service: "api", Instance: "a", Incarnation: current.Incarnation}
-	_, err = a.Renew(ctx, lease)
+	_, err = a.Renew(deadline(t), lease)
 	check(t, err)
 
 	instance.Incarnation, instance.Draining = current.Incarnation, true
-	_, err = a.Update(ctx, &api.UpdateRequest{Registration: instance})
+	_, err = a.Update(deadline(t), &api.UpdateRequest{Registration: instance})
 	check(t, err)
-	found, err := b.Discover(ctx, &api.DiscoverRequest{Source: &api.DiscoverRequest_Prefix{Prefix: "ap"}})
+	found, err := b.Discover(deadline(t), &api.DiscoverRequest{Source: &api.DiscoverRequest_Prefix{Prefix: "ap"}})
 	check(t, err)
 	if len(found.Instances) != 1 || !found.Instances[0].Draining || found.Instances[0].Incarnation != current.Incarnation {
 		t.Errorf("discover gave %v", found)
 	}
 
-	_, err = b.Deregister(ctx, lease)
+	_, err = b.Deregister(deadline(t), lease)
 	check(t, err)
-	_, err = a.Renew(ctx, lease)
+	_, err = a.Renew(deadline(t), lease)
 	expectCode(t, err, codes.NotFound)
 	for _, change := range []api.Event_Type{api.Event_REGISTERED, api.Event_REGISTERED, api.Event_UPDATED, api.Event_DEREGISTERED} {
 		nextEvent(t, watch, change)
 	}
-	_, err = a.Register(ctx, &api.RegisterRequest{})
+	_, err = a.Register(deadline(t), &api.RegisterRequest{})
 	expectCode(t, err, codes.InvalidArgument)
 }
 
 func standardServices(t *testing.T, conn *grpc.ClientConn) {
-	ctx := deadline(t)
 	eventually(t, "the node is healthy and sums up the cluster", func() bool {
-		health, err := healthpb.NewHealthClient(conn).Check(ctx, &healthpb.HealthCheckRequest{})
+		health, err := healthpb.NewHealthClient(conn).Check(deadline(t), &healthpb.HealthCheckRequest{})
 		check(t, err)
-		summary, err := api.NewTidelineClient(conn).Status(ctx, &api.StatusRequest{})
+		summary, err := api.NewTidelineClient(conn).Status(deadline(t), &api.StatusRequest{})
 		check(t, err)
 		return health.Status == healthpb.HealthCheckResponse_SERVING && len(summary.Nodes) == 3 && summary.ShardsServing == shards
 	})
 
-	reflection, err := reflectionpb.NewServerReflectionClient(conn).ServerReflectionInfo(ctx)
+	reflection, err := reflectionpb.NewServerReflectionClient(conn).ServerReflectionInfo(deadline(t))
 	check(t, err)
 	check(t, reflection.Send(&reflectionpb.ServerReflectionRequest{
 		MessageRequest: &reflectionpb.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "tideline.v1.Tideline"},

@@ -25,15 +25,15 @@ type stamped struct {
 func TestTimesAndHeadersByEveryWayInAndOutAndThroughABackup(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
-	ctx, own, service := deadline(t), c.ownClient(), api.NewTidelineClient(dialGRPC(t, c.Node(0)))
+	own, service := c.ownClient(), api.NewTidelineClient(dialGRPC(t, c.Node(0)))
 	began := time.Now().Truncate(time.Millisecond)
 	by := func(way string) map[string]string { return map[string]string{"by": way, "Größe": "a=b, c"} }
 
-	empty, err := own.Read(ctx, "orders", client.ReadOptions{})
+	empty, err := own.Read(deadline(t), "orders", client.ReadOptions{})
 	check(t, err)
 	start := empty.Cursor()
-	check(t, errOf(own.AppendWith(ctx, "orders", client.AppendOptions{Headers: by("go")}, payloads("1", "2")...)))
-	check(t, errOf(service.Append(ctx, &api.AppendRequest{Stream: "orders", Events: payloads("3"), Headers: by("grpc")})))
+	check(t, errOf(own.AppendWith(deadline(t), "orders", client.AppendOptions{Headers: by("go")}, payloads("1", "2")...)))
+	check(t, errOf(service.Append(deadline(t), &api.AppendRequest{Stream: "orders", Events: payloads("3"), Headers: by("grpc")})))
 	for _, request := range [][2]string{
 		{"/v1/append", `{"stream": "orders", "text": "4", "headers": {"by": "json", "Größe": "a=b, c"}}`},
 		{"/v1/append?stream=orders&headers[by]=query&headers[Gr%C3%B6%C3%9Fe]=a%3Db,+c", "5"},
@@ -47,7 +47,7 @@ func TestTimesAndHeadersByEveryWayInAndOutAndThroughABackup(t *testing.T) {
 	want := []map[string]string{by("go"), by("go"), by("grpc"), by("json"), by("query"), by("command"), nil}
 
 	read := func(from *client.Client) (events []stamped) {
-		page, err := from.Read(ctx, "orders", client.ReadOptions{})
+		page, err := from.Read(deadline(t), "orders", client.ReadOptions{})
 		check(t, err)
 		for _, e := range page.Events {
 			events = append(events, stamped{e.Time, e.Headers})
@@ -68,7 +68,7 @@ func TestTimesAndHeadersByEveryWayInAndOutAndThroughABackup(t *testing.T) {
 	}
 	expect("Go", stored)
 
-	watch, err := service.Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "orders"}, After: string(start)})
+	watch, err := service.Watch(deadline(t), &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "orders"}, After: string(start)})
 	check(t, err)
 	var watched []stamped
 	for range want {

@@ -42,9 +42,9 @@ func post(t *testing.T, n *localcluster.Node, path, key, body string) (answer fu
 func TestARetryOnAnotherNodeWhileTheFirstIsFrozen(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
-	ctx, frozen, other := deadline(t), c.Node(0), c.Node(1)
+	frozen, other := c.Node(0), c.Node(1)
 	frozenGRPC, otherGRPC := api.NewTidelineClient(dialGRPC(t, frozen)), api.NewTidelineClient(dialGRPC(t, other))
-	_, err := frozenGRPC.Append(ctx, &api.AppendRequest{Stream: "warm-up", Events: payloads("x")})
+	_, err := frozenGRPC.Append(deadline(t), &api.AppendRequest{Stream: "warm-up", Events: payloads("x")})
 	check(t, err)
 
 	const event = `{"stream": "http", "events": ["aGk="]}`
@@ -62,7 +62,7 @@ func TestARetryOnAnotherNodeWhileTheFirstIsFrozen(t *testing.T) {
 	}
 	lateGRPC := make(chan string, 1)
 	go func() {
-		ack, err := frozenGRPC.Append(ctx, overGRPC)
+		ack, err := frozenGRPC.Append(deadline(t), overGRPC)
 		lateGRPC <- fmt.Sprint(ack.GetCursor(), err)
 	}()
 	var retried []string
@@ -73,7 +73,7 @@ func TestARetryOnAnotherNodeWhileTheFirstIsFrozen(t *testing.T) {
 		}
 		retried = append(retried, text)
 	}
-	ack, err := otherGRPC.Append(ctx, overGRPC)
+	ack, err := otherGRPC.Append(deadline(t), overGRPC)
 	check(t, err)
 
 	frozen.Resume()
@@ -89,11 +89,11 @@ func TestARetryOnAnotherNodeWhileTheFirstIsFrozen(t *testing.T) {
 		Incarnation uint64 `json:",string"`
 	}
 	check(t, json.Unmarshal([]byte(retried[1]), &lease))
-	_, err = otherGRPC.Renew(ctx, &api.LeaseRequest{Service: "web", Instance: "1", Incarnation: lease.Incarnation})
+	_, err = otherGRPC.Renew(deadline(t), &api.LeaseRequest{Service: "web", Instance: "1", Incarnation: lease.Incarnation})
 	check(t, err)
 
 	t.Log("a repeat is a renewal, so it fails once the lease has ended")
-	_, err = otherGRPC.Deregister(ctx, &api.LeaseRequest{Service: "web", Instance: "1", Incarnation: lease.Incarnation})
+	_, err = otherGRPC.Deregister(deadline(t), &api.LeaseRequest{Service: "web", Instance: "1", Incarnation: lease.Incarnation})
 	check(t, err)
 	if _, text := post(t, other, writes[1].path, "k", writes[1].body)(); !strings.Contains(text, "NOT_FOUND") {
 		t.Errorf("it was answered %s", text)

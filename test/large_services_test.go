@@ -59,11 +59,11 @@ func TestStockClientsListAndWatchAServiceOfOver4MiB(t *testing.T) {
 
 func TestSubsetsAndChangesAreTheSameByEveryWayIn(t *testing.T) {
 	t.Parallel()
-	c, ctx := startCluster(t, localcluster.Config{}), deadline(t)
+	c := startCluster(t, localcluster.Config{})
 	own, stock := c.ownClient(), clustertest.StockGRPC(t, c.addrs[0])
 	registerMany(t, own, 100, 10)
 	discover := func(o client.DiscoverOptions) client.Listing {
-		l, err := own.Discover(ctx, "web", o)
+		l, err := own.Discover(deadline(t), "web", o)
 		check(t, err)
 		return l
 	}
@@ -81,16 +81,16 @@ func TestSubsetsAndChangesAreTheSameByEveryWayIn(t *testing.T) {
 			t.Fatalf("the subset is %v, and that of zone 1 is %v", names(first), names(inZone))
 		}
 	}
-	if _, err := own.WatchService(ctx, "web", client.WatchOptions{After: first.Cursor()}); err == nil {
+	if _, err := own.WatchService(deadline(t), "web", client.WatchOptions{After: first.Cursor()}); err == nil {
 		t.Error("a watch of the whole service took a subset's cursor")
 	}
-	view, err := own.ViewSubset(ctx, "web", subset)
+	view, err := own.ViewSubset(deadline(t), "web", subset)
 	check(t, err)
-	watch, err := stock.Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Service{Service: "web"}, Subset: &api.Subset{Key: "caller", Size: 5}})
+	watch, err := stock.Watch(deadline(t), &api.WatchRequest{Source: &api.WatchRequest_Service{Service: "web"}, Subset: &api.Subset{Key: "caller", Size: 5}})
 	check(t, err)
 
 	gone := first.Instances[0]
-	check(t, errOf(own.Deregister(ctx, "web", gone.Name, gone.Incarnation)))
+	check(t, errOf(own.Deregister(deadline(t), "web", gone.Name, gone.Incarnation)))
 	second := names(discover(client.DiscoverOptions{Subset: subset}))
 	if kept := slices.DeleteFunc(slices.Clone(second), func(name string) bool { return !slices.Contains(names(first), name) }); len(second) != 5 || len(kept) != 4 {
 		t.Fatalf("without %s, the subset went from %v to %v", gone.Name, names(first), second)
@@ -104,12 +104,12 @@ func TestSubsetsAndChangesAreTheSameByEveryWayIn(t *testing.T) {
 		t.Errorf("the command listed %v", got)
 	}
 
-	check(t, errOf(own.RegisterOnce(ctx, client.Instance{Service: "web", Name: "i50-new", TTL: time.Hour}, false)))
+	check(t, errOf(own.RegisterOnce(deadline(t), client.Instance{Service: "web", Name: "i50-new", TTL: time.Hour}, false)))
 	changes := discover(client.DiscoverOptions{Since: whole.Cursor()})
 	if !changes.OnlyChanges || !slices.Equal(names(changes.AppliedTo(whole)), names(discover(client.DiscoverOptions{}))) {
 		t.Errorf("the changes %v and %v don't lead to the present list", names(changes), changes.Removed)
 	}
-	answer, err := stock.Discover(ctx, &api.DiscoverRequest{Source: &api.DiscoverRequest_Service{Service: "web"}, Since: string(whole.Cursor())})
+	answer, err := stock.Discover(deadline(t), &api.DiscoverRequest{Source: &api.DiscoverRequest_Service{Service: "web"}, Since: string(whole.Cursor())})
 	if err != nil || !answer.OnlyChanges || len(answer.Instances) != 1 || !slices.Equal(answer.Removed, []string{gone.Name}) {
 		t.Errorf("gRPC has the changes %v: %v", answer, err)
 	}

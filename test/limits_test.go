@@ -43,15 +43,15 @@ func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
 
 	t.Log("subscriptions, over all of a token's sessions")
 	subscriber := c.token("subscriber", readsAll)
-	writer, err := c.Writer(ctx, api.ShardOf("app/s", shards))
+	writer, err := c.Writer(deadline(t), api.ShardOf("app/s", shards))
 	check(t, err)
 	c.leaveWatchRoom(writer.Addr, subscriber, subscriptions, 2*api.SubscriptionBytes)
 	subscribe := func() (*client.Client, error) {
 		cl := c.connect(subscriber)
 		// The name must not be crowded, or the watch may go to a follower, which has its own budget.
-		w, err := cl.WatchStream(ctx, nameInShard("app/quiet", api.ShardOf("app/s", shards)), client.WatchOptions{})
+		w, err := cl.WatchStream(deadline(t), nameInShard("app/quiet", api.ShardOf("app/s", shards)), client.WatchOptions{})
 		if err == nil {
-			_, err = w.Next(ctx)
+			_, err = w.Next(deadline(t))
 		}
 		if err != nil {
 			cl.Close()

@@ -19,7 +19,6 @@ func TestALockOutlastsItsCommandWhenTheWholeJobIsSignalled(t *testing.T) {
 	c := startCluster(t, localcluster.Config{})
 	for name, sig := range map[string]syscall.Signal{"ctrl-z": syscall.SIGTSTP, "stop": syscall.SIGSTOP, "kill": syscall.SIGKILL} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			file := filepath.Join(t.TempDir(), "pid")
 			holder := exec.Command(c.Binary(), "register", name, "lock", "--addr", c.addrs[0], "--timeout", "1m", "--endpoint", "here:0", "--ttl", "5s", "--if-absent",
 				"--", "sh", "-c", fmt.Sprintf(`setsid sh -c 'sleep 1; echo $$ >%s; exec sleep 60' & wait`, file))

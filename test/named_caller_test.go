@@ -104,18 +104,18 @@ func (c *namedCaller) pipe(method, body string, request proto.Message) {
 
 func (c *namedCaller) park() {
 	c.must(appendCall)
-	ctx, service := deadline(c.t), api.NewTidelineClient(dialGRPC(c.t, c.Node(1)))
-	batches, err := service.Consume(ctx, &api.ConsumeRequest{Group: c.name, Streams: &c.name, ParkAfter: 1, TtlMs: 3_600_000})
+	service := api.NewTidelineClient(dialGRPC(c.t, c.Node(1)))
+	batches, err := service.Consume(deadline(c.t), &api.ConsumeRequest{Group: c.name, Streams: &c.name, ParkAfter: 1, TtlMs: 3_600_000})
 	check(c.t, err)
 	var batch *api.Batch
 	for len(batch.GetEvents()) == 0 {
 		batch, err = batches.Recv()
 		check(c.t, err)
 	}
-	_, err = service.Acknowledge(ctx, &api.AcknowledgeRequest{Member: batch.Member, Failures: []*api.AcknowledgeRequest_Failure{{Id: batch.Id, Error: "bad"}}, Leave: true})
+	_, err = service.Acknowledge(deadline(c.t), &api.AcknowledgeRequest{Member: batch.Member, Failures: []*api.AcknowledgeRequest_Failure{{Id: batch.Id, Error: "bad"}}, Leave: true})
 	check(c.t, err)
 	eventually(c.t, "the member has parked its event and left", func() bool {
-		status, err := c.own.GroupStatus(ctx, c.name)
+		status, err := c.own.GroupStatus(deadline(c.t), c.name)
 		return err == nil && status.Lag.Parked == 1 && len(status.Members) == 0
 	})
 	c.answer = map[string]any{"member": batch.Member, "id": batch.Id, "generation": batch.Generation}
@@ -153,28 +153,27 @@ func (c *namedCaller) changesNothing(call string, codes ...string) {
 
 // state describes everything that has the caller's name.
 func (c *namedCaller) state() (state string) {
-	ctx := deadline(c.t)
 	add := func(part any, err error) {
 		check(c.t, err)
 		encoded, err := json.Marshal(part)
 		check(c.t, err)
 		state += string(encoded)
 	}
-	add(c.own.ListStreams(ctx, c.name, "", 0))
-	add(c.own.Values(ctx, c.name))
-	add(c.own.Fences(ctx, c.name))
-	page, err := c.own.ReadLast(ctx, c.name, 10, 0)
+	add(c.own.ListStreams(deadline(c.t), c.name, "", 0))
+	add(c.own.Values(deadline(c.t), c.name))
+	add(c.own.Fences(deadline(c.t), c.name))
+	page, err := c.own.ReadLast(deadline(c.t), c.name, 10, 0)
 	add(len(page.Events), err)
-	groups, err := c.own.Groups(ctx, c.name)
+	groups, err := c.own.Groups(deadline(c.t), c.name)
 	add(groups, err)
 	for _, g := range groups {
-		add(c.own.Parked(ctx, g.Name, client.ParkedFilter{}))
+		add(c.own.Parked(deadline(c.t), g.Name, client.ParkedFilter{}))
 	}
 	for _, service := range []string{c.name, api.QueueOf(c.name), api.MembersOf(c.name)} {
-		listing, err := c.own.Discover(ctx, service, client.DiscoverOptions{})
+		listing, err := c.own.Discover(deadline(c.t), service, client.DiscoverOptions{})
 		add(listing.Instances, err)
 	}
-	namespaces, err := c.own.ListNamespaces(ctx, c.name)
+	namespaces, err := c.own.ListNamespaces(deadline(c.t), c.name)
 	add(namespaces.GetRevision(), err)
 	return state
 }

@@ -23,11 +23,10 @@ func TestCallsToADeadShardLeaveRoomForTheOthers(t *testing.T) {
 	t.Parallel()
 	const shards = 16
 	c := clustertest.Start(t, localcluster.Config{Nodes: 5, Shards: shards})
-	ctx := deadline(t)
 	routes, err := client.New(client.Config{Addrs: c.Addrs()})
 	check(t, err)
 	defer routes.Close()
-	check(t, errOf(routes.Cluster(ctx)))
+	check(t, errOf(routes.Cluster(deadline(t))))
 
 	const dead = "dead"
 	_, replicas := routes.Route(api.ShardOf(dead, shards))
@@ -52,7 +51,7 @@ func TestCallsToADeadShardLeaveRoomForTheOthers(t *testing.T) {
 	service := api.NewTidelineClient(conn)
 	abandon := func(n int, method string, request any) {
 		for range n {
-			call, err := conn.NewStream(ctx, &grpc.StreamDesc{}, method)
+			call, err := conn.NewStream(deadline(t), &grpc.StreamDesc{}, method)
 			check(t, err)
 			call.SendMsg(request) // It may have been refused already.
 			call.CloseSend()
@@ -67,18 +66,18 @@ func TestCallsToADeadShardLeaveRoomForTheOthers(t *testing.T) {
 	abandon(34, api.Tideline_Append_FullMethodName, &api.AppendRequest{Stream: dead, Events: large})
 	abandon(1030, api.Tideline_Discover_FullMethodName, discover(dead))
 	abandon(60, api.Tideline_ReadLast_FullMethodName, &api.ReadLastRequest{Stream: dead, Count: 1})
-	if _, err := service.Discover(ctx, discover(healthy)); err != nil {
+	if _, err := service.Discover(deadline(t), discover(healthy)); err != nil {
 		t.Errorf("a look-up in a healthy shard: %v", err)
 	}
-	if _, err := service.ReadLast(ctx, &api.ReadLastRequest{Stream: healthy, Count: 1}); err != nil {
+	if _, err := service.ReadLast(deadline(t), &api.ReadLastRequest{Stream: healthy, Count: 1}); err != nil {
 		t.Fatalf("a read of a healthy shard: %v", err)
 	}
-	if _, err := service.Append(ctx, &api.AppendRequest{Stream: healthy, Events: large}); err != nil {
+	if _, err := service.Append(deadline(t), &api.AppendRequest{Stream: healthy, Events: large}); err != nil {
 		t.Errorf("an append to a healthy shard: %v", err)
 	}
 
 	// More writes than a pipeline's window holds. Most are refused, and some wait.
-	call, err := service.AppendPipeline(ctx)
+	call, err := service.AppendPipeline(deadline(t))
 	check(t, err)
 	for range 6 {
 		check(t, call.Send(appendsTo(dead, make([]string, api.MaxManyRequests)...)))
@@ -102,7 +101,6 @@ func TestAStalledWatcherHoldsLittleOfANodesMemory(t *testing.T) {
 	t.Parallel()
 	const watchers, most = 20, 3 << 19
 	c := startCluster(t, localcluster.Config{Args: []string{"--pprof"}})
-	ctx := deadline(t)
 	liveBytes := func() int {
 		response, err := http.Get("http://" + c.addrs[0] + "/debug/pprof/heap?gc=1&debug=1")
 		check(t, err)
@@ -120,16 +118,16 @@ func TestAStalledWatcherHoldsLittleOfANodesMemory(t *testing.T) {
 	service := api.NewTidelineClient(conn)
 
 	batch := &api.AppendRequest{Stream: "s", Events: slices.Repeat([][]byte{make([]byte, 1000)}, 50)}
-	first, err := service.Append(ctx, batch)
+	first, err := service.Append(deadline(t), batch)
 	check(t, err)
 	var last *api.WriteResponse
 	for range 120 {
-		last, err = service.Append(ctx, batch)
+		last, err = service.Append(deadline(t), batch)
 		check(t, err)
 	}
 	before := liveBytes()
 	watch := func() api.Tideline_WatchClient {
-		call, err := service.Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "s"}, After: first.Cursor})
+		call, err := service.Watch(deadline(t), &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "s"}, After: first.Cursor})
 		check(t, err)
 		nextEvent(t, call, api.Event_APPENDED)
 		return call

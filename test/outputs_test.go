@@ -28,7 +28,6 @@ func TestRegisterFollowsItsCheckWhateverBecomesOfItsOutput(t *testing.T) {
 	own := c.ownClient()
 	for _, output := range []string{"full", "closed"} {
 		t.Run(output, func(t *testing.T) {
-			t.Parallel()
 			var failing atomic.Bool
 			service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 				if failing.Load() {

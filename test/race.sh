@@ -7,8 +7,8 @@ cd "$(dirname "$0")/.."
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
-export CGO_ENABLED=1 TIDELINE_TEST_BINARY="$work/tideline"
-go build -race -o "$TIDELINE_TEST_BINARY" ./cmd/tideline
+export CGO_ENABLED=1 TIDELINE_TEST_BINARY=${TIDELINE_RACE_BINARY:-$work/tideline}
+[[ -e $TIDELINE_TEST_BINARY ]] || go build -race -o "$TIDELINE_TEST_BINARY" ./cmd/tideline
 
 # Tests end nodes with SIGKILL and delete their logs, so neither an exit code nor a
 # log can be relied on to tell of a race. Each process writes its reports to a file here.

@@ -55,7 +55,7 @@ func (c cluster) call(path, body string, args ...any) (r reply) {
 func TestAWriteSaysWhatItReplaces(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
-	ctx, service, own := deadline(t), api.NewTidelineClient(dialGRPC(t, c.Node(1))), c.ownClient()
+	service, own := api.NewTidelineClient(dialGRPC(t, c.Node(1))), c.ownClient()
 	var cursors []string
 	for _, ack := range c.start("append", "orders").feed(numbers(0, 3)).finish(0) {
 		cursors = append(cursors, ack.Cursor)
@@ -64,11 +64,11 @@ func TestAWriteSaysWhatItReplaces(t *testing.T) {
 	t.Run("an instance over gRPC", func(t *testing.T) {
 		in := &api.Registration{Service: "billing", Instance: "a", Endpoint: "first", TtlMs: 600_000}
 		register := func(replaces uint64) (*api.RegisterResponse, error) {
-			return service.Register(ctx, &api.RegisterRequest{Registration: in, Replaces: &replaces})
+			return service.Register(deadline(t), &api.RegisterRequest{Registration: in, Replaces: &replaces})
 		}
 		update := func(endpoint string, revision uint64) (*api.WriteResponse, error) {
 			in.Endpoint, in.Revision = endpoint, revision
-			return service.Update(ctx, &api.UpdateRequest{Registration: in})
+			return service.Update(deadline(t), &api.UpdateRequest{Registration: in})
 		}
 		registered, err := register(0)
 		check(t, err)
@@ -83,7 +83,7 @@ func TestAWriteSaysWhatItReplaces(t *testing.T) {
 		}
 		third, err := update("third", second.Revision)
 		check(t, err)
-		listing, err := service.Discover(ctx, &api.DiscoverRequest{Source: &api.DiscoverRequest_Service{Service: "billing"}})
+		listing, err := service.Discover(deadline(t), &api.DiscoverRequest{Source: &api.DiscoverRequest_Service{Service: "billing"}})
 		if check(t, err); listing.Instances[0].Revision != third.Revision || listing.Instances[0].Endpoint != "third" {
 			t.Errorf("after %v, the listing is %v", third, listing)
 		}
@@ -119,35 +119,35 @@ func TestAWriteSaysWhatItReplaces(t *testing.T) {
 	})
 
 	t.Run("Go does it by itself", func(t *testing.T) {
-		lease, err := own.Register(ctx, client.Instance{Service: "web", Name: "a"}, client.LeaseOptions{})
+		lease, err := own.Register(deadline(t), client.Instance{Service: "web", Name: "a"}, client.LeaseOptions{})
 		check(t, err)
 		in := client.Instance{Service: "web", Name: "a", Incarnation: lease.Incarnation()}
 		for i, cursor := range []string{cursors[2], cursors[0], "", cursors[1]} {
 			writer := []*client.Client{own, c.ownClient()}[i%2]
-			check(t, errOf(writer.SaveCursor(ctx, "mine", client.Cursor(cursor))))
+			check(t, errOf(writer.SaveCursor(deadline(t), "mine", client.Cursor(cursor))))
 			in.Endpoint = fmt.Sprint(i)
-			check(t, errOf(writer.Update(ctx, in)))
+			check(t, errOf(writer.Update(deadline(t), in)))
 		}
 		in.Revision = lease.Ack().Revision
-		found, _ := errors.AsType[*client.ConflictError](errOf(own.UpdateIf(ctx, in)))
+		found, _ := errors.AsType[*client.ConflictError](errOf(own.UpdateIf(deadline(t), in)))
 		if !errors.Is(found, client.ErrConflict) || found.Instance.Endpoint != "3" {
 			t.Fatalf("a stale update got %+v", found)
 		}
-		check(t, errOf(own.UpdateIf(ctx, *found.Instance)))
+		check(t, errOf(own.UpdateIf(deadline(t), *found.Instance)))
 	})
 }
 
 func TestAConflictShowsTheValueOnlyToATokenThatMayReadIt(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
-	ctx, in := deadline(t), client.Instance{Service: "app/api", Name: "a", Endpoint: "secret"}
+	in := client.Instance{Service: "app/api", Name: "a", Endpoint: "secret"}
 	both := c.connect(c.token("both", client.Rights{Read: []string{"app/"}, Write: []string{"app/"}}))
-	ack, err := both.RegisterOnce(ctx, in, false)
+	ack, err := both.RegisterOnce(deadline(t), in, false)
 	check(t, err)
-	check(t, errOf(both.SaveCursor(ctx, "app/c", ack.Cursor())))
+	check(t, errOf(both.SaveCursor(deadline(t), "app/c", ack.Cursor())))
 	for caller, mayRead := range map[*client.Client]bool{both: true, c.connect(c.token("writer", writesApp)): false} {
-		instance, _ := errors.AsType[*client.ConflictError](errOf(caller.RegisterOnce(ctx, in, true)))
-		cursor, _ := errors.AsType[*client.ConflictError](errOf(caller.SaveCursorWith(ctx, "app/c", "", client.SaveOptions{OnlyForwards: true})))
+		instance, _ := errors.AsType[*client.ConflictError](errOf(caller.RegisterOnce(deadline(t), in, true)))
+		cursor, _ := errors.AsType[*client.ConflictError](errOf(caller.SaveCursorWith(deadline(t), "app/c", "", client.SaveOptions{OnlyForwards: true})))
 		if instance.Incarnation != ack.Incarnation() || cursor.Revision == 0 || (instance.Instance != nil) != mayRead || (cursor.Cursor != "") != mayRead {
 			t.Errorf("with the right to read = %t, the conflicts are %#v and %#v", mayRead, *instance, *cursor)
 		}

@@ -62,7 +62,7 @@ func first(ctx context.Context) func(*client.Watcher, error) error {
 func errOf[T any](_ T, err error) error { return err }
 
 func (c secureCluster) sessionWays() (ways []way) {
-	ctx, watch, discover := deadline(c.t), client.WatchOptions{}, client.DiscoverOptions{}
+	watch, discover := client.WatchOptions{}, client.DiscoverOptions{}
 	add := func(name string, needs client.Rights, do func(*client.Client) error) {
 		ways = append(ways, way{"session " + name, needs, func(token string) string {
 			cl := c.connect(token)
@@ -73,49 +73,63 @@ func (c secureCluster) sessionWays() (ways []way) {
 			return verdict(err == nil || absent, errors.Is(err, client.ErrDenied), err)
 		}})
 	}
-	add("append", writesApp, func(cl *client.Client) error { return errOf(cl.Append(ctx, "app/s", []byte("x"))) })
-	add("register", writesApp, func(cl *client.Client) error { return errOf(cl.RegisterOnce(ctx, anInstance, false)) })
-	add("renew", writesApp, func(cl *client.Client) error { return cl.Renew(ctx, "app/api", "b", 1) })
-	add("deregister", writesApp, func(cl *client.Client) error { return errOf(cl.Deregister(ctx, "app/api", "b", 1)) })
-	add("save cursor", writesApp, func(cl *client.Client) error { return errOf(cl.SaveCursor(ctx, "app/c", "")) })
-	add("load cursor", readsApp, func(cl *client.Client) error { return errOf(cl.LoadCursor(ctx, "app/c")) })
+	add("append", writesApp, func(cl *client.Client) error { return errOf(cl.Append(deadline(c.t), "app/s", []byte("x"))) })
+	add("register", writesApp, func(cl *client.Client) error { return errOf(cl.RegisterOnce(deadline(c.t), anInstance, false)) })
+	add("renew", writesApp, func(cl *client.Client) error { return cl.Renew(deadline(c.t), "app/api", "b", 1) })
+	add("deregister", writesApp, func(cl *client.Client) error { return errOf(cl.Deregister(deadline(c.t), "app/api", "b", 1)) })
+	add("save cursor", writesApp, func(cl *client.Client) error { return errOf(cl.SaveCursor(deadline(c.t), "app/c", "")) })
+	add("load cursor", readsApp, func(cl *client.Client) error { return errOf(cl.LoadCursor(deadline(c.t), "app/c")) })
 	fence := client.KeptFence{Name: "app/s", Fence: client.Fence{Lock: "job", Token: 1}}
-	add("raise fence", writesApp, func(cl *client.Client) error { return errOf(cl.RaiseFence(ctx, fence)) })
-	add("remove fence", writesApp, func(cl *client.Client) error { return errOf(cl.RemoveFence(ctx, fence)) })
-	add("fences", readsApp, func(cl *client.Client) error { return errOf(cl.Fences(ctx, "app/")) })
-	add("wider fences", readsAll, func(cl *client.Client) error { return errOf(cl.Fences(ctx, "ap")) })
-	add("all cursors", readsAll, func(cl *client.Client) error { return errOf(cl.SavedCursors(ctx)) })
-	add("read", readsApp, func(cl *client.Client) error { return errOf(cl.Read(ctx, "app/s", client.ReadOptions{})) })
-	add("read shard", readsAll, func(cl *client.Client) error { return errOf(cl.ReadShard(ctx, 0, client.ReadOptions{})) })
-	add("discover", readsApp, func(cl *client.Client) error { return errOf(cl.Discover(ctx, "app/api", discover)) })
-	add("discover prefix", readsApp, func(cl *client.Client) error { return errOf(cl.DiscoverPrefix(ctx, "app/", discover)) })
-	add("discover wider prefix", readsAll, func(cl *client.Client) error { return errOf(cl.DiscoverPrefix(ctx, "ap", discover)) })
-	add("watch stream", readsApp, func(cl *client.Client) error { return first(ctx)(cl.WatchStream(ctx, "app/s", watch)) })
-	add("watch prefix", readsApp, func(cl *client.Client) error { return first(ctx)(cl.WatchPrefix(ctx, "app/", watch)) })
-	add("watch wider prefix", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchPrefix(ctx, "ap", watch)) })
-	add("watch streams", readsApp, func(cl *client.Client) error { return first(ctx)(cl.WatchStreams(ctx, "app/", watch)) })
-	add("watch more streams", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchStreams(ctx, "ap", watch)) })
-	add("watch shard", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchShard(ctx, 0, watch)) })
+	add("raise fence", writesApp, func(cl *client.Client) error { return errOf(cl.RaiseFence(deadline(c.t), fence)) })
+	add("remove fence", writesApp, func(cl *client.Client) error { return errOf(cl.RemoveFence(deadline(c.t), fence)) })
+	add("fences", readsApp, func(cl *client.Client) error { return errOf(cl.Fences(deadline(c.t), "app/")) })
+	add("wider fences", readsAll, func(cl *client.Client) error { return errOf(cl.Fences(deadline(c.t), "ap")) })
+	add("all cursors", readsAll, func(cl *client.Client) error { return errOf(cl.SavedCursors(deadline(c.t))) })
+	add("read", readsApp, func(cl *client.Client) error { return errOf(cl.Read(deadline(c.t), "app/s", client.ReadOptions{})) })
+	add("read shard", readsAll, func(cl *client.Client) error { return errOf(cl.ReadShard(deadline(c.t), 0, client.ReadOptions{})) })
+	add("discover", readsApp, func(cl *client.Client) error { return errOf(cl.Discover(deadline(c.t), "app/api", discover)) })
+	add("discover prefix", readsApp, func(cl *client.Client) error { return errOf(cl.DiscoverPrefix(deadline(c.t), "app/", discover)) })
+	add("discover wider prefix", readsAll, func(cl *client.Client) error { return errOf(cl.DiscoverPrefix(deadline(c.t), "ap", discover)) })
+	add("watch stream", readsApp, func(cl *client.Client) error {
+		return first(deadline(c.t))(cl.WatchStream(deadline(c.t), "app/s", watch))
+	})
+	add("watch prefix", readsApp, func(cl *client.Client) error {
+		return first(deadline(c.t))(cl.WatchPrefix(deadline(c.t), "app/", watch))
+	})
+	add("watch wider prefix", readsAll, func(cl *client.Client) error { return first(deadline(c.t))(cl.WatchPrefix(deadline(c.t), "ap", watch)) })
+	add("watch streams", readsApp, func(cl *client.Client) error {
+		return first(deadline(c.t))(cl.WatchStreams(deadline(c.t), "app/", watch))
+	})
+	add("watch more streams", readsAll, func(cl *client.Client) error {
+		return first(deadline(c.t))(cl.WatchStreams(deadline(c.t), "ap", watch))
+	})
+	add("watch shard", readsAll, func(cl *client.Client) error { return first(deadline(c.t))(cl.WatchShard(deadline(c.t), 0, watch)) })
 	usesApp := client.Rights{Read: []string{"app/"}, Write: []string{"app/"}}
 	add("create group", usesApp, func(cl *client.Client) error {
-		return cl.CreateGroup(ctx, client.Group{Name: "app/own/" + rand.Text(), Streams: "app/"}, client.StartAt(time.Now()))
+		return cl.CreateGroup(deadline(c.t), client.Group{Name: "app/own/" + rand.Text(), Streams: "app/"}, client.StartAt(time.Now()))
 	})
 	add("create wider group", client.Rights{Read: everyName, Write: usesApp.Write}, func(cl *client.Client) error {
-		return cl.CreateGroup(ctx, client.Group{Name: "app/" + rand.Text(), Streams: "ap"}, client.Start{})
+		return cl.CreateGroup(deadline(c.t), client.Group{Name: "app/" + rand.Text(), Streams: "ap"}, client.Start{})
 	})
-	add("values", readsApp, func(cl *client.Client) error { return errOf(cl.Values(ctx, "app/")) })
-	add("watch more values", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchValues(ctx, "ap", watch)) })
-	add("groups", readsApp, func(cl *client.Client) error { return errOf(cl.GroupStatuses(ctx, "app/own/")) })
-	add("all groups", readsAll, func(cl *client.Client) error { return errOf(cl.Groups(ctx, "")) })
-	add("status", runsAll, func(cl *client.Client) error { return errOf(cl.Status(ctx)) })
-	add("namespaces", readsApp, func(cl *client.Client) error { return errOf(cl.Namespaces(ctx, "app/")) })
-	add("all namespaces", readsAll, func(cl *client.Client) error { return errOf(cl.Namespaces(ctx, "")) })
-	add("set namespace", runsAll, func(cl *client.Client) error { return cl.SetNamespace(ctx, "app/", client.NamespaceOptions{}) })
-	add("create a monitor", runsAll, func(cl *client.Client) error { return errOf(cl.CreateToken(ctx, "sees", client.Rights{Monitor: true})) })
-	add("accept loss", runsAll, func(cl *client.Client) error { return operator.New(cl).AcceptLoss(ctx, nil, operator.LossOptions{}) })
-	add("create token", runsAll, func(cl *client.Client) error { return errOf(cl.CreateToken(ctx, "made", readsAll)) })
+	add("values", readsApp, func(cl *client.Client) error { return errOf(cl.Values(deadline(c.t), "app/")) })
+	add("watch more values", readsAll, func(cl *client.Client) error { return first(deadline(c.t))(cl.WatchValues(deadline(c.t), "ap", watch)) })
+	add("groups", readsApp, func(cl *client.Client) error { return errOf(cl.GroupStatuses(deadline(c.t), "app/own/")) })
+	add("all groups", readsAll, func(cl *client.Client) error { return errOf(cl.Groups(deadline(c.t), "")) })
+	add("status", runsAll, func(cl *client.Client) error { return errOf(cl.Status(deadline(c.t))) })
+	add("namespaces", readsApp, func(cl *client.Client) error { return errOf(cl.Namespaces(deadline(c.t), "app/")) })
+	add("all namespaces", readsAll, func(cl *client.Client) error { return errOf(cl.Namespaces(deadline(c.t), "")) })
+	add("set namespace", runsAll, func(cl *client.Client) error {
+		return cl.SetNamespace(deadline(c.t), "app/", client.NamespaceOptions{})
+	})
+	add("create a monitor", runsAll, func(cl *client.Client) error {
+		return errOf(cl.CreateToken(deadline(c.t), "sees", client.Rights{Monitor: true}))
+	})
+	add("accept loss", runsAll, func(cl *client.Client) error {
+		return operator.New(cl).AcceptLoss(deadline(c.t), nil, operator.LossOptions{})
+	})
+	add("create token", runsAll, func(cl *client.Client) error { return errOf(cl.CreateToken(deadline(c.t), "made", readsAll)) })
 	add("revoke token", runsAll, func(cl *client.Client) error {
-		if err := cl.RevokeToken(ctx, "made"); !errors.Is(err, client.ErrInvalid) {
+		if err := cl.RevokeToken(deadline(c.t), "made"); !errors.Is(err, client.ErrInvalid) {
 			return err
 		}
 		return client.ErrDenied // An admin of fewer names is not even shown the token.

@@ -17,7 +17,7 @@ slow_tests() {
 }
 
 status=0
-run() { go test -tags slow -count=1 -timeout 40m -run "^($(slow_tests "$@"))\$" "$@" || status=1; }
+run() { go test -tags slow -count=1 -timeout 40m -skip "${SKIP:-}" -run "^($(slow_tests "$@"))\$" "$@" || status=1; }
 
 simulated=()
 for dir in ${dirs//"$PWD"/.}; do

@@ -120,12 +120,10 @@ func TestTheKernelEndsACommandWhoseSupervisorNeverRuns(t *testing.T) {
 	c := startCluster(t, localcluster.Config{})
 	for name, script := range map[string]string{"child": "worker", "daemon": "worker setsid"} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			starveLock(t, c, name, script, nil).expectWorkerToEndFirst(t)
 		})
 	}
 	t.Run("terminal", func(t *testing.T) {
-		t.Parallel()
 		keyboard, terminal := openTerminal(t)
 		check(t, errOf(keyboard.WriteString("typed\n")))
 		l := starveLock(t, c, "terminal", "read line; worker", terminal)
@@ -144,7 +142,6 @@ func TestTheKernelEndsACommandWhoseHolderAndSupervisorAreKilledTogether(t *testi
 	c := startCluster(t, localcluster.Config{})
 	for name, script := range map[string]string{"child": "worker", "daemon": "worker setsid", "terminal": "trap '' HUP; worker"} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			var terminal *os.File
 			if name == "terminal" {
 				_, terminal = openTerminal(t)
@@ -293,7 +290,6 @@ func TestAHolderThatOwnsItsCgroupEndsAProcessThatHasBecomeAnotherUser(t *testing
 		"command": `exec setpriv --reuid 65533 sh -c 'echo $$ >worker; exec sleep 120'`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			l := holdName(t, c, false, name, "8s", script, nil, delegate(t)...)
 			worker, err := os.FindProcess(l.pid(t, "worker"))
 			check(t, err)

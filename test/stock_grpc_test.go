@@ -16,7 +16,7 @@ import (
 
 func TestGRPCTakesGzipAndAWatchOfHealth(t *testing.T) {
 	t.Parallel()
-	c, ctx := startCluster(t, localcluster.Config{}), deadline(t)
+	c := startCluster(t, localcluster.Config{})
 	conn, err := grpc.NewClient(c.Node(0).Addr, grpc.WithNoProxy(), grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.UseCompressor(gzip.Name)))
 	check(t, err)
@@ -25,9 +25,9 @@ func TestGRPCTakesGzipAndAWatchOfHealth(t *testing.T) {
 	event := func(data []byte) *api.AppendRequest { return &api.AppendRequest{Stream: "s", Events: [][]byte{data}} }
 	bomb := event(bytes.Repeat([]byte{'x'}, 16<<20))
 
-	check(t, errOf(service.Append(ctx, event([]byte("one")))))
-	expectCode(t, errOf(service.Append(ctx, bomb)), codes.ResourceExhausted)
-	pipeline, err := service.AppendPipeline(ctx)
+	check(t, errOf(service.Append(deadline(t), event([]byte("one")))))
+	expectCode(t, errOf(service.Append(deadline(t), bomb)), codes.ResourceExhausted)
+	pipeline, err := service.AppendPipeline(deadline(t))
 	check(t, err)
 	for _, r := range []*api.AppendRequest{event([]byte("two")), bomb} {
 		check(t, pipeline.Send(&api.AppendManyRequest{Appends: []*api.AppendRequest{r}}))
@@ -38,7 +38,7 @@ func TestGRPCTakesGzipAndAWatchOfHealth(t *testing.T) {
 	expectCode(t, err, codes.ResourceExhausted)
 	c.expect("one two", "s")
 
-	health, err := healthpb.NewHealthClient(conn).Watch(ctx, &healthpb.HealthCheckRequest{})
+	health, err := healthpb.NewHealthClient(conn).Watch(deadline(t), &healthpb.HealthCheckRequest{})
 	check(t, err)
 	await := func(want healthpb.HealthCheckResponse_ServingStatus) {
 		for verdict := new(healthpb.HealthCheckResponse); verdict.Status != want; {

@@ -57,7 +57,6 @@ func TestRegisterRunsOneCommandAtATime(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			sh := c.in(t)
 			holder := sh.start("register", name, "lock", "--endpoint", "here:0", "--ttl", "3s", "--if-absent", "--", "sh", "-c", stubbornJob)
 			holder.next("registered")
@@ -72,11 +71,9 @@ func TestRegisterRunsOneCommandAtATime(t *testing.T) {
 		})
 	}
 	t.Run("renewed", func(t *testing.T) {
-		t.Parallel()
 		c.in(t).run("register", "renewed", "lock", "--endpoint", "here:0", "--ttl", "3s", "--if-absent", "--", "sleep", "3")
 	})
 	t.Run("interrupted", func(t *testing.T) {
-		t.Parallel()
 		holder := c.in(t).start("register", "interrupted", "lock", "--endpoint", "here:0", "--if-absent", "--", "sh", "-c", tidyJob)
 		holder.next("registered")
 		holder.next("started")

@@ -18,14 +18,14 @@ import (
 )
 
 func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
-	c, ctx := startSecure(t, leastState), deadline(t)
+	c := startSecure(t, leastState)
 	tokens := map[string]string{}
 	for _, tenant := range []string{"red", "blue"} {
 		tokens[tenant] = c.token(tenant, client.Rights{Write: []string{tenant + "/"}})
 	}
 
 	// All that the tenants write goes to shard 0.
-	cluster, err := c.admin.Cluster(ctx)
+	cluster, err := c.admin.Cluster(deadline(t))
 	check(t, err)
 	names := map[string]string{}
 	for tenant := range tokens {
@@ -53,7 +53,7 @@ func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
 	for tenant := range tokens {
 		appendAsProducerOne(tenant)
 		appendAsProducerOne(tenant) // A retry, on another connection.
-		page, err := c.admin.Read(ctx, names[tenant], client.ReadOptions{})
+		page, err := c.admin.Read(deadline(t), names[tenant], client.ReadOptions{})
 		if err != nil || len(page.Events) != 1 {
 			t.Errorf("%s has %d events, want 1: %v", tenant, len(page.Events), err)
 		}
@@ -68,7 +68,7 @@ func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
 	}
 	red := c.connect(tokens["red"])
 	overGo := func(name string) error {
-		return errOf(red.RegisterOnce(ctx, client.Instance{Service: names["red"], Name: name, Endpoint: endpoint, TTL: time.Hour}, false))
+		return errOf(red.RegisterOnce(deadline(t), client.Instance{Service: names["red"], Name: name, Endpoint: endpoint, TTL: time.Hour}, false))
 	}
 	ways := []func(string) error{overGo, overGRPC}
 	for i := 0; ways[i%2](fmt.Sprint(i)) == nil; i++ {
@@ -99,10 +99,10 @@ func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
 	if got := c.https(0, tokens["red"], "/v1/register", keyed).StatusCode; got != http.StatusServiceUnavailable {
 		t.Errorf("in a full shard, HTTP got %d", got)
 	}
-	listing, err := c.admin.Discover(ctx, names["red"], client.DiscoverOptions{})
+	listing, err := c.admin.Discover(deadline(t), names["red"], client.DiscoverOptions{})
 	check(t, err)
 	for _, in := range listing.Instances[:2] {
-		check(t, errOf(red.Deregister(ctx, in.Service, in.Name, in.Incarnation)))
+		check(t, errOf(red.Deregister(deadline(t), in.Service, in.Name, in.Incarnation)))
 	}
 	if got := c.https(0, tokens["red"], "/v1/register", keyed).StatusCode; got != http.StatusOK {
 		t.Errorf("once there was room, HTTP got %d", got)
@@ -110,18 +110,18 @@ func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
 }
 
 func TestTokensOfOneTenantHaveOneShareButTheirOwnProducers(t *testing.T) {
-	c, ctx := startSecure(t, leastState), deadline(t)
+	c := startSecure(t, leastState)
 	const name = "red/s"
 	lead := c.connect(c.token("lead", client.Rights{Admin: []string{"red/"}}))
 	var tokens [2]string
 	for i := range tokens {
 		var err error
-		tokens[i], err = lead.CreateToken(ctx, fmt.Sprint("made-", i), client.Rights{Write: []string{"red/"}})
+		tokens[i], err = lead.CreateToken(deadline(t), fmt.Sprint("made-", i), client.Rights{Write: []string{"red/"}})
 		check(t, err)
 	}
 
 	t.Log("both use the same producer id")
-	cluster, err := c.admin.Cluster(ctx)
+	cluster, err := c.admin.Cluster(deadline(t))
 	check(t, err)
 	for _, token := range tokens {
 		w := &api.Write{Producer: 1, Sequence: 1, Floor: 1, Name: name, Events: [][]byte{{1}}}
@@ -137,14 +137,14 @@ func TestTokensOfOneTenantHaveOneShareButTheirOwnProducers(t *testing.T) {
 			})
 		})
 	}
-	if page, err := c.admin.Read(ctx, name, client.ReadOptions{}); err != nil || len(page.Events) != len(tokens) {
+	if page, err := c.admin.Read(deadline(t), name, client.ReadOptions{}); err != nil || len(page.Events) != len(tokens) {
 		t.Errorf("the stream has %d events, want one from each token: %v", len(page.Events), err)
 	}
 
 	t.Log("the first registers all that it can, which leaves nothing for the second")
 	endpoint := strings.Repeat("x", api.MaxInstanceBytes-100)
 	register := func(holder *client.Client, instance string) error {
-		return errOf(holder.RegisterOnce(ctx, client.Instance{Service: name, Name: instance, Endpoint: endpoint, TTL: time.Hour}, false))
+		return errOf(holder.RegisterOnce(deadline(t), client.Instance{Service: name, Name: instance, Endpoint: endpoint, TTL: time.Hour}, false))
 	}
 	first := c.connect(tokens[0])
 	for i := 0; register(first, fmt.Sprint(i)) == nil; i++ {

@@ -40,18 +40,17 @@ func TestAReleasedClusterOpensWithItsPacksAndArchive(t *testing.T) {
 		check(t, c.WaitRepaired(deadline(t)))
 		expectAll()
 
-		ctx := deadline(t)
-		_, err := connect(t, c, m.Tokens["monitor"]).Namespaces(ctx, "")
+		_, err := connect(t, c, m.Tokens["monitor"]).Namespaces(deadline(t), "")
 		check(t, err)
-		_, err = connect(t, c, m.Tokens["reader"]).Read(ctx, "orders/1", client.ReadOptions{})
+		_, err = connect(t, c, m.Tokens["reader"]).Read(deadline(t), "orders/1", client.ReadOptions{})
 		check(t, err)
-		_, err = connect(t, c, m.Revoked).Read(ctx, "orders/1", client.ReadOptions{})
+		_, err = connect(t, c, m.Revoked).Read(deadline(t), "orders/1", client.ReadOptions{})
 		u.expectError("reading with a revoked token", err, client.ErrDenied)
-		_, err = u.root.AppendWith(ctx, "billing/fenced", client.AppendOptions{Fence: client.Fence{Lock: "billing/leader", Token: 1}}, nil)
+		_, err = u.root.AppendWith(deadline(t), "billing/fenced", client.AppendOptions{Fence: client.Fence{Lock: "billing/leader", Token: 1}}, nil)
 		u.expectError("appending with an old fencing token", err, client.ErrFenced)
 		expectTheGroupToGet(t, u.root, a.OnDisks.Unhandled, false)
 		for _, s := range a.OnDisks.Streams {
-			_, err := u.root.AppendIf(ctx, s.Name, s.Last, []byte("new"))
+			_, err := u.root.AppendIf(deadline(t), s.Name, s.Last, []byte("new"))
 			check(t, err)
 		}
 	})

@@ -28,27 +28,26 @@ func TestCursorsFromAMergingRestoreStayExactInMoreShards(t *testing.T) {
 }
 
 func expectBackup(t *testing.T, restored *client.Client, m Manifest) {
-	ctx := deadline(t)
 
 	for stream, want := range m.State.Streams {
-		got, err := ReadStream(ctx, restored, stream, "")
+		got, err := ReadStream(deadline(t), restored, stream, "")
 		check(t, err)
 		expectSame(t, "stream "+stream, withoutPositions(got), withoutPositions(want))
 	}
-	saved, err := restored.SavedCursors(ctx)
+	saved, err := restored.SavedCursors(deadline(t))
 	check(t, err)
 	if len(saved) != len(m.State.SavedCursors) {
 		t.Errorf("the saved cursors are %v, want those named in %v", saved, m.State.SavedCursors)
 	}
 
-	_, err = restored.Append(ctx, "billing/invoices", []byte("new"))
+	_, err = restored.Append(deadline(t), "billing/invoices", []byte("new"))
 	check(t, err)
 	for _, cursor := range m.Cursors {
 		if cursor.SavedAs == "" {
 			continue
 		}
 		want := append(withoutPositions(cursor.Rest), Record{Type: client.Appended.String(), Name: cursor.Stream, Data: []byte("new")})
-		watcher, err := restored.WatchStream(ctx, cursor.Stream, client.WatchOptions{After: saved[cursor.SavedAs]})
+		watcher, err := restored.WatchStream(deadline(t), cursor.Stream, client.WatchOptions{After: saved[cursor.SavedAs]})
 		check(t, err)
 		expectSame(t, "a watch from "+cursor.SavedAs, withoutPositions(take(t, watcher, len(want))), want)
 	}

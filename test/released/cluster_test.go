@@ -147,12 +147,12 @@ func (u upgraded) expectState(got, want State) {
 }
 
 func (u upgraded) cursorsResume() {
-	t, ctx := u.t, deadline(u.t)
+	t := u.t
 	for _, c := range u.Cursors {
 		if c.SavedAs != "" {
 			c.Text = u.load(c)
 		}
-		rest, err := ReadStream(ctx, u.root, c.Stream, c.Text)
+		rest, err := ReadStream(deadline(u.t), u.root, c.Stream, c.Text)
 		check(t, err)
 		expectSame(t, fmt.Sprintf("a read of %s after %s", c.Stream, c.Text), rest, c.Rest)
 
@@ -161,7 +161,7 @@ func (u upgraded) cursorsResume() {
 		if gap >= 0 {
 			want = append(want[:gap:gap], Record{Type: client.Resync.String()})
 		}
-		watcher, err := u.root.WatchStream(ctx, c.Stream, client.WatchOptions{After: c.Text})
+		watcher, err := u.root.WatchStream(deadline(u.t), c.Stream, client.WatchOptions{After: c.Text})
 		check(t, err)
 		got := take(t, watcher, len(want))
 		if gap >= 0 {
@@ -170,7 +170,7 @@ func (u upgraded) cursorsResume() {
 		expectSame(t, fmt.Sprintf("a watch of %s after %s", c.Stream, c.Text), got, want)
 	}
 
-	watcher, err := u.root.WatchPrefix(ctx, "", client.WatchOptions{After: u.PrefixCursor})
+	watcher, err := u.root.WatchPrefix(deadline(u.t), "", client.WatchOptions{After: u.PrefixCursor})
 	check(t, err)
 	expectSame(t, "a watch of every service", take(t, watcher, len(u.PrefixChanges)), u.PrefixChanges)
 }
@@ -202,28 +202,28 @@ func (u upgraded) keysAreRemembered() {
 }
 
 func (u upgraded) tokensKeepTheirRights() {
-	t, ctx := u.t, deadline(u.t)
+	t := u.t
 	reader := connect(t, u.Cluster, u.Tokens["reader"])
-	_, err := reader.Read(ctx, "orders/1", client.ReadOptions{Limit: 1})
+	_, err := reader.Read(deadline(u.t), "orders/1", client.ReadOptions{Limit: 1})
 	check(t, err)
-	_, err = reader.Append(ctx, "orders/1", nil)
+	_, err = reader.Append(deadline(u.t), "orders/1", nil)
 	u.expectError("appending with a token that only reads", err, client.ErrDenied)
-	_, err = u.billing.Read(ctx, "orders/1", client.ReadOptions{})
+	_, err = u.billing.Read(deadline(u.t), "orders/1", client.ReadOptions{})
 	u.expectError("reading beyond a token's prefix", err, client.ErrDenied)
-	_, err = connect(t, u.Cluster, u.Revoked).Read(ctx, "orders/1", client.ReadOptions{})
+	_, err = connect(t, u.Cluster, u.Revoked).Read(deadline(u.t), "orders/1", client.ReadOptions{})
 	u.expectError("reading with a revoked token", err, client.ErrDenied)
 
-	text, err := connect(t, u.Cluster, u.Tokens["billing-admin"]).CreateToken(ctx, "billing-new", client.Rights{Write: []string{"billing/"}})
+	text, err := connect(t, u.Cluster, u.Tokens["billing-admin"]).CreateToken(deadline(u.t), "billing-new", client.Rights{Write: []string{"billing/"}})
 	check(t, err)
-	_, err = connect(t, u.Cluster, text).Append(ctx, "billing/new", nil)
+	_, err = connect(t, u.Cluster, text).Append(deadline(u.t), "billing/new", nil)
 	check(t, err)
-	check(t, u.root.RevokeToken(ctx, "reader"))
-	_, err = reader.Read(ctx, "orders/1", client.ReadOptions{})
+	check(t, u.root.RevokeToken(deadline(u.t), "reader"))
+	_, err = reader.Read(deadline(u.t), "orders/1", client.ReadOptions{})
 	u.expectError("reading with an old token that was just revoked", err, client.ErrDenied)
 
 	// Before 5a5ee95c no makers were recorded, so the rights decide.
 	var made []string
-	if refusal, ok := errors.AsType[*client.DescendantsError](u.root.RevokeToken(ctx, "billing-admin")); ok {
+	if refusal, ok := errors.AsType[*client.DescendantsError](u.root.RevokeToken(deadline(u.t), "billing-admin")); ok {
 		for _, token := range refusal.Tokens {
 			made = append(made, token.Name)
 		}
@@ -234,20 +234,20 @@ func (u upgraded) tokensKeepTheirRights() {
 }
 
 func (u upgraded) leasesLive() {
-	t, ctx := u.t, deadline(u.t)
+	t := u.t
 	for _, old := range u.State.Instances {
 		in := client.Instance{Service: old.Service, Name: old.Name, Endpoint: "10.0.0.10:8080", TTL: old.TTL}
-		_, err := u.billing.RegisterOnce(ctx, in, true)
+		_, err := u.billing.RegisterOnce(deadline(u.t), in, true)
 		u.expectError("taking a name that is held", err, client.ErrConflict)
-		check(t, u.billing.Renew(ctx, old.Service, old.Name, old.Incarnation))
+		check(t, u.billing.Renew(deadline(u.t), old.Service, old.Name, old.Incarnation))
 
 		in.Incarnation = old.Incarnation
-		_, err = u.billing.Update(ctx, in)
+		_, err = u.billing.Update(deadline(u.t), in)
 		check(t, err)
-		_, err = u.billing.Deregister(ctx, old.Service, old.Name, old.Incarnation)
+		_, err = u.billing.Deregister(deadline(u.t), old.Service, old.Name, old.Incarnation)
 		check(t, err)
 		in.Incarnation = 0
-		ack, err := u.billing.RegisterOnce(ctx, in, true)
+		ack, err := u.billing.RegisterOnce(deadline(u.t), in, true)
 		check(t, err)
 		if ack.Incarnation() <= old.Incarnation {
 			t.Errorf("%s/%s went from incarnation %d to %d", old.Service, old.Name, old.Incarnation, ack.Incarnation())
@@ -256,17 +256,17 @@ func (u upgraded) leasesLive() {
 }
 
 func (u upgraded) appendsGoOn() {
-	t, ctx := u.t, deadline(u.t)
-	_, err := u.root.AppendIf(ctx, "orders/2", "", nil)
+	t := u.t
+	_, err := u.root.AppendIf(deadline(u.t), "orders/2", "", nil)
 	u.expectError("appending to an old stream as if it were empty", err, client.ErrConflict)
 	for _, stream := range Streams {
 		var options client.AppendOptions
 		if last, ok := u.LastEvents[stream]; ok {
 			options.IfLast = &last
 		}
-		ack, err := u.root.AppendWith(ctx, stream, options, []byte("new"))
+		ack, err := u.root.AppendWith(deadline(u.t), stream, options, []byte("new"))
 		check(t, err)
-		got, err := ReadStream(ctx, u.root, stream, "")
+		got, err := ReadStream(deadline(u.t), u.root, stream, "")
 		check(t, err)
 		expectSame(t, "stream "+stream, got, append(slices.Clip(u.State.Streams[stream]), Acked(stream, []byte("new"), ack)))
 		if !slices.IsSortedFunc(got, func(a, b Record) int { return cmp.Compare(a.Offset, b.Offset) }) {
