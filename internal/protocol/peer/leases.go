@@ -14,7 +14,7 @@ type LeaseMessages struct {
 	// A RollCall is answered at once by Present. See silence/rollcall.go.
 	RollCall bool `cbor:"2,keyasint,omitempty"`
 	Present  bool `cbor:"3,keyasint,omitempty"`
-	// Called dates a RollCall, and comes back as Answering. It goes only to binaries that know cluster version 3.
+	// Called dates a RollCall, and comes back as Answering.
 	Called    *Ping `cbor:"12,keyasint,omitempty"`
 	Answering *Ping `cbor:"13,keyasint,omitempty"`
 	// Keys 4 to 6 are taken: release 0.4.0 sends them.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -117,9 +116,8 @@ func (r *Roll) Call(now time.Duration) {
 			a.askedAt = now
 		}
 		e.RollCall = true
-		if m.Said.NewestVersion >= api.ClusterVersionCertain {
-			e.Called, a.owesAnswer = stamp, true
-		}
+		e.Called = stamp
+		a.owesAnswer = true
 	}
 }
 
