@@ -1,5 +1,6 @@
 // What the conformance suite doesn't cover. It needs an unused cluster without TLS at TIDELINE_ADDR.
 import assert from "node:assert/strict";
+import dns from "node:dns/promises";
 import { EventEmitter, once } from "node:events";
 import { createServer } from "node:net";
 import { after, test } from "node:test";
@@ -95,10 +96,46 @@ test("a put and a waiter get past a loss that a get reports", async (t) => {
   assert.deepEqual(Object.values(refusals).flat(), []);
 });
 
-test("a watch since now misses no append that follows it", async () => {
+test("a watch since now is refused", () => {
+  for (const since of ["now", " Now "]) {
+    assert.throws(() => client.watch({ stream: unique() }, { since }), refused("INVALID_ARGUMENT"));
+  }
+});
+
+test("a watch misses no append that is made before its first event is asked for", async () => {
+  for (let i = 0; i < 50; i++) {
+    const streams = unique();
+    const events = client.watch({ streams });
+    await client.append(`${streams}/s`, "early");
+    await events.next();
+    await client.append(`${streams}/s`, "late");
+    assert.equal((await until(events, ({ type }) => type === "APPENDED")).data.toString(), "early");
+    await events.return();
+  }
+});
+
+test("a watch that is closed unread holds no append and keeps no call", async (t) => {
+  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  const [{ stream: answers }, stream, signals] = [Connection.prototype, unique(), []];
+  const types = ["PAGE", "PROGRESS"]; // Only the second begins a watch.
+  t.mock.method(Connection.prototype, "stream", async function* (call, timeoutMs, signal) {
+    if (!call.body.includes(stream)) return yield* answers.call(this, call, timeoutMs, signal);
+    yield { type: types[signals.push(signal) - 1] };
+    await setTimeout(600_000, undefined, { signal });
+  });
+  for (const i of types.keys()) {
+    const events = client.watch({ stream });
+    while (!signals[i]) await setTimeout(10);
+    await events.return();
+    await client.append(stream, "stored");
+    assert.ok(signals[i].aborted);
+  }
+});
+
+test("a watch without a cursor misses no append that follows it", async () => {
   for (let i = 0; i < 50; i++) {
     const stream = unique();
-    const events = client.watch({ stream }, { since: "now" });
+    const events = client.watch({ stream }, { since: i % 2 ? "0s" : "" });
     const first = until(events, ({ type }) => type === "APPENDED");
     await client.append(stream, "early");
     while (!(await Promise.race([first, setTimeout(100)]))) await client.append(stream, "late");
@@ -107,7 +144,7 @@ test("a watch since now misses no append that follows it", async () => {
   }
 });
 
-test("a watch since now misses no append, though its call is slow to arrive", async (t) => {
+test("a watch without a cursor misses no append, though its call is slow to arrive", async (t) => {
   const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
   const [{ stream }, name] = [Connection.prototype, unique()];
   await client.append(unique(), "connected");
@@ -116,7 +153,7 @@ test("a watch since now misses no append, though its call is slow to arrive", as
     await setTimeout(50);
     yield* stream.apply(this, rest);
   });
-  const events = client.watch({ stream: name }, { since: "now" });
+  const events = client.watch({ stream: name });
   const first = events.next();
   const early = client.append(name, "early");
   await Promise.all([first, early]);
@@ -201,14 +238,13 @@ test("now is the time of the call, though that is slow to arrive", async (t) => 
   const read = texts(await client.read(stream, { until: "now" }));
   assert.deepEqual([read.includes("before the read"), read.includes(overtook.at(-1))], [true, false]);
 
-  await append("before the watch");
-  const events = client.watch({ stream }, { since: "now" });
+  const events = client.watch({ stream }, { since: "0s" });
   const watched = [String((await events.next()).value.data)];
   const overtaker = overtook.at(-1);
   await other.append(stream, "end");
   await until(events, ({ data }) => (watched.push(String(data)), String(data) === "end"));
   await events.return();
-  assert.deepEqual([watched.includes("before the watch"), watched.includes(overtaker)], [false, true]);
+  assert.ok(watched.includes(overtaker));
 });
 
 test("a resync whose async handler fails is not acknowledged", async (t) => {
@@ -227,6 +263,62 @@ test("a resync whose async handler fails is not acknowledged", async (t) => {
   };
   await client.consume(group, `${group}/`, () => (told.push("event"), stop.abort()), { onResync, signal: stop.signal });
   assert.deepEqual(told.slice(0, 2), ["resync", "resync"]);
+});
+
+/** Has `answer` give the addresses of every name. Returns a client that knows the cluster by a name, and the look-ups. */
+function named(t, answer, timeoutMs) {
+  const [ip, port] = process.env.TIDELINE_ADDR.split(",")[0].split(":");
+  const { mock } = t.mock.method(dns, "lookup", async (host) => {
+    assert.equal(host, "nodes.test");
+    return (await answer(ip, Number(port))).map((address) => ({ address, family: 4 }));
+  });
+  const caller = new Tideline({ addrs: `nodes.test:${port}`, timeoutMs });
+  t.after(() => caller.close());
+  return [caller, mock];
+}
+
+test("a look-up may take longer than any dial", async (t) => {
+  const [patient] = named(t, (ip) => setTimeout(2000, [ip]), 60_000);
+  const hasty = new Tideline({ addrs: "nodes.test:1", timeoutMs: 200 });
+  t.after(() => hasty.close());
+  await assert.rejects(hasty.get(unique()), /the look-up of nodes.test has had no answer/);
+  assert.equal(await patient.get(unique()), undefined);
+});
+
+test("every address of a name is tried, and outlasts the name server", { timeout: 120_000 }, async (t) => {
+  const { Cluster } = await import(new URL("cluster.js", import.meta.resolve("@harborline/tideline")));
+  const current = t.mock.method(Cluster.prototype, "current").mock;
+  const silent = [1, 2].map((i) => `127.199.${process.pid % 256}.${i}`);
+  let lookUps = 0;
+  const answer = (ip, port) => {
+    if (lookUps++ > 0) throw new Error("it is down");
+    for (const host of silent)
+      createServer((socket) => socket.unref())
+        .listen(port, host)
+        .unref();
+    return [...silent, ip];
+  };
+  const [caller] = named(t, answer, 60_000);
+  // The last move follows a look-up that has failed.
+  for (let failed = false; !failed;) {
+    await caller.get(unique());
+    failed = lookUps > 1;
+    current.calls.at(-1).this.node?.close();
+  }
+  assert.equal(await caller.get(unique()), undefined);
+});
+
+test("a name is looked up again at a bounded rate until it leads to a node", { timeout: 120_000 }, async (t) => {
+  const began = performance.now();
+  let answer = () => Promise.reject(new Error("no such name"));
+  const [caller, lookUps] = named(t, (ip) => answer(ip), 1000);
+  const outcome = () => caller.get(unique()).then(() => "answered", String);
+  while (!(await outcome()).includes("nodes.test has failed: no such name"));
+  answer = () => ["127.199.0.9"];
+  while (!(await outcome()).includes("ECONNREFUSED"));
+  answer = (ip) => [ip];
+  while ((await outcome()) !== "answered");
+  assert.ok(lookUps.callCount() <= 1 + (performance.now() - began) / 1000);
 });
 
 test("a header may have any name", async () => {
@@ -336,15 +428,69 @@ test("an update takes its arguments at the call, and is stored beside an operato
   assert.equal((await stored(service)).draining, true);
 });
 
+/** Repeats a call whose answer is lost, which a slow machine alone can cause. */
+function manage(method, request) {
+  return client
+    .call(method, request)
+    .catch((e) => (e.code === "UNKNOWN" ? manage(method, request) : Promise.reject(e)));
+}
+
+const unlessRefused = (error) => assert.match(error.name, /RefusedError|ConflictError/);
+
+test("a call that names nothing replaces what it finds", async () => {
+  const [name, fence, stale] = [unique(), { lock: "l", token: 2n }, { lock: "l", token: 1n }];
+  for (const text of ["old", "new"]) await manage("put", { key: name, value: Buffer.from(text), fence });
+  assert.equal((await client.get(name)).value.toString(), "new");
+  for (const condition of [{ revision: 1n }, { fence: stale }]) {
+    await assert.rejects(manage("delete", { key: name, ...condition }), ConflictError);
+  }
+  await manage("removeFence", { cursorName: name, fence });
+  await manage("delete", { key: name, fence: stale });
+  assert.equal(await client.get(name), undefined);
+
+  const old = await client.register(name, "a", { ttlMs: 600_000 });
+  const request = { registration: { service: name, instance: "a", ttlMs: 600_000 }, idempotencyKey: "k" };
+  const [first, repeat] = [await manage("register", request), await manage("register", request)];
+  assert.ok(old.incarnation < first.incarnation && first.incarnation === repeat.incarnation);
+  await manage("evictInstance", { service: name, instance: "a" }).catch(unlessRefused); // A repeat finds it gone.
+  assert.equal(await stored(name), undefined);
+
+  for (const rate of [10n ** 8n, 10n ** 9n]) await manage("setNamespace", { prefix: name, rate });
+  const [early, late] = [await client.append(name, "x"), await client.append(name, "x")];
+  for (const { cursor } of [early, late]) await manage("saveCursor", { name: `${name}/c`, cursor });
+  await manage("saveCursor", { name: `${name}/c`, cursor: early.cursor }).catch(unlessRefused);
+  assert.equal((await client.get(`${name}/c`)).value.toString(), late.cursor);
+});
+
+test("a group is made from now, and all its parked events are discarded", { timeout: 120_000 }, async () => {
+  const [group, stop] = [unique(), new AbortController()];
+  await client.append(`${group}/before`, "x");
+  await assert.rejects(client.consume(group, group, assert.fail, { from: "now" }), refused("INVALID_ARGUMENT"));
+  // A repeat finds it made.
+  await manage("createGroup", { group, streams: group, parkAfter: 1, from: "now" }).catch(unlessRefused);
+  const streams = [0, 1, 2].map((i) => `${group}/${i}`);
+  await Promise.all(streams.map((stream) => client.append(stream, "bad")));
+  const parked = async () => (await manage("parked", { group })).events.map(({ stream }) => stream).sort();
+  const member = client.consume(group, group, () => assert.fail(), { signal: stop.signal });
+  while (String(await parked()) !== String(streams)) await setTimeout(50);
+  stop.abort();
+  await member;
+  await manage("discardParked", { group });
+  assert.deepEqual(await parked(), []);
+});
+
 test("a renewal names the last update", async (t) => {
-  const { LeaseRequest } = await import(new URL("generated/tideline.js", import.meta.resolve("@harborline/tideline")));
-  const { Connection } = await import(new URL("connection.js", import.meta.resolve("@harborline/tideline")));
+  const inner = (name) => import(new URL(name, import.meta.resolve("@harborline/tideline")));
+  const [{ Connection }, { RenewManyRequest }] = await Promise.all([
+    inner("connection.js"),
+    inner("generated/tideline.js"),
+  ]);
   const lease = await client.register(unique(), "a", { ttlMs: 3000, lingerMs: 600_000 });
   await update(lease, { draining: true });
   const { mock } = t.mock.method(Connection.prototype, "unary");
   const namesIt = ({ arguments: [call] }) => {
-    const renewal = call.path.endsWith("/Renew") && LeaseRequest.decode(call.body);
-    return renewal.incarnation === lease.incarnation && renewal.revision > lease.incarnation;
+    const renewals = call.path.endsWith("/RenewMany") ? RenewManyRequest.decode(call.body).leases : [];
+    return renewals.some(({ incarnation, revision }) => incarnation === lease.incarnation && revision > incarnation);
   };
   const signal = AbortSignal.timeout(60_000);
   while (!mock.calls.some(namesIt)) await setTimeout(100, undefined, { signal });
