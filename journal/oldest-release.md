@@ -16,7 +16,7 @@ Only the last of each group was built. The others were reasoned, and have no num
 2. *Refuse to start, and ask for 0.4.0 first.* That is simple, but stored data must open in every later release.
 3. **The existing `Upgrade` command, through Raft.** Old logs replay through `shardmap`'s checks as before, so those stay. 5a5ee95c applies the same command, so a mixed cluster agrees.
 
-**What a node does until then.** A stage without shards would have needed a second path through status, `vouch` and `recover`, all of which must work before there is a quorum. Instead the node drops every proposal but the upgrade, and every message for a shard. A restarted node is a replica of no epoch, so nothing can serve on it. A leap that `vouch` calls for waits for the raise, since an old map would ignore it, and still comes before any close.
+**What a node does until then.** A stage without shards would have needed a second path through status, `vouch` and `recover`, all of which must work before there is a quorum. Instead the node drops every proposal but the upgrade, and every message for a shard. A restarted node is a replica of no epoch, so nothing can serve on it. A leap waits for the raise, since an older binary would skip it, and still comes before any close.
 
 **When it is raised.** `upgrade finish` wants every member's word. Then one dead machine would keep an old cluster down for good. So the raise waits only for the members in reach. An absent one that returns with a2e46cfa stops at the first map that it sees, as it always did.
 

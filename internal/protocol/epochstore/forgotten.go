@@ -51,7 +51,7 @@ func (s *Store) keepWord(w *peer.Word) {
 // dueWord returns a word for which this node, as the leader, has yet to propose a leap, or nil.
 func (s *Store) dueWord() *peer.Word {
 	s.words = slices.DeleteFunc(s.words, func(w peer.Word) bool { return !s.awaitsLeap(&w) })
-	if len(s.words) == 0 || s.raft == nil || s.HasOldMap() { // An old map would ignore the leap, so it is raised first.
+	if len(s.words) == 0 || s.raft == nil || s.HasOldMap() { // An older binary would skip the leap, so the map is raised first.
 		return nil
 	}
 	status := s.raft.BasicStatus()

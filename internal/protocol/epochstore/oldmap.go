@@ -9,9 +9,9 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// The rest of a node assumes api.OldestClusterVersion. An older map would ignore a leap or a doubt, and an older
-// binary would skip records. So a node that finds such a map proposes nothing but to raise it, and takes no message
-// for a shard. No shard can then serve here. It stops if it hears a member whose binary is too old to follow.
+// The rest of a node assumes api.OldestClusterVersion. An older map would keep no doubt, and an older binary
+// would skip commands and records. So a node that finds such a map proposes nothing but to raise it, and takes
+// no message for a shard. No shard can then serve here. It stops if it hears a member whose binary is too old to follow.
 
 // oldestVersion is api.OldestClusterVersion, unless a test has this node play a release from before that.
 func (s *Store) oldestVersion() api.ClusterVersion {

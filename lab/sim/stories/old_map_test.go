@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -96,6 +98,41 @@ func TestAVouchOnAnOldMapStillLeaps(t *testing.T) {
 	next := s.client.Append(orders, "new").Must().Response.Offset
 	s.expect(s.Map().LeaptIn != 0 && next > 1<<32, "the next offset is %d, after a leap in term %d", next, s.Map().LeaptIn)
 	s.Nodes[2].Start()
+	s.end("old", "new")
+}
+
+func TestAnOldMapTakesNoCommandWhileAMemberMayBeOlder(t *testing.T) {
+	s := begin(t, knowing(api.ClusterVersionHeaders, 4))
+	s.save("old")
+	voters := s.Voters()
+	older, absent := s.Others(voters...)[0], voters[2]
+	s.crashAllAndInstall()
+	checking := s.Drop(func(m sim.Message) bool { // It passes for an older binary that is still in its restart check.
+		if m.From == older {
+			m.Proposals = nil
+		}
+		if m.From == older && m.Heartbeat != nil {
+			m.Heartbeat.Health = peer.Health{NewestVersion: api.ClusterVersionHeaders}
+		}
+		return false
+	})
+	for _, n := range s.Others(absent) {
+		n.Start()
+	}
+	s.until(func() bool { return advisesVouching(voters[0]) && advisesVouching(voters[1]) })
+	s.vouch(s.Others(absent)...)
+	s.Run(5 * time.Second)
+	s.ProposeTokens(access.Change{Create: &access.Token{Serial: 1, Name: "early"}})
+	s.Run(5 * time.Second)
+	m := s.Map()
+	s.expect(m.ClusterVersion() == api.ClusterVersionHeaders, "the cluster is at version %d", m.ClusterVersion())
+	s.expect(m.LeaptIn == 0 && m.Tokens.Issued == 0, "the old map has a leap in term %d, and %d tokens", m.LeaptIn, m.Tokens.Issued)
+
+	checking.Discard()
+	s.untilRaised()
+	s.save("new")
+	s.expect(s.Map().LeaptIn != 0, "the vouch led to no leap")
+	absent.Start()
 	s.end("old", "new")
 }
 
