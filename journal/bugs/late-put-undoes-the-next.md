@@ -31,6 +31,8 @@ The gateway's guess after a freeze, that a registration may have been given up, 
 
 **Cost.** Replacing or deleting takes two calls, or `force`. gRPC and HTTP programs for 0.4.0 that made bare calls are refused until they are changed, and so are such calls through the packages' `call`.
 
+Older scripts of independent tests that delete a stream, drain an instance or change a namespace by a bare call were given `force` there. The late calls in them stay bare.
+
 **What is left.** A late write can take a name that is free, as the guarantees state. A node of 0.4.0 serves bare calls as before until it is upgraded.
 
 **Tests.** `TestACallThatNamesNothingReplacesNothing`, `TestAWriteThatNamesNothingTakesOnlyANameThatIsFreeAsFarAsTheShardRemembers`.
