@@ -67,3 +67,7 @@ A writer that handed over asked whether its shard had a quorum only after it had
 
 We first blamed sweeps that fall into an epoch change, and made it take two in a row to stop the clock. That cured the seed, but no story could tell the difference, so we took it out.
 A handover now goes by the last sweep's finding. Eleven handovers gave a lease 455 to 604 ms before, and 0 to 126 ms now (`TestBriefEpochChangesDoNotStopTheLeaseClock`, six seeds).
+
+## Later: no window
+
+The 20 s after a node, and all that dated an absence, were [removed](bugs/holders-cut-off-long-after-a-node.md) once a hold delayed only `EXPIRED`. Their last form is in 5a5ee95c.
