@@ -74,6 +74,8 @@ type Config struct {
 	StopDelay time.Duration
 	// Profiling serves /debug/pprof/ on the port.
 	Profiling bool
+	// StampDir, if set, gets a file with the times of a sample of appends, of each change of epoch, and of the threads.
+	StampDir string
 	// Log defaults to slog.Default.
 	Log *slog.Logger
 
@@ -163,9 +165,14 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	l.guard = guard.New(c.Certs == "", c.Limits)
 	l.guard.InDoubt, l.guard.Cluster, l.guard.TimeOfDay = l.tokensInDoubt, l.cluster.Load, l.timeOfDay
 	l.notary = newNotary(c.signer, c.Node.Addr, func(n shardmap.Notice) { l.inbox.post(func() { l.node.HearOf(n) }) })
+	stamps, closeStamps, err := c.openStamps(l)
+	if err != nil {
+		return err
+	}
+	defer closeStamps()
 	store, err := storage.Open(storage.Options{
 		Dir: c.Dir, NoteDir: storage.DefaultNoteDir(), FS: c.FS, MaxBytes: c.MaxBytes, PackAfter: c.PackAfter, Log: c.Log, Stalls: l.stalls,
-		Post: l.inbox.post,
+		Post: l.inbox.post, Stamps: stamps,
 		Fail: func(err error) { l.end(fmt.Errorf("the disk under %s failed: %w", c.Dir, err)) },
 	})
 	if err != nil {
@@ -241,6 +248,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		TimeOfDay: c.timeOfDay,
 		Archive:   archive,
 	})
+	l.node.StampTo(stamps)
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {
 		return err
