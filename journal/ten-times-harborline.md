@@ -32,7 +32,7 @@ The first three had no violation, and lost no lease. Nor did `slice.json` lose o
 
 **The herd's memory** is largely page cache. In the second run, which had only the herd inside the horizon, the nodes had 3.2 GB of their own and 3.2 GB of mapped log files. The herd's time was not worked on. Five seconds beyond the horizon would take about 5 million deliveries a second, and the machine was nearly full at one.
 
-**A lead.** Two runs lost live leases while their machine was starved by other work: 4,358 in `registry.json` at half scale, and 566 in a small herd on three cores. The clients ran 7 to 14 s late in both. In the second, 315 of the holders had begun no renewal in time. Whether the others' renewals left their process was not traced.
+**A lead.** Two runs lost live leases while their machine was starved by other work: 4,358 in `registry.json` at half scale, and 566 in a small herd on three cores. The clients ran 7 to 14 s late in both. In the second, 315 of the holders had begun no renewal in time. [A later run of that kind](measurements/starved-holders-and-nodes.md) found that the others' renewals had not left their process.
 
 ## Two questions for separate machines
 

@@ -98,8 +98,10 @@ func (g *Gateway) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.
 	return callAs(ctx, g, func(ctx context.Context, t *tenant) (*api.Outcomes, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeoutOf(r.TimeoutMs))
 		defer cancel()
+		arrived := time.Now()
 		p := newPipeline(ctx, g, t)
 		if err := p.connect(); err != nil {
+			g.finishRenewals(ctx, t, arrived, r.Leases...)
 			return nil, err
 		}
 		if err := startAll(p, r.Leases, renewalBytes, timeoutOf(r.TimeoutMs), p.startRenewal); err != nil {
@@ -335,6 +337,7 @@ func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
 		done(errTooManyRenewals)
 	} else if err := c.RenewAsync(ctx, r.Service, r.Instance, r.Incarnation, done); err != nil {
 		done(err)
+		p.gateway.finishRenewals(ctx, p.tenant, time.Now(), r)
 	}
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -35,7 +36,9 @@ func holderOf(r *api.Registration) string { return r.GetService() + " " + r.GetI
 
 // Renew implements api.TidelineServer.
 func (g *Gateway) Renew(ctx context.Context, r *api.LeaseRequest) (*api.RenewResponse, error) {
-	return callFor(ctx, g, request.Origin{Revision: r.Revision}, func(ctx context.Context, c *client.Client) (*api.RenewResponse, error) {
+	return callAs(ctx, g, func(ctx context.Context, t *tenant) (*api.RenewResponse, error) {
+		defer g.finishRenewals(ctx, t, time.Now(), r)
+		c := client.OnBehalfOf(t.client, request.Origin{Revision: r.Revision})
 		return &api.RenewResponse{}, c.Renew(ctx, r.Service, r.Instance, r.Incarnation)
 	})
 }
