@@ -28,7 +28,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A client behind one address keeps links to two nodes](behind-a-load-balancer.md)
 - [Bounding a shard's state](bounding-a-shards-state.md)
 - [Checking every record of a run, as it happens](checking-every-record.md)
-- [CI runs in four lanes, each on its own cores](ci-in-lanes.md)
+- [CI runs in lanes, each on its own cores](ci-in-lanes.md)
 - [Callers that wait for each answer](closed-loops.md)
 - [Comparing with etcd and NATS](comparing-with-rivals.md)
 - [After a recovery, no floor rises until an operator confirms the namespaces](confirming-a-recovery.md)

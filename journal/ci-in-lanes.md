@@ -1,4 +1,4 @@
-# CI runs in four lanes, each on its own cores
+# CI runs in lanes, each on its own cores
 
 CI took 35 minutes on 32 cores, and most of the cores were idle for most of that time. It ran six stages in turn, and the mutants one after the other.
 The target was ten minutes with no check weaker, and 90 minutes on two cores. A false failure costs more than a slow run.
@@ -50,3 +50,17 @@ In run B, `TestADrainThatIsCalledOffSaysSo` also failed, when a starved voter wa
 - **More seeds.** CI plays 100 for each core, from 1,001 on. They are fixed, so a commit that passes once passes again.
 - **The audit.** Left out. Its load is random, and its one trial failed through an error in its own checker, after 537 s on two cores. Add it once it has passed many times in a row.
 - **`make heuristics`.** Left out, since it would add nearly three minutes to the longest lane.
+
+## Later: false failures
+
+A review of 0.4.0 ran the tests on crowded cores, and traced their false failures to the tests themselves.
+
+| cause | change |
+| --- | --- |
+| One context of 60 s covered a whole test, in 35 places. Two tests used it up, though every call was answered. | Each call has its own deadline. |
+| Nine tests started a cluster and then queued parallel subtests, which frees the parent's slot. With `-parallel 2` the review counted 12 clusters and 38 nodes. | Those subtests run in turn. |
+| Tests with leases of a second or two shared their cores with the compiler and with other clusters. | Fifteen of them run one at a time in a fifth lane, with and without the race detector. |
+| Each package built its own binary, and the upgrade test built 0.4.0 beside running clusters. | The compile stage builds the two binaries, and fills the cache for 0.4.0. |
+| Plain repetition found nothing in 67,741 runs, while injected pauses found 17 failures. | The injector is committed, as `lab/cmd/tideline-stall`. |
+
+No test is retried, and no bound on the product was loosened.
