@@ -38,7 +38,7 @@ func TestAClientThatMeetsTwoHistoriesStopsTheEarlier(t *testing.T) {
 	s.Run(5 * time.Second)
 	knowsOneSide.Append(orders, knowsOneSide.Unique()).Must()
 
-	s.NewClientOf(lone, working[0]) // It never dials working[1], which hears from working[0].
+	s.NewClientOf(lone, working[0])
 	s.expectSuperseded(working...)
 	s.expect(lone.Running(), "the later history has stopped: %v", lone.Err)
 	s.expect(knowsOneSide.Append(orders, knowsOneSide.Unique()).Wait().Err != nil, "the history that was given up acknowledged an append")
