@@ -22,7 +22,7 @@ func (n *Node) problems() []*api.Problem {
 	problems = append(problems, api.ProblemSplit.Each(n.store.Rival())...)
 	problems = append(problems, api.ProblemNotReady.Each(n.votersProblem())...)
 	if n.log != nil {
-		problems = slices.Concat(problems, n.log.Problems(), api.ProblemLaneDead.Each(n.detector.Problems()...))
+		problems = slices.Concat(problems, n.log.Problems(), api.ProblemLaneDead.Each(n.detector.Problems()...), api.ProblemClockSkew.Each(n.timeOfDay.problem(), n.leapProblem()))
 	}
 	return problems
 }
@@ -44,6 +44,7 @@ func (n *Node) Status() *api.NodeStatus {
 	status.NewestClusterVersion = uint32(n.config.Tuning.NewestVersion)
 	maps.Copy(status.Counters, n.counters)
 	status.UnixSeconds = n.timeOfDay.read().Unix()
+	status.ClockSkewMs = n.timeOfDay.own - n.timeOfDay.median
 	m := n.host.Map
 	if m == nil {
 		if status.MovedFrom = n.store.MovedFrom(); status.MovedFrom != "" {

@@ -1,6 +1,5 @@
 import asyncio
 import os
-import re
 from collections.abc import AsyncGenerator, Awaitable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
 from time import monotonic
@@ -8,7 +7,7 @@ from typing import Self, TypeVar
 
 from google.protobuf.message import Message
 
-from . import _group, _lock, _values, _watch
+from . import _calls, _group, _lock, _values, _watch
 from . import tideline_pb2 as api
 from ._cluster import Cluster, InDoubt, closed_error, halted_error
 from ._config import configure
@@ -19,7 +18,6 @@ from ._numbers import ms, ttl_ms, whole
 from ._staleness import WatchedList
 
 Response = TypeVar("Response", bound=Message)
-_READS = re.compile("Read|Get|List|Load|Discover|Groups$|Parked$|Namespaces$|Status$|Mark$")
 
 
 def _bytes(payload: str | bytes) -> bytes:
@@ -159,11 +157,12 @@ class Tideline:
         """Follows one stream or service, or the `streams`, services (`prefix`) or `values` under a prefix.
 
         It starts `after` a cursor. Without one, it misses nothing that anyone writes after its first event, a PROGRESS
-        or SNAPSHOT that comes at once. Nor does it miss what this client appends while that event is awaited.
+        or SNAPSHOT that comes at once. Nor does it miss what this client appends to the streams after this call.
 
         Events come in order within each stream, service or key, once each, and with no gap but after a RESYNC.
         Once it has begun it outlasts any outage. It raises DATA_LOSS at lost records, until that loss is accepted.
         A PROGRESS comes every 2 s, with a newer cursor. Streams can also start `since` "oldest", or a time.
+        "now" is refused, since this call returns before a node can fix that moment.
         """
         if [stream, streams, service, prefix, values].count(None) != 4:
             raise TypeError("give one of stream, streams, service, prefix and values")
@@ -289,7 +288,8 @@ class Tideline:
 
         Args:
             streams: The prefix of the streams' names. The group is created if need be.
-            start: For a new group: "oldest", "now", a time in RFC 3339, or a duration ago such as "2h".
+            start: For a new group: "oldest", a time in RFC 3339, or a duration ago such as "2h". For "now",
+                first make the group with `call("CreateGroup", ...)`, which returns once that moment is fixed.
             park_after: For a new group: an event that has failed so often is set aside. With 0 none ever is.
             ttl: How long this member's streams wait for it if it dies.
             concurrency: How many streams are handled side by side, up to 1,000.
@@ -309,11 +309,14 @@ class Tideline:
         """Makes any call of api/tideline.proto that has one answer, such as those that manage groups and fences.
 
         Only reads are repeated. A write whose answer is lost raises UnknownOutcomeError.
+        A write that has no condition replaces or deletes what it finds, and never what is written after it has ended.
+        But SaveCursor then only moves a cursor forwards, and may do so late.
         """
         found = SERVICE.methods_by_name[method]
         if found.server_streaming or (found.input_type, found.output_type) != (request.DESCRIPTOR, response.DESCRIPTOR):
             raise TypeError(f"{method} is no call from one {type(request).__name__} to one {response.__name__}")
-        return await self._cluster.call(method, request, response, None if _READS.match(method) else "fail")
+        answer: Response = await _calls.call(self._cluster, method, request, self._cluster.deadline())
+        return answer
 
     async def close(self) -> None:
         """Waits for the outcomes of appends, has members leave, and ends all else. Leases expire after their TTL."""
