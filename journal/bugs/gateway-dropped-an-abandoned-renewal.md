@@ -11,7 +11,7 @@
 
 **Fix.** `Renew`, `RenewMany` and `RenewPipeline` do so (`gateway/abandoned.go`). Those renewals count towards the token's limit. A node that has just been frozen drops them as before, since it would revive holders that died meanwhile.
 
-**A wrong guess.** I first left pipelines out, since their timeouts count from arrival. The same run then still had 14 such expiries, and a trace of a third showed that all of its 12 were pipelines that had been cancelled just behind a message.
+**A wrong guess.** I first left pipelines out, since their timeouts count from arrival. The same run then still had 14 such expiries, and a trace of a third showed that all of its 12 were pipelines that had been cancelled just behind a message. With those fixed too, a fourth run had none: every renewal at a gateway reached its node's session. It still lost 131 leases, of holders that stood still for 47% of the time.
 
 **What remains.** A repeated registration or lock call also renews, and is still dropped if it is abandoned: repeating either could make something new.
 

@@ -23,7 +23,7 @@ Nodes and clients were starved separately, by pinning them to a core with busy l
 
 **The 31 were the product's fault**, and are [fixed](../bugs/gateway-dropped-an-abandoned-renewal.md). The other 8 were a Go client's hedges, detours or calls to a former writer. A node that doesn't write the shard answers such a call with a route, and the starved client didn't follow it in time. That is unchanged.
 
-The check excuses a loss only if its own process stood still for a quarter of the TTL. Here that covered all 182. That its 19 were the same kind with shorter stalls is plausible, and not shown.
+The check excuses a loss only if its own process stood still for a quarter of the TTL. Here that covered all 182. A later run had one loss that it did not excuse. The trace shows that nothing came from that holder to any node for the 1.8 s before its lease of 1 s expired. So the excuse misses some stalls, and the first 19 may well be of that kind, but that is not shown.
 
 ## Repeats
 
