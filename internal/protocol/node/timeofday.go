@@ -28,7 +28,7 @@ type timeOfDay struct {
 	fraction time.Duration
 	others   map[shardmap.NodeID]int64
 	sorted   []int64
-	// steady is what most members' clocks have shown since steadySince, which is 0 until most have been heard.
+	// steady is what most members' clocks have shown since steadySince, which is 0 until most have agreed.
 	// jumpedAt is since when they have shown something else, or 0.
 	steady                int64
 	steadySince, jumpedAt time.Duration
@@ -52,12 +52,24 @@ func (c *timeOfDay) tick(now time.Duration, members []shardmap.Member) {
 	if differ(c.own, c.median) {
 		c.bounded = c.median
 	}
-	if 2*len(c.sorted) > len(members) {
+	if c.isShownByMost(len(members)) || c.steadySince != 0 && 2*len(c.sorted) > len(members) {
 		c.followJump(now)
 	}
 	if c.isHeldBack() {
 		c.bounded = c.steady
 	}
+}
+
+// isShownByMost reports whether most members' clocks agree with the median. Until they do, it may be one wrong
+// clock, and the true time would later be taken for a jump. A node that has yet to join knows no member.
+func (c *timeOfDay) isShownByMost(members int) bool {
+	agreeing := 0
+	for _, clock := range c.sorted {
+		if !differ(clock, c.median) {
+			agreeing++
+		}
+	}
+	return members > 0 && 2*agreeing > members
 }
 
 // isHeldBack reports whether the median has jumped ahead, and is not yet followed. A jump back is followed at once.

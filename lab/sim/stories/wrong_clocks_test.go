@@ -92,3 +92,29 @@ func TestClocksThatStayAheadAreFollowedButRevokeNoTokenSoon(t *testing.T) {
 		})
 	}
 }
+
+func TestOneClockThatIsBehindMisleadsNoNodeThatStarts(t *testing.T) {
+	for name, start := range map[string]func(s *story, wrong *sim.Node){
+		"beside it alone": func(s *story, wrong *sim.Node) {
+			late := s.Others(wrong)[0]
+			s.cutPower(late)
+			late.Start()
+		},
+		"on its empty disk": func(_ *story, wrong *sim.Node) {
+			wrong.Wipe()
+			wrong.Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			wrong := s.Writer(0)
+			setClocks(-day, wrong)
+			start(s, wrong)
+			s.Run(20 * time.Second)
+			s.expectTrueStamp("event")
+			for _, n := range s.Others(wrong) {
+				s.expect(!reportsSkew(n), "%v has the problems %v", n, n.Status().Problems)
+			}
+		})
+	}
+}
