@@ -67,7 +67,7 @@ func (s *Shard) sizes(q disk.StreamQuery, done func(parts []sizedPart, ok bool))
 	var parts []sizedPart
 	add := func(q disk.StreamQuery, sizes []uint64) {
 		for i, bytes := range sizes {
-			if from := q.Range.From + record.Offset(i)*q.Width(); from < q.Range.To {
+			if from := q.PartStart(i); from < q.Range.To {
 				parts = append(parts, sizedPart{from, bytes})
 			}
 		}

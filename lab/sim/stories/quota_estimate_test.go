@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/lab/sim"
 )
 
 // evictUnevenly leaves one pack, which only the archive has, with small events of "busy/a" and then large ones, or the
@@ -70,4 +71,44 @@ func TestAQuotaGoesOnTrimmingAfterItsFloorHasDividedAPack(t *testing.T) {
 	s.Run(5 * time.Second)
 	left := len(s.client.Read("busy/a"))
 	s.expect(quotaEvents*9/10 <= left && left <= quotaEvents, "%d events are left", left)
+}
+
+// fillSlowly appends nine tenths of the quota in 45 s, to a namespace that keeps events for a minute and refuses.
+func (s *story) fillSlowly() {
+	s.SetNamespace(&api.SetNamespaceRequest{
+		Prefix: "busy/", QuotaBytes: quotaBytes, Confirm: true, Retention: &api.SetNamespaceRequest_RetentionMs{RetentionMs: 60_000},
+	})
+	for range 45 {
+		s.appendKilobytes("busy/a", quotaEvents/50)
+		s.Run(time.Second)
+	}
+}
+
+// expectFillsToTheQuota waits until a third of those events have aged out, and appends until one is refused.
+func (s *story) expectFillsToTheQuota() {
+	s.t.Helper()
+	for len(s.client.Read("busy/a")) > quotaEvents*6/10 {
+		s.Run(time.Second)
+	}
+	s.Run(time.Second)
+	for i := 0; i < quotaEvents && s.appendKilobyte("busy/a").Wait().Err == nil; i++ {
+		s.Run(5 * time.Millisecond)
+	}
+	kept := len(s.client.Read("busy/a"))
+	s.expect(quotaEvents*8/10 <= kept && kept <= quotaEvents*12/10, "the namespace took %d events, and its quota is %d", kept, quotaEvents)
+}
+
+func TestAQuotaFreesRoomAsEventsFromBeforeALeapAgeOut(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.fillSlowly()
+	s.cutPower()
+	s.expectFillsToTheQuota()
+}
+
+func TestAQuotaStillCountsTheEventsAfterALeapThatRetentionHasPassed(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.cutPower()
+	s.fillSlowly()
+	s.restartEach()
+	s.expectFillsToTheQuota()
 }
