@@ -3206,6 +3206,8 @@ type Response struct {
 	HalfRestored bool `protobuf:"varint,137,opt,name=half_restored,json=halfRestored,proto3" json:"half_restored,omitempty"`
 	// Of a cut: how far the cluster's offsets have been ahead of the time of day.
 	OffsetLead uint64 `protobuf:"varint,270,opt,name=offset_lead,json=offsetLead,proto3" json:"offset_lead,omitempty"`
+	// Of a cut: the offsets that have no records, since they were skipped or given up.
+	Void []*Loss `protobuf:"bytes,290,rep,name=void,proto3" json:"void,omitempty"`
 	// Of a cut: a value is unsure for good if the offset before its revision is in one of these.
 	UnsureValues []*Loss `protobuf:"bytes,222,rep,name=unsure_values,json=unsureValues,proto3" json:"unsure_values,omitempty"`
 	// Where the retained log begins, of the shard or of the scan's streams.
@@ -3427,6 +3429,13 @@ func (x *Response) GetOffsetLead() uint64 {
 		return x.OffsetLead
 	}
 	return 0
+}
+
+func (x *Response) GetVoid() []*Loss {
+	if x != nil {
+		return x.Void
+	}
+	return nil
 }
 
 func (x *Response) GetUnsureValues() []*Loss {
@@ -5570,7 +5579,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xd0\x0f\n" +
+	"\x06_maker\"\xf8\x0f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5592,7 +5601,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0estate_in_doubt\x18\xdd\x01 \x01(\bR\fstateInDoubt\x12$\n" +
 	"\rhalf_restored\x18\x89\x01 \x01(\bR\fhalfRestored\x12 \n" +
 	"\voffset_lead\x18\x8e\x02 \x01(\x04R\n" +
-	"offsetLead\x127\n" +
+	"offsetLead\x12&\n" +
+	"\x04void\x18\xa2\x02 \x03(\v2\x11.tideline.v1.LossR\x04void\x127\n" +
 	"\runsure_values\x18\xde\x01 \x03(\v2\x11.tideline.v1.LossR\funsureValues\x12\x18\n" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12#\n" +
 	"\rthinned_below\x18- \x01(\x04R\fthinnedBelow\x126\n" +
@@ -5980,38 +5990,39 @@ var file_api_session_proto_depIdxs = []int32{
 	0,  // 42: tideline.v1.Response.code:type_name -> tideline.v1.Code
 	32, // 43: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
 	1,  // 44: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	42, // 45: tideline.v1.Response.unsure_values:type_name -> tideline.v1.Loss
-	53, // 46: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
-	45, // 47: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	14, // 48: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	0,  // 49: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
-	54, // 50: tideline.v1.Response.run:type_name -> tideline.v1.Run
-	35, // 51: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	38, // 52: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	29, // 53: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	4,  // 54: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
-	26, // 55: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
-	7,  // 56: tideline.v1.Response.notice_exchange:type_name -> tideline.v1.NoticeExchange
-	5,  // 57: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	46, // 58: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	33, // 59: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	37, // 60: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	36, // 61: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	39, // 62: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	40, // 63: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	42, // 64: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	47, // 65: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	55, // 66: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
-	26, // 67: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
-	56, // 68: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
-	57, // 69: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
-	58, // 70: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
-	41, // 71: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	42, // 45: tideline.v1.Response.void:type_name -> tideline.v1.Loss
+	42, // 46: tideline.v1.Response.unsure_values:type_name -> tideline.v1.Loss
+	53, // 47: tideline.v1.Response.floors:type_name -> tideline.v1.BackupPart.Floor
+	45, // 48: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	14, // 49: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	0,  // 50: tideline.v1.Response.part_ended:type_name -> tideline.v1.Code
+	54, // 51: tideline.v1.Response.run:type_name -> tideline.v1.Run
+	35, // 52: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	38, // 53: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	29, // 54: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 55: tideline.v1.Response.limit:type_name -> tideline.v1.Response.Limit
+	26, // 56: tideline.v1.Response.namespaces:type_name -> tideline.v1.NamespaceTable
+	7,  // 57: tideline.v1.Response.notice_exchange:type_name -> tideline.v1.NoticeExchange
+	5,  // 58: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	46, // 59: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	33, // 60: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	37, // 61: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	36, // 62: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	39, // 63: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	40, // 64: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	42, // 65: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	47, // 66: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	55, // 67: tideline.v1.NodeStatus.archive:type_name -> tideline.v1.ArchiveStatus
+	26, // 68: tideline.v1.NodeStatus.namespaces:type_name -> tideline.v1.NamespaceTable
+	56, // 69: tideline.v1.NodeStatus.hot_streams:type_name -> tideline.v1.HotStream
+	57, // 70: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
+	58, // 71: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
+	41, // 72: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }

@@ -29,6 +29,8 @@ type ShardCut struct {
 	OffsetLead uint64
 	// UnsureValues has the offset before the revision of each value that stays unsure after ConfirmRecovery.
 	UnsureValues []*api.Loss
+	// Void has the offsets that were skipped or given up. Nodes of 0.4.0 name none.
+	Void []*api.Loss
 }
 
 const (
@@ -89,6 +91,7 @@ func (op *Operator) readCut(ctx context.Context, shard uint32, cut *api.Cut, beg
 	s := ShardCut{End: began.Offset, Horizon: began.Horizon, Floors: began.Floors, Unconfirmed: began.Unconfirmed, InDoubt: began.StateInDoubt, HalfRestored: began.HalfRestored}
 	s.OffsetLead = began.OffsetLead
 	s.UnsureValues = began.UnsureValues
+	s.Void = began.Void
 	for {
 		piece := &api.Cut{Backup: cut.Backup, Attempt: cut.Attempt, Format: cut.Format, At: uint64(len(s.State))}
 		r := op.calls.LookUpIn(ctx, shard, api.OpReadCut, "", marshal(piece))

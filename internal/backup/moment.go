@@ -25,6 +25,20 @@ type moment struct {
 	state []*api.BackupPart
 	// unsure names those of its values that are marked so.
 	unsure []string
+	// void has the offsets without records.
+	void record.Ranges
+}
+
+// recordsFrom returns about how many records the moment has from an offset on.
+func (m *moment) recordsFrom(offset uint64) uint64 {
+	return m.void.Gaps(record.Range{From: record.Offset(offset), To: record.Offset(m.end)}).Count()
+}
+
+func fromWire(wire []*api.Loss) (ranges record.Ranges) {
+	for _, r := range wire {
+		ranges = ranges.Add(record.Range{From: record.Offset(r.From), To: record.Offset(r.To)})
+	}
+	return ranges
 }
 
 // retains reports whether a stream still had an event at an offset.
@@ -81,11 +95,8 @@ func (t *taking) momentOf(ctx context.Context, shard uint32, cut operator.ShardC
 		return t.followFork(ctx, p, i, saved)
 	})
 	t.groups.Add(m.state)
-	var unsure record.Ranges
-	for _, r := range cut.UnsureValues {
-		unsure = unsure.Add(record.Range{From: record.Offset(r.From), To: record.Offset(r.To)})
-	}
-	m.unsure = machines.ValuesPutAt(unsure, m.state)
+	m.unsure = machines.ValuesPutAt(fromWire(cut.UnsureValues), m.state)
+	m.void = fromWire(cut.Void)
 	return m, err
 }
 

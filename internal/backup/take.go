@@ -217,8 +217,14 @@ func (t *taking) finish(s *takingShard) error {
 
 // turn sends a share of what is left of a shard. It rounds down, so that the newest record is in the last.
 func (t *taking) turn(ctx context.Context, s *takingShard, turnsLeft uint64) error {
-	for stop := s.next + (max(s.moment.end, s.next)-s.next)/turnsLeft; s.next < stop; {
-		if err := t.page(ctx, s, int(min(stop-s.next, math.MaxInt32))); err != nil {
+	records := s.moment.recordsFrom(s.next)
+	later := records - records/turnsLeft
+	for s.next < s.moment.end {
+		due := max(s.moment.recordsFrom(s.next), later) - later
+		if due == 0 && turnsLeft > 1 { // The last turn also meets any loss with which the shard ends.
+			break
+		}
+		if err := t.page(ctx, s, int(min(max(due, 1), math.MaxInt32))); err != nil {
 			return err
 		}
 	}

@@ -108,9 +108,8 @@ func (s *shard) beginCut(session *Session, r *api.Request, c *cut) {
 			answer.Unconfirmed, answer.StateInDoubt = s.node.host.Map.UnconfirmedRecovery() != 0, s.doubtsState()
 			answer.OffsetLead = uint64(s.Info().Lead)
 			answer.HalfRestored = s.node.host.Map.IsBeingRestored()
-			for _, r := range s.Info().UnsureValues() {
-				answer.UnsureValues = append(answer.UnsureValues, &api.Loss{From: uint64(r.From), To: uint64(r.To)})
-			}
+			answer.UnsureValues = wireRanges(s.Info().UnsureValues())
+			answer.Void = wireRanges(s.Info().Lost)
 			session.Send(answer)
 		}
 	})
@@ -178,4 +177,11 @@ func (s *shard) expireCuts(now time.Duration) {
 	if held && !s.holdsWrites() {
 		s.handleParked()
 	}
+}
+
+func wireRanges(ranges record.Ranges) (wire []*api.Loss) {
+	for _, r := range ranges {
+		wire = append(wire, &api.Loss{From: uint64(r.From), To: uint64(r.To)})
+	}
+	return wire
 }
