@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
@@ -94,20 +93,31 @@ func TestADeadSupervisorsMemberKillsOnlyItsCommandsProcesses(t *testing.T) {
 	}
 }
 
-func TestACommandThatIsSignalledFirstDoesNotAcknowledge(t *testing.T) {
-	if knownbug.Expect(t, "command-signalled-first-acknowledges", "the interrupted event was acknowledged") {
-		return
-	}
+// Its supervisor sees only the exit status, so an exit with 0 can't be told from finished work.
+func TestACommandThatIsSignalledFirstAcknowledgesOnlyByExitingWithZero(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
-	c.run("append", "s", "1")
-	c.run("append", "s", "2")
-	script := `trap "exit 0" TERM; echo "busy $$ $(cat)" >&2; while :; do sleep 0.01; done`
-	_, said := c.startJob("watch", "--stream", "s", "--name", "s", "--since", "oldest", "--max-batch", "1", "--", "sh", "-c", script)
-	var command int
-	check(t, errOf(fmt.Sscan(said("busy "), &command)))
-	check(t, syscall.Kill(command, syscall.SIGTERM))
-	if !strings.HasSuffix(said("busy "), " 1") {
-		t.Error("the interrupted event was acknowledged")
+	for stream, kind := range map[string]struct{ trap, next string }{
+		"succeeds": {`trap "exit 0" TERM`, "2"},
+		"fails":    {`trap "exit 1" TERM`, "1"},
+		"dies":     {":", "1"},
+	} {
+		c.run("append", stream, "1")
+		c.run("append", stream, "2")
+		script := kind.trap + `; echo "busy $$ $(cat)" >&2; while :; do sleep 0.01; done`
+		watch := []string{"watch", "--stream", stream, "--name", stream, "--since", "oldest", "--max-batch", "1", "--", "sh", "-c", script}
+		job, said := c.startJob(watch...)
+		var command int
+		check(t, errOf(fmt.Sscan(said("busy "), &command)))
+		check(t, syscall.Kill(command, syscall.SIGTERM))
+		if stream != "succeeds" {
+			said("did not acknowledge")
+			_ = job.Wait() // A watch fails with its COMMAND.
+			_, said = c.startJob(watch...)
+		}
+		if got := said("busy "); !strings.HasSuffix(got, " "+kind.next) {
+			t.Errorf("after a COMMAND that %s, the next says %q, want event %s", stream, got, kind.next)
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 # A clone of running machines deletes the original's objects
 
-**Open.** Rank 132: A clone of running machines, with their memory, may delete archived events that the original needs, if the original is stopped or can't reach the bucket for the 30 minutes that their packs stay in the trash. Restart its nodes before they can reach the bucket.
+**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: the clone has the input of the original after a pause. [The guarantees](../../docs/guarantees.md#the-fault-model) state it.
+
+**The limit.** A clone of running machines, with their memory, may delete archived events that the original needs, if the original is stopped or can't reach the bucket for the 30 minutes that their packs stay in the trash. Restart its nodes before they can reach the bucket.
 
 **Found by** an independent review of the docs and the journal.
 
@@ -10,4 +12,4 @@
 
 **What narrows it.** [The trash](../archive-trash.md), out of which a running original takes what it needs.
 
-**Tests.** `TestARunningOriginalTakesBackWhatItsCloneDeletes` passes. `TestACloneOfRunningMachinesDeletesNothingThatTheOriginalNeeds` wants the pack for the stated time, and is expected to fail after that.
+**Tests.** `TestARunningOriginalTakesBackWhatItsCloneDeletes`, and `TestACloneSparesAPausedOriginalForTheTimeInTheTrash`.

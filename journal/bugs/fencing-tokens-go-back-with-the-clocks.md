@@ -1,6 +1,8 @@
 # Fencing tokens go back in a second recovery if the clocks are wrong together
 
-**Open.** Rank 174: A second `recover` from a disk that knows nothing of the first gives out lower fencing tokens, if the clocks of the command and of half the nodes are behind the time of the first, and no archive has the first one's events. So does a second start on the same snapshots of all disks. Give `--above` to `recover`, or restore a backup with it.
+**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: nothing in reach knows the first recovery's tokens. [The guarantees](../../docs/guarantees.md#beyond-the-model) state it.
+
+**The limit.** A second `recover` from a disk that knows nothing of the first gives out lower fencing tokens, if the clocks of the command and of half the nodes are behind the time of the first, and no archive has the first one's events. So does a second start on the same snapshots of all disks. Give `--above` to `recover`, or restore a backup with it.
 
 **How it shows.** A review of the recovery found it. With every clock an hour behind, the second history's offsets begin about 15 billion below the first's.
 
@@ -10,4 +12,4 @@
 
 **What could be done.** [Nothing in the cluster can tell](second-rebuild-with-a-wrong-clock.md). `recover` could insist on `--above`, which the operator may not know.
 
-**Test.** `TestASecondRecoveryGoesOnAboveTheFirstThoughEveryClockIsBehind` is expected to fail.
+**Test.** `TestOnlyTheClockOrTheOperatorPutsASecondRecoveryAboveTheFirst`.

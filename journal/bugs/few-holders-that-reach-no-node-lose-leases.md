@@ -1,9 +1,11 @@
 # Fewer than ten holders that reach no node for a TTL lose their leases, unless they have a linger
 
-**Open.** Rank 209: Fewer than ten holders that reach no node for a TTL lose their leases, unless they have a linger.
+**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: a whole TTL has passed without a renewal, and nothing tells these holders from dead ones. [The guarantees](../../docs/guarantees.md#leases-without-a-linger) state it.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/few-holders-that-reach-no-node-lose-leases.py).
+**The limit.** Fewer than ten holders that reach no node for a TTL lose their leases, unless they have a linger.
+
+**How it showed.** An independent check of every promise showed it on real nodes, with what is now [this script](../../test/open/testdata/record/stated_holders_that_reach_no_node.py).
 
 **Cause.** [No fix is possible](few-clients-that-reach-no-node.md): they look just like dead ones.
 
-**Test.** `make test-open BUGS=few-holders-that-reach-no-node-lose-leases` expects the script to fail.
+**Test.** `make test-open BUGS=stated_holders` wants the nine to register again, and nine with a linger, or twelve without, to keep their leases.

@@ -6,6 +6,8 @@
 
 **What could be done.** Let a dial's patience go on growing, and keep a link that has an overdue renewal. That was not tried, since those timers also decide how soon a dead node is left.
 
+**Its rank.** [An independent review](../reviews/of-what-no-system-can-do.md) did not agree that this is a mere delay. The holder lives, a node answers every renewal well within the TTL, and the lease is lost, against promise 36. The fix that it saw is to part the two jobs of those timers. After 2.5 s of silence, dial another node as today, but keep the old link until its last renewal is half a TTL old, and let one dial go on for that long too. A dead node is then left as soon as now, and `overdue.go` already counts the late answer.
+
 **What was mended.** With a short TTL, round trips of over a third of it no longer lose the lease. A lease remembers the ids of up to four renewals that were taken back, and an acknowledgement of one still counts, from when it was sent (`clientcore/overdue.go`). Nothing is sent more often, or waited for.
 
 **Found by** a check of [the packages](packages-drop-a-slow-renewal.md) behind a delaying proxy.

@@ -1,6 +1,6 @@
 # Strangers' TLS handshakes stop all expiry at a node
 
-**Open.** Rank 192: For as long as anybody keeps TLS handshakes waiting at a node, it expires no lease. Dead ones are still marked unheard on time, and their locks pass on. Use a firewall.
+**Open.** Rank 314: For as long as anybody keeps TLS handshakes waiting at a node, it expires no lease. Dead ones are still marked unheard on time, and their locks pass on. Use a firewall.
 
 **How it shows.** A reading of the manual found it. A dead lease has not expired after twenty times `--away-after`.
 
@@ -13,5 +13,7 @@
 | Bound the wait by `--away-after` | A stranger could then end live leases, which `TestWaitingHandshakesDelayAnExpiryAndNoMark` forbids. |
 | Count only handshakes from a holder's last address | A new writer knows no addresses, and a holder may come back through another proxy. Behind one proxy it changes nothing. |
 | Wait only for the handshakes that came before the lease's deadline | The holder may have given that one up, and be waiting in a later one. |
+
+**Its rank.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed that this is a delay: marks and locks are on time. It ranks high there, since it needs no token, and dead registrations take up their shard's room meanwhile.
 
 **Test.** `TestADeadLeaseExpiresThoughStrangersKeepHandshakesWaiting` is expected to fail.

@@ -15,4 +15,6 @@ Refusing would not even let the holder work. Its node has no quorum, and can't t
 
 **What was considered.** Refusing only if the last renewal came through the absent node fails both ways: a machine that dies with its own node is just that case, and a holder that is cut off may have renewed elsewhere until then. Having the minority tell the rest needs the link that is cut. A holder that prefers its lock to a quick successor can already say so, by a longer TTL.
 
+**Its rank.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed with this argument. Promise 37 says "the same" as 36, which lets another take the name after a whole TTL without a renewal. It stays listed until those who set the promises have decided.
+
 **Test.** `make test-open BUGS=holder-cut-off-with-a-node-loses-its-lock` expects the script to fail.

@@ -1,8 +1,10 @@
 # A lock's command outlives the lock if it makes a new process group while its supervisor is frozen or starved
 
-**Open.** Rank 143: A lock's command outlives the lock if it makes a new process group while its supervisor is frozen or starved. Fence its writes.
+**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: no lock can stop a process on a machine where nothing of ours runs, which is what fences are for. [The guarantees](../../docs/guarantees.md#locks) state it.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/new-process-group-outlives-the-lock.py).
+**The limit.** A lock's command outlives the lock if it makes a new process group while its supervisor is frozen or starved. Fence its writes.
+
+**How it showed.** An independent check of every promise showed it on real nodes, with what is now [this script](../../test/open/testdata/record/stated_new_process_group.py).
 
 **Cause.** [The supervisor has never seen that group](group-unseen-by-a-starved-supervisor.md). That entry has the trials of a cgroup and of filters of system calls.
 
@@ -16,4 +18,4 @@ Nor does it close the hole. Its first process needs a CPU to end the others, and
 
 **Why nothing is left.** With none of our processes running, the kernel signals only a process or a group that was named beforehand. A second supervisor can be frozen or killed with the first. So a new group must be prevented or confined, and each way of doing that breaks healthy commands.
 
-**Test.** `make test-open BUGS=new-process-group-outlives-the-lock` expects the script to fail.
+**Test.** `make test-open BUGS=stated_new_process_group` wants the group that the supervisor knew ended in time, and the new one fenced.

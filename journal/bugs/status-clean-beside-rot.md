@@ -1,8 +1,10 @@
 # Status is clean while disks have rot that the scrub hasn't reached, so replacing another disk can lose events
 
-**Open.** Rank 110: Status is clean while disks have rot that the scrub hasn't reached, so replacing another disk can lose events. Drain a node before you give up a disk that works.
+**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: no status can know of rot that came after the last read, and the loss takes three bad disks. [The guarantees](../../docs/guarantees.md#the-fault-model) state it.
 
-**How it showed.** An independent check of every promise showed it on real nodes, with [this script](../../test/open/testdata/record/status-clean-beside-rot.py).
+**The limit.** Status is clean while disks have rot that the scrub hasn't reached, so replacing another disk can lose events. Drain a node before you give up a disk that works.
+
+**How it showed.** An independent check of every promise showed it on real nodes, with what is now [this script](../../test/open/testdata/record/stated_rot_before_the_scrub.py).
 
 **Cause.** Only reading a block shows its rot, so [no fix is possible](rot-unseen-until-the-scrub.md) beyond a shorter period.
 
@@ -14,4 +16,4 @@
 | A wipe, as in the script | The cluster hears of it only when the sound copy is gone, so it has no step to hold back. |
 | `node remove` without a drain | It could wait until another home has read all again, which takes [hours on a large log](../scrub-period.md#removals), while a dead node's place stays taken. And a removal erases no disk. Not built. |
 
-**Test.** `make test-open BUGS=status-clean-beside-rot` expects the script to fail. `TestADrainSavesTheOnlyCopyThatHasNotRotted` has the drain.
+**Tests.** `make test-open BUGS=stated_rot` wants the loss reported by the read and by status. `TestADrainSavesTheOnlyCopyThatHasNotRotted` has the drain.

@@ -1,6 +1,8 @@
 # Two histories both acknowledge writes until they hear of each other
 
-**Open.** Rank 101: Nodes that `recover` gave up, or the old machines of a cluster that was moved by copying, acknowledge writes for as long as they are cut off from the new history and, with TLS, no Go client or command reaches both. It never gets those writes, which stay only on their disks. Stop such nodes first.
+**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed: nodes that nothing of the new history reaches must serve. One part can be fixed, and [stays open](packages-go-back-to-a-superseded-history.md). [The guarantees](../../docs/guarantees.md#beyond-the-model) state it.
+
+**The limit.** Nodes that `recover` gave up, or the old machines of a cluster that was moved by copying, acknowledge writes for as long as they are cut off from the new history and, with TLS, no Go client or command reaches both. It never gets those writes, which stay only on their disks. Stop such nodes first.
 
 **How it showed.** An independent check of every promise found it. [They now stop once they hear](given-up-voters-serve-on.md).
 
@@ -8,4 +10,4 @@
 
 **Narrowed.** [A client that reaches both histories carries signed notices between them](../notices-of-histories.md), and the superseded nodes stop. That leaves clients that reach only the old side, gRPC and HTTP callers, which includes the packages, and clusters without TLS.
 
-**Test.** `TestNodesThatWereGivenUpAcknowledgeNothingWhileTheyAreCutOff` is expected to fail: its client reaches only the old side. `TestAClientThatMeetsTwoHistoriesStopsTheEarlier` and `TestAClientThatReachesTwoHistoriesStopsTheEarlier` assert the narrowing.
+**Tests.** `TestNodesThatWereGivenUpServeOnlyWhileTheyAreCutOff` has the limit. `TestAClientThatMeetsTwoHistoriesStopsTheEarlier` and `TestAClientThatReachesTwoHistoriesStopsTheEarlier` assert the narrowing.

@@ -1,6 +1,6 @@
 # Registrations, values and refused conditional appends count towards no quota
 
-**Open.** Rank 190: Registrations, values and refused conditional appends take room in the log and count towards no quota, so a tenant can nearly fill the disks with them.
+**Open.** Rank 311: Registrations, values and refused conditional appends take room in the log and count towards no quota, so a tenant can nearly fill the disks with them.
 
 **How it shows.** A reading of the manual found it. In a namespace with a quota of 10 kB, 300 writes of any one of these kinds leave 66 to 133 kB in the log.
 
@@ -12,5 +12,7 @@
 - A refusal is a record so that it is final for every attempt. Without it, a conditional append at a quota would end as unknown.
 
 **What is left to try.** Remove a namespace's superseded records below the checkpoints, by a floor of their own. That changes the map, the packs and the archive, whose restores replay those records, as does a shard that has lost every checkpoint. It was not built. Meanwhile such a tenant is refused first when a disk is nearly full, and nothing is lost.
+
+**Its rank.** [An independent review](../reviews/of-what-no-system-can-do.md) agreed that this is an outage: appends may be refused, and nothing is lost. It stays a bug, since a tenant's share of the disks can be bounded.
 
 **Test.** `TestEveryWriteCountsTowardsItsNamespacesQuota` is expected to fail.

@@ -5,6 +5,8 @@
 //
 // testdata/AREA/NAME.py shows journal/bugs/NAME.md on real nodes, in namespaces of its own. It exits 1
 // if the bug shows, 0 if not, and 2 if it could not stage its case. CONTROL=1 leaves out its trigger.
+//
+// testdata/AREA/stated_NAME.py stages a limit that docs/guarantees.md states, and exits 0 if the nodes behave as stated.
 package open
 
 import (
@@ -24,6 +26,7 @@ const runs = 6
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestOpenBugs(t *testing.T) {
+	t.Parallel()
 	scripts, _ := filepath.Glob("testdata/*/*-*.py") // The pattern is well formed.
 	for _, script := range scripts {
 		name := strings.TrimSuffix(filepath.Base(script), ".py")
@@ -31,12 +34,23 @@ func TestOpenBugs(t *testing.T) {
 			if knownbug.Expect(t, name, `the promise is broken`) {
 				return
 			}
-			expectThePromiseToHold(t, filepath.Join("test/open", script))
+			expectThePromiseToHold(t, filepath.Join("test/open", script), runs)
 		})
 	}
 }
 
-func expectThePromiseToHold(t *testing.T, script string) {
+func TestStatedLimits(t *testing.T) {
+	t.Parallel()
+	scripts, _ := filepath.Glob("testdata/*/stated_*.py") // The pattern is well formed.
+	for _, script := range scripts {
+		t.Run(strings.TrimSuffix(filepath.Base(script), ".py"), func(t *testing.T) {
+			t.Parallel()
+			expectThePromiseToHold(t, filepath.Join("test/open", script), 1)
+		})
+	}
+}
+
+func expectThePromiseToHold(t *testing.T, script string, runs int) {
 	unstaged := 0
 	for range runs {
 		cmd := exec.CommandContext(t.Context(), "python3", "-B", script, clustertest.Binary(t))

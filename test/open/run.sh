@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # usage: run.sh PATTERN [FLAG...]
-# Runs the scripts of the open bugs whose names match. The flags are go test's. It works in
-# a copy of the checkout, since other checks would trip over what npm installs.
+# Runs the scripts of the open bugs and stated limits whose names match. The flags are go test's.
+# It works in a copy of the checkout, since other checks would trip over what npm installs.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -16,4 +16,4 @@ export TIDELINE_TEST_BINARY=$work/tideline SKIP_BUILD=1
 go build -o "$TIDELINE_TEST_BINARY" ./cmd/tideline
 cd "$work/new"
 npm ci --prefer-offline --no-audit >/dev/null
-go test -tags tools -count=1 -timeout 60m -run "TestOpenBugs/($pattern)" "$@" ./test/open
+go test -tags tools -count=1 -timeout 60m -run "Test/($pattern)" "$@" ./test/open

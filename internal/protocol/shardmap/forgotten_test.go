@@ -1,23 +1,26 @@
 package shardmap
 
-import (
-	"testing"
-
-	"github.com/harborline/tideline/internal/knownbug"
-)
+import "testing"
 
 // These recoveries go on from a map that lacks something which only the lost disks knew.
 
-func TestASecondRecoveryGoesOnAboveTheFirstThoughEveryClockIsBehind(t *testing.T) {
-	if knownbug.Expect(t, "fencing-tokens-go-back-with-the-clocks", `offset \d+ came after \d+`) {
-		return
-	}
+func TestOnlyTheClockOrTheOperatorPutsASecondRecoveryAboveTheFirst(t *testing.T) {
 	const day = 1_800_000_000
 	stale := Found(1, []Member{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}, {ID: 3, Addr: "c"}}, 1, Settings{})
-	recoverAt := func(history uint64, unixSeconds int64) Segment {
-		return guess(stale.Recover(Recovery{History: history, UnixSeconds: unixSeconds}), unixSeconds).Shards[0].Open()
+	startOf := func(r Recovery) uint64 {
+		return uint64(guess(stale.Recover(r), r.UnixSeconds).Shards[0].Open().Start)
 	}
-	if first, second := recoverAt(1, day), recoverAt(3, day-3600); second.Start <= first.Start {
-		t.Errorf("offset %d came after %d", second.Start, first.Start)
+	first := startOf(Recovery{History: 1, UnixSeconds: day})
+	for name, c := range map[string]struct {
+		second Recovery
+		higher bool
+	}{
+		"a later clock":                      {Recovery{History: 3, UnixSeconds: day + 60}, true},
+		"a clock that is behind":             {Recovery{History: 3, UnixSeconds: day - 3600}, false},
+		"a clock that is behind, with above": {Recovery{History: 3, UnixSeconds: day - 3600, Above: first}, true},
+	} {
+		if second := startOf(c.second); (second > first) != c.higher {
+			t.Errorf("with %s, offset %d came after %d", name, second, first)
+		}
 	}
 }

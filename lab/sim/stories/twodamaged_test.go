@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -62,18 +62,21 @@ func TestVotersThatHaveLostTheirRaftLogsDoNotGoOnFromAnOldMap(t *testing.T) {
 }
 
 func TestARebuildKeepsAnEpochThatBeganJustBeforeThePowerFailed(t *testing.T) {
-	rebuildAfterANewEpoch(t, 100*time.Millisecond)
+	s, entries := rebuildAfterANewEpoch(t, 100*time.Millisecond)
+	s.expect(!entries[1].Unsure, `"new" was acknowledged, and is unsure`)
 }
 
+// The surviving voter has yet to save that the close is committed, so the epoch's events may be unsure.
 func TestARebuildKeepsAnEpochThatBeganAsThePowerFailed(t *testing.T) {
-	if knownbug.Expect(t, "recovery-forgets-a-close-of-the-last-tick", `"new" was acknowledged, and is unsure`) {
-		return
-	}
-	rebuildAfterANewEpoch(t, 0)
+	s, kept := rebuildAfterANewEpoch(t, 0)
+	s.expect(!kept[0].Unsure, "an event of the closed epoch is unsure")
+	sure, gaps := s.readPastLosses(orders, false)
+	s.expect(len(sure) == len(kept) || gaps > 0, "an ordinary read skipped %d events, and met no loss", len(kept)-len(sure))
 }
 
 // rebuildAfterANewEpoch cuts the power some time after an epoch's first writes, and leaves one Raft log.
-func rebuildAfterANewEpoch(t *testing.T, wait time.Duration) {
+// It wants every event kept, sure or not, and returns them.
+func rebuildAfterANewEpoch(t *testing.T, wait time.Duration) (*story, []*api.Entry) {
 	s := begin(t, sim.Config{})
 	s.save("old")
 	epoch := s.Epoch(0)
@@ -96,7 +99,7 @@ func rebuildAfterANewEpoch(t *testing.T, wait time.Duration) {
 	s.Settle()
 	entries, _ := s.readPastLosses(orders, true)
 	s.expectList(payloads(entries), "old", "new", "last")
-	s.expect(!entries[1].Unsure, `"new" was acknowledged, and is unsure`)
+	return s, entries
 }
 
 func TestARebuildKeepsTheEventsOfAnEpochThatItsMapLacks(t *testing.T) {

@@ -28,7 +28,7 @@ sleep = time.sleep
 
 
 def main(f, limit=175):
-    """f returns whether the bug showed."""
+    """f returns whether the bug showed, or the stated behaviour did not."""
     if "REC_TMP" not in os.environ:
         d = tempfile.mkdtemp()
         os.chmod(d, 0o755)
@@ -421,20 +421,20 @@ def late(c, route, body):
     return release
 
 
-def holders(c, site, n, ttl="3s"):
-    """Starts n `tideline register` on a machine. The result counts those that still have their first incarnation."""
+def holders(c, site, n, ttl="3s", *flags):
+    """Starts n `tideline register` on a machine. The result waits until all are heard, and counts those that still have
+    their first incarnation."""
     for i in range(n):
-        c.bg("register", "web", f"i{i}", "--endpoint", "host:1", "--ttl", ttl, on=site)
+        c.bg("register", "web", f"i{i}", "--endpoint", "host:1", "--ttl", ttl, *flags, on=site)
 
     def live():
-        return {
-            (i["instance"], i["incarnation"]) for i in c.ok("discover?service=web&include_unheard=true")["instances"]
-        }
+        found = c.ok("discover?service=web&include_unheard=true")["instances"]
+        heard = {(i["instance"], i["incarnation"]) for i in found if not i.get("unheard")}
+        return heard if len(heard) == n else None
 
-    until(lambda: len(live()) == n)
-    first = live()
+    first = until(live)
     sleep(2)
-    return lambda: len(first & live())
+    return lambda: len(first & until(live, 60))
 
 
 def late_command(c, marker, *command, skip=0):

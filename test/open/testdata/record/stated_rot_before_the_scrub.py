@@ -1,5 +1,5 @@
-"""Status passes while two disks have rot that no scrub has reached, and replacing the third loses events. CONTROL=1: no
-rot."""
+"""Two disks have rot that no scrub has reached, and the third is wiped. What that loses is reported, by the read and by
+status, and no event is changed or skipped. CONTROL=1: no rot, and so no loss."""
 
 import glob
 import uuid
@@ -9,15 +9,12 @@ from reclib import CONTROL, Cluster, flip, main, sleep, until
 
 def f():
     a = Cluster(flags=["--pack-after", "1s"])
-    a.append("s", *[uuid.uuid4().hex for i in range(100)])
+    events = [uuid.uuid4().hex for i in range(100)]
+    a.append("s", *events)
     until(lambda: len(glob.glob("a?/packs/*/*.pack")) == 3 and not glob.glob("a?/log/*.log"), 30, None)
     sleep(3)
     for p in [] if CONTROL else glob.glob("a[01]/packs/*/*.pack"):
         flip(p)
-    sleep(5)
-    if not a.clean():
-        print("status names the damage")
-        return False
     a.wipe(2)
     a.start(2)
     sleep(8)
@@ -26,8 +23,10 @@ def f():
         a.start(i)
         sleep(3)
     got, err = a.read("s")
-    print(f"status passed, so a disk was replaced. Expected 100 events, got {len(got)}. {err}")
-    return len(got) != 100
+    clean = a.clean()
+    print(f"got {len(got)} of 100 events. Status passes: {clean}. {err}")
+    reported = err and not clean and got == events[: len(got)]
+    return got != events and (CONTROL or not reported)
 
 
 main(f)
