@@ -14,6 +14,7 @@ import (
 // A kind of request that is added to the protocol must be given a right, or be listed here.
 func TestEveryKindOfRequestNeedsARight(t *testing.T) {
 	harmless := []protoreflect.Name{"id", "shard", "epoch", "hello", "credit", "cancel", "informants", "hedge", "drop_parts", "acks", "ping", "want", "routes_version", "to"}
+	harmless = append(harmless, "notice_exchange") // It needs no token at all: a node believes only what another has signed.
 	fields := new(api.Request).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		if field := fields.Get(i); !slices.Contains(harmless, field.Name()) {
