@@ -114,6 +114,9 @@
 // that has sent nothing for 5 s, as when it was frozen or you didn't read, ends the call.
 // To move sooner, open a pipeline to the next node after 100 ms of silence, and go there
 // if its pulse comes first. Do that only at a node that has kept you for 10 s.
+// If you may read more slowly than the pulse comes, outcomes would wait behind it. So give your
+// pipeline the metadata "tideline-quiet": it then leaves out the messages that say nothing new.
+// Take the pulse from an idle pipeline on the same connection, and ignore that one's cut_off.
 //
 // ONE CLUSTER. A new cluster may come to have the old one's addresses, and must stay empty until
 // its restore. So keep the first cluster that a pipeline names, and send it with every call, as the

@@ -1,8 +1,8 @@
-# A Python client can't append while its event loop is busy for over about 30 ms a turn
+# A Python client couldn't append while its event loop was busy for over about 30 ms a turn
 
-**Open.** Rank 321: A Python client can't append while its event loop is busy for over about 30 ms a turn. Its appends time out as unknown.
+**Fixed.** The pulse has a call of its own. The call for appends is *quiet*: the node sends only outcomes, marks and changes of `cut_off` on it. The package opens the pulse's call anew once it is a second behind, so that old pulses don't hide a node's silence.
 
-**How it showed.** An independent test of the three clients showed it on real nodes, with [this script](../../test/open/testdata/clients/busy-python-loop-cannot-append.py).
+**How it showed.** An independent test of the three clients showed it on real nodes. Its appends timed out as unknown.
 
 **Cause.** grpc.aio yields one message of the pipeline in about 2.5 turns, and an idle node sends 13 pulses a second, so outcomes queue behind pulses.
 
@@ -24,4 +24,8 @@ With threads, the package's tests also hung once in about 100 runs, and 100 clie
 | Have the node wait until its pulses are acknowledged | Reasoned. Acknowledgements wait behind a large append on a slow link, so a healthy node would seem silent. |
 | Ask for slower pulses while the loop is busy | Reasoned. It guesses at the load, and the pulses from before the request remain. |
 
-**Test.** `make test-open BUGS=busy-python-loop-cannot-append` expects the script to fail.
+**Cost.** One more open call for each Python client. A node of 0.4.0 sends the pulse on both, and a busy loop behind it fares as before.
+
+**Left.** A loop still takes about 2.5 turns for each message of outcomes, and appends to different shards may each get their own. At a second a turn, that is room for about a dozen such appends within their 30 s.
+
+**Tests.** `test_a_busy_event_loop_gets_to_an_outcome_in_a_few_turns` and `TestAQuietPipelineSendsOnlyWhatIsNew` failed before. The tester's script, whose loop takes a second a turn through a rolling restart, passes.

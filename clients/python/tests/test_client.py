@@ -308,6 +308,27 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             await self.client.delete_stream(names[0], if_last=last.cursor)
         await until(events, lambda event: event.type == Event.STREAM_DELETED)
 
+    async def test_a_busy_event_loop_gets_to_an_outcome_in_a_few_turns(self):
+        turns = 0
+
+        async def compute():
+            nonlocal turns
+            while True:
+                time.sleep(0.2)  # noqa: ASYNC251
+                turns += 1
+                await asyncio.sleep(0)
+
+        await self.client.append(self.name, "connected")
+        computing = asyncio.create_task(compute())
+        self.addCleanup(computing.cancel)
+        await asyncio.sleep(3)  # Some 35 pulses are unread by now, which would take 90 turns.
+        taken = []
+        while len(taken) < 3 and min(taken, default=math.inf) > 25:  # A slow machine may delay one.
+            before = turns
+            await self.client.append(self.name, "x")
+            taken.append(turns - before)
+        self.assertLessEqual(min(taken), 25)
+
     async def test_a_bad_or_cancelled_append_fails_alone(self):
         append = self.client.append
         calls = [append(self.name, "before"), self.assert_refused("INVALID_ARGUMENT", append("no spaces", "x"))]

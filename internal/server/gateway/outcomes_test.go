@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
@@ -168,6 +169,28 @@ func TestAPipelineThatIsClosedAtOnceStillNamesItsNode(t *testing.T) {
 		check(t, call.CloseSend())
 		if first, err := call.Recv(); first.GetNode() != nodeAddr {
 			t.Errorf("the first message was %v, %v", first, err)
+		}
+	})
+}
+
+func TestAQuietPipelineSendsOnlyWhatIsNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const idle = 2 * api.PipelineLapse
+		ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), quietHeader, "1"), time.Minute)
+		defer cancel()
+		call, err := serveInMemory(t, slowGateway(t, time.Millisecond, node.Reach{})).AppendPipeline(ctx)
+		check(t, err)
+		time.Sleep(idle)
+		check(t, call.Send(&api.AppendManyRequest{Appends: []*api.AppendRequest{{Stream: "s", Events: [][]byte{nil}}}}))
+		last, err := call.Recv()
+		check(t, err)
+		for len(last.Outcomes) == 0 {
+			m, err := call.Recv()
+			check(t, err)
+			if len(m.Outcomes) == 0 && m.Mark == nil && m.CutOff == last.CutOff && m.StillServes == last.StillServes {
+				t.Fatalf("%v followed %v", m, last)
+			}
+			last = m
 		}
 	})
 }

@@ -21,10 +21,12 @@ from ._names import Address, Names
 from ._producer import Producer
 from ._renewals import Renewals
 from ._waiting import Watchdog, ms_since, pause, wait
-from .tideline_pb2 import ConsumeRequest, ReadRequest, WatchRequest
+from .tideline_pb2 import ConsumeRequest, Outcomes, ReadRequest, WatchRequest
 
 # The silence that a node is allowed. It doubles after each lap in which no node would do.
 SHORTEST_SILENCE, LONGEST_SILENCE = 0.4, 1.6
+# Pulses that are read so much later than their call's first are dropped, or they would hide a node's silence.
+STALE_PULSE = 1
 # A node that has kept the client for this long ends a series of failures.
 SETTLED_AFTER = 10
 # How long a node keeps a caller that waits for a shard beyond its reach.
@@ -221,10 +223,12 @@ class Cluster:
         with contextlib.closing(watchdog), node.pipeline() as call:
             sending = self.spawn(self._send(call))
             sending.add_done_callback(self._halt_if_cancelled)
+            listening = self.spawn(self._listen(node, watchdog, clock))
             try:
                 await self._receive(node, call, watchdog, clock)
             except TidelineError as error:
                 why = error
+            listening.cancel()
             if not sending.cancelling():
                 sending.remove_done_callback(self._halt_if_cancelled)
             sending.cancel()
@@ -242,16 +246,33 @@ class Cluster:
                 message.sent_ms = int((monotonic() - began) * 1000)
                 await call.write(message)
 
-    async def _receive(self, node: Connection, call: Any, watchdog: Watchdog, clock: NodeClock) -> None:
+    async def _listen(self, node: Connection, watchdog: Watchdog, clock: NodeClock) -> None:
+        """Reads the node's pulse, on a new call whenever this event loop has fallen behind it."""
         settled = monotonic() + SETTLED_AFTER
         while True:
+            try:
+                with node.pulse() as call:
+                    least_delay = delay = math.inf
+                    while delay <= least_delay + STALE_PULSE:
+                        message = await node.read(call)
+                        self._hear(message, watchdog, clock)
+                        if monotonic() > settled:
+                            watchdog.limit = SHORTEST_SILENCE
+                        delay = monotonic() - message.unix_ms / 1000
+                        least_delay = min(least_delay, delay)
+            except TidelineError:
+                await pause()  # The call for appends learns why, or else the watchdog leaves the node.
+
+    def _hear(self, message: Outcomes, watchdog: Watchdog, clock: NodeClock) -> None:
+        watchdog.heard()
+        if message.unix_ms:
+            clock.hear(message.unix_ms)
+            self._clock = clock
+
+    async def _receive(self, node: Connection, call: Any, watchdog: Watchdog, clock: NodeClock) -> None:
+        while True:
             message = await node.read(call)
-            watchdog.heard()
-            if monotonic() > settled:
-                watchdog.limit = SHORTEST_SILENCE
-            if message.unix_ms:
-                clock.hear(message.unix_ms)
-                self._clock = clock
+            self._hear(message, watchdog, clock)
             node.name = message.node or node.name
             if message.cluster:
                 self.config.metadata["tideline-cluster"] = message.cluster  # No other will serve it now.

@@ -84,9 +84,12 @@ class Connection:
             raise TidelineError("UNAVAILABLE", self._closed)
 
     @contextlib.contextmanager
-    def _call(self, kind: Any, method: str, *request: Message, seconds: float | None = None) -> Iterator[Any]:
+    def _call(
+        self, kind: Any, method: str, *request: Message, seconds: float | None = None, quiet: bool = False
+    ) -> Iterator[Any]:
         self._check_open()
-        call = kind(*_describe(method))(*request, metadata=tuple(self._metadata.items()), timeout=seconds)
+        metadata = self._metadata | {"tideline-quiet": "1"} if quiet else self._metadata
+        call = kind(*_describe(method))(*request, metadata=tuple(metadata.items()), timeout=seconds)
         self._calls.add(call)
         try:
             yield call
@@ -145,7 +148,12 @@ class Connection:
                 watchdog.heard()
 
     def pipeline(self) -> contextlib.AbstractContextManager[Any]:
-        return self._call(self.channel.stream_stream, "AppendPipeline")
+        """A call for appends. It has no pulse, behind which a busy event loop would never get to the outcomes."""
+        return self._call(self.channel.stream_stream, "AppendPipeline", quiet=True)
+
+    def pulse(self) -> contextlib.AbstractContextManager[Any]:
+        """A call that has nothing but the node's pulse."""
+        return self._call(self.channel.stream_stream, "RenewPipeline")
 
     async def read(self, call: Any, watchdog: Watchdog | None = None) -> Any:
         if (answer := await self.result(call.read(), watchdog)) is grpc.aio.EOF:
