@@ -23,6 +23,16 @@ const (
 	widenInterval = 500 * time.Millisecond
 	// directAfter is how often a node that is reached by a detour is tried directly again.
 	directAfter = 5 * time.Second
+	// exchangeLasts is the time that an exchange of notices gets. See notices.go.
+	exchangeLasts = 5 * time.Second
+)
+
+// Requests to a particular node, such as an operator's.
+const (
+	// AdminTimeout is how long one node gets to answer one request.
+	AdminTimeout = 2 * time.Second
+	// AdminInterval is the time between tries, of a status or of a change.
+	AdminInterval = 100 * time.Millisecond
 )
 
 // surveyPatience is how long a mark waits for a shard that doesn't answer.

@@ -95,6 +95,9 @@ func (s *session) Frame(payload []byte) error {
 		in := input{session: s, request: r, payer: payerOf(s.pass)}
 		if isAppend {
 			in.request, in.append = nil, waiting.appends.Copy(payload)
+			if waiting.timed {
+				in.readAt = now()
+			}
 		}
 		waiting.list = append(waiting.list, arrival{in, classOf(r), weightOf(r, len(payload))})
 	}
@@ -105,6 +108,7 @@ func (s *session) Frame(payload []byte) error {
 type arrivals struct {
 	list    []arrival
 	appends flat.Decoder
+	timed   bool // Each append gets its readAt.
 	_       [64]byte
 }
 
@@ -233,6 +237,8 @@ func (s *session) handle(r *api.Request) {
 	switch {
 	case r.To != "" && (r.Tokens != nil || r.Hello != nil):
 		s.Send(&api.Response{Id: r.Id, Code: api.Code_INVALID, Message: "this request can't be forwarded"})
+	case r.NoticeExchange != nil && s.pass.Serial == access.NoToken: // Any other caller's goes to greet.
+		s.Send(&api.Response{Id: r.Id, NoticeExchange: s.loop.notary.answer(r.NoticeExchange, now())})
 	case r.Tokens != nil:
 		s.opened().UpdateRoutes() // By these a revocation tells whether the absent nodes could serve a shard.
 		s.Send(s.manageTokens(r))
