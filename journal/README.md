@@ -28,7 +28,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A client behind one address keeps links to two nodes](behind-a-load-balancer.md)
 - [Bounding a shard's state](bounding-a-shards-state.md)
 - [Checking every record of a run, as it happens](checking-every-record.md)
-- [CI runs in four lanes, each on its own cores](ci-in-lanes.md)
+- [CI runs in lanes, each on its own cores](ci-in-lanes.md)
 - [Callers that wait for each answer](closed-loops.md)
 - [Comparing with etcd and NATS](comparing-with-rivals.md)
 - [After a recovery, no floor rises until an operator confirms the namespaces](confirming-a-recovery.md)
@@ -68,6 +68,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [One DNS name for each service](names-in-dns.md)
 - [One rule for names](names.md)
 - [A namespace is a prefix with a floor in each shard, and its writers keep its limits alone](namespaces.md)
+- [A client that reaches two histories carries signed notices between them](notices-of-histories.md)
 - [Making old epochs cheap](old-epochs.md)
 - [The oldest release that runs](oldest-release.md)
 - [One table of calls, and no gRPC connection in memory](one-front-end.md)
@@ -94,6 +95,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Renewals: confirmed in memory, or written to the log](renewals.md)
 - [Renewals in batches that keep their phase](renewing-in-batches.md)
 - [Repair and room: files in order of age, and a disk that runs out](repair-and-room.md)
+- [One package for requests, and an origin in place of context values](request-package.md)
 - [A restore skips to the floor first, and readers pass the gap in silence](restoring-above-the-floor.md)
 - [A restore makes heads by removing something of each stream](restoring-heads.md)
 - [Archives, lone disks and other shards all go through the ordinary restore](salvage.md)
@@ -106,6 +108,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Shortening rule 8's waits](shortening-rule-8.md)
 - [The simulator](simulator.md)
 - [Socket threads around a protocol thread](socket-threads.md)
+- [Waits are split into stages by stamps on every 64th offset](stamps.md)
 - [State machines plug in, behind one table and one list of checks](state-machines.md)
 - [Packing keeps pace with the log, and stands still during a failover](steady-packing.md)
 - [Stopping a lock's command in time](stopping-a-locks-command.md)

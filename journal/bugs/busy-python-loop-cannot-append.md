@@ -24,6 +24,8 @@ With threads, the package's tests also hung once in about 100 runs, and 100 clie
 | Have the node wait until its pulses are acknowledged | Reasoned. Acknowledgements wait behind a large append on a slow link, so a healthy node would seem silent. |
 | Ask for slower pulses while the loop is busy | Reasoned. It guesses at the load, and the pulses from before the request remain. |
 
+The first form of this hung in `close` once in 30 runs against a node that refused its handshake: grpc.aio swallows a cancellation while a call is failing to start, so the pulse's task went on. It now also ends with its connection, and a test closes 160 such clients.
+
 **Cost.** One more open call for each Python client. A node of 0.4.0 sends the pulse on both, and a busy loop behind it fares as before.
 
 **Left.** A loop still takes about 2.5 turns for each message of outcomes, and appends to different shards may each get their own. At a second a turn, that is room for about a dozen such appends within their 30 s.

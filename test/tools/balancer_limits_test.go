@@ -98,7 +98,7 @@ func TestBehindHAProxyAConnectionsCallsGoToTheNodeOfItsPipeline(t *testing.T) {
 	check(t, c.Node(0).Stop(t.Context()))
 	nodes := map[api.TidelineClient]string{}
 	for range 30 { // A third of them have the stopped node's turn.
-		service := clustertest.StockGRPC(t, addr)
+		service := connectThrough(t, addr)
 		nodes[service] = nodeOf(service)
 	}
 	check(t, c.Node(0).Start())

@@ -357,6 +357,18 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             await asyncio.gather(*(self.assert_refused("DEADLINE_EXCEEDED", call) for call in calls))
         self.assertRaisesRegex(RefusedError, "use HOST:PORT", Tideline, "localhost")
 
+    async def test_a_client_whose_connections_are_refused_can_be_closed_at_any_moment(self):
+        unused = self.enterContext(socket.socket())
+        unused.bind(("127.0.0.1", 0))
+
+        async def close_after(seconds):
+            async with Tideline(f"127.0.0.1:{unused.getsockname()[1]}"):
+                await asyncio.sleep(seconds)
+
+        for _ in range(4):
+            _, stuck = await asyncio.wait([asyncio.create_task(close_after(i / 130)) for i in range(40)], timeout=60)
+            self.assertFalse(stuck)
+
     def name_server(self, answer):
         """Has `answer` give the addresses of every name. Returns a name for the cluster, and a node's IP address."""
         ip, port = os.environ["TIDELINE_ADDR"].split(",")[0].split(":")

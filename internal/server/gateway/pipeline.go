@@ -98,8 +98,10 @@ func (g *Gateway) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.
 	return callAs(ctx, g, func(ctx context.Context, t *tenant) (*api.Outcomes, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeoutOf(r.TimeoutMs))
 		defer cancel()
+		arrived := time.Now()
 		p := newPipeline(ctx, g, t)
 		if err := p.connect(); err != nil {
+			g.finishRenewals(ctx, t, arrived, r.Leases...)
 			return nil, err
 		}
 		if err := startAll(p, r.Leases, renewalBytes, timeoutOf(r.TimeoutMs), p.startRenewal); err != nil {
@@ -164,7 +166,7 @@ type pipeline struct {
 	// lately is what has had its outcome sent of late.
 	lately flow.Recent
 	// callersMark is the last that the caller has sent, if any.
-	callersMark client.Mark
+	callersMark request.Mark
 }
 
 // A result is a request, and in the end its outcome. Only an append has an ack.
@@ -195,6 +197,7 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 	}
 	defer g.leave(t)
 	p := newPipeline(ctx, g, t)
+	send = quietly(ctx, send)
 	received := make(chan error, 1)
 	go func() { received <- p.receiveAll(receive) }()
 
@@ -335,6 +338,7 @@ func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
 		done(errTooManyRenewals)
 	} else if err := c.RenewAsync(ctx, r.Service, r.Instance, r.Incarnation, done); err != nil {
 		done(err)
+		p.gateway.finishRenewals(ctx, p.tenant, time.Now(), r)
 	}
 }
 

@@ -249,7 +249,7 @@ class Cluster:
     async def _listen(self, node: Connection, watchdog: Watchdog, clock: NodeClock) -> None:
         """Reads the node's pulse, on a new call whenever this event loop has fallen behind it."""
         settled = monotonic() + SETTLED_AFTER
-        while True:
+        while node.is_open:  # gRPC swallows a cancellation that comes while a call is failing to start.
             try:
                 with node.pulse() as call:
                     least_delay = delay = math.inf

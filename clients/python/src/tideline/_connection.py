@@ -79,6 +79,10 @@ class Connection:
         finally:
             self.channels[channel] -= 1
 
+    @property
+    def is_open(self) -> bool:
+        return not self._closed
+
     def _check_open(self) -> None:
         if self._closed:
             raise TidelineError("UNAVAILABLE", self._closed)
