@@ -25,4 +25,4 @@ A watch since `now` missed what was appended in that margin. `watch` returns an 
 
 A watch of streams without a fixed start now also makes its call at once, and the client's appends to those streams wait from then until its first event. **Cost:** a watch that is never read holds a call until it is closed.
 
-**Tests.** Each package's own: a watch since `now` is refused, one misses no append before its first event is asked for, and one that is closed unread keeps no call. These failed before. "Now is the time of the call, though that is slow to arrive" covers reads and `0s`, and Python's `test_a_nodes_time_lies_between_the_earliest_and_the_latest` the bounds.
+**Tests.** Each package's own: a watch since `now` is refused, one misses no append before its first event is asked for, and one that is closed unread keeps no call. The first two failed before. "Now is the time of the call, though that is slow to arrive" covers reads and `0s`, and Python's `test_a_nodes_time_lies_between_the_earliest_and_the_latest` the bounds.
