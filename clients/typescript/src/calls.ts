@@ -41,8 +41,9 @@ export async function call(
   if (!NAMED[method] || CONDITIONS.some((field) => (request[field] ?? false) !== false)) {
     return await cluster.call(method, request, policy);
   }
-  if (method === "saveCursor" && request.cursor)
+  if (method === "saveCursor" && request.cursor) {
     return await cluster.call(method, { ...request, onlyForwards: true }, policy);
+  }
   // Later tries must not see what the caller changes meanwhile.
   const copy = structuredClone(request);
   if (method.endsWith("Parked") && !request.stream) return await forEachStream(cluster, method, copy, policy);
