@@ -191,6 +191,10 @@ const ClusterHeader = "tideline-cluster"
 // ClusterName returns a cluster's id as gRPC callers have it.
 func ClusterName(id uint64) string { return fmt.Sprintf("%016x", id) }
 
+// HistoryHeader is the gRPC metadata or HTTP header in which an answer names its history, and a call the latest that
+// its caller has seen. See ONE HISTORY in tideline.proto.
+const HistoryHeader = "tideline-history"
+
 // ResumeTrailer is the gRPC trailer with the cursor from which to go on after a gap.
 const ResumeTrailer = "tideline-resume"
 

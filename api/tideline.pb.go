@@ -122,6 +122,11 @@
 // its restore. So keep the first cluster that a pipeline names, and send it with every call, as the
 // metadata "tideline-cluster". A node that is not in that cluster then answers UNAVAILABLE.
 //
+// ONE HISTORY. Nodes that a recovery or a move left behind may still serve, and what they acknowledge is lost.
+// A successful answer has the header "tideline-history" if its history is later than the one that the call named.
+// Keep the greatest value, compared as text, and send it with every call under the same name. A node that is
+// neither in that history nor in a later one then answers UNAVAILABLE. A pipeline ends if its node's history changes.
+//
 // DEADLINES. A call without one is given 30 seconds, unless it is a stream. That is
 // too long for a renewal: give it about a sixth of the TTL, then try another node.
 // A call to a shard that has been silent for half a second may fail early, with

@@ -165,6 +165,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	l.guard = guard.New(c.Certs == "", c.Limits)
 	l.guard.InDoubt, l.guard.Cluster, l.guard.TimeOfDay = l.tokensInDoubt, l.cluster.Load, l.timeOfDay
 	l.notary = newNotary(c.signer, c.Node.Addr, func(n shardmap.Notice) { l.inbox.post(func() { l.node.HearOf(n) }) })
+	l.guard.Map = l.notary.current.Load
 	stamps, closeStamps, err := c.openStamps(l)
 	if err != nil {
 		return err

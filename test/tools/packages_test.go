@@ -122,6 +122,8 @@ func TestPackages(t *testing.T) {
 			t.Run(l.name+"/awkward node", func(t *testing.T) { checkAwkwardNode(t, l, dirs[l.name]) })
 			t.Run(l.name+"/early member", func(t *testing.T) { checkMemberThatStartsInAnOutage(t, l, dirs[l.name]) })
 			t.Run(l.name+"/new cluster", func(t *testing.T) { checkNewClusterIsLeftAlone(t, l, dirs[l.name]) })
+			t.Run(l.name+"/superseded nodes", func(t *testing.T) { checkSupersededNodesAreShunned(t, l, dirs[l.name]) })
+			t.Run(l.name+"/later history", func(t *testing.T) { checkAnyAnswerTellsOfALaterHistory(t, l, dirs[l.name]) })
 			t.Run(l.name+"/frozen node behind HAProxy", func(t *testing.T) { checkFrozenNodeBehindHAProxy(t, l, dirs[l.name]) })
 			t.Run(l.name+"/certificate for a name", func(t *testing.T) { checkCertificateForAName(t, l, dirs[l.name]) })
 			t.Run(l.name+"/unanswered renewals", func(t *testing.T) { checkUnansweredRenewals(t, l, dirs[l.name]) })

@@ -1,10 +1,10 @@
 import { setMaxListeners } from "node:events";
 
-import type { ServiceError } from "@grpc/grpc-js";
+import type { Metadata, ServiceError } from "@grpc/grpc-js";
 
 import { NodeClock } from "./clock.js";
 import type { Config } from "./config.js";
-import { Connection, type Method, prepare, type Request, type Response } from "./connection.js";
+import { Connection, historyIn, type Method, prepare, type Request, type Response } from "./connection.js";
 import { fromStatus, hasCode, isTransient, RefusedError, TidelineError, UnknownOutcomeError } from "./errors.js";
 import type { Outcomes } from "./generated/tideline.js";
 import { type Address, Names } from "./names.js";
@@ -140,7 +140,10 @@ export class Cluster {
 
     const clock = new NodeClock();
     const connection = new Connection(addr, this.config);
+    let history = historyIn(this.config.metadata);
     const receive = (message: Outcomes) => {
+      // The later history would never get what it acknowledges.
+      if (history !== historyIn(this.config.metadata)) return leave("is in an earlier history than another node");
       watchdog.heard();
       if (message.unixMs) {
         clock.hear(message.unixMs);
@@ -153,6 +156,7 @@ export class Cluster {
       else if (!this.node) this.#move(connection, undefined);
     };
     const pipeline = connection.pipeline().on("data", receive);
+    pipeline.on("metadata", (header: Metadata) => (history = historyIn(header) || history));
     pipeline.on("error", (error: ServiceError) => end(fromStatus(error)));
     this.producer.attach((message) => pipeline.write(message));
 

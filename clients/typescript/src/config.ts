@@ -26,7 +26,7 @@ export interface Config {
   addrs: string[];
   /** Called for each new connection. */
   tls?: () => SecureContext;
-  /** Sent with every call. It gains the cluster's name once that is known. */
+  /** Sent with every call. It gains the names of the cluster and of its latest history once those are known. */
   metadata: Metadata;
   timeoutMs: number;
   maxPendingBytes: number;

@@ -1,4 +1,4 @@
-import { Client, type ClientDuplexStream, type ServiceError } from "@grpc/grpc-js";
+import { Client, type ClientDuplexStream, type Metadata, type ServiceError } from "@grpc/grpc-js";
 
 import type { Config } from "./config.js";
 import { fromStatus, TidelineError } from "./errors.js";
@@ -53,6 +53,13 @@ const channelOptions = {
 /** A node takes 4,096 calls on a connection, and further ones wait. Calls that have no end must leave room for the rest. */
 const CROWDED_AT = 2048;
 
+const HISTORY_HEADER = "tideline-history";
+
+/** The history that a call or an answer names, or "". See ONE HISTORY in `api/tideline.proto`. */
+export function historyIn(metadata: Metadata): string {
+  return metadata.get(HISTORY_HEADER).at(0)?.toString() ?? "";
+}
+
 const asItIs = (body: Buffer) => body;
 
 /** Node.js spins for good if a call is cancelled while it is still reading a packet that resets that call. */
@@ -99,6 +106,7 @@ export class Connection {
           else resolve(answer as Answer);
         },
       );
+      call.on("metadata", this.#noteHistory);
       this.#calls.add(call);
       const unhook = onAbort([signal], () => afterReading(() => call.cancel()));
     });
@@ -117,6 +125,7 @@ export class Connection {
       deadline: Date.now() + Math.ceil(timeoutMs),
     });
     call.on("error", () => undefined); // Cancelling emits one when nobody is reading any more.
+    call.on("metadata", this.#noteHistory);
     this.#calls.add(call);
     const unhook = onAbort([signal], () => afterReading(() => call.cancel()));
     try {
@@ -145,9 +154,16 @@ export class Connection {
   pipeline(): ClientDuplexStream<Buffer, Outcomes> {
     const decode = (bytes: Buffer) => Outcomes.decode(bytes);
     const call = this.#client.makeBidiStreamRequest(pathOf("appendPipeline"), asItIs, decode, this.config.metadata);
+    call.on("metadata", this.#noteHistory);
     this.#calls.add(call);
     return call;
   }
+
+  /** Has later calls name the latest history that any answer has. */
+  readonly #noteHistory = (header: Metadata): void => {
+    const name = historyIn(header);
+    if (name > historyIn(this.config.metadata)) this.config.metadata.set(HISTORY_HEADER, name);
+  };
 
   #forget(call: { cancel(): void }): void {
     this.#calls.delete(call);

@@ -41,7 +41,7 @@ func (g *Guard) ServerOptions() []grpc.ServerOption {
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.InTapHandle(g.admitCall),
-		grpc.UnaryInterceptor(checkUnary),
+		grpc.UnaryInterceptor(g.checkUnary),
 		grpc.StreamInterceptor(g.checkStream),
 	}
 }
@@ -94,6 +94,8 @@ type wire struct {
 	// timeout ends the call unless its request arrives.
 	timeout      *time.Timer
 	stopMetering func() int
+	// history is the one that the caller has named, or has been told.
+	history uint64
 }
 
 // arrived is called once the whole request has been read.
@@ -108,6 +110,10 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 	// This comes first, since a node knows nothing of another cluster's tokens.
 	if wanted := info.Header.Get(api.ClusterHeader); len(wanted) > 0 && wanted[0] != api.ClusterName(g.Cluster()) {
 		return ctx, errOtherCluster
+	}
+	history, err := g.AdmitHistory(strings.Join(info.Header[api.HistoryHeader], ","))
+	if err != nil {
+		return ctx, err
 	}
 	remote, _ := peer.FromContext(ctx)
 	on := remote.AuthInfo.(connInfo)
@@ -126,12 +132,12 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 		}
 	}
 
-	ctx, err := c.begin(ctx, account)
+	ctx, err = c.begin(ctx, account)
 	if err != nil {
 		return ctx, err
 	}
 	c.wire = wire{
-		conn: on.conn, stream: on.frames.admitted(), stopMetering: on.conn.ExpectRequest(),
+		conn: on.conn, stream: on.frames.admitted(), stopMetering: on.conn.ExpectRequest(), history: history,
 		timeout: time.AfterFunc(timeout, func() { c.cancel(context.DeadlineExceeded) }),
 	}
 	context.AfterFunc(ctx, func() {
@@ -144,7 +150,7 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 	return ctx, nil
 }
 
-func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (answer any, err error) {
+func (g *Guard) checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (answer any, err error) {
 	c := callOf(ctx)
 	c.arrived()
 	answerPlainly(ctx)
@@ -157,7 +163,19 @@ func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 	if err != nil {
 		return nil, toWire(ctx, err)
 	}
+	if c.pass != nil { // Not on a failure, which a stock client no longer repeats once it has had a header.
+		g.tellHistory(ctx, c)
+	}
 	return meteredAnswer{message: answer, conn: c.conn}, nil
+}
+
+// tellHistory sets the header of a call's first answer.
+func (g *Guard) tellHistory(ctx context.Context, c *call) {
+	var name string
+	name, c.history = g.historyAfter(c.history)
+	if name != "" {
+		_ = grpc.SetHeader(ctx, metadata.Pairs(api.HistoryHeader, name)) // Fails only if the call is over.
+	}
 }
 
 func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
@@ -185,7 +203,7 @@ func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.St
 		if !ok {
 			return status.Error(codes.Unimplemented, "this node was built with a version of gRPC whose streams it can't read")
 		}
-		s := &checkedStream{ServerStream: stream, reader: reader, ctx: ctx, call: c, public: public, out: out}
+		s := &checkedStream{ServerStream: stream, reader: reader, ctx: ctx, guard: g, call: c, public: public, pipeline: pipeline, out: out}
 		if pipeline {
 			return handle(service, newPipelineStream(s))
 		}
@@ -230,6 +248,9 @@ type checkedStream struct {
 	call   *call
 	public bool
 	out    *outlet
+	guard  *Guard
+	// pipeline is set if requests keep coming, and answered once the header has been set.
+	pipeline, answered bool
 }
 
 func (s *checkedStream) Context() context.Context { return s.ctx }
@@ -253,5 +274,11 @@ func (s *checkedStream) RecvMsg(request any) error {
 }
 
 func (s *checkedStream) SendMsg(answer any) error {
+	if !s.answered {
+		s.answered = true
+		s.guard.tellHistory(s.ctx, s.call)
+	} else if s.pipeline && s.guard.LaterHistory(s.call.history) != "" { // It can't have a second header.
+		return errHistoryChanged
+	}
 	return s.out.send(meteredAnswer{message: answer, conn: s.call.conn, stream: s.call.stream, delivery: s.call.answersUse() == Deliveries}, s.ServerStream.SendMsg)
 }

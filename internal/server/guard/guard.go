@@ -25,6 +25,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/operation"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // ErrBehind means that the node may have started from an old disk, or been paused or cut off,
@@ -41,6 +42,8 @@ type Guard struct {
 	InDoubt func() bool
 	// Cluster returns the id of the node's cluster, or 0. The node knows that before it is sure of the tokens.
 	Cluster func() uint64
+	// Map returns the node's map, or nil. Like InDoubt, it must not be replaced later.
+	Map func() *shardmap.Map
 	// TimeOfDay is the clock by which tokens expire. Like InDoubt, it must not be replaced later.
 	TimeOfDay func() time.Time
 
@@ -64,6 +67,7 @@ type Guard struct {
 func New(open bool, l Limits) *Guard {
 	g := &Guard{limits: l.withDefaults(), own: map[string]*Pass{}}
 	g.InDoubt, g.Cluster, g.TimeOfDay = func() bool { return false }, func() uint64 { return 0 }, time.Now
+	g.Map = func() *shardmap.Map { return nil }
 	g.connections, g.bytes = newPool(g.limits.ofNode().Connections), newPool(g.limits.ofNode().Bytes)
 	g.strangers = g.strangerAccount()
 	if open {

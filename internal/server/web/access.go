@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 )
 
@@ -51,6 +52,11 @@ func hostName(hostPort string) string {
 func (c Config) forTokens(serve func(http.ResponseWriter, *request) error) http.Handler {
 	admit := func(w http.ResponseWriter, r *http.Request) error {
 		conn := connOf(r)
+		// This comes first, since a node knows nothing of another history's tokens.
+		history, err := c.Guard.AdmitHistory(strings.Join(r.Header[historyHeader], ","))
+		if err != nil {
+			return err
+		}
 		pass, err := c.Guard.Enter(conn.Conn, r.Header.Get("Authorization"), r.URL.Path == "/v1/status")
 		if err != nil {
 			return err
@@ -60,6 +66,7 @@ func (c Config) forTokens(serve func(http.ResponseWriter, *request) error) http.
 			return err
 		}
 		defer release()
+		charged.guard, charged.history = c.Guard, history
 		return serve(w, charged)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -69,6 +76,15 @@ func (c Config) forTokens(serve func(http.ResponseWriter, *request) error) http.
 			fail(w, r, err)
 		}
 	})
+}
+
+var historyHeader = http.CanonicalHeaderKey(api.HistoryHeader)
+
+// tellHistory comes just before a successful answer, since a call may have waited through a recovery.
+func (r *request) tellHistory(w http.ResponseWriter) {
+	if name := r.guard.LaterHistory(r.history); name != "" {
+		w.Header().Set(historyHeader, name)
+	}
 }
 
 // A need fails unless the caller's rights are enough.

@@ -35,6 +35,9 @@ type request struct {
 	body  []byte
 	// elements is about how many values the body has, or more.
 	elements int
+	// history is the one that it has named, and guard knows the node's.
+	history uint64
+	guard   *guard.Guard
 }
 
 // routes turns requests into calls of the service.
@@ -116,6 +119,7 @@ func (rs *routes) serveUnary(w http.ResponseWriter, r *request, kind *calls.Call
 	if err := cmp.Or(err, encodeErr, r.pass.CheckAnswer(copies*len(data))); err != nil {
 		return err
 	}
+	r.tellHistory(w)
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 	_, _ = w.Write(data) // It fails only if the caller has gone.

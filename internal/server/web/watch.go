@@ -38,7 +38,7 @@ func (rs *routes) serveEvents(w http.ResponseWriter, r *request, kind *calls.Cal
 		m.Set(after, protoreflect.ValueOfString(last))
 	}
 
-	events := &eventStream{w: w, control: http.NewResponseController(w)}
+	events := &eventStream{w: w, request: r, control: http.NewResponseController(w)}
 	_ = events.control.SetWriteDeadline(time.Time{}) // The first event may be long in coming.
 	err := r.pass.Stream(r.ctx, rs.service, kind, message, events.send)
 	if !events.begun {
@@ -72,6 +72,7 @@ func fail(w http.ResponseWriter, r *http.Request, err error) {
 // An eventStream is the answer to one request.
 type eventStream struct {
 	w       http.ResponseWriter
+	request *request
 	control *http.ResponseController
 	begun   bool
 	// interrupting is done once the call has ended, and a send under way has been given lastSendTimeout.
@@ -87,6 +88,7 @@ func setEventHeaders(w http.ResponseWriter) {
 func (s *eventStream) begin(ctx context.Context) {
 	s.begun = true
 	setEventHeaders(s.w)
+	s.request.tellHistory(s.w)
 	s.interrupting.Add(1)
 	context.AfterFunc(ctx, func() {
 		defer s.interrupting.Done()

@@ -255,7 +255,7 @@ class Cluster:
                     least_delay = delay = math.inf
                     while delay <= least_delay + STALE_PULSE:
                         message = await node.read(call)
-                        self._hear(message, watchdog, clock)
+                        self._hear(node, message, watchdog, clock)
                         if monotonic() > settled:
                             watchdog.limit = SHORTEST_SILENCE
                         delay = monotonic() - message.unix_ms / 1000
@@ -263,16 +263,23 @@ class Cluster:
             except TidelineError:
                 await pause()  # The call for appends learns why, or else the watchdog leaves the node.
 
-    def _hear(self, message: Outcomes, watchdog: Watchdog, clock: NodeClock) -> None:
+    def _hear(self, node: Connection, message: Outcomes, watchdog: Watchdog, clock: NodeClock) -> None:
+        if node.history not in (None, self.config.history):  # The later history would never get what it acknowledges.
+            why = f"{node.addr} is in an earlier history than another node"
+            node.close(why)
+            raise TidelineError("UNAVAILABLE", why)
         watchdog.heard()
         if message.unix_ms:
             clock.hear(message.unix_ms)
             self._clock = clock
 
     async def _receive(self, node: Connection, call: Any, watchdog: Watchdog, clock: NodeClock) -> None:
+        named = self.config.history
         while True:
             message = await node.read(call)
-            self._hear(message, watchdog, clock)
+            if node.history is None:
+                node.history = await node.note_history(call) or named
+            self._hear(node, message, watchdog, clock)
             node.name = message.node or node.name
             if message.cluster:
                 self.config.metadata["tideline-cluster"] = message.cluster  # No other will serve it now.

@@ -11,6 +11,8 @@ import grpc
 from ._errors import RefusedError, invalid
 from ._numbers import number
 
+HISTORY_HEADER = "tideline-history"
+
 _ADDR = re.compile(r"(?:(?:https?|grpc|tcp|tideline)://)?((?:[\w.-]+|\[[\w:.%]+\]):(\d+))/?", re.IGNORECASE | re.ASCII)
 
 
@@ -37,10 +39,15 @@ class Trust:
 class Config:
     addrs: list[str]
     tls: Trust | None
-    # Sent with every call. It gains the cluster's name once that is known.
+    # Sent with every call. It gains the names of the cluster and of its latest history once those are known.
     metadata: dict[str, str] = field(repr=False)
     timeout: float
     max_pending_bytes: int
+
+    @property
+    def history(self) -> str:
+        """The latest that an answer has named. See ONE HISTORY in api/tideline.proto."""
+        return self.metadata.get(HISTORY_HEADER, "")
 
 
 def _parse_addr(text: str) -> str:

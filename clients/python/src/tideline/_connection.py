@@ -10,7 +10,7 @@ from google.protobuf.message import Message
 from google.protobuf.message_factory import GetMessageClass
 
 from . import tideline_pb2
-from ._config import Config
+from ._config import HISTORY_HEADER, Config
 from ._errors import TidelineError, from_status
 from ._names import Address
 from ._waiting import Watchdog
@@ -52,6 +52,8 @@ class Connection:
         self.addr = addr
         # What the node calls itself, once it has said.
         self.name = ""
+        # The one in which its appends are stored, once its pipeline has answered.
+        self.history: str | None = None
         self._tls = config.tls
         self.channel = self._dial()
         # Each channel, with the number of its calls that have no end. More are dialled only for those.
@@ -125,14 +127,24 @@ class Connection:
                 raise SilenceError("UNAVAILABLE", f"{self.addr} is silent") from None
             raise
 
+    async def note_history(self, call: Any) -> str:
+        """Returns the history that an answered call's header names, or "". Later calls name the latest."""
+        name: str = (await call.initial_metadata()).get(HISTORY_HEADER) or ""
+        if name > self._metadata.get(HISTORY_HEADER, ""):
+            self._metadata[HISTORY_HEADER] = name
+        return name
+
     async def unary(self, method: str, request: Message, seconds: float) -> Any:
         with self._call(self.channel.unary_unary, method, request, seconds=seconds) as call:
-            return await self.result(call)
+            answer = await self.result(call)
+            await self.note_history(call)
+            return answer
 
     async def answers(self, method: str, request: Message, seconds: float) -> AsyncGenerator[Any]:
         """Yields the answers of a call that has one request and an end."""
         with self._call(self.channel.unary_stream, method, request, seconds=seconds) as call:
             while (answer := await self.result(call.read())) is not grpc.aio.EOF:
+                await self.note_history(call)
                 yield answer
 
     async def pages(self, method: str, request: Message, seconds: float) -> list[Any]:
@@ -145,11 +157,13 @@ class Connection:
             self._call(channel.unary_stream, method, request) as call,
             contextlib.closing(Watchdog(silence, call.cancel)) as watchdog,
         ):
+            answer = await self.read(call, watchdog)
+            await self.note_history(call)
             while True:
-                answer = await self.read(call, watchdog)
                 watchdog.suspend()
                 yield answer
                 watchdog.heard()
+                answer = await self.read(call, watchdog)
 
     def pipeline(self) -> contextlib.AbstractContextManager[Any]:
         """A call for appends. It has no pulse, behind which a busy event loop would never get to the outcomes."""
