@@ -124,6 +124,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Two rules for sharing room](two-rules-for-room.md)
 - [A lease that lapses and may not expire yet is marked unheard](unheard-leases.md)
 - [What status counts](what-status-counts.md)
+- [Where the time goes: appends mostly wait for a turn, and a failover for a timeout and a rush](where-the-time-goes.md)
 - [Who serves watches: the writer or its followers](who-serves-watches.md)
 - [A write says what it replaces](writes-say-what-they-replace.md)
 
