@@ -57,7 +57,7 @@ Beside those, each node's log was in a write or a sync for 53 to 66% of the time
 
 ## What follows
 
-- **The nodes mostly wait, so the coordination must change.** Of a calm append's 12.7 ms, the disk has 1.5, and the rest is nearly all seven hand-overs between paced threads. A protocol thread is idle for a quarter of its time, and ready without a CPU for a fifth, beside idle cores.
+- **The nodes mostly wait, so the coordination must change.** Of a calm append's 12.7 ms, the disk has 1.5, and the rest is nearly all six hand-overs between paced threads. A protocol thread is idle for a quarter of its time, and ready without a CPU for a fifth, beside idle cores.
 - **A failover has three parts of like size.** Suspicion takes 45 ms, the change of epoch 21, and answering the held appends 42 more for the median shard. Each alone uses up most of the aim of 50.
 - Spreading or repeating slow work would gain nothing here.
 
