@@ -197,6 +197,7 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 	}
 	defer g.leave(t)
 	p := newPipeline(ctx, g, t)
+	send = quietly(ctx, send)
 	received := make(chan error, 1)
 	go func() { received <- p.receiveAll(receive) }()
 
