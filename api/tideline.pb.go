@@ -7351,7 +7351,9 @@ type BackupPart_End struct {
 	// The values, fences and groups whose last change may never have been committed.
 	UnsureState []string `protobuf:"bytes,37,rep,name=unsure_state,json=unsureState,proto3" json:"unsure_state,omitempty"`
 	// The cluster's own restore had not ended, so the backup is not complete.
-	HalfRestored  bool `protobuf:"varint,38,opt,name=half_restored,json=halfRestored,proto3" json:"half_restored,omitempty"`
+	HalfRestored bool `protobuf:"varint,38,opt,name=half_restored,json=halfRestored,proto3" json:"half_restored,omitempty"`
+	// How far the cluster's offsets have been ahead of the time of day. A restore goes on as far ahead.
+	OffsetLead    uint64 `protobuf:"varint,70,opt,name=offset_lead,json=offsetLead,proto3" json:"offset_lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7433,6 +7435,13 @@ func (x *BackupPart_End) GetHalfRestored() bool {
 		return x.HalfRestored
 	}
 	return false
+}
+
+func (x *BackupPart_End) GetOffsetLead() uint64 {
+	if x != nil {
+		return x.OffsetLead
+	}
+	return 0
 }
 
 type AcknowledgeRequest_Failure struct {
@@ -7939,7 +7948,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +
 	"\rBackupRequest\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\"\xad\x0e\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"\xce\x0e\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -7996,7 +8005,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_prefix\x18\x02 \x01(\bR\bisPrefix\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\x1a\xfb\x01\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x1a\x9c\x02\n" +
 	"\x03End\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\x04R\x06events\x126\n" +
 	"\n" +
@@ -8006,7 +8015,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x12$\n" +
 	"\x0estate_in_doubt\x18\x05 \x01(\bR\fstateInDoubt\x12!\n" +
 	"\funsure_state\x18% \x03(\tR\vunsureState\x12#\n" +
-	"\rhalf_restored\x18& \x01(\bR\fhalfRestoredB\x06\n" +
+	"\rhalf_restored\x18& \x01(\bR\fhalfRestored\x12\x1f\n" +
+	"\voffset_lead\x18F \x01(\x04R\n" +
+	"offsetLeadB\x06\n" +
 	"\x04part\"\xb3\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +

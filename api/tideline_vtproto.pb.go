@@ -4307,6 +4307,13 @@ func (m *BackupPart_End) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OffsetLead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OffsetLead))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.HalfRestored {
 		i--
 		if m.HalfRestored {
@@ -8343,6 +8350,9 @@ func (m *BackupPart_End) SizeVT() (n int) {
 	}
 	if m.HalfRestored {
 		n += 3
+	}
+	if m.OffsetLead != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OffsetLead))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20268,6 +20278,25 @@ func (m *BackupPart_End) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HalfRestored = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffsetLead", wireType)
+			}
+			m.OffsetLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OffsetLead |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -36758,6 +36787,25 @@ func (m *BackupPart_End) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HalfRestored = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffsetLead", wireType)
+			}
+			m.OffsetLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OffsetLead |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

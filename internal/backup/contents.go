@@ -101,6 +101,7 @@ func (c *Contents) add(part *api.BackupPart) error {
 		c.addPage(page)
 	case end != nil && begun && end.Events == c.Events:
 		c.ended, c.Apart, c.Unconfirmed, c.Namespaces = true, end.Apart, end.Unconfirmed, slices.Concat(c.Namespaces, end.Namespaces)
+		c.lead = end.OffsetLead
 		c.InDoubt, c.UnsureState, c.HalfRestored = end.StateInDoubt, end.UnsureState, end.HalfRestored
 		order := operation.BackedUp()
 		slices.SortStableFunc(c.States, func(a, b *api.BackupPart_State) int {

@@ -68,6 +68,7 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 		return err
 	}
 	end := &api.BackupPart_End{Events: t.events, Namespaces: t.namespaces, Apart: !t.together, Unconfirmed: t.unconfirmed, StateInDoubt: t.inDoubt}
+	end.OffsetLead = t.lead
 	end.HalfRestored = t.halfRestored
 	for _, s := range t.shards {
 		end.UnsureState = append(end.UnsureState, s.moment.unsure...)

@@ -120,6 +120,7 @@ func (c *copying) run() error {
 		}
 	}
 	end := &api.BackupPart_End{Events: c.events, Unconfirmed: c.unconfirmed, StateInDoubt: c.known.Doubts().State != 0 || c.endedInDoubt}
+	end.OffsetLead = uint64(c.known.Lead())
 	end.UnsureState, end.HalfRestored = c.unsureState, c.halfRestored
 	return c.send(&api.BackupPart{Part: &api.BackupPart_End_{End: end}})
 }

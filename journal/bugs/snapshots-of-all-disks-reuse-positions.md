@@ -8,7 +8,7 @@
 
 **What made it safe to do.** Nobody watches a cold start, so the leap goes by [most members' clocks](two-wrong-clocks-revoke-tokens.md) and [the stored lead](second-leap-ahead-of-the-clock-lands-lower.md), and none lands beyond 2^53.
 
-**Test.** `TestSnapshotsOfAllDisksGiveNoPositionTwice`, the stories of `cold_start_test.go`, `TestDirectoriesThatArePutBackFromCopiesGiveNoPositionTwice`, which no mark now helps, on real nodes, and the search `leaps/flaw/a-cold-start-goes-on`. The review's script removed the two files from its copies, and fails when there are none. With `rm -f` in place of `rm`, it passes.
+**Test.** `TestSnapshotsOfAllDisksGiveNoPositionTwice`, the stories of `cold_start_test.go`, `TestDirectoriesThatArePutBackFromCopiesGiveNoPositionTwice`, which no mark now helps, on real nodes, and the search `leaps/flaw/a-cold-start-goes-on`. The review's script removed the two files from its copies, and fails when there are none. With `rm -f` in place of `rm`, and `force` on the registration that its control repeats, it passes.
 
 **Cost.** After a cold start, offsets and fencing tokens have 15 digits, and a cursor of 256 shards is about twice as long.
 

@@ -11,6 +11,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/salvage"
+	"github.com/harborline/tideline/internal/server/archive"
 	"github.com/harborline/tideline/lab/sim"
 	"github.com/harborline/tideline/lab/sim/memdisk"
 )
@@ -162,6 +164,23 @@ func TestStartsOnOneSnapshotGiveRisingTokensThoughOffsetsAreAheadOfTheClock(t *t
 		}
 		lost = next
 	}
+}
+
+func TestTheArchiveCarriesTheLead(t *testing.T) {
+	s := begin(t, archiving(0))
+	setClocks(100*day, s.Nodes...)
+	s.coldStart()
+	setClocks(0, s.Nodes...)
+	s.RunUntil(5*time.Minute, func() bool { return s.Map().Lead() > 0 })
+	s.archiveMany(1)
+	s.Run(5 * time.Second)
+	remains, err := salvage.FromArchive(archive.New(s.Bucket, nil, nil), s.Map().Cluster, 1, 0)
+	s.expect(err == nil, "listing the archive: %v", err)
+	var lead uint64
+	for part := range remains.Parts() {
+		lead = part.GetEnd().GetOffsetLead()
+	}
+	s.expect(lead == uint64(s.Map().Lead()), "a restore would have a lead of %d, not %d", lead, s.Map().Lead())
 }
 
 func TestALeapGoesByMostMembersClocks(t *testing.T) {
