@@ -99,6 +99,10 @@ func (s *Session) Keep(config LeaseConfig, notify func(LeaseStatus)) *Lease {
 	}
 	l := &Lease{s: s, config: config, notify: notify}
 	l.renewed, l.due.fire, l.risk.fire = l.onResult, l.onDue, l.atRisk
+	if len(s.leases.items) == 0 {
+		s.longestTTL = 0
+	}
+	s.longestTTL = max(s.longestTTL, config.TTL)
 	s.leases.add(l)
 	l.extend(config.Sent)
 	s.timers.set(&l.due, max(l.nextTurn(config.Sent), s.world.Now()))

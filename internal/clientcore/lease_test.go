@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 )
 
 const ttl = 9 * time.Second
@@ -119,9 +118,6 @@ func TestALeaseIsHeldWithRoundTripsOfOverAThirdOfAShortTTL(t *testing.T) {
 }
 
 func TestALeaseIsHeldWithRoundTripsOfSeveralSeconds(t *testing.T) {
-	if knownbug.Expect(t, "go-drops-a-slow-renewal", "the state is at risk") {
-		return
-	}
 	holdFromAfar(t, 30*time.Second, 4*time.Second)
 }
 

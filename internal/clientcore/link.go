@@ -24,6 +24,7 @@ import (
 //
 // A broken connection closes a link in any state. Its node then rests before it is dialled
 // again (nodes.go). While work needs a node whose link is not up, it takes a detour (detour.go).
+// While leases depend on it, a link that may only be slow is closed later (rival.go).
 type linkState uint8
 
 const (
@@ -56,6 +57,8 @@ type link struct {
 	node  *node
 	state linkState
 	spare bool // dialled to hear routes, not because work needed it
+	// kept is set while it would have been given up, but may only be slow. See rival.go.
+	kept bool
 	// informant is set if its node is to push new routes unasked. Otherwise its session is quiet.
 	informant bool
 	// rank is what its node was last told of the other informants, or nil. See informants.go.
@@ -180,6 +183,9 @@ func (l *link) sendProbe() {
 func (l *link) onAnswer(r *api.Response) {
 	s := l.s
 	s.release(&l.probe)
+	if l.state == dialling {
+		l.prevail()
+	}
 	if l.state == dialling && r.Code != api.Code_INVALID { // That is another cluster's answer.
 		defer s.noteHistory(l.node, r.History) // By then the cluster's id is known, if this answer has it.
 	}
@@ -242,6 +248,7 @@ func (l *link) becomeUp() {
 	if l.state != up {
 		l.enter(up, nil)
 	}
+	l.prevail()
 	n.failures = 0
 	n.endDetour()
 	s.timers.set(&l.check, s.world.Now()+pingAfter)
@@ -291,7 +298,7 @@ func (l *link) onCheck() {
 	silence := now - l.silentSince
 	switch l.state {
 	case dialling:
-		s.fail(l, s.whyUnanswered(l.node))
+		s.replace(l, s.whyUnanswered(l.node))
 	case starting:
 		l.checkStarting(now, silence)
 	case up:
@@ -347,16 +354,16 @@ func (l *link) superfluous(now time.Duration) bool {
 func (l *link) checkSuspect(now, silence time.Duration) {
 	switch {
 	case l.losing(now):
-		l.s.fail(l, errLosing)
+		l.s.replace(l, errLosing)
 	case silence < pingAfter: // Part of a large answer has come.
 		l.becomeUp()
-	case silence >= longestSilence || (silence >= dropAfter && !l.needed()):
-		l.s.fail(l, errSilent)
+	case l.kept || silence >= longestSilence || (silence >= dropAfter && !l.needed()):
+		l.s.replace(l, errSilent)
 	case silence >= retryAllSilent && now >= l.s.retriedAt+retryAllSilent && l.s.healthyLinks() == 0:
 		// A proxy may have lost the other half of every link. One new link is enough to find
 		// that out and to forward for the rest, and is little to ask of a cluster that is only slow.
 		l.s.retriedAt = now
-		l.s.fail(l, errSilent)
+		l.s.replace(l, errSilent)
 	default:
 		l.s.timers.set(&l.check, now+pingAfter)
 	}

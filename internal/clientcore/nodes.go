@@ -23,6 +23,7 @@ type node struct {
 	s        *Session
 	addr     string
 	link     *link  // nil while it has none
+	rival    *link  // a dial beside a link that is kept, or nil; see rival.go
 	failures int    // since a link was last answered
 	wanted   bool   // work has been sent to it
 	rest     timer  // armed while it must not be dialled
@@ -50,6 +51,9 @@ func (s *Session) Broken(id LinkID, err error) {
 	}
 	if l.healthy() {
 		s.hedges.presumeWelcome(s.world.Now())
+	}
+	if l == l.node.rival {
+		l.prevail()
 	}
 	s.fail(l, err)
 	if n := l.node; n.failures > 1 && n.via == nil {
@@ -133,14 +137,19 @@ func (s *Session) dial(n *node) {
 	if s.closed || n.link != nil || n.rest.armed || !s.mayDial(n) {
 		return
 	}
+	n.link = s.newLink(n, !n.isSide() && s.needsInformant())
+}
+
+func (s *Session) newLink(n *node, informant bool) *link {
 	s.lastLink++
-	l := &link{s: s, id: s.lastLink, node: n, informant: !n.isSide() && s.needsInformant()}
+	l := &link{s: s, id: s.lastLink, node: n, informant: informant}
 	l.probe.owner, l.check.fire = l, l.onCheck
-	n.link, s.links[l.id] = l, l
+	s.links[l.id] = l
 	s.world.Dial(l.id, n.addr)
 	l.sendProbe()
 	patience := min(dialTimeout+time.Duration(n.failures)*dialTimeout/2, dialTimeoutMax)
 	s.timers.set(&l.check, s.world.Now()+patience)
+	return l
 }
 
 // whyUnanswered is the error of a dial that has run out of time.
@@ -177,7 +186,14 @@ func (s *Session) deny(l *link, err error) {
 // nothing now, and a connection that sat through the outage may be many seconds
 // into TCP's back-off, so a fresh one is quicker.
 func (s *Session) revive(n *node) {
+	n.dropRival()
 	switch l := n.link; {
+	case l != nil && l.kept && l.mayBeSlow(s.world.Now()):
+		n.failures = 0
+		l.dialRival()
+		return
+	case l != nil && l.kept:
+		s.hangUp(l, errSilent)
 	case l != nil && l.state == suspect && l.resending():
 		s.hangUp(l, errLosing)
 	case n.failures == 0 || l.joined():
@@ -197,7 +213,7 @@ func (s *Session) fail(l *link, err error) {
 	l.passToTwin()
 	s.silenceNodesBehind(l)
 	s.hangUp(l, err)
-	rest := min(redialMin<<min(3*n.failures, 8), redialMax)
+	rest := n.redialAfter()
 	if n.via.healthy() {
 		rest = directAfter
 	}
@@ -206,11 +222,16 @@ func (s *Session) fail(l *link, err error) {
 	s.resumeAll()
 }
 
-// hangUp closes l, and takes back the attempts that it carried.
+func (n *node) redialAfter() time.Duration { return min(redialMin<<min(3*n.failures, 8), redialMax) }
+
+// hangUp closes l, and takes back the attempts that it carried. A rival takes its place.
 func (s *Session) hangUp(l *link, why error) {
 	hadWork := l.state != dialling
 	l.enter(closed, why)
-	l.node.link = nil
+	if n := l.node; l == n.link {
+		n.link = n.rival
+	}
+	l.node.rival = nil
 	delete(s.links, l.id)
 	s.release(&l.probe)
 	s.timers.stop(&l.check)

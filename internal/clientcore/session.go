@@ -116,18 +116,19 @@ type Session struct {
 	replicaSets   replicaSets
 	watchesMove   timer
 
-	seeds      []*node
-	onlySeeds  bool
-	side       side
-	twins      twins
-	members    []*node
-	nodes      []*node // every node ever named, in a fixed order
-	rotation   int     // where the search for another node to dial goes on
-	widened    time.Duration
-	retriedAt  time.Duration // when a link was last replaced because all were silent
-	timedOutAt time.Duration // when work last ran out of time
-	trouble    error         // why the last link failed
-	denial     error         // why the cluster last turned the session away
+	seeds        []*node
+	onlySeeds    bool
+	side         side
+	twins        twins
+	members      []*node
+	nodes        []*node // every node ever named, in a fixed order
+	rotation     int     // where the search for another node to dial goes on
+	widened      time.Duration
+	retriedAt    time.Duration // when a link was last replaced because all were silent
+	timedOutAt   time.Duration // when work last ran out of time
+	lastAnswered answered
+	trouble      error // why the last link failed
+	denial       error // why the cluster last turned the session away
 
 	// links is only looked up, never walked: its order is not repeatable.
 	links    map[LinkID]*link
@@ -146,7 +147,8 @@ type Session struct {
 	sweep        timer // armed while there are subscriptions
 	stalls       stalls
 
-	leasePhase uint64 // when in an interval the first batch of leases renews; see lease.go
+	longestTTL time.Duration // of the leases since there were last none
+	leasePhase uint64        // when in an interval the first batch of leases renews; see lease.go
 }
 
 // New returns a session, which starts to dial the seeds.
@@ -222,6 +224,9 @@ func (s *Session) receiveAnswer(a *attempt, r *api.Response) {
 		l.proven = max(l.proven, a.sent)
 	}
 	now := s.world.Now()
+	if a.awaited {
+		s.lastAnswered = answered{sent: a.sent, took: now - a.sent}
+	}
 	if r.Code != api.Code_UNREACHABLE { // That is a forwarder's word.
 		n.heard(now, a.awaited)
 	}
@@ -253,6 +258,7 @@ func (s *Session) Close() {
 	s.closed = true
 	s.endWork(ErrClosed)
 	for _, n := range append(slices.Clone(s.nodes), &s.side.node) {
+		n.dropRival()
 		if n.link != nil {
 			s.hangUp(n.link, ErrClosed)
 		}

@@ -1,14 +1,41 @@
-# Go loses a lock when every answer takes over 2.5 s
+# Go lost a lock when every answer took over 2.5 s
 
-**Open.** Rank 213: If every round trip takes over about 2.5 s, whatever the TTL, the Go client and the commands take a lease to be at risk, and give up a lock. So they do if it takes over half the TTL, or 0.4 of it for the commands. No two hold the lock.
+It took two fixes. [An independent review](../reviews/of-what-no-system-can-do.md) did not agree that what the first left was a mere delay: the holder lives, a node answers every renewal well within the TTL, and the lease is lost, against promise 36.
 
-**What is left.** An independent test of the fix below lost a lock of 10 s with round trips of 2.7 s, and one of 30 s with 4 s. With 2 s both were held. So the fix gains nothing at the default TTL, and had been tried only at 3 s. a2e46cfa loses them too. By the code, a link that has been silent for 2.5 or 3 s is closed, so its late answers never come, and a new dial gets 3 s at most. The commands stop COMMAND at 0.74 of the TTL, which leaves a renewal 0.41.
+## Round trips of several seconds
 
-**What could be done.** Let a dial's patience go on growing, and keep a link that has an overdue renewal. That was not tried, since those timers also decide how soon a dead node is left.
+**How it showed.** An independent test lost a lock of 10 s with round trips of 2.7 s, and one of 30 s with 4 s. With 2 s both were held. a2e46cfa loses them too.
 
-**Its rank.** [An independent review](../reviews/of-what-no-system-can-do.md) did not agree that this is a mere delay. The holder lives, a node answers every renewal well within the TTL, and the lease is lost, against promise 36. The fix that it saw is to part the two jobs of those timers. After 2.5 s of silence, dial another node as today, but keep the old link until its last renewal is half a TTL old, and let one dial go on for that long too. A dead node is then left as soon as now, and `overdue.go` already counts the late answer.
+**Cause.** A link that had been silent for 2.5 or 3 s was closed, so its late answers never came, and a new dial got 3 s at most. Those timers also decide how soon a new connection is tried, so they couldn't just grow.
 
-**What was mended.** With a short TTL, round trips of over a third of it no longer lose the lease. A lease remembers the ids of up to four renewals that were taken back, and an acknowledgement of one still counts, from when it was sent (`clientcore/overdue.go`). Nothing is sent more often, or waited for.
+**Fix.** The new connection is dialled at the same moment as before, but beside the old link or dial, and whichever speaks first stays (`clientcore/rival.go`). That happens only while the session has leases, for at most their longest TTL or a minute, and while no quick answer has come by another link. So a node that alone is dead or frozen is left as before.
+
+| option, by reasoning | why not |
+| --- | --- |
+| Keep only the link that has an overdue renewal, as the review sketched. | An unanswered ping closes it between two renewals, and the next writer's link too. A new one costs two round trips, or three with TLS. |
+| Close it for all but late renewals, and take it up again if it speaks. | Its node still has the subscriptions and credit that the client has taken back. |
+| Keep every link, and let the side link find out whether new connections do better. | After an outage, that one dial may spend 3 s on a node that is still dead. |
+
+**On real nodes**, `tideline lock` ran behind a proxy that began to delay both ways, and each new connection, for 65 s. Each cell is one run with all addresses, and one behind a single address:
+
+| TTL, round trip | before | after |
+| --- | --- | --- |
+| 10 s, 2.7 s | held, held | held, held |
+| 10 s, 3.7 s | lost, lost | held, held |
+| 30 s, 4 s | lost, lost | held, held |
+| 30 s, 11 s | lost, lost | held, held |
+
+A proxy acknowledges packets at once. A link whose TCP is resending is kept by the same rule, which was not tried on a real network.
+
+**What is left.** A holder counts from the sending, so answers must come within about half the TTL, or 0.4 of it for the commands, which stop COMMAND early. [The guarantees](../../docs/guarantees.md) say so. A client without a lease still gives a dial 3 s at most, so it can't begin on such a network.
+
+**Cost.** While nothing answers, a holder has up to two connections to a node, and three more dials waiting.
+
+**Tests.** `TestALeaseIsHeldWithRoundTripsOfSeveralSeconds`, and those in `rival_test.go`. `TestALeasePutsOffNoEscapeFromSilentLinks` compares a holder with a client that has no lease.
+
+## Round trips of over a third of a short TTL
+
+**The first fix.** With a short TTL, round trips of over a third of it no longer lose the lease. A lease remembers the ids of up to four renewals that were taken back, and an acknowledgement of one still counts, from when it was sent (`clientcore/overdue.go`). Nothing is sent more often, or waited for.
 
 **Found by** a check of [the packages](packages-drop-a-slow-renewal.md) behind a delaying proxy.
 
@@ -22,4 +49,4 @@
 
 **Cost.** A little memory while renewals go unanswered. With 60,000 leases of 10 s in one client and all nodes paused for 12 s, every lease was held again at the same two-second sample as without the fix. The process had 255 MB, against 226. After a pause of 5 s none was at risk.
 
-**Test.** `TestALeaseIsHeldWithRoundTripsOfSeveralSeconds` is expected to fail. `TestARenewalCountsIfItIsAnsweredWithinHalfTheTTL` and those after it show what was mended.
+**Tests.** `TestARenewalCountsIfItIsAnsweredWithinHalfTheTTL`, and those after it.
