@@ -12,6 +12,14 @@ var clientHeuristics = []Heuristic{
 		sessionTest("TestStuckWorkLooksBeyondTheNodesThatItHearsFrom"), []Edit{
 			{"clientcore/link.go", "s.widen()", ""},
 		}},
+	{"blame-a-link", "every holder keeps two connections waiting at a frozen node",
+		sessionTest("TestALinkThatAloneIsSilentGetsNoRival"), []Edit{
+			{"clientcore/rival.go", "quick := blameAfterRoundTrips", "quick := false && blameAfterRoundTrips"},
+		}},
+	{"few-kept-dials", "a holder that is cut off from a large cluster keeps dialling every node at once",
+		sessionTest("TestAnOutageKeepsFewConnectionsWaiting"), []Edit{
+			{"clientcore/rival.go", "s.keptDials() < maxKeptDials", "true"},
+		}},
 	{"dial-followers", "every client connects to a returning node at the moment of the handover",
 		sessionTest("TestANodeThatIsBackAsAFollowerIsDialledBeforeItWrites"), []Edit{
 			{"clientcore/routes.go", "if n.wanted && !slices.Contains(known, n) {", "if false && !slices.Contains(known, n) {"},
