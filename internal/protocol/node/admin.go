@@ -126,3 +126,9 @@ func (s *Session) refusesRemoval(r *api.Request, member shardmap.Member) bool {
 	}
 	return err != nil
 }
+
+// propose proposes a command in the name of the session's token, so that it does nothing if that is revoked.
+func (s *Session) propose(c shardmap.Command) {
+	c.By = s.token
+	s.node.store.Propose(c)
+}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/operation"
 )
@@ -148,4 +149,18 @@ func (s *shard) roomFor(bytes int, events bool) verdict {
 func (s *shard) pushBack(code api.Code, message string) verdict {
 	s.node.host.Count(coverage.PushedBack)
 	return turnAway(code, message)
+}
+
+// checkToken turns a write away unless its token may have one numbered.
+// Afterwards it is too late: a follower must take a record to take any later one, whatever it knows.
+func (s *shard) checkToken(w *write) verdict {
+	switch {
+	case w.session.revoked():
+		return turnAway(api.Code_DENIED, auth.TokenRevoked)
+	case w.session.tokenIsStale(): // The write may have been parked since it arrived.
+		return turnAway(api.Code_RETRY, auth.TokensStale)
+	case w.Register != nil || w.Update != nil || w.Deregister != nil:
+		return s.checkMembership(w)
+	}
+	return admitted
 }

@@ -35,7 +35,7 @@ func (s *Session) SetBudget(b Budget) { s.budget = b }
 // hasRoomForAnswer reports whether a large answer may be made now. If not, it would only
 // wait in memory behind those that have yet to be read.
 func (s *Session) hasRoomForAnswer() bool {
-	return !s.Congested() && !s.inDoubt() && (s.budget.HasRoomForAnswer == nil || s.budget.HasRoomForAnswer())
+	return !s.Congested() && !s.tokenIsStale() && (s.budget.HasRoomForAnswer == nil || s.budget.HasRoomForAnswer())
 }
 
 func (s *Session) takeScan() bool { return s.hasRoomForAnswer() && s.budget.Scans.Take(api.ScanBytes) }

@@ -39,3 +39,19 @@ func (s *Session) producer(chosen uint64) uint64 {
 	}
 	return s.lastProducer.scoped
 }
+
+// tokenIsStale reports whether the session's token may have been revoked without this node's knowledge.
+func (s *Session) tokenIsStale() bool {
+	return s.hasToken() && s.node.host.Now() >= s.node.auth.TokensGoodUntil()
+}
+
+// revoked reports whether this node knows that the session's token is revoked.
+func (s *Session) revoked() bool { return s.node.auth.IsRevoked(s.token) }
+
+func (s *Session) hasToken() bool { return s.token != access.NoToken }
+
+// runsCluster reports whether the session's token is an admin's over all names.
+func (s *Session) runsCluster() bool { return s.node.auth.RunsCluster(s.token) }
+
+// mayRead reports whether the session has the right to read a name.
+func (s *Session) mayRead(name string) bool { return s.node.auth.MayRead(s.token, name) }

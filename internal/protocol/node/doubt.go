@@ -42,7 +42,7 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 	lag, handshakes, lags := n.doubts.renewalLag()
 	e := &n.doubts.evidence
 	e.ProvenAt, e.Lags, e.Absence = min(now-lag, count.MostHeardSince), lags, count.Absence
-	e.HandshakeLag, e.Revoked = handshakes, n.revokedTenants()
+	e.HandshakeLag, e.Revoked = handshakes, n.auth.RevokedTenants()
 	e.Crowds.Weigh(written, now)
 	e.Crowds.Announce(n.host)
 	if e.Crowds.AnyMissed() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -141,7 +142,7 @@ func (f *forwardedSession) Handle(r *api.Request) {
 		return
 	}
 	if f.session.revoked() && !r.IsFlowControl() {
-		f.Conn.Send(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: tokenRevoked})
+		f.Conn.Send(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: auth.TokenRevoked})
 		return
 	}
 	if f.asked != nil {
@@ -156,7 +157,7 @@ func (f *forwardedSession) Close() { f.session.Close() }
 // Send implements Conn. The request may have taken effect before the revocation, so DENIED would be untrue.
 func (f *forwardedSession) Send(r *api.Response) {
 	if f.session.revoked() {
-		r = &api.Response{Id: r.Id, Code: api.Code_UNREACHABLE, Message: tokenRevoked}
+		r = &api.Response{Id: r.Id, Code: api.Code_UNREACHABLE, Message: auth.TokenRevoked}
 	}
 	if f.answered != nil {
 		f.answered(r)

@@ -11,7 +11,7 @@ import (
 
 // noteLead has the map note if offsets are ahead of the clock. A lead never falls, so the clocks must have been steady for a while.
 func (n *Node) noteLead(now time.Duration) {
-	if n.store.Leader() != n.host.ID() || n.timeOfDay.steadyFor(now) < timing.ClockJump {
+	if n.store.Leader() != n.host.ID() || n.clock.SteadyFor(now) < timing.ClockJump {
 		return
 	}
 	if unixSeconds := n.host.UnixSeconds(); n.host.Map.ExceedsLead(unixSeconds) {
@@ -24,7 +24,7 @@ func (n *Node) leapProblem() string {
 	if n.host.Map.MayLeapAt(n.host.UnixSeconds()) {
 		return ""
 	}
-	return "the members' clocks show " + n.agreedTime().UTC().Format(time.DateOnly) + ", which would put offsets and fencing tokens beyond 2^53." +
+	return "the members' clocks show " + n.clock.Now().UTC().Format(time.DateOnly) + ", which would put offsets and fencing tokens beyond 2^53." +
 		" A shard whose replicas have all restarted stays down until the clocks are set right"
 }
 

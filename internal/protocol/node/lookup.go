@@ -2,9 +2,11 @@ package node
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -99,4 +101,16 @@ func (s *shard) sendChanges(session *Session, r *api.Request, answer *api.Respon
 		s.handle(session, &api.Request{Id: r.Id, Shard: r.Shard, Epoch: r.Epoch, Lookup: whole})
 	}
 	s.History.ReadWhile(q, wanted, took)
+}
+
+// sendIfAllowed sends the answer to a look-up, unless it tells of streams that the session may not read.
+func (s *Session) sendIfAllowed(r *api.Request, op *operation.Operation, answer *api.Response) {
+	switch {
+	case op.Shows == nil || !slices.ContainsFunc(op.Shows(answer), func(prefix string) bool { return !s.mayRead(prefix) }):
+		s.Send(answer)
+	case s.node.auth.IsTooNew(s.token):
+		s.fail(r, api.Code_RETRY, access.ErrTooNew.Error())
+	default:
+		s.fail(r, api.Code_DENIED, "the token may not read the streams of a group that it asks about")
+	}
 }

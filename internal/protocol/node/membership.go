@@ -52,7 +52,7 @@ func (s *Session) checkGeneration(group string, generation uint64) verdict {
 		return turnAway(api.Code_RETRY, "the node has yet to hear of the member's generation of its group")
 	case definition.GetGeneration() != generation || s.mayRead(definition.Streams):
 		return admitted
-	case s.token > s.node.host.Map.Tokens.Issued: // Its forwarder has a newer map.
+	case s.node.auth.IsTooNew(s.token):
 		return turnAway(api.Code_RETRY, access.ErrTooNew.Error())
 	}
 	return turnAway(api.Code_DENIED, api.NotAReaderOfTheGroup)

@@ -22,6 +22,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/dispatch"
@@ -36,6 +37,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/internal/protocol/wallclock"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
@@ -76,12 +78,8 @@ type Node struct {
 	pushes  pushes
 	// startingBundles has those with parts that have yet to go to their shards.
 	startingBundles []*bundle
-	// onTokens has been told the tokens of the map tokensOf.
-	onTokens    func(cluster uint64, tokens access.Tokens)
-	tokensOf    *shardmap.Map
-	revocations revocations
-	authority   authority
-	timeOfDay   timeOfDay
+	auth            *auth.Authority
+	clock           *wallclock.Clock
 	// worldsProblems is World.Problems.
 	worldsProblems func() []*api.Problem
 	// budgetOf is World.Budget.
@@ -126,17 +124,17 @@ type Node struct {
 // New boots a node.
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
-	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, worldsProblems: w.Problems, timeOfDay: timeOfDay{read: w.TimeOfDay}, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n := &Node{config: c, given: given, send: w.Send, budgetOf: w.Budget, worldsProblems: w.Problems, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.snapshotBytes, n.reach = map[access.Tenant]int{}, Reach{Unfit: true}
-	n.revocations.mapVersions = map[string]uint64{}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Parallel: w.Parallel, Count: func(b coverage.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
 		}
 	}}
+	n.clock = wallclock.New(n.host, w.TimeOfDay)
 	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag}
-	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: n.agreedTime}
-	n.host.TimeOfDay = n.agreedTime
+	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: n.clock.Now}
+	n.host.TimeOfDay = n.clock.Now
 	n.rationing.writeLag = w.WriteLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
@@ -152,6 +150,7 @@ func New(given Config, w World) *Node {
 		AwayAfter: c.Tuning.AwayAfter, CompactAfter: c.Tuning.RaftEntries,
 		HighestArchived: highestIn(w.Archive), WholeShards: n.verifiedShards, TimeOfDay: w.TimeOfDay,
 	}, n.host, n.detector, n.onMap)
+	n.auth = auth.New(n.host, n.store, n.clock, w.Tokens)
 	n.store.Start()
 	return n
 }
@@ -197,11 +196,11 @@ func (n *Node) Receive(e *peer.Envelope) {
 		return
 	}
 	n.log.Prefetch(e)
-	n.noteRevocations(e)
+	n.auth.Receive(e)
 	if n.host.Map.Has(e.From.Node) {
 		n.detector.Receive(e)
 		if e.Heartbeat != nil {
-			n.timeOfDay.hear(e.From.Node, e.Heartbeat, n.host.Now())
+			n.clock.Hear(e.From.Node, e.Heartbeat, n.host.Now())
 		}
 		n.doubts.roll.Receive(e)
 		for i := range e.Batches {
@@ -291,9 +290,9 @@ func (n *Node) Flush() (next time.Duration) {
 
 func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
 	n.announceHolds(e)
-	n.announceRevocations(addr, e)
+	n.auth.Announce(addr, e)
 	if e.Heartbeat != nil {
-		n.timeOfDay.tell(e.Heartbeat, n.lastTick)
+		n.clock.Tell(e.Heartbeat, n.lastTick)
 	}
 	if addr == n.config.Addr {
 		n.loopback = append(n.loopback, e)
@@ -330,7 +329,7 @@ func (n *Node) tick(now time.Duration) {
 	if sweep {
 		n.clearMendedDamage() // First, since the leader's tick leaves Raft with work that is not synced.
 	}
-	n.tickClocks(now)
+	n.clock.Tick(now)
 	n.detector.Tick()
 	n.tickRationing(now, now-n.lastTick)
 	n.store.Tick()
@@ -342,8 +341,7 @@ func (n *Node) tick(now time.Duration) {
 	n.channels.Bypass(n.controlLaneWorks)
 	n.channels.Divert(n.shouldLeave)
 	n.reach = n.findReach()
-	n.shareTokens()
-	n.renewAuthority(now)
+	n.auth.Tick(now)
 	n.quotas.Refill(now)
 	n.tickMargins()
 	n.markProgress(now - n.lastTick)
@@ -353,7 +351,7 @@ func (n *Node) tick(now time.Duration) {
 		n.groups.Sweep(now)
 		n.renewFullDiskAllowance()
 		n.sweepQuotas(now)
-		n.expireTokens(now)
+		n.auth.ExpireTokens(now)
 		n.noteLead(now)
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.
 		n.doubts.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now))

@@ -69,3 +69,6 @@ func (s *Session) refusesAbove(r *api.Request, above, limit uint64) bool {
 	}
 	return above > limit
 }
+
+// needsCertificate refuses an order that would take effect without the epoch store.
+const needsCertificate = "this order takes effect without a quorum, so no node can tell that a token is still good: give a node's certificate with --certs"

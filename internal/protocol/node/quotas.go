@@ -33,7 +33,7 @@ func (s *shard) CountExactly(entry string, r record.Range) history.Count {
 }
 
 // TimeOfDay implements quota.Shard.
-func (s *shard) TimeOfDay() time.Time { return s.node.agreedTime() }
+func (s *shard) TimeOfDay() time.Time { return s.node.clock.Now() }
 
 func (n *Node) followNamespaces() {
 	for _, s := range n.shards[len(n.quotas.shards):] {

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -34,7 +35,7 @@ func filterOf(f *api.Filter) record.Filter {
 // whenFresh runs read once the shard's state here is at most so stale.
 func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint64, read func()) {
 	if session.revoked() { // The request was queued before the node heard of that, and closed the session.
-		session.fail(r, api.Code_DENIED, tokenRevoked)
+		session.fail(r, api.Code_DENIED, auth.TokenRevoked)
 		return
 	}
 	if staleness := api.Micros(s.Staleness()); staleness <= maxStalenessUs && staleness != api.UnknownStaleness {

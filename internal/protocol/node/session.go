@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/prefetch"
+	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/watch"
@@ -100,8 +101,8 @@ func (s *Session) Send(r *api.Response) {
 	}
 }
 
-// Backlogged implements watch.Conn. It also keeps older records from a token that is in doubt.
-func (s *Session) Backlogged() bool { return s.conn.Backlogged() || s.inDoubt() }
+// Backlogged implements watch.Conn. It also keeps older records from a token that is stale.
+func (s *Session) Backlogged() bool { return s.conn.Backlogged() || s.tokenIsStale() }
 
 // Congested implements watch.Conn.
 func (s *Session) Congested() bool { return s.conn.Congested() }
@@ -135,7 +136,7 @@ func (s *Session) serve(r *api.Request) {
 	case r.Ping && r.Hedge && s.node.isTooBusyForHedges():
 		s.fail(r, api.Code_BUSY, "")
 	case r.Ping:
-		revoked := s.node.knowsRevoked(access.TokenID(r.GetTokenSerial()))
+		revoked := s.node.auth.IsRevoked(access.TokenID(r.GetTokenSerial()))
 		next, staleness := s.node.reached(r)
 		s.rankBehind(r.Informants)
 		if s.Send(&api.Response{Id: r.Id, Next: next, StalenessUs: staleness, CutOff: !s.node.reach.Whole(), TokenRevoked: revoked}); s.quiet {
@@ -144,8 +145,8 @@ func (s *Session) serve(r *api.Request) {
 			}
 			s.UpdateRoutes()
 		}
-	case !r.IsFlowControl() && s.inDoubt():
-		s.fail(r, api.Code_RETRY, tokenInDoubt)
+	case !r.IsFlowControl() && s.tokenIsStale():
+		s.fail(r, api.Code_RETRY, auth.TokensStale)
 	case r.Admin != nil:
 		s.admin(r)
 	case r.Cancel:

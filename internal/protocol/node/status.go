@@ -20,9 +20,9 @@ func (n *Node) problems() []*api.Problem {
 		problems = api.ProblemSplit.Each(n.store.OtherHistory())
 	}
 	problems = append(problems, api.ProblemSplit.Each(n.store.Rival())...)
-	problems = append(problems, api.ProblemNotReady.Each(n.votersProblem())...)
+	problems = append(problems, api.ProblemNotReady.Each(n.auth.Problem())...)
 	if n.log != nil {
-		problems = slices.Concat(problems, n.log.Problems(), api.ProblemLaneDead.Each(n.detector.Problems()...), api.ProblemClockSkew.Each(n.timeOfDay.problem(), n.leapProblem()))
+		problems = slices.Concat(problems, n.log.Problems(), api.ProblemLaneDead.Each(n.detector.Problems()...), api.ProblemClockSkew.Each(n.clock.Problem(), n.leapProblem()))
 	}
 	return problems
 }
@@ -43,8 +43,7 @@ func (n *Node) Status() *api.NodeStatus {
 	status.Report(n.problems()...)
 	status.NewestClusterVersion = uint32(n.config.Tuning.NewestVersion)
 	maps.Copy(status.Counters, n.counters)
-	status.UnixSeconds = n.timeOfDay.read().Unix()
-	status.ClockSkewMs = n.timeOfDay.own - n.timeOfDay.median
+	n.clock.Describe(status)
 	m := n.host.Map
 	if m == nil {
 		if status.MovedFrom = n.store.MovedFrom(); status.MovedFrom != "" {
@@ -130,7 +129,7 @@ func (n *Node) Status() *api.NodeStatus {
 		}
 	}
 	status.Namespaces, status.HotStreams, status.Groups = n.namespaces(""), n.quotas.Hot.Busiest(n.host.Now()), n.groups.Summaries()
-	n.describeExpiries(status)
+	n.auth.DescribeExpiries(status)
 	status.History, status.Losses, status.SavedMapVersion = m.History(), n.losses(), n.store.SavedMap()
 	return status
 }

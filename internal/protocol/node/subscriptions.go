@@ -248,7 +248,7 @@ func (n *Node) markProgress(elapsed time.Duration) {
 func (s *Session) mark(count int) {
 	line := &s.subscriptions.line
 	for range min(count, line.Len()) {
-		if s.Congested() || s.inDoubt() {
+		if s.Congested() || s.tokenIsStale() {
 			return
 		}
 		sub := line.Front().Value.(*subscription)
@@ -271,3 +271,9 @@ func (s *shard) diverges(history, cursor *uint64) (next record.Offset, diverges 
 	next, diverges = s.node.host.Map.Diverges(s.ID, *history, record.Offset(*cursor))
 	return min(next, s.Applied()), diverges
 }
+
+// A tokensWatch is the connection of a token's subscription.
+type tokensWatch struct{ *Session }
+
+// Suspended implements watch.Suspender.
+func (w tokensWatch) Suspended() bool { return w.tokenIsStale() }

@@ -29,7 +29,7 @@ func (n *Node) isThawing(now time.Duration) bool {
 // mayStrandHolders reports whether other writers should hold the leases that fell silent with this node.
 // One that has just started takes no token yet either, but no holder has been renewing through it.
 func (n *Node) mayStrandHolders(now time.Duration) bool {
-	return n.thawLeft > 0 || n.isThawing(now) && n.authority.asOf != 0
+	return n.thawLeft > 0 || n.isThawing(now) && n.auth.HasHadLease()
 }
 
 // mayHaveOutlastedItsKey takes a write, or nil.

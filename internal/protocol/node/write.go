@@ -259,3 +259,21 @@ func (s *shard) answer(id uint64, o dedup.Outcome) *api.Response {
 	}
 	return answer
 }
+
+// eventFields appends the fields that each of a write's events gets.
+func (s *shard) eventFields(fields record.Fields, w *write) record.Fields {
+	unixMs := s.node.clock.UnixMsAt(w.Arrived)
+	if w.TimeMs != nil {
+		unixMs = min(unixMs, *w.TimeMs)
+	}
+	if unixMs > 0 {
+		fields = fields.WithTime(s.NextTime(unixMs))
+	}
+	if w.IfNext != nil {
+		fields = fields.With(record.TagConditional, nil)
+	}
+	if len(w.Headers) > 0 {
+		fields = fields.With(record.TagHeaders, w.Headers)
+	}
+	return fields
+}

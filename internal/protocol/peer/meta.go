@@ -23,7 +23,7 @@ type MetaMessages struct {
 	Tokens *LiveTokens `cbor:"7,keyasint,omitempty"`
 	// Thawing says that the sender has been paused, and takes no token yet.
 	Thawing bool `cbor:"8,keyasint,omitempty"`
-	// A TokenQuestion is answered at once, with Tokens if the asker lacks a revocation. See node/authority.go.
+	// A TokenQuestion is answered at once, with Tokens if the asker lacks a revocation. See auth/authority.go.
 	TokenQuestion *TokenQuestion `cbor:"12,keyasint,omitempty"`
 	TokenAnswer   *TokenAnswer   `cbor:"13,keyasint,omitempty"`
 	// Word comes with the Raft messages of a node that takes part only by it.

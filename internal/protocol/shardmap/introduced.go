@@ -9,7 +9,7 @@ import "slices"
 // Likewise, a removed or replaced node may be running among members that are cut off, which go on counting it.
 // Its removal is announced once half of each list that had it are known to have a map without it.
 //
-// Either is also done once most voters have had that map for so long that no older list gives a lease (node/introductions.go).
+// Either is also done once most voters have had that map for so long that no older list gives a lease (auth/introductions.go).
 
 // MemberLists returns each list of members that most of its members may still go by, less those that have left.
 func (m *Map) MemberLists() (lists [][]Member) {

@@ -2,7 +2,7 @@ package timing
 
 import "time"
 
-// How far a node believes the members' wall clocks. See node/timeofday.go.
+// How far a node believes the members' wall clocks. See wallclock/wallclock.go.
 const (
 	// ClockLead is how far a node's own clock may be from the median of them all, and still be used.
 	ClockLead = 30 * time.Second

@@ -404,7 +404,7 @@ const (
 	LossMemory = 5 * time.Second
 )
 
-// A node's lease on the right to accept tokens. See node/authority.go. All nodes must agree on these.
+// A node's lease on the right to accept tokens. See auth/authority.go. All nodes must agree on these.
 const (
 	// TokenQuestionGap is how often a node asks which tokens are revoked.
 	TokenQuestionGap = 2 * Sweep

@@ -1,4 +1,4 @@
-// Package authority models the rule that a node's right to accept tokens lapses: node/authority.go and
+// Package authority models the rule that a node's right to accept tokens lapses: auth/authority.go and
 // shardmap/introduced.go. One token is revoked, and once any node calls that enforced, none may accept the token.
 //
 // Cuts and pauses need no steps of their own. Any node may hear from any set of others, and may

@@ -450,49 +450,49 @@ var All = append([]Mutant{
 		{"protocol/dedup/keys.go", "return KeyRefused", "return KeyRepeated"},
 	}},
 	{"22a", "a node's right to accept tokens never lapses", []Edit{
-		{"protocol/node/authority.go", "return a.asOf + timing.TokenTrust", "return timing.Forever"},
+		{"protocol/auth/authority.go", "return a.asOf + timing.TokenTrust", "return timing.Forever"},
 	}},
 	{"22b", "a revocation doesn't wait for the nodes that miss it", []Edit{
-		{"protocol/node/authority.go", "known, now+timing.RevocationWait", "known, now"},
+		{"protocol/auth/authority.go", "known, now+timing.RevocationWait", "known, now"},
 	}},
 	{"22c", "a revocation is established once the voters know of it", []Edit{
-		{"protocol/node/authority.go", "min(reachedByHalf(m, spent), ", "min("},
+		{"protocol/auth/authority.go", "min(reachedByHalf(m, spent), ", "min("},
 	}},
 	{"22d", "two nodes renew each other's right to accept tokens", []Edit{
-		{"protocol/node/authority.go", "answer.Question.Stamp-host.Padded(*answer.Age)", "answer.Question.Stamp-host.Padded(0)"},
+		{"protocol/auth/authority.go", "answer.Question.Stamp-host.Padded(*answer.Age)", "answer.Question.Stamp-host.Padded(0)"},
 	}},
 	{"22e", "a node on an old disk says which tokens are revoked", []Edit{
-		{"protocol/node/authority.go", "q != nil && n.store.CaughtUp()", "q != nil"},
+		{"protocol/auth/authority.go", "q != nil && a.store.CaughtUp()", "q != nil"},
 	}},
 	{"22f", "a node that accepts no token still feeds their watches", []Edit{
-		{"protocol/node/revocations.go", "Suspended() bool { return w.inDoubt() }", "Suspended() bool { return false }"},
+		{"protocol/node/subscriptions.go", "Suspended() bool { return w.tokenIsStale() }", "Suspended() bool { return false }"},
 	}},
 	{"22g", "a revocation counts members that the others have not heard of", []Edit{
 		{"protocol/shardmap/introduced.go", "for size := shortest;", "for size := max(shortest, len(m.Members));"},
 	}},
 	{"22h", "a node counts who knows of a revocation by a map from before it", []Edit{
-		{"protocol/node/authority.go", "min(answerOf(id).Spent, m.Tokens.Spent())", "answerOf(id).Spent"},
+		{"protocol/auth/authority.go", "min(answerOf(id).Spent, m.Tokens.Spent())", "answerOf(id).Spent"},
 	}},
 	{"22i", "the first token introduces no member", []Edit{
-		{"protocol/node/tokens.go", "command.Introduce = m.Unintroduced()", ""},
+		{"protocol/auth/tokens.go", "command.Introduce = m.Unintroduced()", ""},
 	}},
 	{"22j", "a revocation forgets a removed node that others still count", []Edit{
-		{"protocol/node/authority.go", "(len(list) + removed + 1) / 2", "(len(list) + 0*removed + 1) / 2"},
+		{"protocol/auth/authority.go", "(len(list) + removed + 1) / 2", "(len(list) + 0*removed + 1) / 2"},
 	}},
 	{"22k", "a revocation doesn't wait for a removed node", []Edit{
-		{"protocol/node/authority.go", "len(m.Gone) == 0", "true"},
+		{"protocol/auth/authority.go", "len(m.Gone) == 0", "true"},
 	}},
 	{"22l", "a revocation forgets a replaced node that others still count", []Edit{
 		{"protocol/shardmap/members.go", "Unannounced = m.Tokens", "Unannounced = c.Op == Remove && m.Tokens"},
 	}},
 	{"22n", "most members renew each other's right to accept tokens for ever", []Edit{
-		{"protocol/node/authority.go", "a.backedAt+timing.VoterTrust", "timing.Forever"},
+		{"protocol/auth/authority.go", "a.backedAt+timing.VoterTrust", "timing.Forever"},
 	}},
 	{"22o", "a removal of most members doesn't wait for their right to accept tokens", []Edit{
-		{"protocol/node/introductions.go", "now + timing.VoterWait", "now + 0*timing.VoterWait"},
+		{"protocol/auth/introductions.go", "now + timing.VoterWait", "now + 0*timing.VoterWait"},
 	}},
 	{"22m", "a token's expiry ends those that it made", []Edit{
-		{"protocol/node/expiry.go", "access.KeepDescendants", "access.RevokeDescendants"},
+		{"protocol/auth/expiry.go", "access.KeepDescendants", "access.RevokeDescendants"},
 	}},
 	{"25a", "an unsure trim or deletion is obeyed", []Edit{
 		{"protocol/shardmap/history.go", "s.Unsure.Has(e.Offset) && e.Record.RemovesEvents()", "false"},

@@ -1,4 +1,4 @@
-package node
+package auth
 
 import (
 	"cmp"
@@ -36,9 +36,8 @@ import (
 //
 // How many revocations a node knows of is counted as access.Tokens.Spent, which only grows.
 
-const tokenInDoubt = "this node is out of touch with most of the cluster, or has long been with most voters, or was paused, so it can't tell that the token is still good"
-
-type authority struct {
+// A lease is the node's right to accept tokens, with what it knows of the others'.
+type lease struct {
 	// asOf is a time before which this node knows of every established revocation, or 0.
 	asOf time.Duration
 	// backedAt is when it asked the last question that most voters have answered, or 0.
@@ -57,20 +56,20 @@ type authority struct {
 
 // checksTokens reports whether the node keeps a lease. A driver that checks tokens
 // needs one from the start, or the first token would be turned away for a moment.
-func (n *Node) checksTokens() bool {
-	return n.host.Map != nil && (n.onTokens != nil || n.host.Map.Tokens.Issued > 0)
+func (a *Authority) checksTokens() bool {
+	return a.host.Map != nil && (a.onTokens != nil || a.host.Map.Tokens.Issued > 0)
 }
 
 // TokensGoodUntil returns the time from which no token must be let in. Compare it with the
 // clock for each request, which may come before any tick.
-func (n *Node) TokensGoodUntil() time.Duration {
-	if m := n.host.Map; m == nil || len(m.Tokens.Live) == 0 {
+func (a *Authority) TokensGoodUntil() time.Duration {
+	if m := a.host.Map; m == nil || len(m.Tokens.Live) == 0 {
 		return timing.Forever // There is no token to turn away.
 	}
-	return n.authority.lapsesAt()
+	return a.lapsesAt()
 }
 
-func (a *authority) lapsesAt() time.Duration {
+func (a *lease) lapsesAt() time.Duration {
 	if a.asOf == 0 {
 		return 0
 	}
@@ -78,24 +77,24 @@ func (a *authority) lapsesAt() time.Duration {
 }
 
 // KnowsRevocations reports whether the node is sure to know of every revocation that is enforced.
-func (n *Node) KnowsRevocations() bool { return n.host.Now() < n.authority.lapsesAt() }
+func (a *Authority) KnowsRevocations() bool { return a.host.Now() < a.lapsesAt() }
 
 // EnforcedRevocations returns an access.Tokens.Spent that every node has reached, or else takes no token.
-func (n *Node) EnforcedRevocations() uint64 { return n.authority.enforced }
+func (a *Authority) EnforcedRevocations() uint64 { return a.enforced }
 
 // UnawareOfRevocations returns the addresses of the members for want of whose answers a revocation is not established.
 // If all members know, it returns those of the removed nodes that are still waited for.
-func (n *Node) UnawareOfRevocations() (addrs []string) {
-	a, spent := &n.authority, n.spentTokens()
-	for _, m := range n.host.Map.Members {
-		if m.ID != n.host.ID() && max(a.enforced, a.established, a.answers[m.ID].Spent) < spent {
+func (a *Authority) UnawareOfRevocations() (addrs []string) {
+	spent := a.spentTokens()
+	for _, m := range a.host.Map.Members {
+		if m.ID != a.host.ID() && max(a.enforced, a.established, a.answers[m.ID].Spent) < spent {
 			addrs = append(addrs, m.Addr)
 		}
 	}
 	if len(addrs) > 0 || max(a.enforced, a.established) >= spent {
 		return addrs
 	}
-	for _, gone := range n.host.Map.Gone {
+	for _, gone := range a.host.Map.Gone {
 		if gone.Unannounced {
 			addrs = append(addrs, gone.Addr)
 		}
@@ -103,55 +102,49 @@ func (n *Node) UnawareOfRevocations() (addrs []string) {
 	return addrs
 }
 
-// inDoubt reports whether the session's token may have been revoked without this node's knowledge.
-func (s *Session) inDoubt() bool {
-	return s.hasToken() && s.node.host.Now() >= s.node.TokensGoodUntil()
-}
-
-// renewAuthority asks the voters, and the other members only while the voters' answers
+// renewLease asks the voters, and the other members only while the voters' answers
 // are overdue or a revocation has yet to be enforced.
-func (n *Node) renewAuthority(now time.Duration) {
-	if !n.checksTokens() {
+func (a *Authority) renewLease(now time.Duration) {
+	if !a.checksTokens() {
 		return
 	}
-	a, spent := &n.authority, n.spentTokens()
-	n.weighAnswers(now)
+	spent := a.spentTokens()
+	a.weighAnswers(now)
 	if a.askedAt != 0 && now-a.askedAt < timing.TokenQuestionGap && spent == a.askedAbout {
 		return
 	}
 	a.askedAt, a.askedAbout = now, spent
-	n.introduceMembers(now)
+	a.introduceMembers(now)
 	overdue := a.asOf == 0 || now-a.asOf > timing.TokenQuestionGap*3/2
-	for _, m := range n.host.Map.Members {
+	for _, m := range a.host.Map.Members {
 		mayLack := a.enforced < spent && a.answers[m.ID].Spent < spent
-		if m.ID == n.host.ID() || !m.Voter && !overdue && !mayLack {
+		if m.ID == a.host.ID() || !m.Voter && !overdue && !mayLack {
 			continue
 		}
-		e := n.host.To(m.Addr, peer.Control)
-		e.TokenQuestion = &peer.TokenQuestion{Boot: n.host.From.Boot, Stamp: now, Spent: spent}
+		e := a.host.To(m.Addr, peer.Control)
+		e.TokenQuestion = &peer.TokenQuestion{Boot: a.host.From.Boot, Stamp: now, Spent: spent}
 		if mayLack {
-			e.Tokens = n.describeTokens()
+			e.Tokens = a.describeTokens()
 		}
 	}
 }
 
-// noteAuthority takes a member's questions and answers. It must come after noteRevocations,
+// receiveLease takes a member's questions and answers. It must come after Receive,
 // so that the tokens that come with an answer are refused before the answer renews the lease.
-func (n *Node) noteAuthority(e *peer.Envelope) {
-	a := &n.authority
+func (a *Authority) receiveLease(e *peer.Envelope) {
 	// A node that has restarted on an old disk may have forgotten a revocation that it helped to establish.
-	if q := e.TokenQuestion; q != nil && n.store.CaughtUp() {
-		reply := n.host.To(e.From.Addr, peer.Control)
-		reply.TokenAnswer = &peer.TokenAnswer{Question: *q, Spent: n.spentTokens(), MapVersion: n.host.Map.Version}
+	if q := e.TokenQuestion; q != nil && a.store.CaughtUp() {
+		reply := a.host.To(e.From.Addr, peer.Control)
+		reply.TokenAnswer = &peer.TokenAnswer{Question: *q, Spent: a.spentTokens(), MapVersion: a.host.Map.Version}
 		if a.asOf != 0 {
-			reply.TokenAnswer.Age = new(n.host.Now() - a.asOf)
+			reply.TokenAnswer.Age = new(a.host.Now() - a.asOf)
 		}
 		if reply.TokenAnswer.Spent > q.Spent {
-			reply.Tokens = n.describeTokens()
+			reply.Tokens = a.describeTokens()
 		}
 	}
-	if answer := e.TokenAnswer; answer != nil && answer.Question.Boot == n.host.From.Boot &&
-		answer.Question.Stamp >= a.answers[e.From.Node].Question.Stamp && answer.Spent <= n.spentTokens() {
+	if answer := e.TokenAnswer; answer != nil && answer.Question.Boot == a.host.From.Boot &&
+		answer.Question.Stamp >= a.answers[e.From.Node].Question.Stamp && answer.Spent <= a.spentTokens() {
 		if a.answers == nil {
 			a.answers = map[shardmap.NodeID]peer.TokenAnswer{}
 		}
@@ -159,18 +152,18 @@ func (n *Node) noteAuthority(e *peer.Envelope) {
 		if answer.Age != nil {
 			a.asOf = max(a.asOf, answer.Question.Stamp-host.Padded(*answer.Age))
 		}
-		if from, _ := n.host.Map.Member(e.From.Node); from.Voter { // The others can wait for a tick, since there may be hundreds.
-			n.weighAnswers(n.host.Now())
+		if from, _ := a.host.Map.Member(e.From.Node); from.Voter { // The others can wait for a tick, since there may be hundreds.
+			a.weighAnswers(a.host.Now())
 		}
 	}
 }
 
 // weighAnswers moves the lease on, and the count of enforced revocations.
-func (n *Node) weighAnswers(now time.Duration) {
-	a, m := &n.authority, n.host.Map
+func (a *Authority) weighAnswers(now time.Duration) {
+	m := a.host.Map
 	answerOf := func(id shardmap.NodeID) peer.TokenAnswer {
-		if id == n.host.ID() && n.store.CaughtUp() {
-			return peer.TokenAnswer{Question: peer.TokenQuestion{Stamp: now}, Spent: n.spentTokens()}
+		if id == a.host.ID() && a.store.CaughtUp() {
+			return peer.TokenAnswer{Question: peer.TokenQuestion{Stamp: now}, Spent: a.spentTokens()}
 		}
 		return a.answers[id]
 	}
@@ -215,9 +208,9 @@ func reachedByHalf(m *shardmap.Map, value func(shardmap.NodeID) uint64) uint64 {
 	return reached
 }
 
-// votersProblem warns that tokens will stop working, or is empty.
-func (n *Node) votersProblem() string {
-	if n.host.Map == nil || len(n.host.Map.Tokens.Live) == 0 || !n.store.LongUnavailable() {
+// Problem warns that tokens will stop working, or is empty.
+func (a *Authority) Problem() string {
+	if a.host.Map == nil || len(a.host.Map.Tokens.Live) == 0 || !a.store.LongUnavailable() {
 		return ""
 	}
 	return fmt.Sprintf("tokens work for at most %.0f minutes without most of the voters: bring those back, and use --certs meanwhile", timing.VoterTrust.Minutes())
@@ -234,3 +227,6 @@ func reachedBy[T cmp.Ordered](count int, members []shardmap.Member, value func(s
 	slices.Sort(values)
 	return values[len(values)-count]
 }
+
+// HasHadLease reports whether this boot has ever had the right to accept tokens.
+func (a *Authority) HasHadLease() bool { return a.asOf != 0 }

@@ -1,4 +1,4 @@
-package node
+package auth
 
 import (
 	"slices"
@@ -20,9 +20,9 @@ type introduction struct {
 }
 
 // introduceMembers has the epoch store's leader record that no majority goes by an older list of members.
-func (n *Node) introduceMembers(now time.Duration) {
-	in, m := &n.authority.introduction, n.host.Map
-	if m.Tokens.Issued == 0 || n.store.Leader() != n.host.ID() {
+func (a *Authority) introduceMembers(now time.Duration) {
+	in, m := &a.introduction, a.host.Map
+	if m.Tokens.Issued == 0 || a.store.Leader() != a.host.ID() {
 		return
 	}
 	joined, removed := m.Unintroduced(), m.Unannounced()
@@ -34,10 +34,10 @@ func (n *Node) introduceMembers(now time.Duration) {
 		return
 	}
 	versionAt := func(id shardmap.NodeID) uint64 {
-		if id == n.host.ID() {
+		if id == a.host.ID() {
 			return m.Version
 		}
-		return n.revocations.mapVersions[m.Addr(id)]
+		return a.revocations.mapVersions[m.Addr(id)]
 	}
 	voters := m.VoterList()
 	if in.outwaitedAt == 0 && reachedBy(most(voters), voters, versionAt) >= in.version {
@@ -46,6 +46,6 @@ func (n *Node) introduceMembers(now time.Duration) {
 	// A node of release 0.4.0 takes its lease from most members for ever, so it can't be outwaited.
 	outwaited := in.outwaitedAt != 0 && now >= in.outwaitedAt && m.ClusterVersion() >= api.ClusterVersion4
 	if outwaited || reachedByHalf(m, versionAt) >= in.version {
-		n.store.Propose(shardmap.Command{Introduce: joined, Announce: removed})
+		a.store.Propose(shardmap.Command{Introduce: joined, Announce: removed})
 	}
 }

@@ -1,4 +1,9 @@
-package node
+// Package wallclock keeps the time of day that a node goes by. That labels events, ends the tokens that expire, and says where a leap lands.
+//
+// A reading that is ahead does lasting harm: times never go back within a shard, and a revoked token stays so.
+// A node therefore goes by its own clock only within timing.ClockLead of the median of the members' clocks,
+// and otherwise by that median. If that jumps ahead, the node runs on from before the jump for timing.ClockJump.
+package wallclock
 
 import (
 	"cmp"
@@ -6,21 +11,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
-	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// The time of day labels events, ends the tokens that expire, and says where a leap lands.
-//
-// A reading that is ahead does lasting harm: times never go back within a shard, and a revoked token stays so.
-// A node therefore goes by its own clock only within timing.ClockLead of the median of the members' clocks,
-// and otherwise by that median. If that jumps ahead, the node runs on from before the jump for timing.ClockJump.
-
-// timeOfDay keeps clocks as the Unix time, in milliseconds, at which the node's monotonic clock showed 0.
-type timeOfDay struct {
-	// read is World.TimeOfDay.
+// A Clock keeps each clock as the Unix time, in milliseconds, at which the node's monotonic clock showed 0.
+type Clock struct {
+	host *host.Host
+	// read reads this machine's clock.
 	read func() time.Time
 	// own is this machine's clock as of the last tick, median is the members', and bounded is what the node goes by.
 	own, median, bounded int64
@@ -34,9 +35,12 @@ type timeOfDay struct {
 	steadySince, jumpedAt time.Duration
 }
 
+// New returns a clock that goes by read, which is this machine's, until its first Tick.
+func New(h *host.Host, read func() time.Time) *Clock { return &Clock{host: h, read: read} }
+
 func differ(a, b int64) bool { return max(a-b, b-a) > timing.ClockLead.Milliseconds() }
 
-func (c *timeOfDay) tick(now time.Duration, members []shardmap.Member) {
+func (c *Clock) compare(now time.Duration, members []shardmap.Member) {
 	origin := c.read().Add(-now)
 	c.own = origin.UnixMilli()
 	c.fraction = origin.Sub(time.UnixMilli(c.own))
@@ -62,7 +66,7 @@ func (c *timeOfDay) tick(now time.Duration, members []shardmap.Member) {
 
 // isShownByMost reports whether most members' clocks agree with the median. Until they do, it may be one wrong
 // clock, and the true time would later be taken for a jump. A node that has yet to join knows no member.
-func (c *timeOfDay) isShownByMost(members int) bool {
+func (c *Clock) isShownByMost(members int) bool {
 	agreeing := 0
 	for _, clock := range c.sorted {
 		if !differ(clock, c.median) {
@@ -73,10 +77,10 @@ func (c *timeOfDay) isShownByMost(members int) bool {
 }
 
 // isHeldBack reports whether the median has jumped ahead, and is not yet followed. A jump back is followed at once.
-func (c *timeOfDay) isHeldBack() bool { return c.jumpedAt != 0 && c.median > c.steady }
+func (c *Clock) isHeldBack() bool { return c.jumpedAt != 0 && c.median > c.steady }
 
 // followJump keeps steady with the median, but for a jump that has yet to last.
-func (c *timeOfDay) followJump(now time.Duration) {
+func (c *Clock) followJump(now time.Duration) {
 	switch {
 	case c.steadySince == 0 || c.jumpedAt != 0 && now-c.jumpedAt >= timing.ClockJump:
 		c.steadySince = now
@@ -88,24 +92,24 @@ func (c *timeOfDay) followJump(now time.Duration) {
 	c.jumpedAt = 0
 }
 
-// steadyFor returns how long most members' clocks have run without a jump.
-func (c *timeOfDay) steadyFor(now time.Duration) time.Duration {
+// SteadyFor returns how long most members' clocks have run without a jump.
+func (c *Clock) SteadyFor(now time.Duration) time.Duration {
 	if c.steadySince == 0 || c.jumpedAt != 0 {
 		return 0
 	}
 	return now - c.steadySince
 }
 
-// hasSurelyPassed reports whether something may be destroyed because a Unix time in milliseconds is past.
+// HasSurelyPassed reports whether something may be destroyed because a Unix time in milliseconds is past.
 // A jump of the clocks, or a start with wrong ones, passes many times at once. So they
 // must have run through that time, or have run on for long enough to have been set right.
-func (c *timeOfDay) hasSurelyPassed(unixMs int64, now time.Duration) bool {
-	ago, steady := c.bounded+now.Milliseconds()-unixMs, c.steadyFor(now)
+func (c *Clock) HasSurelyPassed(unixMs int64, now time.Duration) bool {
+	ago, steady := c.bounded+now.Milliseconds()-unixMs, c.SteadyFor(now)
 	return ago >= 0 && (ago < steady.Milliseconds() || steady >= timing.ClockProof)
 }
 
-// problem says how the clocks disagree, or returns "".
-func (c *timeOfDay) problem() string {
+// Problem says how the clocks disagree, or returns "".
+func (c *Clock) Problem() string {
 	switch {
 	case differ(c.own, c.median):
 		return "this machine's clock is " + describeSkew(c.own-c.median) + " the median of the members' clocks, which this node goes by instead: check their time synchronization"
@@ -124,63 +128,53 @@ func describeSkew(ms int64) string {
 	return skew.String() + " ahead of"
 }
 
-// tickClocks logs a disagreement when it begins and ends, since it may be over before the problems are next logged.
-func (n *Node) tickClocks(now time.Duration) {
-	c := &n.timeOfDay
+// Tick compares the clocks. It logs a disagreement when it begins and ends, since it may be over before the problems are next logged.
+func (c *Clock) Tick(now time.Duration) {
 	disagree := func() bool { return differ(c.own, c.median) || c.isHeldBack() }
 	before := disagree()
-	c.tick(now, n.host.Map.Members)
+	c.compare(now, c.host.Map.Members)
 	switch {
 	case !before && disagree():
-		n.host.Log.Warn(c.problem())
+		c.host.Log.Warn(c.Problem())
 	case before && !disagree():
-		n.host.Log.Info("this machine's clock agrees with the members' clocks again")
+		c.host.Log.Info("this machine's clock agrees with the members' clocks again")
 	}
 }
 
-// agreedTime returns the time of day that the node goes by.
-func (n *Node) agreedTime() time.Time {
-	c := &n.timeOfDay
+// Now returns the time of day that the node goes by.
+func (c *Clock) Now() time.Time {
 	if c.bounded == 0 {
 		return c.read()
 	}
-	return time.UnixMilli(c.bounded).Add(c.fraction + n.host.Now())
+	return time.UnixMilli(c.bounded).Add(c.fraction + c.host.Now())
 }
 
-// ClockBase returns the bounded clock, or 0 before the first tick.
-func (n *Node) ClockBase() int64 { return n.timeOfDay.bounded }
+// Base returns the bounded clock, or 0 before the first tick.
+func (c *Clock) Base() int64 { return c.bounded }
 
-// latest returns the clock that is furthest ahead, of those that the node has heard.
-func (c *timeOfDay) latest() int64 {
+// Latest returns the clock that is furthest ahead, of those that the node has heard.
+func (c *Clock) Latest() int64 {
 	return slices.Max(slices.AppendSeq([]int64{c.own, c.steady}, maps.Values(c.others)))
 }
 
-// tell adds this machine's clock to a heartbeat.
-func (c *timeOfDay) tell(beat *peer.Heartbeat, now time.Duration) {
+// Tell adds this machine's clock to a heartbeat.
+func (c *Clock) Tell(beat *peer.Heartbeat, now time.Duration) {
 	beat.UnixMs = c.own + now.Milliseconds()
 }
 
-func (c *timeOfDay) hear(from shardmap.NodeID, beat *peer.Heartbeat, now time.Duration) {
+// Hear takes a member's clock from its heartbeat.
+func (c *Clock) Hear(from shardmap.NodeID, beat *peer.Heartbeat, now time.Duration) {
 	if c.others == nil {
 		c.others = map[shardmap.NodeID]int64{}
 	}
 	c.others[from] = beat.UnixMs - now.Milliseconds()
 }
 
-// eventFields appends the fields that each of a write's events gets.
-func (s *shard) eventFields(fields record.Fields, w *write) record.Fields {
-	unixMs := s.node.timeOfDay.bounded + (s.node.timeOfDay.fraction + w.Arrived).Milliseconds()
-	if w.TimeMs != nil {
-		unixMs = min(unixMs, *w.TimeMs)
-	}
-	if unixMs > 0 {
-		fields = fields.WithTime(s.NextTime(unixMs))
-	}
-	if w.IfNext != nil {
-		fields = fields.With(record.TagConditional, nil)
-	}
-	if len(w.Headers) > 0 {
-		fields = fields.With(record.TagHeaders, w.Headers)
-	}
-	return fields
+// UnixMsAt returns the time of day, in milliseconds, at a time of the node's monotonic clock.
+func (c *Clock) UnixMsAt(at time.Duration) int64 { return c.bounded + (c.fraction + at).Milliseconds() }
+
+// Describe adds this machine's clock, and its skew, to a status.
+func (c *Clock) Describe(status *api.NodeStatus) {
+	status.UnixSeconds = c.read().Unix()
+	status.ClockSkewMs = c.own - c.median
 }

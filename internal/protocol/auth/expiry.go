@@ -1,4 +1,4 @@
-package node
+package auth
 
 import (
 	"cmp"
@@ -19,35 +19,37 @@ import (
 const longestLifetimeMs = 100 * 365 * 24 * 3600 * 1000
 
 // DateToken sets a new token's expiry, for which 0 is never, or says why the cluster can't have that token.
-func (n *Node) DateToken(t *access.Token, lifetimeMs uint64) error {
+func (a *Authority) DateToken(t *access.Token, lifetimeMs uint64) error {
 	switch t.ExpiresMs = 0; {
 	case lifetimeMs > longestLifetimeMs:
 		return errors.New("a token that expires must do so within 100 years")
 	case lifetimeMs != 0:
-		t.ExpiresMs = n.timeOfDay.bounded + n.host.Now().Milliseconds() + int64(lifetimeMs)
+		t.ExpiresMs = a.clock.Base() + a.host.Now().Milliseconds() + int64(lifetimeMs)
 	}
 	return nil
 }
 
-// expireTokens leaves a token that wrong clocks may have ended to the guards, which take it again once those are set right.
-func (n *Node) expireTokens(now time.Duration) {
-	if n.store.Leader() != n.host.ID() {
+// ExpireTokens has the epoch store's leader revoke the tokens that have expired.
+// It leaves a token that wrong clocks may have ended to the guards, which take it again once those are set right.
+func (a *Authority) ExpireTokens(now time.Duration) {
+	if a.store.Leader() != a.host.ID() {
 		return
 	}
-	for i := range n.host.Map.Tokens.Live {
-		if t := &n.host.Map.Tokens.Live[i]; t.ExpiresMs != 0 && n.timeOfDay.hasSurelyPassed(t.ExpiresMs, now) {
-			n.ChangeTokens(access.Change{Revoke: t.Serial, Descendants: access.KeepDescendants}, access.NoToken)
+	for i := range a.host.Map.Tokens.Live {
+		if t := &a.host.Map.Tokens.Live[i]; t.ExpiresMs != 0 && a.clock.HasSurelyPassed(t.ExpiresMs, now) {
+			a.ChangeTokens(access.Change{Revoke: t.Serial, Descendants: access.KeepDescendants}, access.NoToken)
 		}
 	}
 }
 
-func (n *Node) describeExpiries(status *api.NodeStatus) {
-	for _, t := range n.host.Map.Tokens.Live {
+// DescribeExpiries adds the next expiry to a status, and advice about those that are near.
+func (a *Authority) DescribeExpiries(status *api.NodeStatus) {
+	for _, t := range a.host.Map.Tokens.Live {
 		if t.ExpiresMs == 0 {
 			continue
 		}
 		status.NextTokenExpiryMs = min(cmp.Or(status.NextTokenExpiryMs, t.ExpiresMs), t.ExpiresMs)
-		if t.HasExpired(n.agreedTime().Add(timing.TokenExpiryNotice).UnixMilli()) {
+		if t.HasExpired(a.clock.Now().Add(timing.TokenExpiryNotice).UnixMilli()) {
 			status.Advice = append(status.Advice, fmt.Sprintf("token %q expires at %s", t.Name, time.UnixMilli(t.ExpiresMs).UTC().Format(time.RFC3339)))
 		}
 	}
