@@ -8,7 +8,7 @@ import (
 // retiredWords has words that the project has dropped, by the one that has taken their place.
 var retiredWords = map[string][]string{
 	"tenant":       {"family of tokens", "families of tokens", "token family", "token's family"},
-	"clientcore":   {"package session", "internal/session"},
+	"clientcore":   {"internal/session"},
 	"coverage":     {"package tally", "tally.Branch"},
 	"RaftStatus":   {"peer.Standing"},
 	"RetentionPin": {"shardmap.Hold"},

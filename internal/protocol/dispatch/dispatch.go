@@ -34,6 +34,9 @@ const (
 	maxUnknownGroups = 1024
 )
 
+// TooManyUnknownGroups is the message of a request that is refused for maxUnknownGroups.
+const TooManyUnknownGroups = "the node is looking for too many groups"
+
 // World is what the package needs of its node.
 type World struct {
 	Now   func() time.Duration

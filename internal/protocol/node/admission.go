@@ -141,7 +141,7 @@ func (s *shard) roomFor(bytes int, events bool) verdict {
 		// BUSY would make the client hold back its writes to the node's other shards.
 		return s.pushBack(api.Code_RETRY, needsOtherReplicas)
 	}
-	s.node.rationForMemory()
+	s.node.sessions.RationForMemory()
 	return s.pushBack(api.Code_BUSY, "the node has too many uncommitted writes")
 }
 
@@ -155,9 +155,9 @@ func (s *shard) pushBack(code api.Code, message string) verdict {
 // Afterwards it is too late: a follower must take a record to take any later one, whatever it knows.
 func (s *shard) checkToken(w *write) verdict {
 	switch {
-	case w.session.revoked():
+	case w.session.TokenIsRevoked():
 		return turnAway(api.Code_DENIED, auth.TokenRevoked)
-	case w.session.tokenIsStale(): // The write may have been parked since it arrived.
+	case w.session.TokenIsStale(): // The write may have been parked since it arrived.
 		return turnAway(api.Code_RETRY, auth.TokensStale)
 	case w.Register != nil || w.Update != nil || w.Deregister != nil:
 		return s.checkMembership(w)

@@ -7,15 +7,15 @@ import (
 )
 
 // claimArchive takes an operator's word that no copy of the cluster needs the archive. See shardmap/eras.go.
-func (s *Session) claimArchive(r *api.Request) {
-	switch hold := s.node.host.Map.Eras.Hold(); hold {
+func (n *Node) claimArchive(s *Session, r *api.Request) {
+	switch hold := n.host.Map.Eras.Hold(); hold {
 	case 0:
 		s.Send(&api.Response{Id: r.Id})
 	case r.Admin.ClaimArchive:
-		s.propose(shardmap.Command{ClaimArchive: hold})
-		s.fail(r, api.Code_RETRY, "the map does not have the claim yet")
+		n.propose(s, shardmap.Command{ClaimArchive: hold})
+		s.Fail(r, api.Code_RETRY, "the map does not have the claim yet")
 	default:
-		s.fail(r, api.Code_CONFLICT, "the cluster has restarted, or found another copy's objects, since its status was read")
+		s.Fail(r, api.Code_CONFLICT, "the cluster has restarted, or found another copy's objects, since its status was read")
 	}
 }
 
@@ -30,35 +30,35 @@ func (s *shard) checkFinish(w *write) verdict {
 }
 
 // finishArchive stops the writes. The status tells when the archive has them all.
-func (s *Session) finishArchive(r *api.Request) {
-	switch m, seen := s.node.host.Map, *r.Admin.FinishArchive; {
+func (n *Node) finishArchive(s *Session, r *api.Request) {
+	switch m, seen := n.host.Map, *r.Admin.FinishArchive; {
 	case m.ClusterVersion() < api.ClusterVersion4:
-		s.fail(r, api.Code_INVALID, "the archive can't be finished until the cluster's upgrade is: run `tideline upgrade finish`")
+		s.Fail(r, api.Code_INVALID, "the archive can't be finished until the cluster's upgrade is: run `tideline upgrade finish`")
 	case !m.HasArchive():
-		s.fail(r, api.Code_INVALID, "no node was started with --archive")
+		s.Fail(r, api.Code_INVALID, "no node was started with --archive")
 	case m.Finish.ID < seen:
-		s.fail(r, api.Code_RETRY, "this node does not have that version of the map")
+		s.Fail(r, api.Code_RETRY, "this node does not have that version of the map")
 	case m.Finish.State == shardmap.Stopping, m.Finish.State == shardmap.Stopped:
 		s.Send(&api.Response{Id: r.Id, Revision: m.Finish.ID})
 	case m.Finish.ID > seen:
-		s.fail(r, api.Code_CONFLICT, "writes have been stopped and resumed since the status was read")
+		s.Fail(r, api.Code_CONFLICT, "writes have been stopped and resumed since the status was read")
 	default:
-		s.propose(shardmap.Command{Finish: &shardmap.FinishChange{After: seen}})
-		s.fail(r, api.Code_RETRY, "the map does not have the change yet")
+		n.propose(s, shardmap.Command{Finish: &shardmap.FinishChange{After: seen}})
+		s.Fail(r, api.Code_RETRY, "the map does not have the change yet")
 	}
 }
 
 // resumeWrites undoes finishArchive. The status tells when writes are taken again.
-func (s *Session) resumeWrites(r *api.Request) {
-	switch finish, seen := s.node.host.Map.Finish, *r.Admin.ResumeWrites; {
+func (n *Node) resumeWrites(s *Session, r *api.Request) {
+	switch finish, seen := n.host.Map.Finish, *r.Admin.ResumeWrites; {
 	case finish.ID < seen:
-		s.fail(r, api.Code_RETRY, "this node does not have that version of the map")
+		s.Fail(r, api.Code_RETRY, "this node does not have that version of the map")
 	case finish.State == shardmap.Writing, finish.State == shardmap.Resuming:
 		s.Send(&api.Response{Id: r.Id})
 	case finish.ID > seen:
-		s.fail(r, api.Code_CONFLICT, "writes have been stopped again since the status was read")
+		s.Fail(r, api.Code_CONFLICT, "writes have been stopped again since the status was read")
 	default:
-		s.propose(shardmap.Command{Finish: &shardmap.FinishChange{After: seen, Resume: true}})
-		s.fail(r, api.Code_RETRY, "the map does not have the change yet")
+		n.propose(s, shardmap.Command{Finish: &shardmap.FinishChange{After: seen, Resume: true}})
+		s.Fail(r, api.Code_RETRY, "the map does not have the change yet")
 	}
 }

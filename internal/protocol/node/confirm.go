@@ -27,15 +27,15 @@ func (s *shard) confirm(session *Session, bytes int, done func(ok bool)) {
 // reserveWait reports whether there is room for a request of so many bytes to wait, and if so takes it.
 func (s *shard) reserveWait(session *Session, bytes int) bool {
 	bytes += confirmingOverhead
-	if s.confirming >= confirmingReserve && !s.node.confirming.Fits(session.tenant, bytes, maxConfirmingBytes) {
+	if s.confirming >= confirmingReserve && !s.node.confirming.Fits(session.Tenant(), bytes, maxConfirmingBytes) {
 		return false
 	}
 	s.confirming++
-	s.node.confirming.Add(session.tenant, bytes)
+	s.node.confirming.Add(session.Tenant(), bytes)
 	return true
 }
 
 func (s *shard) releaseWait(session *Session, bytes int) {
 	s.confirming--
-	s.node.confirming.Add(session.tenant, -bytes-confirmingOverhead)
+	s.node.confirming.Add(session.Tenant(), -bytes-confirmingOverhead)
 }

@@ -54,7 +54,7 @@ func (s *shard) holdsWrites() bool {
 func (s *shard) serveCut(session *Session, r *api.Request) {
 	m, op := new(api.Cut), r.Lookup.Command.Operation
 	if err := m.UnmarshalVT(r.Lookup.Command.Args); err != nil || m.Format < api.BackupFormat {
-		session.fail(r, api.Code_INVALID, "a backup by this release of the client would leave something out: upgrade it")
+		session.Fail(r, api.Code_INVALID, "a backup by this release of the client would leave something out: upgrade it")
 		return
 	}
 	i := slices.IndexFunc(s.cuts, func(c *cut) bool { return c.backup == m.Backup })
@@ -68,7 +68,7 @@ func (s *shard) serveCut(session *Session, r *api.Request) {
 		i, s.cuts = maxCuts-1, append(slices.Delete(s.cuts, 0, 1), s.newCut(m))
 	}
 	if i < 0 || s.cuts[i].attempt != m.Attempt || op != api.OpBeginCut && s.cuts[i].encode == nil {
-		session.fail(r, api.Code_CONFLICT, "the shard's writer no longer has the state that the backup began with")
+		session.Fail(r, api.Code_CONFLICT, "the shard's writer no longer has the state that the backup began with")
 		return
 	}
 	c := s.cuts[i]
@@ -96,7 +96,7 @@ func (s *shard) beginCut(session *Session, r *api.Request, c *cut) {
 	s.confirm(session, r.SizeVT(), func(ok bool) {
 		switch {
 		case !ok || s.Epoch() != c.epoch:
-			session.fail(r, api.Code_RETRY, "the shard's replicas did not confirm its epoch")
+			session.Fail(r, api.Code_RETRY, "the shard's replicas did not confirm its epoch")
 		case s.Applied() < c.from:
 			s.beginCut(session, r, c)
 		default:

@@ -74,7 +74,7 @@ func (s *shard) takeDiskRoom(w *write) bool {
 	if freer, ok := w.machine.(machine.Freer); ok && freer.Frees(w.Write) {
 		return true
 	}
-	return s.node.writtenWhileFull.Take(w.session.tenant, w.SizeVT()+writeOverhead, fullDiskAllowance)
+	return s.node.writtenWhileFull.Take(w.session.Tenant(), w.SizeVT()+writeOverhead, fullDiskAllowance)
 }
 
 // renewFullDiskAllowance starts the allowance afresh if every disk has room.

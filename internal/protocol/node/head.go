@@ -131,11 +131,11 @@ func (s *shard) awaitHead(session *Session, r *api.Request) verdict {
 	started := s.lookUpHead(r.Write.Name, session, r.SizeVT(), func(err error) {
 		if _, lost := errors.AsType[*history.LostError](err); lost {
 			// Only an operator can end this, and the producer's later writes would wait until then.
-			session.fail(r, api.Code_LOST, "the stream's last event may be among them")
+			session.Fail(r, api.Code_LOST, "the stream's last event may be among them")
 		} else if errors.Is(err, history.ErrArchive) {
-			session.fail(r, api.Code_ARCHIVE_DOWN, err.Error())
+			session.Fail(r, api.Code_ARCHIVE_DOWN, err.Error())
 		} else if err != nil {
-			session.fail(r, api.Code_RETRY, err.Error())
+			session.Fail(r, api.Code_RETRY, err.Error())
 		} else {
 			s.handle(session, r)
 		}
@@ -159,14 +159,14 @@ func (s *shard) prefetchHead(session *Session, w *api.Write) {
 // A caller can leave and its session stay, as a gateway's does. So a long look-up pauses, and its write is
 // told to retry. Whoever next wants that head goes on from there.
 func (s *shard) lookUpHead(name string, session *Session, bytes int, done func(error)) (started bool) {
-	lookups, tenant := &s.node.headLookups, session.tenant
+	lookups, tenant := &s.node.headLookups, session.Tenant()
 	bytes += headLookupOverhead
 	if !lookups.Take(tenant, bytes, maxHeadLookupBytes) {
 		return false
 	}
 	h, now := s.headToLookUp(name), s.node.host.Now
 	end := now() + timing.LongestScan
-	wanted := func() bool { return session.isOpen() && now() < end }
+	wanted := func() bool { return session.IsOpen() && now() < end }
 	s.History.Last(record.Filter{Class: record.Stream, Name: name}, h.unsearched, wanted, func(last record.Entry, err error) {
 		lookups.Add(tenant, -bytes)
 		switch {

@@ -23,16 +23,15 @@ func (s *shard) listRemoved(session *Session, r *api.Request, answer *api.Respon
 	if !s.withinLog(session, r, to) {
 		return
 	}
-	if !session.takeScan() {
-		session.fail(r, api.Code_BUSY, tooManyScans)
+	if !session.BeginScan(r) {
 		return
 	}
 	s.History.Read(q, func(page record.Page, err error) {
-		session.giveScan()
+		session.EndScan()
 		if outcome, lost := history.OutcomeOf(err); outcome == history.Lost { // The backup has met it among the events.
 			page.Next = lost.Range.To
 		} else if err != nil {
-			session.fail(r, api.Code_RETRY, err.Error())
+			session.Fail(r, api.Code_RETRY, err.Error())
 			return
 		}
 		answer.Floors, answer.Revision = s.removedIn(page, true), uint64(page.Next)
@@ -47,8 +46,8 @@ func (s *shard) deletionFields(fields record.Fields, w *write) record.Fields {
 	return s.eventFields(fields, w)
 }
 
-func (s *Session) inheritFloors(r *api.Request) {
-	m := s.node.host.Map
+func (n *Node) inheritFloors(s *Session, r *api.Request) {
+	m := n.host.Map
 	table := m.Namespaces()
 	var trims []shardmap.QuotaTrim
 	for _, page := range r.Admin.RestoreFloors {
@@ -56,7 +55,7 @@ func (s *Session) inheritFloors(r *api.Request) {
 		for _, f := range page.GetNamespaceFloors() {
 			at, exists := table.Find(f.GetName())
 			if !m.IsBeingRestored() || !m.HasShard(id) || !exists {
-				s.fail(r, api.Code_INVALID, "a floor must name a shard and a namespace of a cluster that is being restored")
+				s.Fail(r, api.Code_INVALID, "a floor must name a shard and a namespace of a cluster that is being restored")
 				return
 			}
 			for _, floor := range m.Floors(id) { // A removed namespace has a floor of its own for a while.
@@ -70,6 +69,6 @@ func (s *Session) inheritFloors(r *api.Request) {
 		s.Send(&api.Response{Id: r.Id})
 		return
 	}
-	s.propose(shardmap.Command{Trims: trims})
-	s.fail(r, api.Code_RETRY, "the floors have yet to rise")
+	n.propose(s, shardmap.Command{Trims: trims})
+	s.Fail(r, api.Code_RETRY, "the floors have yet to rise")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -20,13 +21,13 @@ import (
 // node must compute the same hashes for ever: otherwise a retry after a failover would
 // be stored twice, or refused.
 
-// key returns the key of a write that has one.
+// keyOf returns the key of a write that has one.
 //
 // It is private to the token and to the stream or service. The hash is cryptographic,
 // so that no one can work out a key that meets another token's.
-func (s *Session) key(w *api.Write) *record.Key {
+func keyOf(token access.TokenID, w *api.Write) *record.Key {
 	var scratch [16 + api.MaxNameBytes + api.MaxKeyBytes]byte
-	scope := binary.LittleEndian.AppendUint64(scratch[:0], uint64(s.token))
+	scope := binary.LittleEndian.AppendUint64(scratch[:0], uint64(token))
 	scope = append(scope, bit(w.Register != nil), byte(len(w.Name)))
 	scope = append(append(scope, w.Name...), w.IdempotencyKey...)
 	sum := sha256.Sum256(scope)
@@ -124,7 +125,7 @@ func (s *shard) checkKey(w *write) verdict {
 	if w.key == nil {
 		return admitted
 	}
-	switch s.Dedup().CheckKey(*w.key, dedup.KeyDates{Mark: w.KeyMark, Known: w.KeyKnown}, w.session.tenant, len(w.Events), s.Info().Lost) {
+	switch s.Dedup().CheckKey(*w.key, dedup.KeyDates{Mark: w.KeyMark, Known: w.KeyKnown}, w.session.Tenant(), len(w.Events), s.Info().Lost) {
 	case dedup.KeyRepeated:
 		w.repeatsStored = true
 		return verdict{refusal: dedup.Repeated}

@@ -12,7 +12,7 @@ import (
 
 func (s *shard) renew(session *Session, r *api.Request, arrived time.Duration) {
 	if v := s.checkMembersRenewal(session, r.Renew); v.code != api.Code_OK {
-		session.fail(r, v.code, v.message)
+		session.Fail(r, v.code, v.message)
 		return
 	}
 	s.renewAndConfirm(session, r.Renew, arrived, func(code api.Code) {
@@ -63,7 +63,7 @@ func (s *shard) tryRenewal(r renewal) {
 		return
 	}
 	if code == api.Code_OK {
-		s.registry.Leases.RenewedBy(m.Incarnation, r.session.tenant)
+		s.registry.Leases.RenewedBy(m.Incarnation, r.session.Tenant())
 	}
 	s.confirm(r.session, m.SizeVT(), func(ok bool) {
 		if ok {

@@ -100,7 +100,7 @@ func (s *shard) checkLimit(w *write) verdict {
 	bytes := (w.SizeVT() + writeOverhead) * len(n.shards) / max(n.margins.shards, 1)
 	for _, m := range scarce {
 		switch {
-		case m.fits(w.session.tenant, bytes):
+		case m.fits(w.session.Tenant(), bytes):
 		case m.ofLimit:
 			return turnAway(api.Code_FULL, limitReason)
 		default:
@@ -108,7 +108,7 @@ func (s *shard) checkLimit(w *write) verdict {
 		}
 	}
 	for _, m := range scarce {
-		m.taken.Add(w.session.tenant, bytes)
+		m.taken.Add(w.session.Tenant(), bytes)
 		m.gone, m.unmeasured = m.gone+bytes, m.unmeasured+bytes
 	}
 	return admitted

@@ -2,11 +2,10 @@ package node
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/dispatch"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -27,26 +26,26 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 		op := operation.Of(r)
 		switch doubt := s.doubtAboutLookup(op, l); {
 		case doubt != "":
-			session.fail(r, api.Code_LOST, doubt)
+			session.Fail(r, api.Code_LOST, doubt)
 		case l.Command.GetOperation() == api.OpUnsureTrims:
 			s.listUnsure(session, r, answer, s.unsureTrims)
 		case l.Command.GetOperation() == api.OpUnsureChanges:
 			s.listUnsure(session, r, answer, s.unsureChanges)
 		case l.Command.GetOperation() == api.OpRemoved:
 			s.listRemoved(session, r, answer)
-		case l.Command.GetOperation() == api.OpGroupLag && !s.node.groups.Follow(session.tenant, l.Filter.Name):
-			session.fail(r, api.Code_BUSY, tooManyUnknownGroups)
+		case l.Command.GetOperation() == api.OpGroupLag && !s.node.groups.Follow(session.Tenant(), l.Filter.Name):
+			session.Fail(r, api.Code_BUSY, dispatch.TooManyUnknownGroups)
 		case op.Machine == nil:
 			s.lookUpStreams(session, r, answer)
 		case op.Machine != registry.Definition || l.Subset != nil:
 			op.Lookup(s.machine(op.Machine), l, answer)
-			session.sendIfAllowed(r, op, answer)
+			session.SendIfAllowed(r, op, answer)
 		case s.hasChangesSince(l):
 			s.sendChanges(session, r, answer)
 		default:
-			session.snapshotSender(l.Pages)(&watch.Transfer{
-				Snapshot: s.registry.List(l), To: session, ID: r.Id, Wanted: session.isOpen,
-				Fail: func(code api.Code, message string) { session.fail(r, code, message) },
+			session.SnapshotSender(l.Pages)(&watch.Transfer{
+				Snapshot: s.registry.List(l), To: session, ID: r.Id, Wanted: session.IsOpen,
+				Fail: func(code api.Code, message string) { session.Fail(r, code, message) },
 				Finish: func(last [][]byte, aged time.Duration) {
 					answer.Snapshot, answer.StalenessUs = last, watch.Aged(answer.StalenessUs, aged)
 					session.Send(answer)
@@ -78,21 +77,20 @@ func (s *shard) sendChanges(session *Session, r *api.Request, answer *api.Respon
 		session.Send(answer)
 		return
 	}
-	if !session.takeScan() {
-		session.fail(r, api.Code_BUSY, tooManyScans)
+	if !session.BeginScan(r) {
 		return
 	}
 	began, bytes := now(), 0
-	wanted := func() bool { return session.isOpen() && now()-began < timing.LongestScan && bytes < api.ScanBytes }
+	wanted := func() bool { return session.IsOpen() && now()-began < timing.LongestScan && bytes < api.ScanBytes }
 	var took func(record.Page, error)
 	took = func(page record.Page, err error) {
 		answer.Entries, bytes = append(answer.Entries, watch.Entries(page)...), bytes+page.Bytes
-		s.node.snapshotBytes[session.tenant] += page.Bytes
+		session.ChargeSnapshot(page.Bytes)
 		if err == nil && page.Next < q.Range.To && wanted() {
 			s.History.ReadWhile(q.Rest(page.Next), wanted, took)
 			return
 		}
-		if session.giveScan(); err == nil && page.Next == q.Range.To {
+		if session.EndScan(); err == nil && page.Next == q.Range.To {
 			answer.StalenessUs = watch.Aged(answer.StalenessUs, host.Padded(now()-began))
 			session.Send(answer)
 			return
@@ -101,16 +99,4 @@ func (s *shard) sendChanges(session *Session, r *api.Request, answer *api.Respon
 		s.handle(session, &api.Request{Id: r.Id, Shard: r.Shard, Epoch: r.Epoch, Lookup: whole})
 	}
 	s.History.ReadWhile(q, wanted, took)
-}
-
-// sendIfAllowed sends the answer to a look-up, unless it tells of streams that the session may not read.
-func (s *Session) sendIfAllowed(r *api.Request, op *operation.Operation, answer *api.Response) {
-	switch {
-	case op.Shows == nil || !slices.ContainsFunc(op.Shows(answer), func(prefix string) bool { return !s.mayRead(prefix) }):
-		s.Send(answer)
-	case s.node.auth.IsTooNew(s.token):
-		s.fail(r, api.Code_RETRY, access.ErrTooNew.Error())
-	default:
-		s.fail(r, api.Code_DENIED, "the token may not read the streams of a group that it asks about")
-	}
 }

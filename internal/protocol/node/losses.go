@@ -19,8 +19,7 @@ func (n *Node) losses() (losses []*api.Loss) {
 	return losses
 }
 
-func (s *Session) acceptLoss(r *api.Request) {
-	n := s.node
+func (n *Node) acceptLoss(s *Session, r *api.Request) {
 	var left []shardmap.Loss
 	for _, l := range r.Admin.Losses {
 		span := record.Range{From: record.Offset(l.From), To: record.Offset(l.To)}
@@ -36,9 +35,9 @@ func (s *Session) acceptLoss(r *api.Request) {
 	seen := slices.DeleteFunc(n.log.Losses(), func(l shardmap.Loss) bool { return !slices.Contains(left, l) })
 	unixSeconds, outwaited := r.Admin.UnixSeconds, r.Admin.LocksOutwaited
 	n.log.ConfirmLosses(seen, func(confirmed []shardmap.Loss) {
-		s.propose(shardmap.Command{Losses: confirmed, UnixSeconds: unixSeconds, LocksOutwaited: outwaited})
+		n.propose(s, shardmap.Command{Losses: confirmed, UnixSeconds: unixSeconds, LocksOutwaited: outwaited})
 	})
-	s.fail(r, api.Code_RETRY, "the map does not have every loss yet")
+	s.Fail(r, api.Code_RETRY, "the map does not have every loss yet")
 }
 
 // describeLeftOut reports the records that a leap has left on this disk. They are a problem until an operator has seen it.
@@ -50,14 +49,14 @@ func (n *Node) describeLeftOut(status *api.NodeStatus) {
 	}
 }
 
-func (s *Session) confirmLeftOut(r *api.Request) {
-	switch m, version := s.node.host.Map, r.Admin.ConfirmLeftOut; {
+func (n *Node) confirmLeftOut(s *Session, r *api.Request) {
+	switch m, version := n.host.Map, r.Admin.ConfirmLeftOut; {
 	case version > m.Version:
-		s.fail(r, api.Code_RETRY, "this node does not have that version of the map")
+		s.Fail(r, api.Code_RETRY, "this node does not have that version of the map")
 	case version <= m.LeapsConfirmed || !m.HasLeaps():
 		s.Send(&api.Response{Id: r.Id})
 	default:
-		s.propose(shardmap.Command{ConfirmLeaps: version})
-		s.fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
+		n.propose(s, shardmap.Command{ConfirmLeaps: version})
+		s.Fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
 	}
 }

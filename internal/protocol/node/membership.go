@@ -23,36 +23,36 @@ func (s *shard) checkMembership(w *write) verdict {
 func (s *shard) checkMembersRenewal(session *Session, r *api.Renew) verdict {
 	key := registry.Key{Service: r.Service, Instance: r.Instance}
 	return s.checkMember(session, key, nil, func(present *registry.Registration) bool {
-		return present.RegisteredWith(session.tenant, session.token)
+		return present.RegisteredWith(session.Tenant(), session.Token())
 	})
 }
 
 // checkMember judges a request about an instance, which gives it meta unless that is nil.
 func (s *shard) checkMember(session *Session, key registry.Key, meta map[string]string, isHolder func(*registry.Registration) bool) verdict {
 	group, ok := api.GroupOfMembers(key.Service)
-	if !ok || session.mayRead("") {
+	if !ok || session.MayRead("") {
 		return admitted
 	}
 	if present := s.registry.Table.Get(key); present != nil {
-		v := session.checkGeneration(group, api.GenerationOf(present.Meta()))
+		v := s.checkGeneration(session, group, api.GenerationOf(present.Meta()))
 		// A member's holder never waits, or it could lose the lease to an outage of the definition's shard.
 		if v.code == api.Code_DENIED || v != admitted && !isHolder(present) {
 			return v
 		}
 	}
-	return session.checkGeneration(group, api.GenerationOf(meta))
+	return s.checkGeneration(session, group, api.GenerationOf(meta))
 }
 
-func (s *Session) checkGeneration(group string, generation uint64) verdict {
+func (s *shard) checkGeneration(session *Session, group string, generation uint64) verdict {
 	if generation == 0 {
 		return admitted
 	}
-	switch definition, known := s.node.groups.Definition(s.tenant, group, generation); {
+	switch definition, known := s.node.groups.Definition(session.Tenant(), group, generation); {
 	case !known:
 		return turnAway(api.Code_RETRY, "the node has yet to hear of the member's generation of its group")
-	case definition.GetGeneration() != generation || s.mayRead(definition.Streams):
+	case definition.GetGeneration() != generation || session.MayRead(definition.Streams):
 		return admitted
-	case s.node.auth.IsTooNew(s.token):
+	case s.node.auth.IsTooNew(session.Token()):
 		return turnAway(api.Code_RETRY, access.ErrTooNew.Error())
 	}
 	return turnAway(api.Code_DENIED, api.NotAReaderOfTheGroup)

@@ -8,32 +8,32 @@ import (
 )
 
 // setNamespace proposes a change to the table that the client has seen, and succeeds once the map has it.
-func (s *Session) setNamespace(r *api.Request) {
-	m, change := s.node.host.Map, r.Admin.SetNamespace
+func (n *Node) setNamespace(s *Session, r *api.Request) {
+	m, change := n.host.Map, r.Admin.SetNamespace
 	to, danger, err := m.Namespaces().Resolve(change.GetRequest())
-	if to.Removed && danger == "" && s.node.knowsOfALimit() && m.MayShortenWithout(to.Prefix) {
+	if to.Removed && danger == "" && n.knowsOfALimit() && m.MayShortenWithout(to.Prefix) {
 		danger = "the default namespace would be the only one, and --max-bytes then drops the oldest events for good instead of refusing new ones"
 	}
 	switch {
 	case m.HasChange(change.Id):
 		s.Send(&api.Response{Id: r.Id, Revision: m.TableRevision})
 	case m.Finish.RefusesWrites():
-		s.fail(r, api.Code_INVALID, writesStopped)
+		s.Fail(r, api.Code_INVALID, writesStopped)
 	case change.Revision == nil || *change.Revision != m.TableRevision:
 		s.Send(&api.Response{Id: r.Id, Code: api.Code_OVERTAKEN, Message: "the node has another revision of the namespaces", Revision: m.TableRevision})
 	case err != nil:
-		s.fail(r, api.Code_INVALID, err.Error())
+		s.Fail(r, api.Code_INVALID, err.Error())
 	case danger != "" && !change.Request.Confirm:
-		s.fail(r, api.Code_CONFLICT, danger)
+		s.Fail(r, api.Code_CONFLICT, danger)
 	default:
-		s.propose(shardmap.Command{Namespace: &shardmap.NamespaceChange{ID: change.Id, Revision: m.TableRevision, To: to}})
+		n.propose(s, shardmap.Command{Namespace: &shardmap.NamespaceChange{ID: change.Id, Revision: m.TableRevision, To: to}})
 		s.Send(&api.Response{Id: r.Id, Code: api.Code_RETRY, Message: "the map does not have the change yet", Revision: m.TableRevision})
 	}
 }
 
-func (s *Session) listNamespaces(r *api.Request) {
-	if n := s.node; n.log == nil {
-		s.fail(r, api.Code_RETRY, n.store.Problem())
+func (n *Node) listNamespaces(s *Session, r *api.Request) {
+	if n.log == nil {
+		s.Fail(r, api.Code_RETRY, n.store.Problem())
 	} else {
 		s.Send(&api.Response{Id: r.Id, Namespaces: n.namespaces(*r.Admin.ListNamespaces)})
 	}

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/detector"
@@ -33,6 +32,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/session"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/silence"
@@ -70,43 +70,27 @@ type Node struct {
 
 	lockWait lockWait
 
-	sessions []*Session
-	// closing has the sessions that are closed, until their subscriptions have been cancelled.
-	closing []*Session
-	marking marking
-	routes  routes
-	pushes  pushes
-	// startingBundles has those with parts that have yet to go to their shards.
-	startingBundles []*bundle
-	auth            *auth.Authority
-	clock           *wallclock.Clock
+	sessions *session.Set
+	auth     *auth.Authority
+	clock    *wallclock.Clock
 	// worldsProblems is World.Problems.
 	worldsProblems func() []*api.Problem
-	// budgetOf is World.Budget.
-	budgetOf func(tenant access.Tenant, evict func()) Budget
-	// onForwarded is World.Forwarded.
-	onForwarded func() (func(*api.Request), func(*api.Response))
-	rationing   rationing
+
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int
 	// hedged has the shards at which some of them are hedges.
 	hedged []*shard
-	// congested has the sessions with waiting reads, which are next looked at at congestionCheckAt.
-	congested         []*Session
-	congestionCheckAt time.Duration
-	// snapshotBytes has what each tenant has been sent in this turn.
-	snapshotBytes map[access.Tenant]int
-	// These record how much each token has used of the limits in confirm.go, congestion.go, head.go and fulldisk.go.
-	confirming, waitingReads, headLookups, writtenWhileFull fairshare.Account
+	// These record how much each token has used of the limits in confirm.go, head.go and fulldisk.go.
+	confirming, headLookups, writtenWhileFull fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
-	loopback  []*peer.Envelope
-	counters  map[string]uint64
-	appending appending
-	served    served
-	waited    commitWaits
-	loads     loads
-	quotas    quotas
-	margins   margins
+	loopback []*peer.Envelope
+	counters map[string]uint64
+	spare    spareWrite
+	served   served
+	waited   commitWaits
+	loads    loads
+	quotas   quotas
+	margins  margins
 	// ringBytes is the least that the log has had since its limit could last drop events. A ring is
 	// always full, so the margin begins there, or a new namespace would stop all tenants at once.
 	ringBytes uint64
@@ -124,8 +108,8 @@ type Node struct {
 // New boots a node.
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
-	n := &Node{config: c, given: given, send: w.Send, budgetOf: w.Budget, worldsProblems: w.Problems, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
-	n.snapshotBytes, n.reach = map[access.Tenant]int{}, Reach{Unfit: true}
+	n := &Node{config: c, given: given, send: w.Send, worldsProblems: w.Problems, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n.reach = Reach{Unfit: true}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Parallel: w.Parallel, Count: func(b coverage.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
@@ -135,7 +119,6 @@ func New(given Config, w World) *Node {
 	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag}
 	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: n.clock.Now}
 	n.host.TimeOfDay = n.clock.Now
-	n.rationing.writeLag = w.WriteLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	w.Disk.NoteBoot(uint64(n.host.From.Boot))
@@ -151,6 +134,12 @@ func New(given Config, w World) *Node {
 		HighestArchived: highestIn(w.Archive), WholeShards: n.verifiedShards, TimeOfDay: w.TimeOfDay,
 	}, n.host, n.detector, n.onMap)
 	n.auth = auth.New(n.host, n.store, n.clock, w.Tokens)
+	n.sessions = session.NewSet(session.Config{
+		Node: sessionsNode{n}, Host: n.host, Detector: n.detector, Store: n.store, Auth: n.auth,
+		Channels: n.channels, Watches: n.watches, Groups: n.groups,
+		PageRecords: c.Tuning.PageRecords, WriteLag: w.WriteLag, Budget: w.Budget, Forwarded: w.Forwarded,
+	})
+	n.sessions.Attach(sessionsNode{n})
 	n.store.Start()
 	return n
 }
@@ -168,7 +157,7 @@ func (n *Node) onMap() {
 			n.host.Log.Warn(problem)
 		}
 	}
-	n.noteRoutes()
+	n.sessions.MapChanged()
 	n.followNamespaces()
 	n.log.MapChanged()
 	n.groups.MapChanged()
@@ -215,7 +204,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 	}
 	n.receiveUses(e)
 	n.noteHolds(e)
-	n.noteFollowed(e)
+	n.sessions.NoteFollowed(e)
 	if !n.store.HasOldMap() { // See epochstore/oldmap.go.
 		n.log.Receive(e)
 	}
@@ -245,16 +234,15 @@ func (n *Node) Flush() (next time.Duration) {
 	if since := now - n.lastTick; since >= timing.Tick || (n.log != nil && n.detector.Pending() && since >= timing.NewsTick) {
 		n.tick(now)
 		n.lastTick = now
+		n.sessions.NoteTick(now)
 	}
-	n.cancelAbandoned()
-	n.startParts()
-	n.answerWaitingReads(now)
+	n.sessions.Continue(now)
 	next = n.lastTick + timing.Tick
 	if n.log != nil && n.detector.Pending() {
 		next = n.lastTick + timing.NewsTick
 	}
 	next = min(next, cmp.Or(watchAt, next))
-	next = min(next, cmp.Or(n.grantCredit(now), next))
+	next = min(next, cmp.Or(n.sessions.GrantCredit(now), next))
 	next = min(next, cmp.Or(n.watches.Flush(now, n.waited.lately), next))
 	next = min(next, cmp.Or(n.groups.Flush(now), next))
 	for {
@@ -275,17 +263,10 @@ func (n *Node) Flush() (next time.Duration) {
 			n.Receive(e)
 		}
 	}
-	next = min(next, cmp.Or(n.pushRoutes(now), next))
+	next = min(next, cmp.Or(n.sessions.PushRoutes(now), next))
 	n.channels.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
-	clear(n.snapshotBytes)
-	if len(n.startingBundles) > 0 {
-		next = min(next, now+timing.CatchUpStep)
-	}
-	if len(n.congested) > 0 {
-		next = min(next, now+timing.CongestionCheck)
-	}
-	return next
+	return min(next, cmp.Or(n.sessions.EndTurn(now), next))
 }
 
 func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
@@ -331,20 +312,18 @@ func (n *Node) tick(now time.Duration) {
 	}
 	n.clock.Tick(now)
 	n.detector.Tick()
-	n.tickRationing(now, now-n.lastTick)
+	n.sessions.TickRationing(now, now-n.lastTick, n.log)
 	n.store.Tick()
 	n.continueLeaving(now)
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
 	n.refuseNeedlessHedges()
-	n.channels.Tick()
-	n.channels.Bypass(n.controlLaneWorks)
-	n.channels.Divert(n.shouldLeave)
+	n.sessions.TickForwarding()
 	n.reach = n.findReach()
 	n.auth.Tick(now)
 	n.quotas.Refill(now)
 	n.tickMargins()
-	n.markProgress(now - n.lastTick)
+	n.sessions.MarkProgress(now - n.lastTick)
 	if sweep {
 		n.lastSweep = now
 		n.watches.Sweep()
@@ -382,7 +361,7 @@ func (n *Node) health(now time.Duration) peer.Health {
 	}
 	// A disk can fail to read while it still syncs, as when it retries a bad sector.
 	h.Stuck = h.Stuck || min(usage.ReadingFor, now-n.detector.AwakeSince()) > timing.ReadStuckAfter
-	h.Rationing = n.rationing.gate.Rationing()
+	h.Rationing = n.sessions.IsRationing()
 	n.store.Describe(&h)
 	return h
 }

@@ -10,13 +10,13 @@ import (
 )
 
 // obey has the epoch store take an operator's order one step further, and says how far it has got.
-func (s *Session) obey(r *api.Request, given *api.Order, carryOut func(epochstore.Order) error) {
-	if s.hasToken() {
-		s.fail(r, api.Code_DENIED, needsCertificate)
+func (n *Node) obey(s *Session, r *api.Request, given *api.Order, carryOut func(epochstore.Order) error) {
+	if s.HasToken() {
+		s.Fail(r, api.Code_DENIED, needsCertificate)
 		return
 	}
 	if given.Id == 0 {
-		s.fail(r, api.Code_INVALID, "the order has no id")
+		s.Fail(r, api.Code_INVALID, "the order has no id")
 		return
 	}
 	order := epochstore.Order{ID: given.Id}
@@ -25,47 +25,47 @@ func (s *Session) obey(r *api.Request, given *api.Order, carryOut func(epochstor
 	}
 	switch err := carryOut(order); {
 	case errors.Is(err, epochstore.ErrPending):
-		s.fail(r, api.Code_RETRY, err.Error())
+		s.Fail(r, api.Code_RETRY, err.Error())
 	case err != nil:
-		s.fail(r, api.Code_CONFLICT, err.Error())
+		s.Fail(r, api.Code_CONFLICT, err.Error())
 	default:
 		s.Send(&api.Response{Id: r.Id})
 	}
 }
 
-func (s *Session) recover(r *api.Request) {
+func (n *Node) recover(s *Session, r *api.Request) {
 	given := r.Admin.Recover
-	if s.refusesAbove(r, given.Above, api.MaxAbove) {
+	if refusesAbove(s, r, given.Above, api.MaxAbove) {
 		return
 	}
 	if r.Admin.KeepTokens {
-		s.fail(r, api.Code_INVALID, "a recovery keeps no token, since only the lost disks may know that one was revoked: leave out --keep-tokens")
+		s.Fail(r, api.Code_INVALID, "a recovery keeps no token, since only the lost disks may know that one was revoked: leave out --keep-tokens")
 		return
 	}
 	recovery := shardmap.Recovery{UnixSeconds: r.Admin.UnixSeconds, Above: given.Above, LocksOutwaited: r.Admin.LocksOutwaited}
-	s.obey(r, given, func(o epochstore.Order) error { return s.node.store.Recover(o, given.Lost, recovery) })
+	n.obey(s, r, given, func(o epochstore.Order) error { return n.store.Recover(o, given.Lost, recovery) })
 }
 
 // raiseFloor succeeds once every shard has gone on above the floor, and answers with that.
-func (s *Session) raiseFloor(r *api.Request) {
+func (n *Node) raiseFloor(s *Session, r *api.Request) {
 	above := r.Admin.GetRaiseFloorAbove()
 	switch floor := shardmap.FloorAbove(r.Admin.UnixSeconds, above); {
-	case s.refusesAbove(r, above, 2*api.MaxAbove): // A cluster that began at MaxAbove must be restored above its own offsets.
-	case s.node.host.Map.IsAbove(floor):
+	case refusesAbove(s, r, above, 2*api.MaxAbove): // A cluster that began at MaxAbove must be restored above its own offsets.
+	case n.host.Map.IsAbove(floor):
 		s.Send(&api.Response{Id: r.Id, Next: uint64(floor)})
 	default:
 		raise := shardmap.Command{Floor: floor}
-		if s.node.host.Map.ClusterVersion() >= api.ClusterVersion4 {
+		if n.host.Map.ClusterVersion() >= api.ClusterVersion4 {
 			raise.LeadAt = r.Admin.UnixSeconds
 		}
-		s.propose(raise)
-		s.fail(r, api.Code_RETRY, "some shards have yet to go on above the floor")
+		n.propose(s, raise)
+		s.Fail(r, api.Code_RETRY, "some shards have yet to go on above the floor")
 	}
 }
 
-func (s *Session) refusesAbove(r *api.Request, above, limit uint64) bool {
+func refusesAbove(s *Session, r *api.Request, above, limit uint64) bool {
 	if above > limit {
-		s.fail(r, api.Code_INVALID, fmt.Sprintf("offsets can't go on above %d: the limit is %d", above, limit))
+		s.Fail(r, api.Code_INVALID, fmt.Sprintf("offsets can't go on above %d: the limit is %d", above, limit))
 	}
 	return above > limit
 }

@@ -39,17 +39,17 @@ func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool, arriv
 	switch behind := record.Epoch(r.Epoch) > s.Epoch(); {
 	case able && !behind && (r.Write == nil || !s.holdsWrites()):
 		if r.Hedge {
-			session.hedgeServed = true
+			session.NoteServedHedge()
 			s.node.host.Count(coverage.HedgeServed)
 		}
 		return true
 	case !named && !behind:
-		session.lacksRoute(r)
-		session.fail(r, api.Code_MOVED, "")
+		session.LacksRoute(r)
+		session.Fail(r, api.Code_MOVED, "")
 	case r.Hedge && !s.node.hasRoomForHedge(r):
-		session.fail(r, api.Code_BUSY, "the node has no room for hedges")
+		session.Fail(r, api.Code_BUSY, "the node has no room for hedges")
 	case s.node.parkedBytes > s.node.config.Tuning.PendingBytes:
-		session.fail(r, api.Code_BUSY, "")
+		session.Fail(r, api.Code_BUSY, "")
 	default:
 		const overhead = 256
 		p := parkedRequest{session, r, api.HeldBytes(r, r.SizeVT()) + overhead, s.node.host.Now(), arrived}
@@ -63,13 +63,9 @@ func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool, arriv
 }
 
 func (n *Node) hasRoomForHedge(r *api.Request) bool {
-	needsCredit := n.rationing.gate.Rationing() && len(r.Write.GetEvents()) > 0
+	needsCredit := n.sessions.IsRationing() && len(r.Write.GetEvents()) > 0
 	return !needsCredit && n.parkedBytes <= n.config.Tuning.PendingBytes/hedgesPart
 }
-
-// isTooBusyForHedges reports whether clients should stop hedging. A cluster that is short of
-// CPU or bandwidth answers late, which they would take for silence, and add to its load.
-func (n *Node) isTooBusyForHedges() bool { return n.log != nil && n.detector.View().Saturated() }
 
 // refuseNeedlessHedges turns away the hedges whose writer has been heard well after they came.
 // A client can't call a write refused while its hedge is parked, so they don't wait to expire.
@@ -77,7 +73,7 @@ func (n *Node) refuseNeedlessHedges() {
 	n.hedged = slices.DeleteFunc(n.hedged, func(s *shard) bool {
 		writer := n.detector.View().Member(s.Info().Open().Writer().Node)
 		code, stay := api.Code_RETRY, timing.HedgeStay
-		if n.isTooBusyForHedges() {
+		if n.sessions.IsTooBusyForHedges() {
 			code, stay = api.Code_BUSY, 0
 		}
 		s.hasHedges = false
@@ -86,7 +82,7 @@ func (n *Node) refuseNeedlessHedges() {
 			if needless {
 				n.parkedBytes -= p.bytes
 				n.host.Count(coverage.HedgeNeedless)
-				p.session.fail(p.request, code, "the shard's writer is alive")
+				p.session.Fail(p.request, code, "the shard's writer is alive")
 			}
 			s.hasHedges = s.hasHedges || (p.request.Hedge && !needless)
 			return needless
@@ -113,6 +109,6 @@ func (s *shard) expireParked(now time.Duration) {
 		n++
 	}
 	for _, p := range s.unpark(n) {
-		p.session.fail(p.request, api.Code_RETRY, "the shard is between epochs, or waits for a backup")
+		p.session.Fail(p.request, api.Code_RETRY, "the shard is between epochs, or waits for a backup")
 	}
 }

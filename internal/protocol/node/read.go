@@ -34,8 +34,8 @@ func filterOf(f *api.Filter) record.Filter {
 
 // whenFresh runs read once the shard's state here is at most so stale.
 func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint64, read func()) {
-	if session.revoked() { // The request was queued before the node heard of that, and closed the session.
-		session.fail(r, api.Code_DENIED, auth.TokenRevoked)
+	if session.TokenIsRevoked() { // The request was queued before the node heard of that, and closed the session.
+		session.Fail(r, api.Code_DENIED, auth.TokenRevoked)
 		return
 	}
 	if staleness := api.Micros(s.Staleness()); staleness <= maxStalenessUs && staleness != api.UnknownStaleness {
@@ -47,7 +47,7 @@ func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint6
 		if ok {
 			read()
 		} else {
-			session.fail(r, api.Code_RETRY, "the shard's replicas did not confirm its epoch")
+			session.Fail(r, api.Code_RETRY, "the shard's replicas did not confirm its epoch")
 		}
 	})
 }
@@ -77,14 +77,13 @@ func (s *shard) scan(session *Session, r *api.Request) {
 func (s *shard) withinLog(session *Session, r *api.Request, offset uint64) bool {
 	ok := record.Offset(offset) <= s.Applied()
 	if !ok {
-		session.fail(r, api.Code_INVALID, "the cursor is beyond the end of the shard")
+		session.Fail(r, api.Code_INVALID, "the cursor is beyond the end of the shard")
 	}
 	return ok
 }
 
 func (s *shard) readPage(session *Session, r *api.Request) {
-	if !session.takeScan() {
-		session.fail(r, api.Code_BUSY, tooManyScans)
+	if !session.BeginScan(r) {
 		return
 	}
 	m, now, applied := r.Scan, s.node.host.Now, s.Applied()
@@ -117,7 +116,7 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 			}
 			return
 		}
-		session.giveScan()
+		session.EndScan()
 		if m.SkipTrimmed && s.Applied() < applied { // The node has dropped its state, and knows no trims.
 			page, err = record.Page{}, history.ErrUnavailable
 		}
@@ -169,7 +168,7 @@ func (s *shard) markUnsure(entries []*api.Entry) []*api.Entry {
 func (s *shard) readToStart(session *Session, q record.Query, done func(page record.Page, start record.Offset, err error)) {
 	now := s.node.host.Now
 	end := now() + timing.LongestScan
-	wanted := func() bool { return session.isOpen() && now() < end }
+	wanted := func() bool { return session.IsOpen() && now() < end }
 	if q.Filter.Class == record.Streams && !q.Backward && q.Range.From < min(s.History.Start(q.Filter), q.Range.To) {
 		done(record.Page{Next: q.Start()}, 0, history.ErrTrimmed) // It could find nothing but stubs.
 		return
@@ -239,4 +238,28 @@ func (s *shard) newestBefore(from record.Offset, filter record.Filter, wanted fu
 		}
 		done(next, err)
 	})
+}
+
+// whenFreshAndUncongested is whenFresh for a read whose answer may be large. The
+// wait for the connection comes second, because many reads are found fresh at once.
+func (s *shard) whenFreshAndUncongested(session *Session, r *api.Request, maxStalenessUs uint64, read func()) {
+	s.whenFresh(session, r, maxStalenessUs, func() {
+		epoch := s.Epoch()
+		session.WhenUncongested(r, func() {
+			if s.Epoch() == epoch {
+				read()
+			} else {
+				s.handle(session, r) // This node may no longer have the shard's state.
+			}
+		})
+	})
+}
+
+// diverges is shardmap.Map.Diverges for a request, which may have no cursor, or name no history.
+func (s *shard) diverges(history, cursor *uint64) (next record.Offset, diverges bool) {
+	if history == nil || cursor == nil {
+		return 0, false
+	}
+	next, diverges = s.node.host.Map.Diverges(s.ID, *history, record.Offset(*cursor))
+	return min(next, s.Applied()), diverges
 }

@@ -21,15 +21,15 @@ const unconfirmedAdvice = "since the recovery or restore no event has aged out o
 	" `tideline confirm-recovery` lists them, with any trims and deletions that were left out"
 
 // confirmRecovery takes an operator's word for the namespaces. See shardmap/unconfirmed.go.
-func (s *Session) confirmRecovery(r *api.Request) {
-	switch id := s.node.host.Map.UnconfirmedRecovery(); id {
+func (n *Node) confirmRecovery(s *Session, r *api.Request) {
+	switch id := n.host.Map.UnconfirmedRecovery(); id {
 	case 0:
 		s.Send(&api.Response{Id: r.Id})
 	case r.Admin.ConfirmRecovery:
-		s.propose(shardmap.Command{Pin: &shardmap.PinChange{ID: id, Release: true}})
-		s.fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
+		n.propose(s, shardmap.Command{Pin: &shardmap.PinChange{ID: id, Release: true}})
+		s.Fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
 	default:
-		s.fail(r, api.Code_CONFLICT, "the cluster has been recovered again since its status was read")
+		s.Fail(r, api.Code_CONFLICT, "the cluster has been recovered again since its status was read")
 	}
 }
 
@@ -42,18 +42,17 @@ func (s *shard) listUnsure(session *Session, r *api.Request, answer *api.Respons
 		session.Send(answer)
 		return
 	}
-	if !session.takeScan() {
-		session.fail(r, api.Code_BUSY, tooManyScans)
+	if !session.BeginScan(r) {
 		return
 	}
 	began := s.node.host.Now()
 	q := record.Query{Range: record.Range{From: max(from, unsure[i].From), To: unsure[i].To}, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}
 	s.History.Read(q, func(page record.Page, err error) {
-		session.giveScan()
+		session.EndScan()
 		if outcome, lost := history.OutcomeOf(err); outcome == history.Lost && lost.Accepted {
 			page.Next = lost.Range.To
 		} else if err != nil {
-			session.fail(r, api.Code_RETRY, err.Error())
+			session.Fail(r, api.Code_RETRY, err.Error())
 			return
 		}
 		answer.Entries, answer.Revision = pick(page), uint64(page.Next)

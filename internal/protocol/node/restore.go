@@ -9,50 +9,50 @@ import (
 const restoreProblem = "a restore has not ended, so data may be missing: keep clients away, and if it has stopped, wipe the cluster and start again"
 
 // restore claims the cluster for a restore and raises its floor, or gives a shard a loss or unsure values, or notes that the restore has ended.
-func (s *Session) restore(r *api.Request) {
-	m, claim := s.node.host.Map, &shardmap.Restore{ID: r.Admin.Restore, Ended: r.Admin.RaiseFloorAbove == nil, Unconfirmed: r.Admin.RestoreUnconfirmed}
+func (n *Node) restore(s *Session, r *api.Request) {
+	m, claim := n.host.Map, &shardmap.Restore{ID: r.Admin.Restore, Ended: r.Admin.RaiseFloorAbove == nil, Unconfirmed: r.Admin.RestoreUnconfirmed}
 	claim.InDoubt = r.Admin.RestoreInDoubt
 	switch {
 	case !m.Admits(*claim):
-		s.fail(r, api.Code_CONFLICT, "another restore has claimed this cluster")
+		s.Fail(r, api.Code_CONFLICT, "another restore has claimed this cluster")
 	case len(r.Admin.Losses) > 0:
-		s.inheritLoss(r, r.Admin.Losses[0])
+		n.inheritLoss(s, r, r.Admin.Losses[0])
 	case len(r.Admin.RestoreFloors) > 0:
-		s.inheritFloors(r)
+		n.inheritFloors(s, r)
 	case len(r.Admin.RestoreUnsure) > 0:
-		s.inheritUnsure(r)
-	case s.refusesAbove(r, r.Admin.GetRaiseFloorAbove(), 2*api.MaxAbove):
+		n.inheritUnsure(s, r)
+	case refusesAbove(s, r, r.Admin.GetRaiseFloorAbove(), 2*api.MaxAbove):
 	case m.Restore == nil || claim.Ended && !m.Restore.Ended:
-		s.propose(shardmap.Command{Restore: claim})
-		s.fail(r, api.Code_RETRY, "the map does not have the change yet")
+		n.propose(s, shardmap.Command{Restore: claim})
+		s.Fail(r, api.Code_RETRY, "the map does not have the change yet")
 	case claim.Ended:
 		s.Send(&api.Response{Id: r.Id})
 	default:
-		s.raiseFloor(r)
+		n.raiseFloor(s, r)
 	}
 }
 
-func (s *Session) inheritLoss(r *api.Request, given *api.Loss) {
-	m, loss := s.node.host.Map, shardmap.Loss{Shard: record.ShardID(given.GetShard()), Range: record.Range{To: record.Offset(given.GetTo())}}
+func (n *Node) inheritLoss(s *Session, r *api.Request, given *api.Loss) {
+	m, loss := n.host.Map, shardmap.Loss{Shard: record.ShardID(given.GetShard()), Range: record.Range{To: record.Offset(given.GetTo())}}
 	switch {
 	case !m.HasShard(loss.Shard) || loss.Range.To == 0:
-		s.fail(r, api.Code_INVALID, "the loss must name a shard, and where it ends")
-	case s.refusesAbove(r, given.To, 4*api.MaxAbove):
+		s.Fail(r, api.Code_INVALID, "the loss must name a shard, and where it ends")
+	case refusesAbove(s, r, given.To, 4*api.MaxAbove):
 	case m.Shards[loss.Shard].Inherited.Has(loss.Range.To - 1):
 		s.Send(&api.Response{Id: r.Id})
 	default:
-		s.propose(shardmap.Command{Inherit: &loss})
-		s.fail(r, api.Code_RETRY, "the shard has yet to go on after the loss")
+		n.propose(s, shardmap.Command{Inherit: &loss})
+		s.Fail(r, api.Code_RETRY, "the shard has yet to go on after the loss")
 	}
 }
 
-func (s *Session) inheritUnsure(r *api.Request) {
-	m := s.node.host.Map
+func (n *Node) inheritUnsure(s *Session, r *api.Request) {
+	m := n.host.Map
 	var left []shardmap.Loss
 	for _, given := range r.Admin.RestoreUnsure {
 		shard, puts := record.ShardID(given.GetShard()), record.Range{From: record.Offset(given.GetFrom()), To: record.Offset(given.GetTo())}
 		if !m.HasShard(shard) || len(r.Admin.RestoreUnsure) > len(m.Shards) {
-			s.fail(r, api.Code_INVALID, "each range of unsure values must be of another shard")
+			s.Fail(r, api.Code_INVALID, "each range of unsure values must be of another shard")
 			return
 		}
 		if m.Shards[shard].RestoredUnsure != puts {
@@ -63,6 +63,6 @@ func (s *Session) inheritUnsure(r *api.Request) {
 		s.Send(&api.Response{Id: r.Id})
 		return
 	}
-	s.propose(shardmap.Command{InheritUnsure: left})
-	s.fail(r, api.Code_RETRY, "the map does not have the unsure values yet")
+	n.propose(s, shardmap.Command{InheritUnsure: left})
+	s.Fail(r, api.Code_RETRY, "the map does not have the unsure values yet")
 }

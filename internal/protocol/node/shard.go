@@ -156,3 +156,12 @@ func (s *shard) handleSince(session *Session, r *api.Request, arrived time.Durat
 func (s *shard) ReadWhile(q record.Query, wanted func() bool, done func(record.Page, error)) {
 	s.History.ReadWhile(q, wanted, done)
 }
+
+// reached returns how far this node has applied the shard that a ping is about, and how stale that is, or zeros.
+func (n *Node) reached(ping *api.Request) (next, stalenessUs uint64) {
+	if ping.Epoch == 0 || uint64(ping.Shard) >= uint64(len(n.shards)) {
+		return 0, 0
+	}
+	s := n.shards[ping.Shard]
+	return uint64(s.Applied()), api.Micros(s.Staleness())
+}

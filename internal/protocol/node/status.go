@@ -32,7 +32,7 @@ func (n *Node) Status() *api.NodeStatus {
 	usage := n.host.Disk.Usage()
 	status := &api.NodeStatus{
 		Address: n.config.Addr, DiskBytes: usage.Bytes, PackedBytes: usage.Packed, Ready: n.store.Problem() == "",
-		Sessions: uint64(len(n.sessions)), Subscriptions: uint64(n.watches.Len()),
+		Sessions: uint64(n.sessions.Len()), Subscriptions: uint64(n.watches.Len()),
 		DiskFull: usage.Full, CommitWaits: slices.Clone(n.waited.buckets[:]), CommitWaitUs: uint64(n.waited.total.Microseconds()),
 		Cluster: n.host.From.Cluster, Join: n.config.Join, Boot: uint64(n.host.From.Boot), DiskDamaged: n.host.DiskDamaged(),
 		Counters: map[string]uint64{

@@ -31,7 +31,7 @@ func (s *shard) strayKeyOf(q record.Query) strayKey {
 // passStrays ends a scan that has met strays before an offset. It notes how far they go, or how far it has got
 // in its time, and has the client try again. That read goes on from there, with a state that has any trim which was only late.
 func (s *shard) passStrays(session *Session, r *api.Request, key strayKey, q record.Query, next record.Offset, end time.Duration) {
-	wanted := func() bool { return session.isOpen() && s.node.host.Now() < end && s.Epoch() == key.epoch }
+	wanted := func() bool { return session.IsOpen() && s.node.host.Now() < end && s.Epoch() == key.epoch }
 	q.Range.From, q.MaxRecords = next, math.MaxInt
 	s.History.ReadWhile(q, wanted, func(_ record.Page, err error) {
 		if further := history.ResumeAt(err); further > next && wanted() {
@@ -42,7 +42,7 @@ func (s *shard) passStrays(session *Session, r *api.Request, key strayKey, q rec
 			s.strays = map[strayKey]record.Offset{}
 		}
 		s.strays[key] = max(s.strays[key], next)
-		session.giveScan()
-		session.fail(r, api.Code_RETRY, "the stream's first events are gone, and the read will begin after them")
+		session.EndScan()
+		session.Fail(r, api.Code_RETRY, "the stream's first events are gone, and the read will begin after them")
 	})
 }

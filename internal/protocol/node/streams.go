@@ -35,22 +35,21 @@ func (s *shard) Hidden() *record.Removal { return s.History.Hidden() }
 func (s *shard) lookUpStreams(session *Session, r *api.Request, answer *api.Response) {
 	var list api.ListStreamsRequest
 	if err := list.UnmarshalVT(r.Lookup.Command.Args); err != nil {
-		session.fail(r, api.Code_INVALID, err.Error())
+		session.Fail(r, api.Code_INVALID, err.Error())
 		return
 	}
-	if !session.takeScan() {
-		session.fail(r, api.Code_BUSY, tooManyScans)
+	if !session.BeginScan(r) {
 		return
 	}
 	now, name := s.node.host.Now, r.Lookup.Filter.GetName()
 	began, staleness := now(), s.Staleness()
-	wanted := func() bool { return session.isOpen() && now()-began < timing.LongestScan }
+	wanted := func() bool { return session.IsOpen() && now()-began < timing.LongestScan }
 	finish := func(err error) {
-		session.giveScan()
+		session.EndScan()
 		if outcome, lost := history.OutcomeOf(err); outcome == history.Lost {
 			session.Send(&api.Response{Id: r.Id, Code: api.Code_LOST, Message: err.Error(), Next: uint64(lost.Range.To)})
 		} else if err != nil {
-			session.fail(r, api.Code_RETRY, err.Error())
+			session.Fail(r, api.Code_RETRY, err.Error())
 		} else {
 			answer.StalenessUs = api.Micros(staleness + host.Padded(now()-began))
 			session.Send(answer)

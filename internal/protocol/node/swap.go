@@ -7,11 +7,11 @@ import (
 )
 
 // swapHomes proposes an operator's exchange of two shards' homes.
-func (s *Session) swapHomes(r *api.Request) {
-	m := s.node.host.Map
+func (n *Node) swapHomes(s *Session, r *api.Request) {
+	m := n.host.Map
 	var swap shardmap.Swap
 	if len(r.Admin.SwapHomes) != len(swap.Shards) {
-		s.fail(r, api.Code_INVALID, "a swap takes two shards")
+		s.Fail(r, api.Code_INVALID, "a swap takes two shards")
 		return
 	}
 	for i, shard := range r.Admin.SwapHomes {
@@ -25,9 +25,9 @@ func (s *Session) swapHomes(r *api.Request) {
 	case m.Swapped(swap):
 		s.Send(&api.Response{Id: r.Id})
 	case refusal != "":
-		s.fail(r, api.Code_CONFLICT, refusal)
+		s.Fail(r, api.Code_CONFLICT, refusal)
 	default:
-		s.propose(shardmap.Command{Swap: &swap})
-		s.fail(r, api.Code_RETRY, "the map does not have the change yet")
+		n.propose(s, shardmap.Command{Swap: &swap})
+		s.Fail(r, api.Code_RETRY, "the map does not have the change yet")
 	}
 }

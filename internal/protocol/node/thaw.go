@@ -3,14 +3,11 @@ package node
 import (
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A write doesn't say when it was sent. One that has lain in a frozen node's socket may have been repeated
 // elsewhere, and its key may have expired since. Package gateway has the same rule for gRPC and HTTP.
-
-const tooOldToTell = "the node was frozen, and can't tell how old this write is"
 
 // thawLeftAt returns for how much longer the node must run to have read all that came during a long freeze.
 func (n *Node) thawLeftAt(now time.Duration) time.Duration {
@@ -30,9 +27,4 @@ func (n *Node) isThawing(now time.Duration) bool {
 // One that has just started takes no token yet either, but no holder has been renewing through it.
 func (n *Node) mayStrandHolders(now time.Duration) bool {
 	return n.thawLeft > 0 || n.isThawing(now) && n.auth.HasHadLease()
-}
-
-// mayHaveOutlastedItsKey takes a write, or nil.
-func (n *Node) mayHaveOutlastedItsKey(w *api.Write) bool {
-	return len(w.GetIdempotencyKey()) > 0 && n.thawLeftAt(n.host.Now()) > 0
 }

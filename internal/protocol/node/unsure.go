@@ -155,16 +155,16 @@ func (n *Node) outwaitLocks(now time.Duration) {
 }
 
 // endDoubts takes an operator's word for the losses up to some version of the map.
-func (s *Session) endDoubts(r *api.Request) {
-	m, ended := s.node.host.Map, shardmap.Doubts{State: r.Admin.ConfirmState, Locks: r.Admin.ConfirmLocks}
+func (n *Node) endDoubts(s *Session, r *api.Request) {
+	m, ended := n.host.Map, shardmap.Doubts{State: r.Admin.ConfirmState, Locks: r.Admin.ConfirmLocks}
 	switch {
 	case max(ended.State, ended.Locks) > m.Version:
-		s.fail(r, api.Code_RETRY, "this node does not have that version of the map")
+		s.Fail(r, api.Code_RETRY, "this node does not have that version of the map")
 	case m.HasEnded(ended):
 		s.Send(&api.Response{Id: r.Id})
 	default:
-		s.propose(shardmap.Command{EndDoubts: &ended})
-		s.fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
+		n.propose(s, shardmap.Command{EndDoubts: &ended})
+		s.Fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
 	}
 }
 

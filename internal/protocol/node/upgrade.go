@@ -10,8 +10,8 @@ import (
 
 // finishUpgrade proposes the newest cluster version that the operator or any member knows, once
 // all members have said that they know it. One that doesn't answer could come back with an old binary.
-func (s *Session) finishUpgrade(r *api.Request) {
-	members := s.node.detector.View().Members
+func (n *Node) finishUpgrade(s *Session, r *api.Request) {
+	members := n.detector.View().Members
 	upgrade := shardmap.Upgrade{To: api.ClusterVersion(r.Admin.FinishUpgrade)}
 	for i := range members {
 		upgrade.To, upgrade.Members = max(upgrade.To, members[i].Said.NewestVersion), append(upgrade.Members, members[i].ID)
@@ -25,14 +25,14 @@ func (s *Session) finishUpgrade(r *api.Request) {
 			obstacles = append(obstacles, fmt.Sprintf("%s knows only version %d", m.Addr, m.Said.NewestVersion))
 		}
 	}
-	switch version := s.node.host.Map.ClusterVersion(); {
+	switch version := n.host.Map.ClusterVersion(); {
 	case version >= upgrade.To:
 		s.Send(&api.Response{Id: r.Id, Status: &api.NodeStatus{ClusterVersion: uint32(version)}})
 	case len(obstacles) > 0:
-		s.fail(r, api.Code_CONFLICT, fmt.Sprintf("the cluster can't move to version %d, since %s: start each with the new binary, or remove it if it is gone for good",
+		s.Fail(r, api.Code_CONFLICT, fmt.Sprintf("the cluster can't move to version %d, since %s: start each with the new binary, or remove it if it is gone for good",
 			upgrade.To, strings.Join(obstacles, ", ")))
 	default:
-		s.propose(shardmap.Command{Upgrade: &upgrade})
-		s.fail(r, api.Code_RETRY, "the map does not have the new version yet")
+		n.propose(s, shardmap.Command{Upgrade: &upgrade})
+		s.Fail(r, api.Code_RETRY, "the map does not have the new version yet")
 	}
 }

@@ -29,6 +29,23 @@ type write struct {
 	repeatsStored bool
 }
 
+// A spareWrite is the memory that one write after another uses. Admission calls its checks through a table, so a local write would be allocated.
+type spareWrite struct{ zero *write }
+
+func (s *spareWrite) take() *write {
+	w := s.zero
+	if w == nil {
+		return new(write)
+	}
+	s.zero = nil
+	return w
+}
+
+func (s *spareWrite) release(w *write) {
+	*w = write{}
+	s.zero = w
+}
+
 // isAcknowledged reports whether the caller is told of success, once w is committed with this refusal or with none.
 func (w *write) isAcknowledged(refusal byte) bool { return refusal == 0 || w.repeatsStored }
 
@@ -43,7 +60,7 @@ func (w *write) attempt() dedup.Attempt {
 // the client was told no.
 func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	w := s.newWrite(session, r, arrived)
-	defer s.node.appending.release(w)
+	defer s.node.spare.release(w)
 	answer := s.answerer(w)
 	if !s.Dedup().Admit(w.attempt(), answer) {
 		s.prefetchHead(session, r.Write)
@@ -64,7 +81,7 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	case v.then == sayStopped:
 		session.Send(&api.Response{Id: r.Id, Code: v.code, Message: v.message, Limit: api.Response_STOPPED})
 	case v.code != api.Code_OK:
-		session.fail(r, v.code, v.message)
+		session.Fail(r, v.code, v.message)
 	default:
 		if s.node.waited.due {
 			answer = s.node.waited.sample(s.node.host.Now, answer)
@@ -75,14 +92,14 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 
 func (s *shard) newWrite(session *Session, r *api.Request, arrived time.Duration) *write {
 	op := operation.Of(r)
-	w := s.node.appending.newWrite()
+	w := s.node.spare.take()
 	w.session, w.request, w.op, w.priority, w.machine = session, r, op, op.Priority, s.machine(op.Machine)
-	w.Write = machine.Write{Write: r.Write, Producer: session.producer(r.Write.Producer), Tenant: session.tenant, Token: session.token, Offset: s.Next(), Arrived: arrived}
-	if op.Restores && (w.Restoring || w.Command != nil) && session.runsCluster() {
+	w.Write = machine.Write{Write: r.Write, Producer: session.Producer(r.Write.Producer), Tenant: session.Tenant(), Token: session.Token(), Offset: s.Next(), Arrived: arrived}
+	if op.Restores && (w.Restoring || w.Command != nil) && session.RunsCluster() {
 		w.Tenant = access.NoTenant
 	}
 	if len(w.IdempotencyKey) > 0 {
-		w.key = session.key(r.Write)
+		w.key = keyOf(session.Token(), r.Write)
 	}
 	return w
 }
@@ -168,7 +185,7 @@ func (s *shard) appendEvents(next record.Parts, w *write, answer dedup.Reply) {
 	fields := s.eventFields(append(room[:0], next.Fields...), w)
 	parts := next
 	parts.Fields = fields
-	encoded := s.node.appending.useUp(w.request)
+	encoded := w.session.UseUp(w.request)
 	for i, event := range w.Events {
 		parts.Data, parts.More = event, i < len(w.Events)-1
 		r := parts.EncodeOver(encoded) // Only the last event can be the request's end, and the others are copied by then.
@@ -223,7 +240,7 @@ func (s *shard) explainer(w *write) func(*api.Response) {
 	session, name, all := w.session, w.Name, explanations
 	return func(refusal *api.Response) {
 		for _, explain := range all {
-			explain(refusal, session.mayRead(name))
+			explain(refusal, session.MayRead(name))
 		}
 	}
 }

@@ -139,7 +139,7 @@ const (
 	GatherCloses = 20 * time.Millisecond
 )
 
-// Telling clients of a new epoch. See node/push.go.
+// Telling clients of a new epoch. See session/push.go.
 const (
 	// GatherRoutes is how long a push of routes waits for the rest of a failed writer's shards to move.
 	GatherRoutes = 20 * time.Millisecond

@@ -54,7 +54,7 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"routes-after-hedges", "a client whose hedge was served goes on sending to the old writer",
 		story("TestRoutesFollowTheAnswerToAHedge"), []Edit{
-			{"protocol/node/parking.go", "session.hedgeServed = true", ""},
+			{"protocol/node/parking.go", "session.NoteServedHedge()", ""},
 		}},
 	{"quiet-watches", "after a failover a delivery waits for a read for each watch that has missed nothing",
 		story("TestAFailoversWatchersAreSoonCurrent"), []Edit{
@@ -70,15 +70,15 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"push-only-writers", "a push also has the shards in which only a follower has changed",
 		story("TestAPushHasNoShardWhoseWriterStays"), []Edit{
-			{"protocol/node/routes.go", "changedAt = r.writersAt", ""},
+			{"protocol/session/routes.go", "changedAt = r.writersAt", ""},
 		}},
 	{"second-informant", "a client that can't hear its first informant waits for a progress mark",
 		story("TestAClientsSecondInformantTellsItIfTheFirstCannot"), []Edit{
-			{"protocol/node/push.go", "s.rank() <= rank", "s.rank() == 0"},
+			{"protocol/session/push.go", "s.rank() <= rank", "s.rank() == 0"},
 		}},
 	{"push-pace", "a node tells all its clients of a failover in one turn, while appends wait",
 		story("TestRoutesArePushedAtAPace"), []Edit{
-			{"protocol/node/push.go", " && told < pushesPerStep", ""},
+			{"protocol/session/push.go", " && told < pushesPerStep", ""},
 		}},
 	{"give-up-early", "in a long overload every append is sent just as its time runs out, and none is acknowledged",
 		sessionTest("TestAWriteThatWaitsForCreditUntilItIsTooLateIsRefused"), []Edit{
@@ -98,11 +98,11 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"routes-at-once", "after a planned handover, gRPC calls first go to the old writer",
 		story("TestAGatewayHearsOfAPlannedHandoverAtOnce"), []Edit{
-			{"protocol/node/push.go", "{ return s.eager }", "{ return false }"},
+			{"protocol/session/push.go", "{ return s.eager }", "{ return false }"},
 		}},
 	{"second-hop", "one cut link between two nodes expires the leases of the callers of either",
 		story("TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter"), []Edit{
-			{"protocol/node/forwarding.go", "if s.forwarded || (n.detector.View().Reachable(target.ID) && !n.channels.Troubled()) {", "if true {"},
+			{"protocol/session/forwarding.go", "if s.forwarded || (set.detector.View().Reachable(target.ID) && !set.channels.Troubled()) {", "if true {"},
 		}},
 	{"revive-after-cut-off", "after the client's network heals, work waits for a dial that is deep in its back-off",
 		sessionTest("TestTheFirstAnswerAfterACutOffHasEveryNodeDialledAfresh"), []Edit{

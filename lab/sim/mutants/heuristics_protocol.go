@@ -94,23 +94,23 @@ var protocolHeuristics = []Heuristic{
 	// Telling clients.
 	{"gather-routes", "a node pushes routes to every client for each shard that it takes over",
 		story("TestANodeThatTakesOverInStepsSpacesItsPushes"), []Edit{
-			{"protocol/node/routes.go", "n.host.Now() + timing.GatherRoutes", "n.host.Now() + 0*timing.GatherRoutes"},
+			{"protocol/session/routes.go", "set.host.Now() + timing.GatherRoutes", "set.host.Now() + 0*timing.GatherRoutes"},
 		}},
 	{"others-push-after", "every node pushes routes to every client for each new map of a failover",
 		story("TestANodeThatTookNothingOverPushesRoutesOnce"), []Edit{
-			{"protocol/node/push.go", "at+time.Duration(rank)*timing.OthersPushAfter", "at"},
+			{"protocol/session/push.go", "at+time.Duration(rank)*timing.OthersPushAfter", "at"},
 		}},
 	{"quiet-handover", "routes are pushed to every client for a handover that no append waits for",
 		story("TestAPlannedHandoverPushesNoRoutes"), []Edit{
-			{"protocol/node/routes.go", "is.Reason.IsHandover() &&", "false &&"},
+			{"protocol/session/routes.go", "is.Reason.IsHandover() &&", "false &&"},
 		}},
 	{"push-before-exit", "clients still send to a node that has stopped, until another node tells them",
 		story("TestAStoppingNodePushesRoutesBeforeItExits"), []Edit{
-			{"protocol/node/push.go", "case n.store.Retiring():", "case false:"},
+			{"protocol/session/push.go", "case set.store.Retiring():", "case false:"},
 		}},
 	{"push-after-late-death", "clients wait on a dead node for a shard that it had already handed over",
 		story("TestAHandoverIsPushedOnceItsOldWriterHasDied"), []Edit{
-			{"protocol/node/push.go", "n.planPush(now + timing.OthersPushAfter)", ""},
+			{"protocol/session/push.go", "set.planPush(now + timing.OthersPushAfter)", ""},
 		}},
 	{"parking", "a client that hears of an epoch before its writer does is turned away",
 		story("TestARequestThatIsAheadOfItsNodeWaitsForTheEpoch"), []Edit{

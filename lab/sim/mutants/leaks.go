@@ -4,8 +4,8 @@ package mutants
 // steady run of package soak must.
 var Leaks = []Mutant{
 	{"memory", "a node keeps its sessions once they are closed", []Edit{
-		{"protocol/node/session.go", "nil, sessions[:last]", "nil, sessions[:last]; s.node.closed = append(s.node.closed, s)"},
-		{"protocol/node/node.go", "type Node struct {", "type Node struct { closed []*Session"},
+		{"protocol/session/session.go", "nil, sessions[:last]", "nil, sessions[:last]; s.set.closed = append(s.set.closed, s)"},
+		{"protocol/session/set.go", "type Set struct {", "type Set struct { closed []*Session"},
 	}},
 	{"callback", "a node keeps its writes in a chain of callbacks, which only the heap shows", []Edit{
 		{"protocol/node/write.go", "answer := s.answerer(w)\n", "answer := s.answerer(w); last := s.node.chain; s.node.chain = func() { _, _ = last, r }\n"},

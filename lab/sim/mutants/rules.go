@@ -321,10 +321,11 @@ var All = append([]Mutant{
 		{"protocol/shardlog/readindex.go", "host.Padded(s.log.Now() - s.freshness.at)", "s.log.Now() - s.freshness.at + host.Padded(0)"},
 	}},
 	{"17d", "a forwarded linearizable read leaves out the time that it took", []Edit{
-		{"protocol/node/read.go", "switch outcome, lost := history.OutcomeOf", "if session.forwarded && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }; switch outcome, lost := history.OutcomeOf"},
+		{"protocol/session/session.go", "// Close ends the session.", "func (s *Session) Forwarded() bool { return s.forwarded }\n// Close ends the session."},
+		{"protocol/node/read.go", "switch outcome, lost := history.OutcomeOf", "if session.Forwarded() && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }; switch outcome, lost := history.OutcomeOf"},
 	}},
 	{"17h", "a paged list leaves out the time that its pages took", []Edit{
-		{"protocol/node/transfers.go", "host.Padded(s.node.host.Now()-t.taken)", "host.Padded(0)"},
+		{"protocol/session/transfers.go", "host.Padded(s.set.host.Now()-t.taken)", "host.Padded(0)"},
 	}},
 	{"18a", "a watch skips trimmed records without a resync", []Edit{
 		{"protocol/watch/catchup.go", "s.resync(max(s.hub.log.Horizon(), history.ResumeAt(err)))", "s.next = max(s.hub.log.Horizon(), history.ResumeAt(err))"},
@@ -465,7 +466,7 @@ var All = append([]Mutant{
 		{"protocol/auth/authority.go", "q != nil && a.store.CaughtUp()", "q != nil"},
 	}},
 	{"22f", "a node that accepts no token still feeds their watches", []Edit{
-		{"protocol/node/subscriptions.go", "Suspended() bool { return w.tokenIsStale() }", "Suspended() bool { return false }"},
+		{"protocol/session/subscriptions.go", "Suspended() bool { return w.TokenIsStale() }", "Suspended() bool { return false }"},
 	}},
 	{"22g", "a revocation counts members that the others have not heard of", []Edit{
 		{"protocol/shardmap/introduced.go", "for size := shortest;", "for size := max(shortest, len(m.Members));"},
@@ -522,7 +523,7 @@ var All = append([]Mutant{
 		{"protocol/epochstore/history.go", "m.History() == s.pledge.order", "true"},
 	}},
 	{"23c", "a cursor is taken for one of this history, whichever it names", []Edit{
-		{"protocol/node/subscriptions.go", "history == nil || cursor == nil", "true"},
+		{"protocol/node/read.go", "history == nil || cursor == nil", "true"},
 	}},
 	{"23d", "a node takes up any newer map of its cluster, whatever the history", []Edit{
 		{"protocol/epochstore/history.go", "m.History() == own.History()", "true"},

@@ -1,11 +1,10 @@
-package node
+package session
 
 import (
 	"container/list"
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
@@ -75,18 +74,18 @@ type marking struct {
 func (s *Session) subscribe(r *api.Request) {
 	s.cancel(r.Id)
 	if !s.takeSubscriptions(r.Subscribe.Shards()) {
-		s.fail(r, api.Code_DENIED, tooManyWatches)
+		s.Fail(r, api.Code_DENIED, tooManyWatches)
 		return
 	}
 	sub := &subscription{id: r.Id, filter: r.Subscribe.Filter}
 	s.subscriptions.byID[r.Id] = s.subscriptions.line.PushBack(sub)
-	s.node.marking.stops++
+	s.set.marking.stops++
 	if r.Subscribe.Filter.GetKind() == api.Filter_GROUP {
 		s.seat(r, sub)
 		return
 	}
 	if len(r.Subscribe.Parts) == 0 {
-		s.node.shards[r.Shard].handle(s, r)
+		s.set.shards.Serve(s, r)
 		return
 	}
 	sub.bundle = s.startBundle(r)
@@ -94,61 +93,15 @@ func (s *Session) subscribe(r *api.Request) {
 	s.subscriptions.parts += sub.bundle.Len()
 }
 
-// subscribe first makes sure that the state is current, so that a snapshot is
-// never older than anything the subscriber has seen.
-func (s *shard) subscribe(session *Session, r *api.Request) {
-	m, when := r.Subscribe, s.whenFresh
-	if m.Filter.HasState() {
-		when = s.whenFreshAndUncongested // It may begin with a snapshot.
-	}
-	when(session, r, 0, func() {
-		next, diverges := s.diverges(m.History, m.From)
-		switch conn := session.awaiting(r); {
-		case conn == nil:
-		case s.doubtAboutWatch(m) != "":
-			session.fail(r, api.Code_LOST, s.doubtAboutWatch(m))
-		case m.Filter.HasState() && s.isLeavingFork():
-			session.fail(r, api.Code_RETRY, "the shard is about to go on after a loss")
-		case m.MaySpread && s.hub.Alike(filterOf(m.Filter)) >= api.CrowdedAt:
-			session.fail(r, api.Code_CROWDED, "")
-		case diverges || s.withinLog(session, r, m.GetFrom()):
-			s.hasCrowd = s.hasCrowd || m.Spread
-			sub := s.hub.Add(conn, session.tenant, r.Id, filterOf(m.Filter), int(m.Credit))
-			if sub.SendPaged = session.snapshotSender(m.Pages); m.Subset != nil {
-				sub.Subset = s.registry.Subset(m.Filter.Name, m.Subset)
-			}
-			if diverges && m.Subset == nil {
-				sub.Resync(next)
-			} else {
-				sub.Start(m.From)
-			}
-			session.subscribed(r.Id, sub)
-		}
-	})
-}
-
-// shedCrowd sends the watchers of a follower that has fallen behind to another replica. They didn't
-// ask for a follower, and by themselves would leave only after several progress marks.
-func (s *shard) shedCrowd() {
-	switch {
-	case !s.hasCrowd || s.IsWriter():
-	case s.Staleness() > timing.StaleForACrowd:
-		s.hasCrowd = false
-		s.hub.EndAll(api.Code_RETRY)
-	default:
-		s.RequestReadIndex() // By itself, a follower asks too seldom to tell.
-	}
-}
-
 func (s *Session) watchConn() watch.Conn {
-	if s.hasToken() {
+	if s.HasToken() {
 		return tokensWatch{s}
 	}
 	return s
 }
 
-// awaiting returns where the answers to a subscription to one shard go, or nil if it has been cancelled.
-func (s *Session) awaiting(r *api.Request) watch.Conn {
+// Awaiting returns where the answers to a subscription to one shard go, or nil if it has been cancelled.
+func (s *Session) Awaiting(r *api.Request) watch.Conn {
 	switch sub := s.subscriptions.find(r.Id); {
 	case s.closed || sub == nil || sub.filter != r.Subscribe.Filter:
 	case sub.started == nil:
@@ -159,7 +112,8 @@ func (s *Session) awaiting(r *api.Request) watch.Conn {
 	return nil
 }
 
-func (s *Session) subscribed(id uint64, started *watch.Subscription) {
+// Subscribed takes the subscription that a shard has started on the connection from Awaiting.
+func (s *Session) Subscribed(id uint64, started *watch.Subscription) {
 	if sub := s.subscriptions.find(id); sub.bundle == nil {
 		sub.started = started
 	}
@@ -196,7 +150,7 @@ func (s *Session) cancel(id uint64) {
 	}
 	s.subscriptions.line.Remove(s.subscriptions.byID[id])
 	delete(s.subscriptions.byID, id)
-	s.node.marking.dropStop()
+	s.set.marking.dropStop()
 }
 
 // dropStop shortens the round. Marks go in bursts, on credit, and the debt is paid at the pace
@@ -209,35 +163,35 @@ func (m *marking) dropStop() {
 }
 
 // cancelAbandoned ends some of the subscriptions that closed sessions have left.
-func (n *Node) cancelAbandoned() {
-	for cancels := 0; cancels < cancelsPerTurn && len(n.closing) > 0; {
-		s := n.closing[0]
+func (set *Set) cancelAbandoned() {
+	for cancels := 0; cancels < cancelsPerTurn && len(set.closing) > 0; {
+		s := set.closing[0]
 		if first := s.subscriptions.line.Front(); first != nil {
 			s.cancel(first.Value.(*subscription).id)
 			cancels++
 		} else {
-			n.closing[0], n.closing = nil, n.closing[1:]
+			set.closing[0], set.closing = nil, set.closing[1:]
 		}
 	}
 }
 
-// markProgress goes round all subscriptions once in a ProgressInterval, at an even pace,
+// MarkProgress goes round all subscriptions once in a ProgressInterval, at an even pace,
 // and session by session.
-func (n *Node) markProgress(elapsed time.Duration) {
-	m := &n.marking
+func (set *Set) MarkProgress(elapsed time.Duration) {
+	m := &set.marking
 	m.owed += float64(m.stops) * float64(min(elapsed, timing.LongestTick)) / float64(api.ProgressInterval)
-	for m.owed >= 1 && len(n.sessions) > 0 {
-		if m.left == 0 || m.session >= len(n.sessions) {
-			m.session = (m.session + 1) % len(n.sessions)
-			s := n.sessions[m.session]
+	for m.owed >= 1 && len(set.sessions) > 0 {
+		if m.left == 0 || m.session >= len(set.sessions) {
+			m.session = (m.session + 1) % len(set.sessions)
+			s := set.sessions[m.session]
 			m.left = s.subscriptions.line.Len()
 			m.owed--
 			s.refreshRoutes()
 		}
 		// Its subscriptions may have ended, or it may have, and marks that are charged must be real.
-		m.left = min(m.left, n.sessions[m.session].subscriptions.line.Len())
-		marks := min(m.left, n.sessions[m.session].subscriptions.markedTogether())
-		n.sessions[m.session].mark(marks)
+		m.left = min(m.left, set.sessions[m.session].subscriptions.line.Len())
+		marks := min(m.left, set.sessions[m.session].subscriptions.markedTogether())
+		set.sessions[m.session].mark(marks)
 		m.left -= marks
 		m.owed -= float64(marks)
 	}
@@ -248,7 +202,7 @@ func (n *Node) markProgress(elapsed time.Duration) {
 func (s *Session) mark(count int) {
 	line := &s.subscriptions.line
 	for range min(count, line.Len()) {
-		if s.Congested() || s.tokenIsStale() {
+		if s.Congested() || s.TokenIsStale() {
 			return
 		}
 		sub := line.Front().Value.(*subscription)
@@ -263,17 +217,8 @@ func (s *Session) mark(count int) {
 	}
 }
 
-// diverges is shardmap.Map.Diverges for a request, which may have no cursor, or name no history.
-func (s *shard) diverges(history, cursor *uint64) (next record.Offset, diverges bool) {
-	if history == nil || cursor == nil {
-		return 0, false
-	}
-	next, diverges = s.node.host.Map.Diverges(s.ID, *history, record.Offset(*cursor))
-	return min(next, s.Applied()), diverges
-}
-
 // A tokensWatch is the connection of a token's subscription.
 type tokensWatch struct{ *Session }
 
 // Suspended implements watch.Suspender.
-func (w tokensWatch) Suspended() bool { return w.tokenIsStale() }
+func (w tokensWatch) Suspended() bool { return w.TokenIsStale() }

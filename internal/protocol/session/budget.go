@@ -1,4 +1,4 @@
-package node
+package session
 
 import "github.com/harborline/tideline/api"
 
@@ -35,15 +35,25 @@ func (s *Session) SetBudget(b Budget) { s.budget = b }
 // hasRoomForAnswer reports whether a large answer may be made now. If not, it would only
 // wait in memory behind those that have yet to be read.
 func (s *Session) hasRoomForAnswer() bool {
-	return !s.Congested() && !s.tokenIsStale() && (s.budget.HasRoomForAnswer == nil || s.budget.HasRoomForAnswer())
+	return !s.Congested() && !s.TokenIsStale() && (s.budget.HasRoomForAnswer == nil || s.budget.HasRoomForAnswer())
 }
 
 func (s *Session) takeScan() bool { return s.hasRoomForAnswer() && s.budget.Scans.Take(api.ScanBytes) }
 
-func (s *Session) giveScan() { s.budget.Scans.Give(api.ScanBytes) }
+// BeginScan charges the session for a read that waits for a disk, until EndScan. If its budget has no room, it answers r as busy and returns false.
+func (s *Session) BeginScan(r *api.Request) bool {
+	taken := s.takeScan()
+	if !taken {
+		s.Fail(r, api.Code_BUSY, tooManyScans)
+	}
+	return taken
+}
+
+// EndScan gives back what BeginScan has taken.
+func (s *Session) EndScan() { s.budget.Scans.Give(api.ScanBytes) }
 
 func (s *Session) hasRoomForSnapshot() bool {
-	return s.node.snapshotBytes[s.tenant] < snapshotBytesPerTurn && s.hasRoomForAnswer()
+	return s.set.snapshotBytes[s.tenant] < snapshotBytesPerTurn && s.hasRoomForAnswer()
 }
 
 // noteSnapshot counts an answer towards snapshotBytesPerTurn.
@@ -53,9 +63,12 @@ func (s *Session) noteSnapshot(r *api.Response) {
 		bytes += len(service)
 	}
 	if bytes > 0 {
-		s.node.snapshotBytes[s.tenant] += bytes
+		s.ChargeSnapshot(bytes)
 	}
 }
+
+// ChargeSnapshot counts bytes towards what the session's tenant may be sent of the registry in this turn. Send does so for a Response.Snapshot.
+func (s *Session) ChargeSnapshot(bytes int) { s.set.snapshotBytes[s.tenant] += bytes }
 
 func (s *Session) takeSubscriptions(shards int) bool {
 	return s.budget.Watches.Take(shards * api.SubscriptionBytes)

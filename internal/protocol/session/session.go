@@ -1,4 +1,4 @@
-package node
+package session
 
 import (
 	"container/list"
@@ -15,6 +15,7 @@ import (
 
 const (
 	noHello        = "the session has not begun with a Hello"
+	tooOldToTell   = "the node was frozen, and can't tell how old this write is"
 	tooManyWatches = api.TooManyWatches
 	tooManyScans   = "the token has too many reads under way or unread on this node"
 )
@@ -24,9 +25,9 @@ type Conn = watch.Conn
 
 // A Session is one client's connection to this node.
 type Session struct {
-	node *Node
+	set  *Set
 	conn Conn
-	// index is its place in node.sessions.
+	// index is its place in Set.sessions.
 	index      int
 	closed     bool
 	prefetched prefetch.Once
@@ -47,18 +48,18 @@ type Session struct {
 	// forwarded is set if the client is another node's.
 	forwarded bool
 	// waiting has the reads that wait for room in the connection, oldest first.
-	// listedAsCongested is set while the session is in node.congested.
+	// listedAsCongested is set while the session is in Set.congested.
 	waiting           []waitingRead
 	listedAsCongested bool
 	transfers         transfers
 }
 
 // Open starts a session.
-func (n *Node) Open(conn Conn) *Session {
-	s := &Session{node: n, conn: conn, index: len(n.sessions), budget: Budget{Watches: unlimited{}, Scans: unlimited{}}}
+func (set *Set) Open(conn Conn) *Session {
+	s := &Session{set: set, conn: conn, index: len(set.sessions), budget: Budget{Watches: unlimited{}, Scans: unlimited{}}}
 	s.subscriptions.byID = map[uint64]*list.Element{}
-	n.marking.stops++
-	n.sessions = append(n.sessions, s)
+	set.marking.stops++
+	set.sessions = append(set.sessions, s)
 	return s
 }
 
@@ -68,31 +69,32 @@ func (s *Session) Close() {
 		return
 	}
 	s.closed = true
-	s.node.rationing.gate.Withdraw(&s.credits.want)
+	s.set.rationing.gate.Withdraw(&s.credits.want)
 	if s.caller != nil {
 		s.caller.Close()
 	}
-	s.node.closing = append(s.node.closing, s)
-	s.node.marking.dropStop()
+	s.set.closing = append(s.set.closing, s)
+	s.set.marking.dropStop()
 	for len(s.waiting) > 0 {
 		s.nextWaiting()
 	}
 	for len(s.transfers.queue) > 0 {
 		s.dropTransfer()
 	}
-	sessions := s.node.sessions
+	sessions := s.set.sessions
 	last := len(sessions) - 1
 	sessions[s.index], sessions[last].index = sessions[last], s.index
-	sessions[last], s.node.sessions = nil, sessions[:last]
+	sessions[last], s.set.sessions = nil, sessions[:last]
 }
 
-func (s *Session) isOpen() bool { return !s.closed }
+// IsOpen reports whether an answer can still reach the client.
+func (s *Session) IsOpen() bool { return !s.closed }
 
 // Send implements watch.Conn.
 func (s *Session) Send(r *api.Response) {
 	s.noteAnswer(max(r.Code, r.PartEnded)) // One of them is OK.
 	// An answer with id 0 is shared among sessions, and a forwarded one has its target's history.
-	if history := s.node.host.From.History; history != 0 && r.Id != 0 && r.History == 0 {
+	if history := s.set.host.From.History; history != 0 && r.Id != 0 && r.History == 0 {
 		r.History = history
 	}
 	s.noteSnapshot(r)
@@ -102,12 +104,13 @@ func (s *Session) Send(r *api.Response) {
 }
 
 // Backlogged implements watch.Conn. It also keeps older records from a token that is stale.
-func (s *Session) Backlogged() bool { return s.conn.Backlogged() || s.tokenIsStale() }
+func (s *Session) Backlogged() bool { return s.conn.Backlogged() || s.TokenIsStale() }
 
 // Congested implements watch.Conn.
 func (s *Session) Congested() bool { return s.conn.Congested() }
 
-func (s *Session) fail(r *api.Request, code api.Code, message string) {
+// Fail answers a request with an error. If that is a subscription, it also ends it.
+func (s *Session) Fail(r *api.Request, code api.Code, message string) {
 	answer := &api.Response{Id: r.Id, Code: code, Message: message}
 	if r.Subscribe != nil {
 		s.failSubscription(r, answer)
@@ -120,9 +123,9 @@ func (s *Session) fail(r *api.Request, code api.Code, message string) {
 func (s *Session) Handle(r *api.Request) {
 	switch {
 	case s.closed:
-	case s.node.mayHaveOutlastedItsKey(r.Write):
-		s.fail(r, api.Code_RETRY, tooOldToTell)
-	case r.To != "" && r.To != s.node.config.Addr:
+	case len(r.Write.GetIdempotencyKey()) > 0 && s.set.node.MayHaveOldInput():
+		s.Fail(r, api.Code_RETRY, tooOldToTell)
+	case r.To != "" && r.To != s.set.host.From.Addr:
 		s.forward(r)
 	default:
 		s.serve(r)
@@ -133,22 +136,22 @@ func (s *Session) serve(r *api.Request) {
 	switch {
 	case r.Hello != nil:
 		s.hello(r)
-	case r.Ping && r.Hedge && s.node.isTooBusyForHedges():
-		s.fail(r, api.Code_BUSY, "")
+	case r.Ping && r.Hedge && s.set.IsTooBusyForHedges():
+		s.Fail(r, api.Code_BUSY, "")
 	case r.Ping:
-		revoked := s.node.auth.IsRevoked(access.TokenID(r.GetTokenSerial()))
-		next, staleness := s.node.reached(r)
+		revoked := s.set.auth.IsRevoked(access.TokenID(r.GetTokenSerial()))
+		next, staleness := s.set.shards.Progress(r)
 		s.rankBehind(r.Informants)
-		if s.Send(&api.Response{Id: r.Id, Next: next, StalenessUs: staleness, CutOff: !s.node.reach.Whole(), TokenRevoked: revoked}); s.quiet {
+		if s.Send(&api.Response{Id: r.Id, Next: next, StalenessUs: staleness, CutOff: s.set.node.IsCutOff(), TokenRevoked: revoked}); s.quiet {
 			if claimed := stampOf(r.RoutesVersion); claimed > s.routed {
 				s.routed, s.claimed = claimed, claimed
 			}
 			s.UpdateRoutes()
 		}
-	case !r.IsFlowControl() && s.tokenIsStale():
-		s.fail(r, api.Code_RETRY, auth.TokensStale)
+	case !r.IsFlowControl() && s.TokenIsStale():
+		s.Fail(r, api.Code_RETRY, auth.TokensStale)
 	case r.Admin != nil:
-		s.admin(r)
+		s.set.node.Administer(s, r)
 	case r.Cancel:
 		s.cancel(r.Id)
 	case len(r.Acks) > 0:
@@ -158,44 +161,35 @@ func (s *Session) serve(r *api.Request) {
 	case len(r.DropParts) > 0:
 		s.dropParts(r.Id, r.DropParts)
 	case s.routed == 0:
-		s.fail(r, api.Code_RETRY, noHello)
+		s.Fail(r, api.Code_RETRY, noHello)
 	case r.Want != nil:
 		s.want(r)
 	default:
 		if len(r.Write.GetEvents()) > 0 {
 			s.noteAppend(r.Write.Cost())
 		}
-		if err := operation.Check(r, s.node.host.Map); err != nil {
-			s.fail(r, api.Code_INVALID, err.Error())
+		if err := operation.Check(r, s.set.host.Map); err != nil {
+			s.Fail(r, api.Code_INVALID, err.Error())
 			return
 		}
 		if r.Subscribe != nil {
 			s.subscribe(r)
 			return
 		}
-		s.node.shards[r.Shard].handle(s, r)
+		s.set.shards.Serve(s, r)
 	}
-}
-
-// reached returns how far this node has applied the shard that a ping is about, and how stale that is, or zeros.
-func (n *Node) reached(ping *api.Request) (next, stalenessUs uint64) {
-	if ping.Epoch == 0 || uint64(ping.Shard) >= uint64(len(n.shards)) {
-		return 0, 0
-	}
-	s := n.shards[ping.Shard]
-	return uint64(s.Applied()), api.Micros(s.Staleness())
 }
 
 func (s *Session) hello(r *api.Request) {
-	switch m := s.node.host.Map; {
+	switch m := s.set.host.Map; {
 	case r.Hello.Version != api.Version:
-		s.fail(r, api.Code_INVALID, fmt.Sprintf("the client speaks protocol version %d and this node %d: upgrade the older", r.Hello.Version, api.Version))
-	case m == nil || s.node.store.Astray() != "":
-		s.fail(r, api.Code_RETRY, s.node.store.Problem())
+		s.Fail(r, api.Code_INVALID, fmt.Sprintf("the client speaks protocol version %d and this node %d: upgrade the older", r.Hello.Version, api.Version))
+	case m == nil || s.set.store.Astray() != "":
+		s.Fail(r, api.Code_RETRY, s.set.store.Problem())
 	case r.Hello.Cluster != 0 && r.Hello.Cluster != m.Cluster:
-		s.fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))
+		s.Fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))
 	default:
-		s.routed, s.claimed, s.quiet = s.node.routes.now, stampOf(r.RoutesVersion), r.RoutesVersion != 0
-		s.Send(&api.Response{Id: r.Id, Writer: s.node.config.Addr, Routes: s.node.routes.message(update{after: stampOf(r.RoutesVersion)}).Routes})
+		s.routed, s.claimed, s.quiet = s.set.routes.now, stampOf(r.RoutesVersion), r.RoutesVersion != 0
+		s.Send(&api.Response{Id: r.Id, Writer: s.set.host.From.Addr, Routes: s.set.routes.message(update{after: stampOf(r.RoutesVersion)}).Routes})
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package session
 
 import (
 	"cmp"
@@ -70,7 +70,7 @@ func (s *Session) rankBehind(informants *api.Informants) {
 	}
 	s.ranked, s.behind = true, s.behind[:0]
 	for _, addr := range informants.Before[:min(len(informants.Before), maxInformants)] {
-		if member, ok := s.node.host.Map.MemberAt(addr); ok {
+		if member, ok := s.set.host.Map.MemberAt(addr); ok {
 			s.behind = append(s.behind, member.ID)
 		}
 	}
@@ -79,20 +79,23 @@ func (s *Session) rankBehind(informants *api.Informants) {
 // rank returns how many nodes in reach the client would rather hear from.
 // One that hasn't said is told first by the nodes that have taken over.
 func (s *Session) rank() (rank int) {
-	if !s.ranked && s.node.routes.tookOverAt <= max(s.routed, s.toldOfWriters) {
+	if !s.ranked && s.set.routes.tookOverAt <= max(s.routed, s.toldOfWriters) {
 		return 1
 	}
 	for _, id := range s.behind {
-		if s.node.detector.View().Reachable(id) {
+		if s.set.detector.View().Reachable(id) {
 			rank++
 		}
 	}
 	return rank
 }
 
+// NoteServedHedge has the writers that have changed follow the session's next answer.
+func (s *Session) NoteServedHedge() { s.hedgeServed = true }
+
 // noteAnswer has routes follow an answer, in the same packet, if the client's are old.
 func (s *Session) noteAnswer(code api.Code) {
-	switch p := &s.node.pushes; {
+	switch p := &s.set.pushes; {
 	case code == api.Code_MOVED || code == api.Code_INTERRUPTED:
 		p.misled = append(p.misled, s)
 	case s.hedgeServed:
@@ -103,7 +106,7 @@ func (s *Session) noteAnswer(code api.Code) {
 // refreshRoutes goes with a session's progress marks. One node is enough for changes that move no writer.
 func (s *Session) refreshRoutes() {
 	switch {
-	case s.quiet || s.routed >= s.node.routes.changedAt:
+	case s.quiet || s.routed >= s.set.routes.changedAt:
 	case !s.ranked || s.rank() == 0:
 		s.UpdateRoutes()
 	default:
@@ -112,17 +115,17 @@ func (s *Session) refreshRoutes() {
 }
 
 // planPush has every client told of the writers that have changed, from a time on.
-func (n *Node) planPush(at time.Duration) {
-	n.pushes.covered = n.routes.movedAt
-	for rank := range n.pushes.rounds {
-		round, due := &n.pushes.rounds[rank], at+time.Duration(rank)*timing.OthersPushAfter
+func (set *Set) planPush(at time.Duration) {
+	set.pushes.covered = set.routes.movedAt
+	for rank := range set.pushes.rounds {
+		round, due := &set.pushes.rounds[rank], at+time.Duration(rank)*timing.OthersPushAfter
 		round.beginAt = min(cmp.Or(round.beginAt, due), due)
 	}
 }
 
-// pushRoutes tells the sessions that are due for it. It returns when it has more to do, or 0.
-func (n *Node) pushRoutes(now time.Duration) (next time.Duration) {
-	p := &n.pushes
+// PushRoutes tells the sessions that are due for it. It returns when it has more to do, or 0.
+func (set *Set) PushRoutes(now time.Duration) (next time.Duration) {
+	p := &set.pushes
 	for _, s := range p.misled {
 		s.UpdateRoutes()
 	}
@@ -130,21 +133,21 @@ func (n *Node) pushRoutes(now time.Duration) (next time.Duration) {
 		s.updateWriters()
 	}
 	p.misled, p.answered = nil, nil
-	if p.eagerHave < n.routes.changedAt {
-		p.eagerHave = n.routes.changedAt
-		n.updateSessions(func(s *Session) bool { return s.eager })
+	if p.eagerHave < set.routes.changedAt {
+		p.eagerHave = set.routes.changedAt
+		set.updateSessions(func(s *Session) bool { return s.eager })
 	}
 	switch {
-	case p.covered == n.routes.movedAt && p.rounds == [2]pushRound{}:
+	case p.covered == set.routes.movedAt && p.rounds == [2]pushRound{}:
 		return 0
-	case n.store.Retiring(): // The process is about to exit, so there is no time for a pace.
-		p.covered, p.rounds = n.routes.movedAt, [2]pushRound{}
-		n.updateSessions(func(s *Session) bool { return !s.quiet })
-	case p.covered < n.routes.movedAt && n.detector.View().Any(func(m *health.Member) bool { return !m.Reachable }):
-		n.planPush(now + timing.OthersPushAfter) // A writer that handed over in good health may have failed since.
+	case set.store.Retiring(): // The process is about to exit, so there is no time for a pace.
+		p.covered, p.rounds = set.routes.movedAt, [2]pushRound{}
+		set.updateSessions(func(s *Session) bool { return !s.quiet })
+	case p.covered < set.routes.movedAt && set.detector.View().Any(func(m *health.Member) bool { return !m.Reachable }):
+		set.planPush(now + timing.OthersPushAfter) // A writer that handed over in good health may have failed since.
 	}
 	for rank := range p.rounds {
-		if due := n.continuePush(rank, now); due != 0 {
+		if due := set.continuePush(rank, now); due != 0 {
 			next = min(cmp.Or(next, due), due)
 		}
 	}
@@ -152,15 +155,15 @@ func (n *Node) pushRoutes(now time.Duration) (next time.Duration) {
 }
 
 // continuePush takes a round's next step, if that is due. It returns when the one after is, or 0.
-func (n *Node) continuePush(rank int, now time.Duration) time.Duration {
-	round := &n.pushes.rounds[rank]
+func (set *Set) continuePush(rank int, now time.Duration) time.Duration {
+	round := &set.pushes.rounds[rank]
 	if round.beginAt != 0 && now >= round.beginAt {
-		round.beginAt, round.left = 0, len(n.sessions)
+		round.beginAt, round.left = 0, len(set.sessions)
 	}
-	if round.left = min(round.left, len(n.sessions)); round.left > 0 && now >= round.stepAt {
+	if round.left = min(round.left, len(set.sessions)); round.left > 0 && now >= round.stepAt {
 		round.stepAt = now + timing.RoutePushStep
 		for told := 0; round.left > 0 && told < pushesPerStep; round.left-- {
-			if s := n.sessions[round.left-1]; !s.quiet && s.rank() <= rank && s.updateWriters() {
+			if s := set.sessions[round.left-1]; !s.quiet && s.rank() <= rank && s.updateWriters() {
 				told++
 			}
 		}
@@ -171,10 +174,16 @@ func (n *Node) continuePush(rank int, now time.Duration) time.Duration {
 	return cmp.Or(round.stepAt, round.beginAt)
 }
 
-func (n *Node) updateSessions(due func(*Session) bool) {
-	for _, s := range n.sessions {
+func (set *Set) updateSessions(due func(*Session) bool) {
+	for _, s := range set.sessions {
 		if due(s) {
 			s.UpdateRoutes()
 		}
 	}
+}
+
+// IsTooBusyForHedges reports whether clients should stop hedging. A cluster that is short of
+// CPU or bandwidth answers late, which they would take for silence, and add to its load.
+func (set *Set) IsTooBusyForHedges() bool {
+	return set.routes.noted != nil && set.detector.View().Saturated()
 }

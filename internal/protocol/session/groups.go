@@ -1,4 +1,4 @@
-package node
+package session
 
 import (
 	"github.com/harborline/tideline/api"
@@ -8,14 +8,12 @@ import (
 
 // This file joins package dispatch to the node's sessions.
 
-const tooManyUnknownGroups = "the node is looking for too many groups"
-
 // seat starts the subscription of a group's member.
 func (s *Session) seat(r *api.Request, sub *subscription) {
-	if seat := s.node.groups.Seat(s.tenant, s.watchConn(), r.Id, r.Subscribe); seat != nil {
+	if seat := s.set.groups.Seat(s.tenant, s.watchConn(), r.Id, r.Subscribe); seat != nil {
 		sub.started = seat
 	} else {
-		s.fail(r, api.Code_BUSY, tooManyUnknownGroups)
+		s.Fail(r, api.Code_BUSY, dispatch.TooManyUnknownGroups)
 	}
 }
 
@@ -37,9 +35,9 @@ type ownSubscription struct {
 	answer  func(*api.Response)
 }
 
-// subscribeItself implements dispatch.World.
-func (n *Node) subscribeItself(filter *api.Filter, credit int, answer func(*api.Response)) dispatch.Subscription {
-	m := n.host.Map
+// SubscribeItself is for dispatch.World.Subscribe.
+func (set *Set) SubscribeItself(filter *api.Filter, credit int, answer func(*api.Response)) dispatch.Subscription {
+	m := set.host.Map
 	shard := api.ShardOf(filter.Name, len(m.Shards))
 	open := m.Shards[shard].Open()
 	o := &ownSubscription{writer: open.Writer(), answer: answer}
@@ -47,8 +45,8 @@ func (n *Node) subscribeItself(filter *api.Filter, credit int, answer func(*api.
 		Id: 1, Shard: shard, Epoch: uint64(open.Epoch), To: m.Addr(o.writer.Node),
 		Subscribe: &api.Subscribe{Filter: filter, Credit: uint32(credit), CountsHeaders: true},
 	}
-	o.session = n.Open(o)
-	o.session.routed, o.session.quiet = n.routes.now, true
+	o.session = set.Open(o)
+	o.session.routed, o.session.quiet = set.routes.now, true
 	o.session.Handle(o.request)
 	return o
 }
@@ -60,7 +58,7 @@ func (o *ownSubscription) Credit(bytes int) {
 func (o *ownSubscription) Cancel() { o.session.Close() }
 
 func (o *ownSubscription) Misplaced() bool {
-	return o.session.node.host.Map.Shards[o.request.Shard].Open().Writer() != o.writer
+	return o.session.set.host.Map.Shards[o.request.Shard].Open().Writer() != o.writer
 }
 
 func (o *ownSubscription) Send(r *api.Response) {

@@ -1,4 +1,4 @@
-package node
+package session
 
 import (
 	"time"
@@ -14,7 +14,7 @@ import (
 // A session sends one at a time, so that its client holds at most one that is incomplete.
 
 const (
-	// bytesPerPageRecord turns Tuning.PageRecords into the size of a snapshot's page.
+	// bytesPerPageRecord turns Config.PageRecords into the size of a snapshot's page.
 	bytesPerPageRecord = 128
 	// maxUnpagedBytes is the largest snapshot for a client that takes no pages. A session with 64 MiB unread is closed.
 	maxUnpagedBytes = 48 << 20
@@ -37,8 +37,8 @@ type transfers struct {
 	movedAt time.Duration
 }
 
-// snapshotSender returns how to send the snapshots of a request, which may or may not take pages.
-func (s *Session) snapshotSender(pages bool) func(*watch.Transfer) {
+// SnapshotSender returns how to send the snapshots of a request, which may or may not take pages.
+func (s *Session) SnapshotSender(pages bool) func(*watch.Transfer) {
 	if pages {
 		return s.sendPaged
 	}
@@ -53,16 +53,16 @@ func sendWhole(t *watch.Transfer) {
 	t.Finish(watch.Whole(t.Snapshot), 0)
 }
 
-func (n *Node) pageBytes() int { return n.config.Tuning.PageRecords * bytesPerPageRecord }
+func (set *Set) pageBytes() int { return set.pageRecords * bytesPerPageRecord }
 
 func (s *Session) sendPaged(what *watch.Transfer) {
-	n := s.node
-	if what.Bytes <= n.pageBytes() {
+	set := s.set
+	if what.Bytes <= set.pageBytes() {
 		sendWhole(what)
 		return
 	}
-	t := transfer{what, n.host.Now()}
-	if s.closed || !n.waitingReads.Take(s.tenant, t.heldBytes(), maxWaitingReadBytes) {
+	t := transfer{what, set.host.Now()}
+	if s.closed || !set.waitingReads.Take(s.tenant, t.heldBytes(), maxWaitingReadBytes) {
 		t.Fail(api.Code_BUSY, tooManyWaiting)
 		return
 	}
@@ -78,16 +78,16 @@ func (s *Session) sendPage() bool {
 	if len(s.transfers.queue) == 0 {
 		return false
 	}
-	switch t, now := s.transfers.queue[0], s.node.host.Now(); {
+	switch t, now := s.transfers.queue[0], s.set.host.Now(); {
 	case !t.Wanted():
 		s.dropTransfer()
 	case !s.Backlogged() && s.hasRoomForSnapshot():
 		s.transfers.movedAt = now
-		if page := t.Take(s.node.pageBytes()); t.More() {
+		if page := t.Take(s.set.pageBytes()); t.More() {
 			t.To.Send(&api.Response{Id: t.ID, More: true, Snapshot: page})
 		} else {
 			s.dropTransfer()
-			t.Finish(page, host.Padded(s.node.host.Now()-t.taken))
+			t.Finish(page, host.Padded(s.set.host.Now()-t.taken))
 		}
 	case now-s.transfers.movedAt > timing.StalledTransfer: // It keeps registrations in memory that may have ended since.
 		s.dropTransfer()
@@ -100,6 +100,6 @@ func (s *Session) sendPage() bool {
 
 func (s *Session) dropTransfer() {
 	queue := s.transfers.queue
-	s.node.waitingReads.Add(s.tenant, -queue[0].heldBytes())
+	s.set.waitingReads.Add(s.tenant, -queue[0].heldBytes())
 	queue[0], s.transfers.queue = transfer{}, queue[1:]
 }

@@ -1,4 +1,4 @@
-package node
+package session
 
 import (
 	"cmp"
@@ -22,7 +22,7 @@ type stamp uint64
 func stampOf(version uint64) stamp { return stamp(version << 16) }
 
 type routes struct {
-	// noted is the map that noteRoutes last saw, and now is its stamp.
+	// noted is the map that MapChanged last saw, and now is its stamp.
 	noted *shardmap.Map
 	now   stamp
 	// shardsAt says when each shard's route was seen to change last, and changedAt when any did, or the members.
@@ -43,9 +43,9 @@ type update struct {
 	onlyWriters bool
 }
 
-// noteRoutes dates the changes in the map, and plans a push for those that clients can't wait to hear of.
-func (n *Node) noteRoutes() {
-	r, m := &n.routes, n.host.Map
+// MapChanged dates the changes in the map, and plans a push for those that clients can't wait to hear of.
+func (set *Set) MapChanged() {
+	r, m := &set.routes, set.host.Map
 	r.now = max(r.now+1, stampOf(m.Version))
 	if r.noted == nil || r.noted.History() != m.History() {
 		r.shardsAt, r.writersAt, r.changedAt = slices.Repeat([]stamp{r.now}, len(m.Shards)), make([]stamp, len(m.Shards)), r.now
@@ -53,7 +53,7 @@ func (n *Node) noteRoutes() {
 	before := cmp.Or(r.noted, m)
 	if before.History() != m.History() {
 		// Even a quiet session must decide whether to follow.
-		defer n.updateSessions(func(s *Session) bool { return !s.forwarded })
+		defer set.updateSessions(func(s *Session) bool { return !s.forwarded })
 	}
 	r.noted, r.updates = m, map[update]*api.Response{}
 	if !slices.Equal(before.Members, m.Members) {
@@ -69,7 +69,7 @@ func (n *Node) noteRoutes() {
 			continue
 		}
 		r.writersAt[id], r.movedAt = r.now, r.now
-		if is.Writer() == n.host.Self() {
+		if is.Writer() == set.host.Self() {
 			r.tookOverAt = r.now
 		}
 		if planned := is.Reason.IsHandover() && is.Epoch == was.Epoch+1; !planned && !slices.Contains(failed, was.Writer()) {
@@ -79,15 +79,15 @@ func (n *Node) noteRoutes() {
 	switch {
 	case failed == nil:
 	case slices.ContainsFunc(m.Shards, func(s *shardmap.Shard) bool { return slices.Contains(failed, s.Open().Writer()) }):
-		n.planPush(n.host.Now() + timing.GatherRoutes) // The rest of the failover is probably in the next map.
+		set.planPush(set.host.Now() + timing.GatherRoutes) // The rest of the failover is probably in the next map.
 	default:
-		n.planPush(n.host.Now())
+		set.planPush(set.host.Now())
 	}
 }
 
 // UpdateRoutes sends what has changed since the session was last told.
 func (s *Session) UpdateRoutes() {
-	if r := &s.node.routes; s.routed != 0 && s.routed < r.changedAt {
+	if r := &s.set.routes; s.routed != 0 && s.routed < r.changedAt {
 		s.Send(r.message(update{after: s.routed}))
 		s.routed = r.now
 	}
@@ -95,7 +95,7 @@ func (s *Session) UpdateRoutes() {
 
 // updateWriters is UpdateRoutes for only the shards whose writer has changed. It reports whether there were any.
 func (s *Session) updateWriters() bool {
-	r, told := &s.node.routes, max(s.routed, s.toldOfWriters)
+	r, told := &s.set.routes, max(s.routed, s.toldOfWriters)
 	if s.routed == 0 || told >= r.movedAt {
 		return false
 	}
@@ -104,10 +104,10 @@ func (s *Session) updateWriters() bool {
 	return true
 }
 
-// lacksRoute is for a request that has come to the wrong node. If its epoch is old, the session's
+// LacksRoute is for a request that has come to the wrong node. If its epoch is old, the session's
 // next update has the shard, whatever version the client claims: it may have that from a push.
-func (s *Session) lacksRoute(r *api.Request) {
-	if routes := &s.node.routes; routes.shardsAt[r.Shard] <= s.claimed && record.Epoch(r.Epoch) < routes.noted.Shards[r.Shard].Open().Epoch {
+func (s *Session) LacksRoute(r *api.Request) {
+	if routes := &s.set.routes; routes.shardsAt[r.Shard] <= s.claimed && record.Epoch(r.Epoch) < routes.noted.Shards[r.Shard].Open().Epoch {
 		s.claimed = max(routes.shardsAt[r.Shard]-1, 1)
 		s.routed = min(s.routed, s.claimed)
 	}

@@ -1,4 +1,4 @@
-package node
+package session
 
 import (
 	"slices"
@@ -27,22 +27,8 @@ type waitingRead struct {
 	bytes  int
 }
 
-// whenFreshAndUncongested is whenFresh for a read whose answer may be large. The
-// wait for the connection comes second, because many reads are found fresh at once.
-func (s *shard) whenFreshAndUncongested(session *Session, r *api.Request, maxStalenessUs uint64, read func()) {
-	s.whenFresh(session, r, maxStalenessUs, func() {
-		epoch := s.Epoch()
-		session.whenUncongested(r, func() {
-			if s.Epoch() == epoch {
-				read()
-			} else {
-				s.handle(session, r) // This node may no longer have the shard's state.
-			}
-		})
-	})
-}
-
-func (s *Session) whenUncongested(r *api.Request, answer func()) {
+// WhenUncongested calls answer once a large answer to r may be made. It answers r as busy instead if too many wait, and does neither if the session closes.
+func (s *Session) WhenUncongested(r *api.Request, answer func()) {
 	if s.closed {
 		return
 	}
@@ -50,10 +36,11 @@ func (s *Session) whenUncongested(r *api.Request, answer func()) {
 		answer()
 		return
 	}
-	n, read := s.node, waitingRead{answer, r.SizeVT() + waitingReadOverhead}
-	admitted := len(s.waiting) < maxWaitingReads && n.waitingReads.Take(s.tenant, read.bytes, maxWaitingReadBytes)
+	set := s.set
+	read := waitingRead{answer, r.SizeVT() + waitingReadOverhead}
+	admitted := len(s.waiting) < maxWaitingReads && set.waitingReads.Take(s.tenant, read.bytes, maxWaitingReadBytes)
 	if !admitted {
-		s.fail(r, api.Code_BUSY, tooManyWaiting)
+		s.Fail(r, api.Code_BUSY, tooManyWaiting)
 		return
 	}
 	s.waiting = append(s.waiting, read)
@@ -63,7 +50,7 @@ func (s *Session) whenUncongested(r *api.Request, answer func()) {
 func (s *Session) listAsCongested() {
 	if !s.listedAsCongested {
 		s.listedAsCongested = true
-		s.node.congested = append(s.node.congested, s)
+		s.set.congested = append(s.set.congested, s)
 	}
 }
 
@@ -71,28 +58,28 @@ func (s *Session) listAsCongested() {
 func (s *Session) nextWaiting() waitingRead {
 	read := s.waiting[0]
 	s.waiting[0], s.waiting = waitingRead{}, s.waiting[1:]
-	s.node.waitingReads.Add(s.tenant, -read.bytes)
+	s.set.waitingReads.Add(s.tenant, -read.bytes)
 	return read
 }
 
 // answerWaitingReads answers the reads whose connections have room again.
-func (n *Node) answerWaitingReads(now time.Duration) {
-	if len(n.congested) == 0 || now < n.congestionCheckAt {
+func (set *Set) answerWaitingReads(now time.Duration) {
+	if len(set.congested) == 0 || now < set.congestionCheckAt {
 		return
 	}
-	n.congestionCheckAt = now + timing.CongestionCheck
+	set.congestionCheckAt = now + timing.CongestionCheck
 	// The first goes last next time, or it could use up all the room of its token's other sessions.
-	n.congested = append(n.congested[1:], n.congested[0])
-	for _, s := range n.congested {
+	set.congested = append(set.congested[1:], set.congested[0])
+	for _, s := range set.congested {
 		for len(s.waiting) > 0 && s.hasRoomForSnapshot() {
 			s.nextWaiting().answer()
 		}
 	}
-	for _, s := range n.congested { // Pages come second, so that a small look-up never waits for them.
+	for _, s := range set.congested { // Pages come second, so that a small look-up never waits for them.
 		for s.sendPage() {
 		}
 	}
-	n.congested = slices.DeleteFunc(n.congested, func(s *Session) bool {
+	set.congested = slices.DeleteFunc(set.congested, func(s *Session) bool {
 		s.listedAsCongested = len(s.waiting)+len(s.transfers.queue) > 0
 		return !s.listedAsCongested
 	})

@@ -1,14 +1,13 @@
-package node
+package session
 
 import (
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
-	"github.com/harborline/tideline/internal/protocol/dedup"
 	"github.com/harborline/tideline/internal/protocol/flow"
 	"github.com/harborline/tideline/internal/protocol/peer"
-	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -27,7 +26,7 @@ const (
 // rationing is the node's side.
 type rationing struct {
 	gate flow.Gate
-	// writeLag is World.WriteLag.
+	// writeLag is Config.WriteLag.
 	writeLag func() time.Duration
 	// full is set while the pending writes leave no room for more.
 	full bool
@@ -49,27 +48,27 @@ type credit struct {
 	unspent int
 }
 
-// tickRationing measures the delay for the last step of time.
-func (n *Node) tickRationing(now, step time.Duration) {
-	r := &n.rationing
+// TickRationing measures the delay for the last step of time.
+func (set *Set) TickRationing(now, step time.Duration, log *shardlog.Log) {
+	r := &set.rationing
 	was := r.gate.Rationing()
-	queueing, lag := n.detector.Queueing().Own, r.writeLag()
+	queueing, lag := set.detector.Queueing().Own, r.writeLag()
 	delay := max(queueing, lag/lagPerDelay)
-	if view := n.detector.View(); view.Member(view.Self).Said.Busy {
+	if view := set.detector.View(); view.Member(view.Self).Said.Busy {
 		delay = max(queueing, lag) / lagPerDelay
 	}
-	if r.full = was && n.log.Backlog() > grantingBacklog; r.full {
+	if r.full = was && log.Backlog() > grantingBacklog; r.full {
 		delay = max(delay, 2*timing.TargetDelay)
 	}
 	r.gate.Tick(now, min(step, timing.LongestTick), delay)
 	if is := r.gate.Rationing(); is && !was {
-		n.logRationing("replication_delay", queueing, "request_delay", lag)
+		set.logRationing("replication_delay", queueing, "request_delay", lag)
 	} else if was && !is {
-		n.host.Log.Info("appends are no longer rationed")
+		set.host.Log.Info("appends are no longer rationed")
 	}
 	if r.announced != r.gate.Spell() {
 		r.announced = r.gate.Spell()
-		for _, s := range n.sessions {
+		for _, s := range set.sessions {
 			if at := s.credits.appendedAt; at != 0 && now-at < timing.HeedRationing {
 				s.tellOfRationing(now)
 			}
@@ -77,31 +76,34 @@ func (n *Node) tickRationing(now, step time.Duration) {
 	}
 }
 
-// noteFollowed counts the records in an envelope as their writers did.
-func (n *Node) noteFollowed(e *peer.Envelope) {
+// IsRationing reports whether appends need credit.
+func (set *Set) IsRationing() bool { return set.rationing.gate.Rationing() }
+
+// NoteFollowed counts the records in an envelope as their writers did.
+func (set *Set) NoteFollowed(e *peer.Envelope) {
 	for i := range e.Replicates {
 		for _, r := range e.Replicates[i].Run.Records {
-			n.rationing.gate.Followed(len(r) + api.WriteOverhead)
+			set.rationing.gate.Followed(len(r) + api.WriteOverhead)
 		}
 	}
 }
 
-// rationForMemory is for a write that found no room among the pending ones.
-func (n *Node) rationForMemory() {
-	if !n.rationing.gate.Rationing() {
-		n.logRationing("pending_writes", "full")
+// RationForMemory is for a write that found no room among the pending ones.
+func (set *Set) RationForMemory() {
+	if !set.rationing.gate.Rationing() {
+		set.logRationing("pending_writes", "full")
 	}
-	n.rationing.gate.Ration(n.host.Now())
+	set.rationing.gate.Ration(set.host.Now())
 }
 
-func (n *Node) logRationing(why ...any) {
-	n.host.Count(coverage.Rationed)
-	n.host.Log.Warn("rationing appends: clients offer more than the links, CPUs or disks can carry", why...)
+func (set *Set) logRationing(why ...any) {
+	set.host.Count(coverage.Rationed)
+	set.host.Log.Warn("rationing appends: clients offer more than the links, CPUs or disks can carry", why...)
 }
 
-// grantCredit answers the wants whose turn has come. It returns when it must be called again, or 0.
-func (n *Node) grantCredit(now time.Duration) time.Duration {
-	r := &n.rationing
+// GrantCredit answers the wants whose turn has come. It returns when it must be called again, or 0.
+func (set *Set) GrantCredit(now time.Duration) time.Duration {
+	r := &set.rationing
 	if r.gate.Waiting() == 0 || r.full {
 		return 0
 	}
@@ -111,29 +113,30 @@ func (n *Node) grantCredit(now time.Duration) time.Duration {
 
 // noteAppend counts an append that has arrived, and tells its client if it should have had credit.
 func (s *Session) noteAppend(cost int) {
-	n, c := s.node, &s.credits
-	gate := &n.rationing.gate
-	n.detector.NoteAppend()
-	if c.appendedAt = n.lastTick; !gate.Rationing() {
+	set := s.set
+	c := &s.credits
+	gate := &set.rationing.gate
+	set.detector.NoteAppend()
+	if c.appendedAt = set.tickedAt; !gate.Rationing() {
 		gate.Took(cost, false)
 		return
 	}
-	now := n.host.Now()
+	now := set.host.Now()
 	s.tellOfRationing(now)
 	gate.Took(cost, c.unspent < cost && now-c.toldAt > timing.HeedRationing)
 	c.unspent = max(c.unspent-cost, 0)
 }
 
 func (s *Session) tellOfRationing(now time.Duration) {
-	if c, spell := &s.credits, s.node.rationing.gate.Spell(); c.toldIn != spell {
+	if c, spell := &s.credits, s.set.rationing.gate.Spell(); c.toldIn != spell {
 		c.toldIn, c.toldAt = spell, now
-		s.Send(&api.Response{RationedBy: s.node.config.Addr})
+		s.Send(&api.Response{RationedBy: s.set.host.From.Addr})
 	}
 }
 
 // want takes a request for credit.
 func (s *Session) want(r *api.Request) {
-	c, gate := &s.credits, &s.node.rationing.gate
+	c, gate := &s.credits, &s.set.rationing.gate
 	if c.want.Waiting() {
 		gate.Withdraw(&c.want)
 		s.grant(0)
@@ -151,26 +154,4 @@ func (s *Session) want(r *api.Request) {
 func (s *Session) grant(cost int) {
 	s.credits.unspent += cost
 	s.Send(&api.Response{Id: s.credits.wantID, Granted: new(uint32(cost))})
-}
-
-// offer tells a client whether another attempt at an append is worth its payload.
-func (s *shard) offer(session *Session, r *api.Request) {
-	o := r.Offer
-	send := func() { session.fail(r, api.Code_SEND, "") }
-	answer := func(outcome dedup.Outcome) {
-		if outcome.Status == dedup.Forgotten {
-			send() // That depends on fields that only the write has.
-		} else {
-			session.Send(s.answer(r.Id, outcome.AfterLosses(s.Info(), int(o.Events))))
-		}
-	}
-	origin := record.Origin{Producer: session.producer(o.Producer), Sequence: o.Sequence}
-	if !s.Dedup().Admit(dedup.Attempt{Origin: origin, Known: s.Applied()}, dedup.Call(answer)) {
-		return
-	}
-	if v := s.roomFor(int(o.Cost), true); v != admitted {
-		session.fail(r, v.code, v.message)
-		return
-	}
-	send()
 }

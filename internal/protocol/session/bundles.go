@@ -1,4 +1,4 @@
-package node
+package session
 
 import (
 	"cmp"
@@ -26,16 +26,16 @@ type bundle struct {
 func (s *Session) startBundle(r *api.Request) *bundle {
 	m := r.Subscribe
 	giveBack := func() { s.giveSubscriptions(1) }
-	b := &bundle{Bundle: s.node.watches.NewBundle(s.watchConn(), r.Id, len(m.Parts), int(m.Credit), giveBack), session: s, request: r}
-	s.node.startingBundles = append(s.node.startingBundles, b)
+	b := &bundle{Bundle: s.set.watches.NewBundle(s.watchConn(), r.Id, len(m.Parts), int(m.Credit), giveBack), session: s, request: r}
+	s.set.startingBundles = append(s.set.startingBundles, b)
 	return b
 }
 
 // startParts takes the bundles in turn, so that a large one doesn't keep a small one waiting.
-func (n *Node) startParts() {
-	for started := 0; started < partsPerTurn && len(n.startingBundles) > 0; started++ {
-		b := n.startingBundles[0]
-		n.startingBundles[0], n.startingBundles = nil, n.startingBundles[1:]
+func (set *Set) startParts() {
+	for started := 0; started < partsPerTurn && len(set.startingBundles) > 0; started++ {
+		b := set.startingBundles[0]
+		set.startingBundles[0], set.startingBundles = nil, set.startingBundles[1:]
 		for b.begun < b.Len() && b.Part(b.begun).Ended() {
 			b.begun++
 		}
@@ -45,8 +45,8 @@ func (n *Node) startParts() {
 		whole := b.request.Subscribe
 		p := whole.Parts[b.begun]
 		b.begun++
-		n.startingBundles = append(n.startingBundles, b)
-		n.shards[p.Shard].handle(b.session, &api.Request{
+		set.startingBundles = append(set.startingBundles, b)
+		set.shards.Serve(b.session, &api.Request{
 			Id: b.request.Id, Shard: p.Shard, Epoch: p.Epoch,
 			Subscribe: &api.Subscribe{Filter: whole.Filter, From: p.From, History: p.History, CountsHeaders: true, Pages: whole.Pages},
 		})

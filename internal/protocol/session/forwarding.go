@@ -1,4 +1,4 @@
-package node
+package session
 
 import (
 	"slices"
@@ -15,7 +15,7 @@ import (
 // forward passes on a request that names another node. Its subscription or scan is
 // charged to the client's token here, and at the target too.
 func (s *Session) forward(r *api.Request) {
-	n := s.node
+	set := s.set
 	refuse := func(code api.Code, message string) {
 		if !r.IsFlowControl() {
 			s.Send(&api.Response{Id: r.Id, Code: code, Message: message})
@@ -25,7 +25,7 @@ func (s *Session) forward(r *api.Request) {
 		refuse(api.Code_RETRY, noHello)
 		return
 	}
-	target, isMember := n.host.Map.MemberAt(r.To)
+	target, isMember := set.host.Map.MemberAt(r.To)
 	if !isMember {
 		refuse(api.Code_UNREACHABLE, "this node knows of no member at that address")
 		return
@@ -33,8 +33,8 @@ func (s *Session) forward(r *api.Request) {
 	var done func()
 	switch {
 	case r.IsFlowControl():
-	case s.forwarded && !n.detector.View().Reachable(target.ID):
-		refuse(api.Code_UNREACHABLE, n.config.Addr+" is cut off from "+r.To)
+	case s.forwarded && !set.detector.View().Reachable(target.ID):
+		refuse(api.Code_UNREACHABLE, set.host.From.Addr+" is cut off from "+r.To)
 		return
 	case r.Subscribe != nil:
 		shards := r.Subscribe.Shards()
@@ -48,12 +48,12 @@ func (s *Session) forward(r *api.Request) {
 			refuse(api.Code_BUSY, tooManyScans)
 			return
 		}
-		done = s.giveScan
+		done = s.EndScan
 	}
 	if s.caller == nil {
-		s.caller = n.channels.NewCaller(s, s.token, s.tenant)
+		s.caller = set.channels.NewCaller(s, s.token, s.tenant)
 	}
-	n.host.Count(coverage.Forwarded)
+	set.host.Count(coverage.Forwarded)
 	s.caller.Forward(r, s.nextHop(target, r), done)
 }
 
@@ -61,16 +61,16 @@ func (s *Session) forward(r *api.Request) {
 // with no other node, such as a gRPC caller, could otherwise lose its leases to one cut link.
 // What has been forwarded already goes straight on, so that nothing can go round in circles.
 func (s *Session) nextHop(target shardmap.Member, r *api.Request) string {
-	n := s.node
-	if s.forwarded || (n.detector.View().Reachable(target.ID) && !n.channels.Troubled()) {
+	set := s.set
+	if s.forwarded || (set.detector.View().Reachable(target.ID) && !set.channels.Troubled()) {
 		return target.Addr
 	}
-	return n.channels.Choose(n.hopsTo(target), r)
+	return set.channels.Choose(set.hopsTo(target), r)
 }
 
 // hopsTo lists the members that a request for target could be sent to, the best first.
-func (n *Node) hopsTo(target shardmap.Member) (hops []string) {
-	view := n.detector.View()
+func (set *Set) hopsTo(target shardmap.Member) (hops []string) {
+	view := set.detector.View()
 	for i := range view.Members {
 		if m := &view.Members[i]; m.ID != view.Self && m.ID != target.ID && m.RelaysTo(target.ID) {
 			hops = append(hops, m.Addr)
@@ -82,20 +82,27 @@ func (n *Node) hopsTo(target shardmap.Member) (hops []string) {
 	return hops
 }
 
+// TickForwarding runs the channels' timers, and moves requests off the ways that have failed.
+func (set *Set) TickForwarding() {
+	set.channels.Tick()
+	set.channels.Bypass(set.controlLaneWorks)
+	set.channels.Divert(set.shouldLeave)
+}
+
 // controlLaneWorks reports whether heartbeats are on time, so that a silent channel may be its own
 // lane's fault. While most nodes are overloaded every lane is slow, and heartbeats must keep theirs.
-func (n *Node) controlLaneWorks(addr string) bool {
-	member, isMember := n.host.Map.MemberAt(addr)
-	view := n.detector.View()
+func (set *Set) controlLaneWorks(addr string) bool {
+	member, isMember := set.host.Map.MemberAt(addr)
+	view := set.detector.View()
 	return isMember && view.Member(member.ID).Punctual() && !view.Overloaded()
 }
 
 // shouldLeave reports whether requests should leave a way whose channel is in doubt. Sending writes
 // and watches again would add to the load of a hop that is only busy, so it must be suspected too.
 // The same goes for renewals while most nodes are overloaded, since every way is slow then.
-func (n *Node) shouldLeave(way forward.Way, client forward.Client) bool {
-	hop, _ := n.host.Map.MemberAt(way.Hop)
-	view := n.detector.View()
+func (set *Set) shouldLeave(way forward.Way, client forward.Client) bool {
+	hop, _ := set.host.Map.MemberAt(way.Hop)
+	view := set.detector.View()
 	suspected := !view.Reachable(hop.ID)
 	if !suspected && (way.Lane != peer.ForwardedRenewals || view.Overloaded()) {
 		return false
@@ -103,9 +110,9 @@ func (n *Node) shouldLeave(way forward.Way, client forward.Client) bool {
 	if client.(*Session).forwarded {
 		return true // The first forwarder has the choice of ways.
 	}
-	target, isMember := n.host.Map.MemberAt(way.Target)
-	return isMember && slices.ContainsFunc(n.hopsTo(target), func(other string) bool {
-		return other != way.Hop && (suspected || !n.channels.HasFailed(forward.Way{Hop: other, Target: way.Target, Lane: way.Lane}))
+	target, isMember := set.host.Map.MemberAt(way.Target)
+	return isMember && slices.ContainsFunc(set.hopsTo(target), func(other string) bool {
+		return other != way.Hop && (suspected || !set.channels.HasFailed(forward.Way{Hop: other, Target: way.Target, Lane: way.Lane}))
 	})
 }
 
@@ -114,21 +121,21 @@ func (n *Node) shouldLeave(way forward.Way, client forward.Client) bool {
 type forwardedSession struct {
 	Conn
 	session *Session
-	// asked and answered are nil, or from World.Forwarded.
+	// asked and answered are nil, or from Config.Forwarded.
 	asked    func(*api.Request)
 	answered func(*api.Response)
 }
 
-// acceptForwarded implements forward.Accept.
-func (n *Node) acceptForwarded(conn Conn, token access.TokenID, tenant access.Tenant, hangUp func()) forward.Session {
+// AcceptForwarded is a forward.Accept.
+func (set *Set) AcceptForwarded(conn Conn, token access.TokenID, tenant access.Tenant, hangUp func()) forward.Session {
 	f := &forwardedSession{Conn: conn}
-	if n.onForwarded != nil {
-		f.asked, f.answered = n.onForwarded()
+	if set.onForwarded != nil {
+		f.asked, f.answered = set.onForwarded()
 	}
-	f.session = n.Open(f)
+	f.session = set.Open(f)
 	f.session.SetToken(token, tenant)
-	if n.budgetOf != nil {
-		f.session.SetBudget(n.budgetOf(tenant, hangUp))
+	if set.budgetOf != nil {
+		f.session.SetBudget(set.budgetOf(tenant, hangUp))
 	}
 	// It needs no Hello, and gets routes only if its requests show that the client's are old.
 	f.session.routed, f.session.quiet = 1, true
@@ -141,7 +148,7 @@ func (f *forwardedSession) Handle(r *api.Request) {
 	if f.session.closed {
 		return
 	}
-	if f.session.revoked() && !r.IsFlowControl() {
+	if f.session.TokenIsRevoked() && !r.IsFlowControl() {
 		f.Conn.Send(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: auth.TokenRevoked})
 		return
 	}
@@ -156,7 +163,7 @@ func (f *forwardedSession) Close() { f.session.Close() }
 
 // Send implements Conn. The request may have taken effect before the revocation, so DENIED would be untrue.
 func (f *forwardedSession) Send(r *api.Response) {
-	if f.session.revoked() {
+	if f.session.TokenIsRevoked() {
 		r = &api.Response{Id: r.Id, Code: api.Code_UNREACHABLE, Message: auth.TokenRevoked}
 	}
 	if f.answered != nil {

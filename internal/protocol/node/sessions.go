@@ -1,0 +1,58 @@
+package node
+
+import (
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/prefetch"
+	"github.com/harborline/tideline/internal/protocol/dispatch"
+	"github.com/harborline/tideline/internal/protocol/forward"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/session"
+)
+
+// These are the names by which a driver knows package session.
+type (
+	// A Session is one client's connection to this node.
+	Session = session.Session
+	// A Conn carries a session's answers.
+	Conn = session.Conn
+	// A Budget is what one session draws on.
+	Budget = session.Budget
+	// A Quota is one part of a Budget.
+	Quota = session.Quota
+)
+
+// Open starts a session.
+func (n *Node) Open(conn Conn) *Session { return n.sessions.Open(conn) }
+
+// The channels and the groups are made before the sessions, and reach them through these two.
+
+func (n *Node) acceptForwarded(conn Conn, token access.TokenID, tenant access.Tenant, hangUp func()) forward.Session {
+	return n.sessions.AcceptForwarded(conn, token, tenant, hangUp)
+}
+
+func (n *Node) subscribeItself(filter *api.Filter, credit int, answer func(*api.Response)) dispatch.Subscription {
+	return n.sessions.SubscribeItself(filter, credit, answer)
+}
+
+// A sessionsNode is the session.Node. It keeps these methods from the driver.
+type sessionsNode struct{ node *Node }
+
+func (n sessionsNode) Serve(s *Session, r *api.Request) { n.node.shards[r.Shard].handle(s, r) }
+
+func (n sessionsNode) PrefetchWrite(q *prefetch.Queue, shard uint32, producer uint64) {
+	if int64(shard) < int64(len(n.node.shards)) {
+		prefetch.Value(n.node.shards[shard])
+		n.node.log.PrefetchWrite(q, record.ShardID(shard), producer)
+	}
+}
+
+func (n sessionsNode) Administer(s *Session, r *api.Request) { n.node.admin(s, r) }
+
+func (n sessionsNode) Progress(ping *api.Request) (next, stalenessUs uint64) {
+	return n.node.reached(ping)
+}
+
+func (n sessionsNode) IsCutOff() bool { return !n.node.reach.Whole() }
+
+func (n sessionsNode) MayHaveOldInput() bool { return n.node.thawLeftAt(n.node.host.Now()) > 0 }
