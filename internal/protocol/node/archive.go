@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -17,16 +16,6 @@ func (n *Node) claimArchive(s *Session, r *api.Request) {
 	default:
 		s.Fail(r, api.Code_CONFLICT, "the cluster has restarted, or found another copy's objects, since its status was read")
 	}
-}
-
-const writesStopped = "`tideline archive finish` has stopped all writes, until `tideline archive resume`"
-
-// checkFinish lets only the registry go on while the archive is finished, since no restore has that. See shardmap/finish.go.
-func (s *shard) checkFinish(w *write) verdict {
-	if s.node.host.Map.Finish.RefusesWrites() && w.op.Machine != registry.Definition {
-		return verdict{code: api.Code_FULL, message: writesStopped, then: sayStopped}
-	}
-	return admitted
 }
 
 // finishArchive stops the writes. The status tells when the archive has them all.

@@ -28,9 +28,6 @@ func (n *Node) leapProblem() string {
 		" A shard whose replicas have all restarted stays down until the clocks are set right"
 }
 
-// Skipped implements watch.Log.
-func (s *shard) Skipped() record.Ranges { return s.Info().Skipped }
-
 // highestIn returns epochstore.Config.HighestArchived for an archive, which may be nil.
 func highestIn(a history.Archive) func(uint64, record.ShardID, func(record.Offset, error)) {
 	if a == nil {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/health"
@@ -30,9 +29,9 @@ func (n *Node) continueLeaving(now time.Duration) {
 		return
 	}
 	replaceable := n.otherWorkers() >= 2
-	handedOver := !replaceable || !slices.ContainsFunc(n.shards, func(s *shard) bool { return s.IsReplica() })
+	handedOver := !replaceable || !n.shards.HasReplica()
 	needed := now-n.toldToStop < timing.HelpLimit && (n.store.NeededToReplaceVoter() || n.neededToDropAbsentReplica())
-	timersOwed := slices.ContainsFunc(n.shards, func(s *shard) bool { return s.awaitsHandover(now) })
+	timersOwed := n.shards.OwesTimers(now)
 	handedOver = handedOver && (n.host.Map == n.host.Map.Recorded() || !n.store.Available())
 	if n.store.Retiring() || (handedOver && !needed && !timersOwed && !n.store.Joining()) {
 		n.store.Retire()

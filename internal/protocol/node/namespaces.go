@@ -1,9 +1,9 @@
 package node
 
 import (
-	"strings"
-
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/shard"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -18,7 +18,7 @@ func (n *Node) setNamespace(s *Session, r *api.Request) {
 	case m.HasChange(change.Id):
 		s.Send(&api.Response{Id: r.Id, Revision: m.TableRevision})
 	case m.Finish.RefusesWrites():
-		s.Fail(r, api.Code_INVALID, writesStopped)
+		s.Fail(r, api.Code_INVALID, shard.WritesStopped)
 	case change.Revision == nil || *change.Revision != m.TableRevision:
 		s.Send(&api.Response{Id: r.Id, Code: api.Code_OVERTAKEN, Message: "the node has another revision of the namespaces", Revision: m.TableRevision})
 	case err != nil:
@@ -35,28 +35,11 @@ func (n *Node) listNamespaces(s *Session, r *api.Request) {
 	if n.log == nil {
 		s.Fail(r, api.Code_RETRY, n.store.Problem())
 	} else {
-		s.Send(&api.Response{Id: r.Id, Namespaces: n.namespaces(*r.Admin.ListNamespaces)})
+		s.Send(&api.Response{Id: r.Id, Namespaces: n.shards.Namespaces(*r.Admin.ListNamespaces)})
 	}
 }
 
-// namespaces describes those under a prefix, with what they use of the shards that this node writes.
-func (n *Node) namespaces(prefix string) *api.NamespaceTable {
-	m := n.host.Map
-	table := &api.NamespaceTable{Revision: m.TableRevision, Shards: uint32(len(n.shards))}
-	for _, s := range n.shards {
-		if s.Serving() {
-			table.WrittenShards = append(table.WrittenShards, uint32(s.ID))
-		}
-	}
-	for _, a := range n.quotas.Accounts() {
-		if !strings.HasPrefix(a.Prefix, prefix) {
-			continue
-		}
-		wire := a.Wire()
-		used, known := n.quotas.Used(a, m, n.quotas.shards)
-		wire.UsedBytes, wire.Partial, wire.AppendedEvents, wire.AppendedBytes = used, !known, a.Events, a.Bytes
-		wire.RefusedForQuota, wire.RefusedForRate = a.RefusedForQuota, a.RefusedForRate
-		table.Namespaces = append(table.Namespaces, wire)
-	}
-	return table
+// knowsOfALimit reports whether this node has a limit on retained bytes, or another says that it has reached its own.
+func (n *Node) knowsOfALimit() bool {
+	return n.host.Disk.Usage().Limit > 0 || n.detector.View().Count(func(m *health.Member) bool { return m.Said.MarginOfLimit }) > 0
 }

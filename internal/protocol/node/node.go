@@ -26,13 +26,13 @@ import (
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/dispatch"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
-	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/session"
+	"github.com/harborline/tideline/internal/protocol/shard"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/silence"
@@ -59,41 +59,25 @@ type Node struct {
 	detector *detector.Detector
 	store    *epochstore.Store
 	channels *forward.Channels
-	// log and shards are nil until the node has a map.
-	log     *shardlog.Log
-	shards  []*shard
-	watches *watch.Watches
-	groups  *dispatch.Groups
-	unnoted []*shard // See commitnotes.go.
-	doubts  doubts
-	reach   Reach
-
-	lockWait lockWait
-
-	sessions *session.Set
-	auth     *auth.Authority
+	// log is nil until the node has a map.
+	log      *shardlog.Log
+	watches  *watch.Watches
+	groups   *dispatch.Groups
+	roll     *silence.Roll
 	clock    *wallclock.Clock
+	auth     *auth.Authority
+	sessions *session.Set
+	shards   *shard.Set
+
+	reach Reach
+	// clientLag is World.ClientLag.
+	clientLag func() time.Duration
 	// worldsProblems is World.Problems.
 	worldsProblems func() []*api.Problem
 
-	// parkedBytes is the size of the requests that wait for a shard.
-	parkedBytes int
-	// hedged has the shards at which some of them are hedges.
-	hedged []*shard
-	// These record how much each token has used of the limits in confirm.go, head.go and fulldisk.go.
-	confirming, headLookups, writtenWhileFull fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
 	loopback []*peer.Envelope
 	counters map[string]uint64
-	spare    spareWrite
-	served   served
-	waited   commitWaits
-	loads    loads
-	quotas   quotas
-	margins  margins
-	// ringBytes is the least that the log has had since its limit could last drop events. A ring is
-	// always full, so the margin begins there, or a new namespace would stop all tenants at once.
-	ringBytes uint64
 
 	// clearingDamage is set while the disk has a ClearDamage under way.
 	clearingDamage bool
@@ -108,7 +92,7 @@ type Node struct {
 // New boots a node.
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
-	n := &Node{config: c, given: given, send: w.Send, worldsProblems: w.Problems, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n := &Node{config: c, given: given, send: w.Send, clientLag: w.ClientLag, worldsProblems: w.Problems, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.reach = Reach{Unfit: true}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Parallel: w.Parallel, Count: func(b coverage.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
@@ -116,14 +100,13 @@ func New(given Config, w World) *Node {
 		}
 	}}
 	n.clock = wallclock.New(n.host, w.TimeOfDay)
-	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag}
 	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: n.clock.Now}
 	n.host.TimeOfDay = n.clock.Now
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	w.Disk.NoteBoot(uint64(n.host.From.Boot))
 	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, Streams: given.Tuning.Suspicion == 0, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
-	n.doubts.roll = silence.NewRoll(n.host, n.detector)
+	n.roll = silence.NewRoll(n.host, n.detector)
 	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
 	n.watches = watch.New(n.host.Count)
 	n.groups = dispatch.New(dispatch.World{Now: w.Now, Count: n.host.Count, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself})
@@ -139,17 +122,25 @@ func New(given Config, w World) *Node {
 		Channels: n.channels, Watches: n.watches, Groups: n.groups,
 		PageRecords: c.Tuning.PageRecords, WriteLag: w.WriteLag, Budget: w.Budget, Forwarded: w.Forwarded,
 	})
-	n.sessions.Attach(sessionsNode{n})
+	t := c.Tuning
+	n.shards = shard.NewSet(shard.Config{
+		Host: n.host, Detector: n.detector, Store: n.store, Clock: n.clock, Auth: n.auth, Sessions: n.sessions,
+		Watches: n.watches, Groups: n.groups, Roll: n.roll, IsPaused: n.isThawing, RenewalLag: w.RenewalLag,
+		Tuning: shard.Tuning{
+			AwayAfter: t.AwayAfter, LongestLock: t.LongestLock, Remember: t.Remember, WriterZones: t.WriterZones,
+			MaxStateBytes: t.MaxStateBytes, MaxKeys: t.MaxKeys, PendingBytes: t.PendingBytes, PageRecords: t.PageRecords,
+		},
+	})
 	n.store.Start()
 	return n
 }
 
 func (n *Node) onMap() {
 	if t := n.config.Tuning; n.log == nil {
-		n.log = shardlog.New(shardlog.Config{
+		n.log = n.shards.OpenLog(shardlog.Config{
 			PendingBytes: t.PendingBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond, NoHandovers: t.NoHandovers,
-		}, n.host, n.detector, n.store, n.newShard)
+		})
 		n.archive.ScrubPeriod = n.config.scrubPeriod(n.host.Map.Settings.Retention)
 		n.log.History.ArchiveConfig = n.archive
 		n.host.Disk.ScrubEvery(n.archive.ScrubPeriod)
@@ -158,7 +149,7 @@ func (n *Node) onMap() {
 		}
 	}
 	n.sessions.MapChanged()
-	n.followNamespaces()
+	n.shards.FollowNamespaces()
 	n.log.MapChanged()
 	n.groups.MapChanged()
 }
@@ -176,7 +167,7 @@ func (n *Node) Map() *shardmap.Map { return n.host.Map }
 func (n *Node) GroupStreams() int { return n.groups.Streams() }
 
 // Applied returns how far a node that has a map has applied a shard.
-func (n *Node) Applied(shard record.ShardID) record.Offset { return n.shards[shard].Applied() }
+func (n *Node) Applied(id record.ShardID) record.Offset { return n.shards.Applied(id) }
 
 // Receive handles an envelope from another node.
 func (n *Node) Receive(e *peer.Envelope) {
@@ -191,7 +182,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 		if e.Heartbeat != nil {
 			n.clock.Hear(e.From.Node, e.Heartbeat, n.host.Now())
 		}
-		n.doubts.roll.Receive(e)
+		n.roll.Receive(e)
 		for i := range e.Batches {
 			n.channels.Receive(e.From.Addr, &e.Batches[i])
 		}
@@ -199,17 +190,12 @@ func (n *Node) Receive(e *peer.Envelope) {
 	if e.Heartbeat != nil {
 		n.host.Disk.AdvanceClock(e.Heartbeat.DiskClock)
 	}
-	if e.Loads != nil {
-		n.loads.balancer.Add(*e.Loads)
-	}
-	n.receiveUses(e)
-	n.noteHolds(e)
+	n.shards.ReceiveBeforeLog(e)
 	n.sessions.NoteFollowed(e)
 	if !n.store.HasOldMap() { // See epochstore/oldmap.go.
 		n.log.Receive(e)
 	}
-	n.doubts.evidence.Crowds.Receive(e, n.host.Now())
-	n.receiveTimers(e)
+	n.shards.ReceiveAfterLog(e)
 }
 
 // Disconnected says that the process at addr closed or refused a connection.
@@ -227,7 +213,7 @@ func (n *Node) Flush() (next time.Duration) {
 	var watchAt time.Duration
 	if n.log != nil {
 		n.log.ApplyCommitted()
-		n.writeCommitNotes()
+		n.shards.WriteCommitNotes()
 		watchAt = n.detector.Watch(now)
 	}
 	// A failover is several steps of news, and none should wait for the next tick.
@@ -243,7 +229,7 @@ func (n *Node) Flush() (next time.Duration) {
 	}
 	next = min(next, cmp.Or(watchAt, next))
 	next = min(next, cmp.Or(n.sessions.GrantCredit(now), next))
-	next = min(next, cmp.Or(n.watches.Flush(now, n.waited.lately), next))
+	next = min(next, cmp.Or(n.watches.Flush(now, n.shards.CommitWait()), next))
 	next = min(next, cmp.Or(n.groups.Flush(now), next))
 	for {
 		if n.log != nil {
@@ -270,7 +256,7 @@ func (n *Node) Flush() (next time.Duration) {
 }
 
 func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
-	n.announceHolds(e)
+	n.shards.AnnounceHolds(e)
 	n.auth.Announce(addr, e)
 	if e.Heartbeat != nil {
 		n.clock.Tell(e.Heartbeat, n.lastTick)
@@ -287,7 +273,7 @@ func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
 }
 
 func (n *Node) tick(now time.Duration) {
-	n.waited.due = true
+	n.shards.TimeNextWrite()
 	if n.thawLeft == 0 {
 		n.thawBegan = now
 	}
@@ -317,34 +303,23 @@ func (n *Node) tick(now time.Duration) {
 	n.continueLeaving(now)
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
-	n.refuseNeedlessHedges()
+	n.shards.RefuseNeedlessHedges()
 	n.sessions.TickForwarding()
 	n.reach = n.findReach()
 	n.auth.Tick(now)
-	n.quotas.Refill(now)
-	n.tickMargins()
+	n.shards.TickLimits(now)
 	n.sessions.MarkProgress(now - n.lastTick)
 	if sweep {
 		n.lastSweep = now
 		n.watches.Sweep()
 		n.groups.Sweep(now)
-		n.renewFullDiskAllowance()
-		n.sweepQuotas(now)
+		n.shards.SweepLimits(now)
 		n.auth.ExpireTokens(now)
 		n.noteLead(now)
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.
-		n.doubts.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now))
+		n.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now))
 		n.log.History.SweepArchive(now)
-		n.sweepLeases(now)
-		n.outwaitLocks(now)
-		n.balance(now)
-		for _, s := range n.shards {
-			s.expireCuts(now)
-			s.expireParked(now)
-			s.sweepMachines(now)
-			s.shedCrowd()
-			s.noteLosses(now)
-		}
+		n.shards.Sweep(now)
 	}
 }
 
@@ -352,7 +327,7 @@ func (n *Node) health(now time.Duration) peer.Health {
 	usage := n.host.Disk.Usage()
 	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0, NewestVersion: n.config.Tuning.NewestVersion}
 	h.Low = usage.Low
-	h.Margin, h.MarginUsed, h.MarginOfLimit = n.ownMargin(usage)
+	h.Margin, h.MarginUsed, h.MarginOfLimit = n.shards.OwnMargin(usage)
 	for _, since := range [...]time.Duration{n.log.SyncingSince(), n.store.SavingSince()} {
 		// After a pause of the whole node, a finished sync is just waiting to be noticed.
 		if since != 0 && now-max(since, n.detector.AwakeSince()) > timing.StuckAfter {

@@ -37,8 +37,8 @@ func (n *Node) findReach() (r Reach) {
 	r.Beyond = n.shardsBeyond(view, !r.Minority)
 	slow := view.Member(view.Self).IsRelievedAs(health.Slow)
 	r.Strained = view.Overloaded()
-	behind := n.doubts.clientLag() > timing.LongestLag && !r.Strained
-	r.Unfit = slow || behind || n.host.Now() >= n.TokensGoodUntil() || len(r.Beyond) == len(n.shards)
+	behind := n.clientLag() > timing.LongestLag && !r.Strained
+	r.Unfit = slow || behind || n.host.Now() >= n.TokensGoodUntil() || len(r.Beyond) == len(n.host.Map.Shards)
 	return r
 }
 

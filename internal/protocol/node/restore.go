@@ -66,3 +66,30 @@ func (n *Node) inheritUnsure(s *Session, r *api.Request) {
 	n.propose(s, shardmap.Command{InheritUnsure: left})
 	s.Fail(r, api.Code_RETRY, "the map does not have the unsure values yet")
 }
+
+func (n *Node) inheritFloors(s *Session, r *api.Request) {
+	m := n.host.Map
+	table := m.Namespaces()
+	var trims []shardmap.QuotaTrim
+	for _, page := range r.Admin.RestoreFloors {
+		id := record.ShardID(page.GetShard())
+		for _, f := range page.GetNamespaceFloors() {
+			at, exists := table.Find(f.GetName())
+			if !m.IsBeingRestored() || !m.HasShard(id) || !exists {
+				s.Fail(r, api.Code_INVALID, "a floor must name a shard and a namespace of a cluster that is being restored")
+				return
+			}
+			for _, floor := range m.Floors(id) { // A removed namespace has a floor of its own for a while.
+				if below := record.Offset(f.GetOffset()); table.Of(floor.Prefix) == at && floor.Offset < below {
+					trims = append(trims, shardmap.QuotaTrim{Revision: m.TableRevision, Shard: id, Entry: floor.Prefix, Below: below})
+				}
+			}
+		}
+	}
+	if len(trims) == 0 {
+		s.Send(&api.Response{Id: r.Id})
+		return
+	}
+	n.propose(s, shardmap.Command{Trims: trims})
+	s.Fail(r, api.Code_RETRY, "the floors have yet to rise")
+}

@@ -3,10 +3,8 @@ package node
 import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/dispatch"
 	"github.com/harborline/tideline/internal/protocol/forward"
-	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/session"
 )
 
@@ -38,20 +36,7 @@ func (n *Node) subscribeItself(filter *api.Filter, credit int, answer func(*api.
 // A sessionsNode is the session.Node. It keeps these methods from the driver.
 type sessionsNode struct{ node *Node }
 
-func (n sessionsNode) Serve(s *Session, r *api.Request) { n.node.shards[r.Shard].handle(s, r) }
-
-func (n sessionsNode) PrefetchWrite(q *prefetch.Queue, shard uint32, producer uint64) {
-	if int64(shard) < int64(len(n.node.shards)) {
-		prefetch.Value(n.node.shards[shard])
-		n.node.log.PrefetchWrite(q, record.ShardID(shard), producer)
-	}
-}
-
 func (n sessionsNode) Administer(s *Session, r *api.Request) { n.node.admin(s, r) }
-
-func (n sessionsNode) Progress(ping *api.Request) (next, stalenessUs uint64) {
-	return n.node.reached(ping)
-}
 
 func (n sessionsNode) IsCutOff() bool { return !n.node.reach.Whole() }
 

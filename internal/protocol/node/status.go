@@ -10,9 +10,6 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// served counts what the node has done for clients.
-type served struct{ events, renewals, expiries, marks, revivals, lookups, scans uint64 }
-
 // problems says what the node is waiting for that may need an operator.
 func (n *Node) problems() []*api.Problem {
 	problems := api.ProblemNotReady.Each(n.store.Problem())
@@ -33,13 +30,10 @@ func (n *Node) Status() *api.NodeStatus {
 	status := &api.NodeStatus{
 		Address: n.config.Addr, DiskBytes: usage.Bytes, PackedBytes: usage.Packed, Ready: n.store.Problem() == "",
 		Sessions: uint64(n.sessions.Len()), Subscriptions: uint64(n.watches.Len()),
-		DiskFull: usage.Full, CommitWaits: slices.Clone(n.waited.buckets[:]), CommitWaitUs: uint64(n.waited.total.Microseconds()),
+		DiskFull: usage.Full, Counters: map[string]uint64{},
 		Cluster: n.host.From.Cluster, Join: n.config.Join, Boot: uint64(n.host.From.Boot), DiskDamaged: n.host.DiskDamaged(),
-		Counters: map[string]uint64{
-			"events": n.served.events, "renewals": n.served.renewals, "expiries": n.served.expiries,
-			"marks": n.served.marks, "revivals": n.served.revivals, "lookups": n.served.lookups, "scans": n.served.scans,
-		},
 	}
+	n.shards.DescribeWork(status)
 	status.Report(n.problems()...)
 	status.NewestClusterVersion = uint32(n.config.Tuning.NewestVersion)
 	maps.Copy(status.Counters, n.counters)
@@ -75,12 +69,7 @@ func (n *Node) Status() *api.NodeStatus {
 	if usage.Full {
 		status.Report(api.ProblemDiskFull.New("the disk is nearly full, so its shards move to other nodes, or refuse events if too few have room: free some space, or add a node"))
 	}
-	if status.RefusingAtLimit = usage.NearLimit && !m.MayShorten(); status.RefusingAtLimit {
-		status.Report(api.ProblemAtMaxBytes.New(limitProblem))
-	}
-	if margin, _, ofLimit := n.ownMargin(usage); margin > 0 && !ofLimit {
-		status.Report(api.ProblemDiskFull.New(lowDiskProblem))
-	}
+	n.shards.DescribeMargin(status, usage)
 	if usage.Low && len(usage.SetAside) > 0 {
 		status.Report(api.ProblemDiskLow.New("the disk is short of room, and has data from before it lost its identity: move or delete " +
 			strings.Join(usage.SetAside, ", ") + " in its data directory, unless that may be a last copy"))
@@ -89,12 +78,7 @@ func (n *Node) Status() *api.NodeStatus {
 	if view.Member(view.Self).Said.Stuck {
 		status.Report(api.ProblemNodeFault.New("the disk is taking over a second to sync, or several to read, so work is moving to other nodes"))
 	}
-	if reason := n.expiryHeld(); reason != "" {
-		status.ExpiryHeld, status.ExpiryHeldReason = true, string(reason)
-		if reason.IsTrouble() {
-			status.Report(api.ProblemExpiryHeld.New(holdProblem(reason)))
-		}
-	}
+	n.shards.DescribeExpiry(status)
 	if status.DiskDamaged && len(status.Problems) == 0 {
 		status.Report(api.ProblemDiskDamaged.New("the disk has lost data, and the other nodes have yet to make up for all of it"))
 	}
@@ -111,7 +95,7 @@ func (n *Node) Status() *api.NodeStatus {
 	if status.UnconfirmedRecovery = m.UnconfirmedRecovery(); status.UnconfirmedRecovery != 0 {
 		status.Advice = append(status.Advice, unconfirmedAdvice)
 	}
-	n.describeDoubts(status)
+	n.shards.Describe(status)
 	n.describeLeftOut(status)
 	if advice := n.store.LeftBehind(); advice != "" {
 		status.Advice = append(status.Advice, advice)
@@ -121,14 +105,6 @@ func (n *Node) Status() *api.NodeStatus {
 	for i := range view.Members {
 		status.Members = append(status.Members, n.memberStatus(&view.Members[i]))
 	}
-	for _, s := range n.shards {
-		status.Shards = append(status.Shards, s.status(m))
-		if s.registry.Leases != nil {
-			status.Leases += uint64(s.registry.Leases.Len())
-			status.UnheardLeases += uint64(s.registry.Leases.Unheard())
-		}
-	}
-	status.Namespaces, status.HotStreams, status.Groups = n.namespaces(""), n.quotas.Hot.Busiest(n.host.Now()), n.groups.Summaries()
 	n.auth.DescribeExpiries(status)
 	status.History, status.Losses, status.SavedMapVersion = m.History(), n.losses(), n.store.SavedMap()
 	return status
@@ -159,45 +135,6 @@ func (n *Node) memberStatus(m *health.Member) *api.MemberStatus {
 		status.ProbationMs = uint64(n.log.ProbationLeft(m).Milliseconds())
 	}
 	return status
-}
-
-// listedSegments bounds the epochs that a status lists for each shard.
-const listedSegments = 128
-
-func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
-	status := &api.ShardStatus{Shard: uint32(s.ID), Horizon: uint64(s.Horizon()), Applied: uint64(s.Applied()), Moving: s.Moving()}
-	status.Evicted = uint64(s.Info().Archive.Evicted)
-	status.Shortened, status.PackedBytes = s.Info().Shortened, s.node.host.Disk.PackedBytes(s.ID)
-	if s.IsWriter() {
-		status.Serving = s.Serving() && s.HasFollower()
-		for _, id := range s.InSync() {
-			status.InSync = append(status.InSync, m.Addr(id))
-		}
-	}
-	for _, home := range s.Info().Homes {
-		status.Homes = append(status.Homes, m.Addr(home))
-	}
-	for segment := range s.History.Backward(shardmap.NoEnd) {
-		if len(status.Segments) == listedSegments {
-			break
-		}
-		status.Segments = append(status.Segments, describeSegment(segment, m))
-	}
-	slices.Reverse(status.Segments)
-	status.Homes = slices.DeleteFunc(status.Homes, func(addr string) bool { return addr == "" })
-	return status
-}
-
-func describeSegment(segment shardmap.Segment, m *shardmap.Map) *api.SegmentStatus {
-	described := &api.SegmentStatus{Epoch: uint64(segment.Epoch), Start: uint64(segment.Start), Reason: segment.Reason.String()}
-	for i, r := range segment.Replicas {
-		if i == 0 {
-			described.Replicas = append(described.Replicas, segment.WriterAddr)
-		} else if m.Has(r.Node) {
-			described.Replicas = append(described.Replicas, m.Addr(r.Node))
-		}
-	}
-	return described
 }
 
 // Stopping is the problem by which a World says that the process has been told to stop. The node is then not ready.

@@ -52,7 +52,7 @@ type Operation struct {
 	// Takes has the options that a write of this kind may have.
 	Takes Options
 	// Unrevised says that it replaces or destroys something of which its machine keeps no revision.
-	// The node then turns it away if it is late: see node/overtaking.go.
+	// The node then turns it away if it is late: see shard/overtaking.go.
 	Unrevised bool
 	// Restores says that a restore makes this write for all tenants. It is then more than
 	// one share, so an admin of the cluster is not charged for it.
@@ -94,7 +94,7 @@ const (
 type Options uint8
 
 const (
-	// Key is an idempotency key. Its contents are hashed in node/keys.go.
+	// Key is an idempotency key. Its contents are hashed in shard/keys.go.
 	Key Options = 1 << iota
 	Fence
 	Revision

@@ -46,15 +46,15 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"needless-hedges", "a write that was hedged in vain can't be called refused for half a second",
 		story("TestAHedgeIsSoonRefusedWhileTheWriterIsAlive"), []Edit{
-			{"protocol/node/parking.go", "writer.HeardAt > p.arrived+stay", "stay < 0"},
+			{"protocol/shard/parking.go", "writer.HeardAt > p.arrived+stay", "stay < 0"},
 		}},
 	{"hedges-stay", "a write that was already late when its writer failed waits for the new route",
 		story("TestAHedgeThatCameJustBeforeTheWriterFailedIsServed"), []Edit{
-			{"protocol/node/parking.go", "api.Code_RETRY, timing.HedgeStay", "api.Code_RETRY, 0*timing.HedgeStay"},
+			{"protocol/shard/parking.go", "api.Code_RETRY, timing.HedgeStay", "api.Code_RETRY, 0*timing.HedgeStay"},
 		}},
 	{"routes-after-hedges", "a client whose hedge was served goes on sending to the old writer",
 		story("TestRoutesFollowTheAnswerToAHedge"), []Edit{
-			{"protocol/node/parking.go", "session.NoteServedHedge()", ""},
+			{"protocol/shard/parking.go", "session.NoteServedHedge()", ""},
 		}},
 	{"quiet-watches", "after a failover a delivery waits for a read for each watch that has missed nothing",
 		story("TestAFailoversWatchersAreSoonCurrent"), []Edit{
@@ -94,7 +94,7 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"prefetch-heads", "a client that starts many streams waits seconds for its other writes",
 		story("TestStartingManyStreamsHoldsUpAClientsOtherWritesBriefly"), []Edit{
-			{"protocol/node/write.go", "s.prefetchHead(session, r.Write)", ""},
+			{"protocol/shard/write.go", "s.prefetchHead(session, r.Write)", ""},
 		}},
 	{"routes-at-once", "after a planned handover, gRPC calls first go to the old writer",
 		story("TestAGatewayHearsOfAPlannedHandoverAtOnce"), []Edit{

@@ -114,7 +114,7 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"parking", "a client that hears of an epoch before its writer does is turned away",
 		story("TestARequestThatIsAheadOfItsNodeWaitsForTheEpoch"), []Edit{
-			{"protocol/node/parking.go", "s.node.parkedBytes > s.node.config.Tuning.PendingBytes", "true"},
+			{"protocol/shard/parking.go", "s.set.parkedBytes > s.set.tuning.PendingBytes", "true"},
 		}},
 
 	// The epoch store.

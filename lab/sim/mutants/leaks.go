@@ -8,8 +8,8 @@ var Leaks = []Mutant{
 		{"protocol/session/set.go", "type Set struct {", "type Set struct { closed []*Session"},
 	}},
 	{"callback", "a node keeps its writes in a chain of callbacks, which only the heap shows", []Edit{
-		{"protocol/node/write.go", "answer := s.answerer(w)\n", "answer := s.answerer(w); last := s.node.chain; s.node.chain = func() { _, _ = last, r }\n"},
-		{"protocol/node/node.go", "type Node struct {", "type Node struct { chain func()"},
+		{"protocol/shard/write.go", "answer := s.answerer(w)\n", "answer := s.answerer(w); last := s.set.chain; s.set.chain = func() { _, _ = last, r }\n"},
+		{"protocol/shard/set.go", "type Set struct {", "type Set struct { chain func()"},
 	}},
 	{"map", "the map keeps the marks that have grown old", []Edit{
 		{"protocol/shardmap/retention.go", "m.setAged(s, slices.Clone(aged))", "s.Old = append(slices.Clip(s.Old), old.Marks[:passed]...); m.setAged(s, slices.Clone(aged))"},

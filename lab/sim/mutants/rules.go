@@ -223,25 +223,25 @@ var All = append([]Mutant{
 		{"protocol/history/packs.go", "s.Range.Within(l.Range) == s.Range", "s.Range.From >= l.Range.From"},
 	}},
 	{"3x", "a writer keeps a head whose event the close has dropped", []Edit{
-		{"protocol/node/head.go", "!h.known || h.next > s.Applied()", "!h.known"},
+		{"protocol/shard/head.go", "!h.known || h.next > s.Applied()", "!h.known"},
 	}},
 	{"3y", "a replica keeps its heads when it skips to a checkpoint", []Edit{
-		{"protocol/node/machines.go", "s.heads = nil", ""},
+		{"protocol/shard/machines.go", "s.heads = nil", ""},
 	}},
 	{"3z", "a follower moves a head only for a conditional append", []Edit{
-		{"protocol/node/head.go", "h.advance(e)", ""},
+		{"protocol/shard/head.go", "h.advance(e)", ""},
 	}},
 	{"11j", "records that a disk holds, and can't read now, are taken for lost", []Edit{
 		{"protocol/history/fetch.go", "lossAtStart(q, c.held.Add(s.Info().Archived()))", "lossAtStart(q, nil)"},
 	}},
 	{"12a", "a renewal is acknowledged without a second replica", []Edit{
-		{"protocol/node/leases.go", "s.confirm(r.session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
+		{"protocol/shard/leases.go", "s.confirm(r.session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
 	}},
 	{"12b", "a writer answers linearizable reads without a second replica", []Edit{
-		{"protocol/node/read.go", "staleness <= maxStalenessUs &&", "s.Serving() || staleness <= maxStalenessUs &&"},
+		{"protocol/shard/read.go", "staleness <= maxStalenessUs &&", "s.Serving() || staleness <= maxStalenessUs &&"},
 	}},
 	{"12c", "a repeated registration is acknowledged without renewing its lease", []Edit{
-		{"protocol/node/keys.go", "s.renewRepeat(session, service, instance, arrived, first, answer)", "_, _ = service, arrived; answer(first)"},
+		{"protocol/shard/keys.go", "s.renewRepeat(session, service, instance, arrived, first, answer)", "_, _ = service, arrived; answer(first)"},
 	}},
 	{"13a", "a lease is renewed while its expiry is on its way", []Edit{
 		{"protocol/registry/leases.go", "Check(reg, incarnation) != api.Code_OK || reg.Unheard ||", "reg != nil && reg.Unheard ||"},
@@ -271,13 +271,13 @@ var All = append([]Mutant{
 		{"protocol/registry/leases.go", "max(t.lapse.deadline, now+timing.Grace)", "now + t.TTL/2"},
 	}},
 	{"14b", "timers are not passed on in a handover", []Edit{
-		{"protocol/node/handover.go", "s.registry.Leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))", ""},
+		{"protocol/shard/handover.go", "s.registry.Leases.Adopt(timers, s.set.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.set.host.Now()))", ""},
 	}},
 	{"14c", "timers that are lost are not sent again", []Edit{
-		{"protocol/node/leases.go", "s.sendTimers(now)", ""},
+		{"protocol/shard/leases.go", "s.sendTimers(now)", ""},
 	}},
 	{"14d", "timers that were long on their way pass for new", []Edit{
-		{"protocol/node/doubt.go", "w.at - w.late + ", "w.at + "},
+		{"protocol/shard/doubt.go", "w.at - w.late + ", "w.at + "},
 	}},
 	{"14e", "late messages from nodes that are cut off show them to be in reach", []Edit{
 		{"protocol/silence/attendance.go", "now-a.answeredTo > timing.RollCallWait", "false"},
@@ -286,7 +286,7 @@ var All = append([]Mutant{
 		{"protocol/silence/rollcall.go", "HeardAt: a.provenAt()", "HeardAt: a.heardAt"},
 	}},
 	{"15a", "leases run down in a minority of the nodes", []Edit{
-		{"protocol/node/doubt.go", "case count.InMinority:", "case count.InMinority && false:"},
+		{"protocol/shard/doubt.go", "case count.InMinority:", "case count.InMinority && false:"},
 	}},
 	{"15b", "leases run down through pauses and without a quorum", []Edit{
 		{"protocol/registry/doubt.go", "case v.reason != \"\":\n\t\tc.deadline += quiet\n", "case v.reason != \"\":\n"},
@@ -294,7 +294,7 @@ var All = append([]Mutant{
 		{"protocol/registry/doubt.go", "v.grace, d.lasted = d.lasted > timing.LongestGap, 0", "d.lasted = 0"},
 	}},
 	{"15c", "leases run down while their renewals wait unread", []Edit{
-		{"protocol/node/doubt.go", "case lag > timing.LongestLag:", "case false:"},
+		{"protocol/shard/doubt.go", "case lag > timing.LongestLag:", "case false:"},
 	}},
 	{"15d", "a lease is expired without proof that its holder could have been heard", []Edit{
 		{"protocol/registry/evidence.go", "deadline <= e.ProvenAt &&", ""},
@@ -322,7 +322,7 @@ var All = append([]Mutant{
 	}},
 	{"17d", "a forwarded linearizable read leaves out the time that it took", []Edit{
 		{"protocol/session/session.go", "// Close ends the session.", "func (s *Session) Forwarded() bool { return s.forwarded }\n// Close ends the session."},
-		{"protocol/node/read.go", "switch outcome, lost := history.OutcomeOf", "if session.Forwarded() && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }; switch outcome, lost := history.OutcomeOf"},
+		{"protocol/shard/read.go", "switch outcome, lost := history.OutcomeOf", "if session.Forwarded() && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }; switch outcome, lost := history.OutcomeOf"},
 	}},
 	{"17h", "a paged list leaves out the time that its pages took", []Edit{
 		{"protocol/session/transfers.go", "host.Padded(s.set.host.Now()-t.taken)", "host.Padded(0)"},
@@ -349,7 +349,7 @@ var All = append([]Mutant{
 		{"protocol/history/repair.go", "closedGaps(record.Range{From: s.Info().OnDisksFrom(),", "closedGaps(record.Range{From: max(s.Horizon(), s.Info().OnDisksFrom()),"},
 	}},
 	{"18b", "a watch skips the records that a checkpoint jumps over", []Edit{
-		{"protocol/node/machines.go", "}\n\t\ts.hub.Jumped()\n\t}, nil", "}\n\t}, nil"},
+		{"protocol/shard/machines.go", "}\n\t\ts.hub.Jumped()\n\t}, nil", "}\n\t}, nil"},
 	}},
 	{"18c", "a client that reconnects resumes from where it first began", []Edit{
 		{"clientcore/subscription.go", "subscribe.From, subscribe.History = u.from()", "subscribe.From = u.config.From"},
@@ -424,13 +424,13 @@ var All = append([]Mutant{
 		{"protocol/machine/pending.go", "{ p.latest = nil }", "{}"},
 	}},
 	{"20l", "a late deletion removes what its client had not seen", []Edit{
-		{"protocol/node/overtaking.go", "if t.revision <= *w.MaxRevision ||", "if true ||"},
+		{"protocol/shard/overtaking.go", "if t.revision <= *w.MaxRevision ||", "if true ||"},
 	}},
 	{"20m", "a writer overlooks the writes to a name that it follows", []Edit{
-		{"protocol/node/write.go", "s.touchTarget(w)", ""},
+		{"protocol/shard/write.go", "s.touchTarget(w)", ""},
 	}},
 	{"20n", "a writer trusts what it knew of a name before another wrote the shard", []Edit{
-		{"protocol/node/shard.go", "s.targets = nil", ""},
+		{"protocol/shard/shard.go", "s.targets = nil", ""},
 	}},
 	{"20o", "a registration undoes an update that its client had not seen", []Edit{
 		{"protocol/registry/changes.go", "old.Revision > bound &&", "old.Incarnation > bound &&"},
@@ -445,7 +445,7 @@ var All = append([]Mutant{
 		{"protocol/operation/apply.go", "a.fences.Apply(e)", "if e.Record.Kind() != record.Event { a.fences.Apply(e) }"},
 	}},
 	{"21d", "a repeat with a later token leaves the fence where it was", []Edit{
-		{"protocol/node/write.go", "!w.isAcknowledged(refusal)", "refusal != 0"},
+		{"protocol/shard/write.go", "!w.isAcknowledged(refusal)", "refusal != 0"},
 	}},
 	{"21e", "the repeat of a refused write raises its fence", []Edit{
 		{"protocol/dedup/keys.go", "return KeyRefused", "return KeyRepeated"},
@@ -499,13 +499,13 @@ var All = append([]Mutant{
 		{"protocol/shardmap/history.go", "s.Unsure.Has(e.Offset) && e.Record.RemovesEvents()", "false"},
 	}},
 	{"25b", "state from before a loss is served as sure", []Edit{
-		{"protocol/node/unsure.go", "s.Info().Doubts.State != 0", "false"},
+		{"protocol/shard/unsure.go", "s.Info().Doubts.State != 0", "false"},
 	}},
 	{"25c", "a lock is granted though a lost one's holder may run", []Edit{
-		{"protocol/node/unsure.go", "s.Info().Doubts.Locks != 0", "false"},
+		{"protocol/shard/unsure.go", "s.Info().Doubts.Locks != 0", "false"},
 	}},
 	{"25d", "a place in a queue is renewed though a lost record may have ended it", []Edit{
-		{"protocol/node/unsure.go", "api.IsQueue(key.Service) || ", ""},
+		{"protocol/shard/unsure.go", "api.IsQueue(key.Service) || ", ""},
 	}},
 	{"25g", "a rebuild goes by answers to a seal from before it", []Edit{
 		{"protocol/shardlog/log.go", "s.followRebuild()", ""},
@@ -514,7 +514,7 @@ var All = append([]Mutant{
 		{"protocol/shardmap/doubt.go", " && !s.losesMore(f)", ""},
 	}},
 	{"25f", "a group in doubt has members", []Edit{
-		{"protocol/node/unsure.go", "!api.IsQueue(service) && s.doubtsState()", "false"},
+		{"protocol/shard/unsure.go", "!api.IsQueue(service) && s.doubtsState()", "false"},
 	}},
 	{"23a", "a lone survivor runs an epoch store", []Edit{
 		{"protocol/epochstore/check.go", " || s.host.Map.IsLone()", ""},
@@ -523,7 +523,7 @@ var All = append([]Mutant{
 		{"protocol/epochstore/history.go", "m.History() == s.pledge.order", "true"},
 	}},
 	{"23c", "a cursor is taken for one of this history, whichever it names", []Edit{
-		{"protocol/node/read.go", "history == nil || cursor == nil", "true"},
+		{"protocol/shard/read.go", "history == nil || cursor == nil", "true"},
 	}},
 	{"23d", "a node takes up any newer map of its cluster, whatever the history", []Edit{
 		{"protocol/epochstore/history.go", "m.History() == own.History()", "true"},

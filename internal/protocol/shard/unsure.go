@@ -1,0 +1,164 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/cursors"
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/operation"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// This file has what a shard refuses once its state has gone on without lost records. See shardmap/doubt.go.
+
+const (
+	stateInDoubt = "values, saved cursors, fences, groups and the list of streams may have gone back in a loss," +
+		" and are not served until an operator has run `tideline confirm-recovery`"
+	headInDoubt = "the stream may have lost later events, so no condition holds until it has had an append without one," +
+		" or an operator has run `tideline confirm-recovery`"
+	tooManyDeletions = "the shard can remember no more deletions of values until an operator has run `tideline confirm-recovery`"
+	locksInDoubt     = "a lock or a place in a group may have been lost while its holder still runs, so none is given for 24 h," +
+		" or until an operator states the longest TTL in use with `tideline confirm-recovery --lock-ttl`"
+)
+
+func (s *shard) doubtsState() bool { return s.Info().Doubts.State != 0 }
+
+func (s *shard) doubtsLocks() bool { return s.Info().Doubts.Locks != 0 }
+
+// doubtsGroup reports whether a service has the members of a group that lost records may have reset or deleted.
+func (s *shard) doubtsGroup(service string) bool {
+	return api.TakesTurns(service) && !api.IsQueue(service) && s.doubtsState()
+}
+
+// mayHaveGoneBack reports whether lost records may have changed a value that has this revision.
+func (s *shard) mayHaveGoneBack(revision uint64) bool {
+	fork := s.Info().Fork // Without one, the doubt has come with a restore.
+	return (fork.Epoch == 0 || record.Offset(revision) <= fork.At) && s.doubtsState()
+}
+
+// doubtsHead reports whether lost records may have had later events of a stream, so that a stale condition would hold.
+func (s *shard) doubtsHead(h head) bool {
+	return s.doubtsState() && s.Info().HasLoss(record.Range{From: h.next, To: s.Next()})
+}
+
+// isUnsureValue is also true, for good, of a value that an unsure record wrote.
+func (s *shard) isUnsureValue(revision uint64) bool {
+	return s.mayHaveGoneBack(revision) || s.Info().IsUnsureRevision(record.Offset(revision))
+}
+
+// doubtAboutLookup says why a look-up can't be answered, or returns "".
+func (s *shard) doubtAboutLookup(op *operation.Operation, l *api.Lookup) string {
+	switch {
+	case l.IncludeUnsure:
+		return ""
+	case op.Machine == registry.Definition:
+		return s.doubtAboutService(l.Filter) // Any other instance is put right by its lease.
+	case !s.doubtsState(), op.Machine == nil && l.Command.GetOperation() != api.OpListStreams:
+		return ""
+	case l.Filter.GetKind() == api.Filter_CURSOR && op.Machine == cursors.Definition && !s.mayHaveGoneBack(s.values.ChangedAt(l.Filter.Name)):
+		return ""
+	}
+	return stateInDoubt
+}
+
+// doubtAboutWatch is the same for a subscription. One that resumes is told by its resync.
+func (s *shard) doubtAboutWatch(m *api.Subscribe) string {
+	if m.Filter.GetMachine() == api.ValuesMachine && m.From == nil && s.doubtsState() {
+		return stateInDoubt
+	}
+	return s.doubtAboutService(m.Filter)
+}
+
+// doubtAboutService hides a queue that may lack its holder, since the next in line would take that for its turn.
+func (s *shard) doubtAboutService(f *api.Filter) string {
+	if s.doubtsLocks() && f.GetKind() == api.Filter_SERVICE && api.TakesTurns(f.Name) {
+		return locksInDoubt
+	}
+	return ""
+}
+
+// checkDoubts turns away a write that the lost records might have had refused. A fence
+// may be raised and a value replaced outright, which is how they are put right.
+func (s *shard) checkDoubts(w *write) verdict {
+	switch {
+	case w.Register != nil && s.doubtsLocks() && (w.IfAbsent || api.TakesTurns(w.Name)):
+		return turnAway(api.Code_LOST, locksInDoubt)
+	case w.Fence != nil && (w.FenceChange == nil || w.FenceChange.Remove) && s.doubtsState(),
+		w.Register != nil && s.doubtsGroup(w.Name),
+		w.Cursor != nil && s.doubtsState() && cursors.IsConditional(w.Write) && s.mayHaveGoneBack(s.values.ChangedAt(w.Name)):
+		return turnAway(api.Code_LOST, stateInDoubt)
+	case w.Cursor != nil && s.doubtsState() && s.values.CannotRemember(w.Write):
+		return turnAway(api.Code_LOST, tooManyDeletions)
+	}
+	return admitted
+}
+
+// mayHaveLostItsTurn reports whether lost records may have ended a lease, and let another hold its lock. It is not
+// renewed, but stays for its TTL. In a queue that is for good: a waiter that saw its turn come doesn't look again.
+func (s *shard) mayHaveLostItsTurn(key registry.Key, incarnation uint64) bool {
+	if !s.Diverged(record.Offset(incarnation)) {
+		return false
+	}
+	reg := s.registry.Table.Get(key)
+	return reg != nil && (api.IsQueue(key.Service) || s.doubtsGroup(key.Service) || s.doubtsLocks() && (reg.Lock || api.TakesTurns(key.Service)))
+}
+
+// hasLostUpdate reports whether the state has gone on without the update that a renewal names. The lease is not
+// renewed, or what its holder has taken back, such as that it is well, would be offered for good.
+func (s *shard) hasLostUpdate(key registry.Key, r *api.Renew) bool {
+	if r.Revision <= r.Incarnation {
+		return false
+	}
+	update, info := record.Offset(r.Revision-1), s.Info()
+	if !info.Lost.Has(update) {
+		return false
+	}
+	reg := s.registry.Table.Get(key)
+	if registry.Check(reg, r.Incarnation) != api.Code_OK {
+		return false
+	}
+	// An operator's drain may have given it a later revision since. A writer of an older release keeps no other.
+	return reg.Revision != r.Revision && reg.HolderRevision() < r.Revision || info.Fork.Skips(update)
+}
+
+// leaveFork appends a record that does nothing, if the log ends where the state forked. A watcher that has seen
+// the lost changes can have that cursor, so one that got it with its resync would be told to resync again.
+func (s *shard) leaveFork() {
+	if s.Serving() && s.Diverged(s.Next()) {
+		s.Append([]record.Record{record.New(record.Refused, "", record.Origin{}, false, []byte{byte(api.Code_LOST)})}, nil)
+	}
+}
+
+// isLeavingFork reports whether that record is yet to be applied.
+func (s *shard) isLeavingFork() bool {
+	return s.Diverged(s.Applied())
+}
+
+// A lockWait is the latest doubt about locks, and when this node may propose to end it.
+type lockWait struct {
+	doubt uint64
+	until time.Duration
+}
+
+// outwaitLocks ends a doubt about locks once this process has known of it for the longest TTL that there is.
+func (set *Set) outwaitLocks(now time.Duration) {
+	switch doubt := set.host.Map.Doubts().Locks; {
+	case doubt != set.lockWait.doubt:
+		set.lockWait = lockWait{doubt, now + host.Padded(set.tuning.LongestLock)}
+	case doubt != 0 && now >= set.lockWait.until && set.store.Available():
+		set.store.Propose(shardmap.Command{EndDoubts: &shardmap.Doubts{Locks: doubt}})
+	}
+}
+
+func (set *Set) describeDoubts(status *api.NodeStatus) {
+	if status.StateInDoubt = slices.ContainsFunc(set.shards, (*shard).doubtsState); status.StateInDoubt {
+		status.Advice = append(status.Advice, "in some shards, "+stateInDoubt)
+	}
+	if status.LocksInDoubt = slices.ContainsFunc(set.shards, (*shard).doubtsLocks); status.LocksInDoubt {
+		status.Advice = append(status.Advice, "in some shards, "+locksInDoubt)
+	}
+}
