@@ -19,15 +19,6 @@ func (n *Node) noteLead(now time.Duration) {
 	}
 }
 
-// leapProblem says why no shard can leap, or returns "".
-func (n *Node) leapProblem() string {
-	if n.host.Map.MayLeapAt(n.host.UnixSeconds()) {
-		return ""
-	}
-	return "the members' clocks show " + n.clock.Now().UTC().Format(time.DateOnly) + ", which would put offsets and fencing tokens beyond 2^53." +
-		" A shard whose replicas have all restarted stays down until the clocks are set right"
-}
-
 // highestIn returns epochstore.Config.HighestArchived for an archive, which may be nil.
 func highestIn(a history.Archive) func(uint64, record.ShardID, func(record.Offset, error)) {
 	if a == nil {

@@ -1,15 +1,13 @@
-// Package node is one whole Tideline node as a state machine. It joins the
-// epoch store, the log, the registry and the watches, and answers clients.
+// Package node is one whole Tideline node as a state machine. It makes the parts,
+// joins them, and says in which order they run in a turn.
 //
 // Messages, requests, finished disk work and the time go in; sends and disk
 // work come out. It has no goroutines, sockets, files or clocks of its own, so
 // the server and the simulator run the same code.
 //
-// A request enters at session.go, is validated by package operation, and goes to its shard
-// (shard.go), which may park it (parking.go). Then it is a write (write.go), a renewal
-// (leases.go), a read (read.go) or a subscription (subscriptions.go). A large answer
-// waits until its connection has room (congestion.go). A request that names another
-// node is passed on to it instead (forwarding.go). Under overload, clients need credit for appends (rationing.go).
+// Clients' requests are not served here. They enter at package session, which passes them to package shard or
+// package admin, and asks package auth about their tokens. This package keeps what concerns the node as a whole:
+// its health and reach (reach.go), pauses (thaw.go), a damaged disk (damage.go) and leaving (leave.go).
 //
 // The driver gives a node turns, one at a time: some inputs, and then a Flush, which
 // sends and stores what they have led to. No method or disk callback may be called
@@ -21,6 +19,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/admin"
 	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/detector"
@@ -48,6 +47,9 @@ var ErrReplaced = epochstore.ErrReplaced
 // ErrSuperseded means that another history has superseded this node's. It must stay stopped until an operator has chosen one.
 var ErrSuperseded = epochstore.ErrSuperseded
 
+// Stopping is the problem by which a World says that the process has been told to stop. The node is then not ready.
+const Stopping = admin.Stopping
+
 // A Node is one boot of one member.
 type Node struct {
 	config  Config
@@ -68,12 +70,11 @@ type Node struct {
 	auth     *auth.Authority
 	sessions *session.Set
 	shards   *shard.Set
+	admin    *admin.Admin
 
 	reach Reach
 	// clientLag is World.ClientLag.
 	clientLag func() time.Duration
-	// worldsProblems is World.Problems.
-	worldsProblems func() []*api.Problem
 
 	// loopback has the envelopes that the node has sent to itself.
 	loopback []*peer.Envelope
@@ -92,7 +93,7 @@ type Node struct {
 // New boots a node.
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
-	n := &Node{config: c, given: given, send: w.Send, clientLag: w.ClientLag, worldsProblems: w.Problems, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n := &Node{config: c, given: given, send: w.Send, clientLag: w.ClientLag, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.reach = Reach{Unfit: true}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Parallel: w.Parallel, Count: func(b coverage.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
@@ -131,6 +132,11 @@ func New(given Config, w World) *Node {
 			MaxStateBytes: t.MaxStateBytes, MaxKeys: t.MaxKeys, PendingBytes: t.PendingBytes, PageRecords: t.PageRecords,
 		},
 	})
+	n.admin = admin.New(admin.Config{
+		Host: n.host, Detector: n.detector, Store: n.store, Clock: n.clock, Auth: n.auth, Sessions: n.sessions, Shards: n.shards, Watches: n.watches,
+		Join: c.Join, NewestVersion: t.NewestVersion, Counters: n.counters, Problems: w.Problems,
+		IgnoredFlags: func() []string { return ignoredFlags(n.given, n.host.Map) },
+	})
 	n.store.Start()
 	return n
 }
@@ -141,6 +147,7 @@ func (n *Node) onMap() {
 			PendingBytes: t.PendingBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond, NoHandovers: t.NoHandovers,
 		})
+		n.admin.SetLog(n.log)
 		n.archive.ScrubPeriod = n.config.scrubPeriod(n.host.Map.Settings.Retention)
 		n.log.History.ArchiveConfig = n.archive
 		n.host.Disk.ScrubEvery(n.archive.ScrubPeriod)
@@ -162,6 +169,9 @@ func (n *Node) Self() shardmap.Replica { return n.host.Self() }
 
 // Map returns the newest map that the node knows, or nil.
 func (n *Node) Map() *shardmap.Map { return n.host.Map }
+
+// Status describes the node, and the cluster as it sees it.
+func (n *Node) Status() *api.NodeStatus { return n.admin.Status() }
 
 // GroupStreams returns how many streams the node keeps in memory for consumer groups.
 func (n *Node) GroupStreams() int { return n.groups.Streams() }
@@ -280,7 +290,7 @@ func (n *Node) tick(now time.Duration) {
 	n.thawLeft = n.thawLeftAt(now)
 	if now-n.lastComplained >= timing.ProblemLogGap {
 		n.lastComplained = now
-		problems := n.problems()
+		problems := n.admin.Problems()
 		if n.log != nil {
 			problems = append(problems, n.log.History.ArchiveProblems()...)
 		}

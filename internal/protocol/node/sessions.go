@@ -36,7 +36,7 @@ func (n *Node) subscribeItself(filter *api.Filter, credit int, answer func(*api.
 // A sessionsNode is the session.Node. It keeps these methods from the driver.
 type sessionsNode struct{ node *Node }
 
-func (n sessionsNode) Administer(s *Session, r *api.Request) { n.node.admin(s, r) }
+func (n sessionsNode) Administer(s *Session, r *api.Request) { n.node.admin.Handle(s, r) }
 
 func (n sessionsNode) IsCutOff() bool { return !n.node.reach.Whole() }
 

@@ -12,7 +12,7 @@ var ofNamespaces = []Mutant{
 		{"protocol/shardmap/namespaces.go", "s.AgedBy[i] != s.AgedBy[parent]", "parent < 0"},
 	}},
 	{"N1d", "a shorter retention needs no confirming", []Edit{
-		{"protocol/node/namespaces.go", `danger != "" && `, "false && "},
+		{"protocol/admin/namespaces.go", `danger != "" && `, "false && "},
 	}},
 	{"N1e", "a quota trims by a count from before a deletion", []Edit{
 		{"protocol/history/recount.go", "case exact && !t.stale:", "case exact:"},

@@ -1,10 +1,11 @@
-package node
+package admin
 
 import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/session"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -12,19 +13,19 @@ import (
 // The node remembers nothing of the request. It says "try again" until the map has
 // the loss, so the client's retries make up for a lost proposal or a restart.
 
-func (n *Node) losses() (losses []*api.Loss) {
-	for _, l := range n.log.Losses() {
+func (a *Admin) losses() (losses []*api.Loss) {
+	for _, l := range a.log.Losses() {
 		losses = append(losses, &api.Loss{Shard: uint32(l.Shard), Epoch: uint64(l.Epoch), From: uint64(l.Range.From), To: uint64(l.Range.To)})
 	}
 	return losses
 }
 
-func (n *Node) acceptLoss(s *Session, r *api.Request) {
+func (a *Admin) acceptLoss(s *session.Session, r *api.Request) {
 	var left []shardmap.Loss
 	for _, l := range r.Admin.Losses {
 		span := record.Range{From: record.Offset(l.From), To: record.Offset(l.To)}
 		loss := shardmap.Loss{Shard: record.ShardID(l.Shard), Epoch: record.Epoch(l.Epoch), Range: span}
-		if !n.host.Map.Accepted(loss) {
+		if !a.host.Map.Accepted(loss) {
 			left = append(left, loss)
 		}
 	}
@@ -32,31 +33,31 @@ func (n *Node) acceptLoss(s *Session, r *api.Request) {
 		s.Send(&api.Response{Id: r.Id})
 		return
 	}
-	seen := slices.DeleteFunc(n.log.Losses(), func(l shardmap.Loss) bool { return !slices.Contains(left, l) })
+	seen := slices.DeleteFunc(a.log.Losses(), func(l shardmap.Loss) bool { return !slices.Contains(left, l) })
 	unixSeconds, outwaited := r.Admin.UnixSeconds, r.Admin.LocksOutwaited
-	n.log.ConfirmLosses(seen, func(confirmed []shardmap.Loss) {
-		n.propose(s, shardmap.Command{Losses: confirmed, UnixSeconds: unixSeconds, LocksOutwaited: outwaited})
+	a.log.ConfirmLosses(seen, func(confirmed []shardmap.Loss) {
+		a.propose(s, shardmap.Command{Losses: confirmed, UnixSeconds: unixSeconds, LocksOutwaited: outwaited})
 	})
 	s.Fail(r, api.Code_RETRY, "the map does not have every loss yet")
 }
 
 // describeLeftOut reports the records that a leap has left on this disk. They are a problem until an operator has seen it.
-func (n *Node) describeLeftOut(status *api.NodeStatus) {
-	if text := n.log.LeaptOver(n.host.Map.LeapsConfirmed); text != "" {
+func (a *Admin) describeLeftOut(status *api.NodeStatus) {
+	if text := a.log.LeaptOver(a.host.Map.LeapsConfirmed); text != "" {
 		status.Report(api.ProblemRecordsLeftOut.New(text + ". Once you know which, run `tideline confirm-recovery --yes`"))
-	} else if text := n.log.LeaptOver(0); text != "" {
+	} else if text := a.log.LeaptOver(0); text != "" {
 		status.Advice = append(status.Advice, text)
 	}
 }
 
-func (n *Node) confirmLeftOut(s *Session, r *api.Request) {
-	switch m, version := n.host.Map, r.Admin.ConfirmLeftOut; {
+func (a *Admin) confirmLeftOut(s *session.Session, r *api.Request) {
+	switch m, version := a.host.Map, r.Admin.ConfirmLeftOut; {
 	case version > m.Version:
 		s.Fail(r, api.Code_RETRY, "this node does not have that version of the map")
 	case version <= m.LeapsConfirmed || !m.HasLeaps():
 		s.Send(&api.Response{Id: r.Id})
 	default:
-		n.propose(s, shardmap.Command{ConfirmLeaps: version})
+		a.propose(s, shardmap.Command{ConfirmLeaps: version})
 		s.Fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
 	}
 }

@@ -1,17 +1,18 @@
-package node
+package admin
 
 import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/session"
 	"github.com/harborline/tideline/internal/protocol/shard"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // setNamespace proposes a change to the table that the client has seen, and succeeds once the map has it.
-func (n *Node) setNamespace(s *Session, r *api.Request) {
-	m, change := n.host.Map, r.Admin.SetNamespace
+func (a *Admin) setNamespace(s *session.Session, r *api.Request) {
+	m, change := a.host.Map, r.Admin.SetNamespace
 	to, danger, err := m.Namespaces().Resolve(change.GetRequest())
-	if to.Removed && danger == "" && n.knowsOfALimit() && m.MayShortenWithout(to.Prefix) {
+	if to.Removed && danger == "" && a.knowsOfALimit() && m.MayShortenWithout(to.Prefix) {
 		danger = "the default namespace would be the only one, and --max-bytes then drops the oldest events for good instead of refusing new ones"
 	}
 	switch {
@@ -26,20 +27,20 @@ func (n *Node) setNamespace(s *Session, r *api.Request) {
 	case danger != "" && !change.Request.Confirm:
 		s.Fail(r, api.Code_CONFLICT, danger)
 	default:
-		n.propose(s, shardmap.Command{Namespace: &shardmap.NamespaceChange{ID: change.Id, Revision: m.TableRevision, To: to}})
+		a.propose(s, shardmap.Command{Namespace: &shardmap.NamespaceChange{ID: change.Id, Revision: m.TableRevision, To: to}})
 		s.Send(&api.Response{Id: r.Id, Code: api.Code_RETRY, Message: "the map does not have the change yet", Revision: m.TableRevision})
 	}
 }
 
-func (n *Node) listNamespaces(s *Session, r *api.Request) {
-	if n.log == nil {
-		s.Fail(r, api.Code_RETRY, n.store.Problem())
+func (a *Admin) listNamespaces(s *session.Session, r *api.Request) {
+	if a.log == nil {
+		s.Fail(r, api.Code_RETRY, a.store.Problem())
 	} else {
-		s.Send(&api.Response{Id: r.Id, Namespaces: n.shards.Namespaces(*r.Admin.ListNamespaces)})
+		s.Send(&api.Response{Id: r.Id, Namespaces: a.shards.Namespaces(*r.Admin.ListNamespaces)})
 	}
 }
 
 // knowsOfALimit reports whether this node has a limit on retained bytes, or another says that it has reached its own.
-func (n *Node) knowsOfALimit() bool {
-	return n.host.Disk.Usage().Limit > 0 || n.detector.View().Count(func(m *health.Member) bool { return m.Said.MarginOfLimit }) > 0
+func (a *Admin) knowsOfALimit() bool {
+	return a.host.Disk.Usage().Limit > 0 || a.detector.View().Count(func(m *health.Member) bool { return m.Said.MarginOfLimit }) > 0
 }

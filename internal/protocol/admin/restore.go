@@ -1,39 +1,40 @@
-package node
+package admin
 
 import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/session"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 const restoreProblem = "a restore has not ended, so data may be missing: keep clients away, and if it has stopped, wipe the cluster and start again"
 
 // restore claims the cluster for a restore and raises its floor, or gives a shard a loss or unsure values, or notes that the restore has ended.
-func (n *Node) restore(s *Session, r *api.Request) {
-	m, claim := n.host.Map, &shardmap.Restore{ID: r.Admin.Restore, Ended: r.Admin.RaiseFloorAbove == nil, Unconfirmed: r.Admin.RestoreUnconfirmed}
+func (a *Admin) restore(s *session.Session, r *api.Request) {
+	m, claim := a.host.Map, &shardmap.Restore{ID: r.Admin.Restore, Ended: r.Admin.RaiseFloorAbove == nil, Unconfirmed: r.Admin.RestoreUnconfirmed}
 	claim.InDoubt = r.Admin.RestoreInDoubt
 	switch {
 	case !m.Admits(*claim):
 		s.Fail(r, api.Code_CONFLICT, "another restore has claimed this cluster")
 	case len(r.Admin.Losses) > 0:
-		n.inheritLoss(s, r, r.Admin.Losses[0])
+		a.inheritLoss(s, r, r.Admin.Losses[0])
 	case len(r.Admin.RestoreFloors) > 0:
-		n.inheritFloors(s, r)
+		a.inheritFloors(s, r)
 	case len(r.Admin.RestoreUnsure) > 0:
-		n.inheritUnsure(s, r)
+		a.inheritUnsure(s, r)
 	case refusesAbove(s, r, r.Admin.GetRaiseFloorAbove(), 2*api.MaxAbove):
 	case m.Restore == nil || claim.Ended && !m.Restore.Ended:
-		n.propose(s, shardmap.Command{Restore: claim})
+		a.propose(s, shardmap.Command{Restore: claim})
 		s.Fail(r, api.Code_RETRY, "the map does not have the change yet")
 	case claim.Ended:
 		s.Send(&api.Response{Id: r.Id})
 	default:
-		n.raiseFloor(s, r)
+		a.raiseFloor(s, r)
 	}
 }
 
-func (n *Node) inheritLoss(s *Session, r *api.Request, given *api.Loss) {
-	m, loss := n.host.Map, shardmap.Loss{Shard: record.ShardID(given.GetShard()), Range: record.Range{To: record.Offset(given.GetTo())}}
+func (a *Admin) inheritLoss(s *session.Session, r *api.Request, given *api.Loss) {
+	m, loss := a.host.Map, shardmap.Loss{Shard: record.ShardID(given.GetShard()), Range: record.Range{To: record.Offset(given.GetTo())}}
 	switch {
 	case !m.HasShard(loss.Shard) || loss.Range.To == 0:
 		s.Fail(r, api.Code_INVALID, "the loss must name a shard, and where it ends")
@@ -41,13 +42,13 @@ func (n *Node) inheritLoss(s *Session, r *api.Request, given *api.Loss) {
 	case m.Shards[loss.Shard].Inherited.Has(loss.Range.To - 1):
 		s.Send(&api.Response{Id: r.Id})
 	default:
-		n.propose(s, shardmap.Command{Inherit: &loss})
+		a.propose(s, shardmap.Command{Inherit: &loss})
 		s.Fail(r, api.Code_RETRY, "the shard has yet to go on after the loss")
 	}
 }
 
-func (n *Node) inheritUnsure(s *Session, r *api.Request) {
-	m := n.host.Map
+func (a *Admin) inheritUnsure(s *session.Session, r *api.Request) {
+	m := a.host.Map
 	var left []shardmap.Loss
 	for _, given := range r.Admin.RestoreUnsure {
 		shard, puts := record.ShardID(given.GetShard()), record.Range{From: record.Offset(given.GetFrom()), To: record.Offset(given.GetTo())}
@@ -63,12 +64,12 @@ func (n *Node) inheritUnsure(s *Session, r *api.Request) {
 		s.Send(&api.Response{Id: r.Id})
 		return
 	}
-	n.propose(s, shardmap.Command{InheritUnsure: left})
+	a.propose(s, shardmap.Command{InheritUnsure: left})
 	s.Fail(r, api.Code_RETRY, "the map does not have the unsure values yet")
 }
 
-func (n *Node) inheritFloors(s *Session, r *api.Request) {
-	m := n.host.Map
+func (a *Admin) inheritFloors(s *session.Session, r *api.Request) {
+	m := a.host.Map
 	table := m.Namespaces()
 	var trims []shardmap.QuotaTrim
 	for _, page := range r.Admin.RestoreFloors {
@@ -90,6 +91,6 @@ func (n *Node) inheritFloors(s *Session, r *api.Request) {
 		s.Send(&api.Response{Id: r.Id})
 		return
 	}
-	n.propose(s, shardmap.Command{Trims: trims})
+	a.propose(s, shardmap.Command{Trims: trims})
 	s.Fail(r, api.Code_RETRY, "the floors have yet to rise")
 }

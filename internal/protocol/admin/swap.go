@@ -1,14 +1,15 @@
-package node
+package admin
 
 import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/session"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // swapHomes proposes an operator's exchange of two shards' homes.
-func (n *Node) swapHomes(s *Session, r *api.Request) {
-	m := n.host.Map
+func (a *Admin) swapHomes(s *session.Session, r *api.Request) {
+	m := a.host.Map
 	var swap shardmap.Swap
 	if len(r.Admin.SwapHomes) != len(swap.Shards) {
 		s.Fail(r, api.Code_INVALID, "a swap takes two shards")
@@ -27,7 +28,7 @@ func (n *Node) swapHomes(s *Session, r *api.Request) {
 	case refusal != "":
 		s.Fail(r, api.Code_CONFLICT, refusal)
 	default:
-		n.propose(s, shardmap.Command{Swap: &swap})
+		a.propose(s, shardmap.Command{Swap: &swap})
 		s.Fail(r, api.Code_RETRY, "the map does not have the change yet")
 	}
 }

@@ -1,17 +1,18 @@
-package node
+package admin
 
 import (
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/session"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // claimArchive takes an operator's word that no copy of the cluster needs the archive. See shardmap/eras.go.
-func (n *Node) claimArchive(s *Session, r *api.Request) {
-	switch hold := n.host.Map.Eras.Hold(); hold {
+func (a *Admin) claimArchive(s *session.Session, r *api.Request) {
+	switch hold := a.host.Map.Eras.Hold(); hold {
 	case 0:
 		s.Send(&api.Response{Id: r.Id})
 	case r.Admin.ClaimArchive:
-		n.propose(s, shardmap.Command{ClaimArchive: hold})
+		a.propose(s, shardmap.Command{ClaimArchive: hold})
 		s.Fail(r, api.Code_RETRY, "the map does not have the claim yet")
 	default:
 		s.Fail(r, api.Code_CONFLICT, "the cluster has restarted, or found another copy's objects, since its status was read")
@@ -19,8 +20,8 @@ func (n *Node) claimArchive(s *Session, r *api.Request) {
 }
 
 // finishArchive stops the writes. The status tells when the archive has them all.
-func (n *Node) finishArchive(s *Session, r *api.Request) {
-	switch m, seen := n.host.Map, *r.Admin.FinishArchive; {
+func (a *Admin) finishArchive(s *session.Session, r *api.Request) {
+	switch m, seen := a.host.Map, *r.Admin.FinishArchive; {
 	case m.ClusterVersion() < api.ClusterVersion4:
 		s.Fail(r, api.Code_INVALID, "the archive can't be finished until the cluster's upgrade is: run `tideline upgrade finish`")
 	case !m.HasArchive():
@@ -32,14 +33,14 @@ func (n *Node) finishArchive(s *Session, r *api.Request) {
 	case m.Finish.ID > seen:
 		s.Fail(r, api.Code_CONFLICT, "writes have been stopped and resumed since the status was read")
 	default:
-		n.propose(s, shardmap.Command{Finish: &shardmap.FinishChange{After: seen}})
+		a.propose(s, shardmap.Command{Finish: &shardmap.FinishChange{After: seen}})
 		s.Fail(r, api.Code_RETRY, "the map does not have the change yet")
 	}
 }
 
 // resumeWrites undoes finishArchive. The status tells when writes are taken again.
-func (n *Node) resumeWrites(s *Session, r *api.Request) {
-	switch finish, seen := n.host.Map.Finish, *r.Admin.ResumeWrites; {
+func (a *Admin) resumeWrites(s *session.Session, r *api.Request) {
+	switch finish, seen := a.host.Map.Finish, *r.Admin.ResumeWrites; {
 	case finish.ID < seen:
 		s.Fail(r, api.Code_RETRY, "this node does not have that version of the map")
 	case finish.State == shardmap.Writing, finish.State == shardmap.Resuming:
@@ -47,7 +48,7 @@ func (n *Node) resumeWrites(s *Session, r *api.Request) {
 	case finish.ID > seen:
 		s.Fail(r, api.Code_CONFLICT, "writes have been stopped again since the status was read")
 	default:
-		n.propose(s, shardmap.Command{Finish: &shardmap.FinishChange{After: seen, Resume: true}})
+		a.propose(s, shardmap.Command{Finish: &shardmap.FinishChange{After: seen, Resume: true}})
 		s.Fail(r, api.Code_RETRY, "the map does not have the change yet")
 	}
 }

@@ -1,17 +1,18 @@
-package node
+package admin
 
 import (
 	"fmt"
 	"strings"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/session"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // finishUpgrade proposes the newest cluster version that the operator or any member knows, once
 // all members have said that they know it. One that doesn't answer could come back with an old binary.
-func (n *Node) finishUpgrade(s *Session, r *api.Request) {
-	members := n.detector.View().Members
+func (a *Admin) finishUpgrade(s *session.Session, r *api.Request) {
+	members := a.detector.View().Members
 	upgrade := shardmap.Upgrade{To: api.ClusterVersion(r.Admin.FinishUpgrade)}
 	for i := range members {
 		upgrade.To, upgrade.Members = max(upgrade.To, members[i].Said.NewestVersion), append(upgrade.Members, members[i].ID)
@@ -25,14 +26,14 @@ func (n *Node) finishUpgrade(s *Session, r *api.Request) {
 			obstacles = append(obstacles, fmt.Sprintf("%s knows only version %d", m.Addr, m.Said.NewestVersion))
 		}
 	}
-	switch version := n.host.Map.ClusterVersion(); {
+	switch version := a.host.Map.ClusterVersion(); {
 	case version >= upgrade.To:
 		s.Send(&api.Response{Id: r.Id, Status: &api.NodeStatus{ClusterVersion: uint32(version)}})
 	case len(obstacles) > 0:
 		s.Fail(r, api.Code_CONFLICT, fmt.Sprintf("the cluster can't move to version %d, since %s: start each with the new binary, or remove it if it is gone for good",
 			upgrade.To, strings.Join(obstacles, ", ")))
 	default:
-		n.propose(s, shardmap.Command{Upgrade: &upgrade})
+		a.propose(s, shardmap.Command{Upgrade: &upgrade})
 		s.Fail(r, api.Code_RETRY, "the map does not have the new version yet")
 	}
 }

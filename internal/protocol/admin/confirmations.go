@@ -1,7 +1,8 @@
-package node
+package admin
 
 import (
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/session"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -11,12 +12,12 @@ const unconfirmedAdvice = "since the recovery or restore no event has aged out o
 	" `tideline confirm-recovery` lists them, with any trims and deletions that were left out"
 
 // confirmRecovery takes an operator's word for the namespaces. See shardmap/unconfirmed.go.
-func (n *Node) confirmRecovery(s *Session, r *api.Request) {
-	switch id := n.host.Map.UnconfirmedRecovery(); id {
+func (a *Admin) confirmRecovery(s *session.Session, r *api.Request) {
+	switch id := a.host.Map.UnconfirmedRecovery(); id {
 	case 0:
 		s.Send(&api.Response{Id: r.Id})
 	case r.Admin.ConfirmRecovery:
-		n.propose(s, shardmap.Command{Pin: &shardmap.PinChange{ID: id, Release: true}})
+		a.propose(s, shardmap.Command{Pin: &shardmap.PinChange{ID: id, Release: true}})
 		s.Fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
 	default:
 		s.Fail(r, api.Code_CONFLICT, "the cluster has been recovered again since its status was read")
@@ -24,15 +25,15 @@ func (n *Node) confirmRecovery(s *Session, r *api.Request) {
 }
 
 // endDoubts takes an operator's word for the losses up to some version of the map.
-func (n *Node) endDoubts(s *Session, r *api.Request) {
-	m, ended := n.host.Map, shardmap.Doubts{State: r.Admin.ConfirmState, Locks: r.Admin.ConfirmLocks}
+func (a *Admin) endDoubts(s *session.Session, r *api.Request) {
+	m, ended := a.host.Map, shardmap.Doubts{State: r.Admin.ConfirmState, Locks: r.Admin.ConfirmLocks}
 	switch {
 	case max(ended.State, ended.Locks) > m.Version:
 		s.Fail(r, api.Code_RETRY, "this node does not have that version of the map")
 	case m.HasEnded(ended):
 		s.Send(&api.Response{Id: r.Id})
 	default:
-		n.propose(s, shardmap.Command{EndDoubts: &ended})
+		a.propose(s, shardmap.Command{EndDoubts: &ended})
 		s.Fail(r, api.Code_RETRY, "the map does not have the confirmation yet")
 	}
 }

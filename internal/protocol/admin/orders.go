@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"errors"
@@ -6,11 +6,12 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
+	"github.com/harborline/tideline/internal/protocol/session"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // obey has the epoch store take an operator's order one step further, and says how far it has got.
-func (n *Node) obey(s *Session, r *api.Request, given *api.Order, carryOut func(epochstore.Order) error) {
+func (a *Admin) obey(s *session.Session, r *api.Request, given *api.Order, carryOut func(epochstore.Order) error) {
 	if s.HasToken() {
 		s.Fail(r, api.Code_DENIED, needsCertificate)
 		return
@@ -33,7 +34,7 @@ func (n *Node) obey(s *Session, r *api.Request, given *api.Order, carryOut func(
 	}
 }
 
-func (n *Node) recover(s *Session, r *api.Request) {
+func (a *Admin) recover(s *session.Session, r *api.Request) {
 	given := r.Admin.Recover
 	if refusesAbove(s, r, given.Above, api.MaxAbove) {
 		return
@@ -43,27 +44,27 @@ func (n *Node) recover(s *Session, r *api.Request) {
 		return
 	}
 	recovery := shardmap.Recovery{UnixSeconds: r.Admin.UnixSeconds, Above: given.Above, LocksOutwaited: r.Admin.LocksOutwaited}
-	n.obey(s, r, given, func(o epochstore.Order) error { return n.store.Recover(o, given.Lost, recovery) })
+	a.obey(s, r, given, func(o epochstore.Order) error { return a.store.Recover(o, given.Lost, recovery) })
 }
 
 // raiseFloor succeeds once every shard has gone on above the floor, and answers with that.
-func (n *Node) raiseFloor(s *Session, r *api.Request) {
+func (a *Admin) raiseFloor(s *session.Session, r *api.Request) {
 	above := r.Admin.GetRaiseFloorAbove()
 	switch floor := shardmap.FloorAbove(r.Admin.UnixSeconds, above); {
 	case refusesAbove(s, r, above, 2*api.MaxAbove): // A cluster that began at MaxAbove must be restored above its own offsets.
-	case n.host.Map.IsAbove(floor):
+	case a.host.Map.IsAbove(floor):
 		s.Send(&api.Response{Id: r.Id, Next: uint64(floor)})
 	default:
 		raise := shardmap.Command{Floor: floor}
-		if n.host.Map.ClusterVersion() >= api.ClusterVersion4 {
+		if a.host.Map.ClusterVersion() >= api.ClusterVersion4 {
 			raise.LeadAt = r.Admin.UnixSeconds
 		}
-		n.propose(s, raise)
+		a.propose(s, raise)
 		s.Fail(r, api.Code_RETRY, "some shards have yet to go on above the floor")
 	}
 }
 
-func refusesAbove(s *Session, r *api.Request, above, limit uint64) bool {
+func refusesAbove(s *session.Session, r *api.Request, above, limit uint64) bool {
 	if above > limit {
 		s.Fail(r, api.Code_INVALID, fmt.Sprintf("offsets can't go on above %d: the limit is %d", above, limit))
 	}
