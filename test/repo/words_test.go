@@ -12,6 +12,9 @@ var retiredWords = map[string][]string{
 	"coverage":     {"package tally", "tally.Branch"},
 	"RaftStatus":   {"peer.Standing"},
 	"RetentionPin": {"shardmap.Hold"},
+	"attestation":  {"writersWord"},
+	"TokensStale":  {"tokenInDoubt"},
+	"stubsKey":     {"strayKey"},
 	"DedupEntries": {"Tuning.RememberedWrites"},
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// claimArchive takes an operator's word that no copy of the cluster needs the archive. See shardmap/eras.go.
+// claimArchive takes an operator's attestation that no copy of the cluster needs the archive. See shardmap/eras.go.
 func (a *Admin) claimArchive(s *session.Session, r *api.Request) {
 	switch hold := a.host.Map.Eras.Hold(); hold {
 	case 0:

@@ -11,7 +11,7 @@ import (
 const unconfirmedAdvice = "since the recovery or restore no event has aged out or been dropped for a limit, so the disks fill: the namespaces' settings may be out of date." +
 	" `tideline confirm-recovery` lists them, with any trims and deletions that were left out"
 
-// confirmRecovery takes an operator's word for the namespaces. See shardmap/unconfirmed.go.
+// confirmRecovery takes an operator's confirmation of the namespaces. See shardmap/unconfirmed.go.
 func (a *Admin) confirmRecovery(s *session.Session, r *api.Request) {
 	switch id := a.host.Map.UnconfirmedRecovery(); id {
 	case 0:
@@ -24,8 +24,8 @@ func (a *Admin) confirmRecovery(s *session.Session, r *api.Request) {
 	}
 }
 
-// endDoubts takes an operator's word for the losses up to some version of the map.
-func (a *Admin) endDoubts(s *session.Session, r *api.Request) {
+// confirmState takes an operator's confirmation of the losses up to some version of the map.
+func (a *Admin) confirmState(s *session.Session, r *api.Request) {
 	m, ended := a.host.Map, shardmap.Doubts{State: r.Admin.ConfirmState, Locks: r.Admin.ConfirmLocks}
 	switch {
 	case max(ended.State, ended.Locks) > m.Version:

@@ -43,7 +43,7 @@ func (a *Admin) Handle(s *session.Session, r *api.Request) {
 	case m.ConfirmRecovery != 0:
 		a.confirmRecovery(s, r)
 	case m.ConfirmState != 0 || m.ConfirmLocks != 0:
-		a.endDoubts(s, r)
+		a.confirmState(s, r)
 	case m.ConfirmLeftOut != 0:
 		a.confirmLeftOut(s, r)
 	case m.SetNamespace != nil:
@@ -59,7 +59,7 @@ func (a *Admin) Handle(s *session.Session, r *api.Request) {
 	}
 }
 
-// vouch takes an operator's word that this node's disk is not an old copy. The request
+// vouch takes an operator's attestation that this node's disk is not an old copy. The request
 // names a boot, so that one which is delayed or repeated can't speak for a later disk.
 func (a *Admin) vouch(s *session.Session, r *api.Request) {
 	h, running := a.host, a.store.HeardButUnanswered()

@@ -25,7 +25,7 @@ func init() { // A check can handle its request again, so these can't be initial
 		(*shard).checkKey, // Before the rest, so that a repeat gets its first answer whatever has changed since.
 		(*shard).checkFinish,
 		(*shard).checkFence,
-		(*shard).checkDoubts,
+		(*shard).checkUnconfirmed,
 		(*shard).checkTarget,
 		(*shard).checkBacklog,
 		(*shard).checkDisks,

@@ -105,7 +105,7 @@ func (s *shard) beginCut(session *Session, r *api.Request, c *cut) {
 			}
 			answer := s.answerOf(c, r)
 			answer.Horizon, answer.Floors = uint64(c.horizon), wireFloors(c.floors)
-			answer.Unconfirmed, answer.StateInDoubt = s.set.host.Map.UnconfirmedRecovery() != 0, s.doubtsState()
+			answer.Unconfirmed, answer.StateInDoubt = s.set.host.Map.UnconfirmedRecovery() != 0, s.stateIsUnconfirmed()
 			answer.OffsetLead = uint64(s.Info().Lead)
 			answer.HalfRestored = s.set.host.Map.IsBeingRestored()
 			answer.UnsureValues = wireRanges(s.Info().UnsureValues())

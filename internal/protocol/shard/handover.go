@@ -33,10 +33,10 @@ func (s *shard) passOnLeases() {
 		s.leasesEpoch = s.Epoch()
 		return
 	}
-	s.hearWriter(writersWord{reason: s.ExpiryHeld(), at: now}) // Until the next writer speaks.
-	// The shard's own doubt is by now that of the new epoch, which nobody has confirmed yet.
-	timers := s.registry.Leases.HandOver(now, s.set.doubts.reason)
-	timers.Usual = s.set.doubts.evidence.Crowds.Bequeath(s.registry.Leases)
+	s.hearWriter(attestation{reason: s.ExpiryHeld(), at: now}) // Until the next writer speaks.
+	// The shard's own reason to pause is by now that of the new epoch, which nobody has confirmed yet.
+	timers := s.registry.Leases.HandOver(now, s.set.expiry.reason)
+	timers.Usual = s.set.expiry.evidence.Crowds.Bequeath(s.registry.Leases)
 	timers.At, s.registry.Leases = peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, nil
 	if s.Epoch() == s.leasesEpoch+1 && len(timers.Leases) > 0 {
 		s.handover = &handover{timers: timers, to: s.Info().Open().Writer(), madeAt: now}
@@ -100,8 +100,8 @@ func (s *shard) takeUpLeases() {
 	s.registry.TakeUpLeases(s.set.tuning.AwayAfter)
 	s.leasesEpoch = s.Epoch()
 	s.writingSince, s.timersDue, s.timersAdopted = s.Epoch(), 0, 0
-	if s.Info().Open().Reason.IsHandover() && s.writersWord.reason == "" && s.writersWord.epoch+1 == s.Epoch() {
-		s.timersDue = s.writersWord.freshUntil()
+	if s.Info().Open().Reason.IsHandover() && s.attested.reason == "" && s.attested.epoch+1 == s.Epoch() {
+		s.timersDue = s.attested.freshUntil()
 	}
 	s.onTimers(s.handed)
 }
@@ -111,9 +111,9 @@ func (s *shard) takeUpLeases() {
 func (s *shard) onTimers(timers peer.Timers) {
 	if s.registry.Leases != nil && timers.At.Epoch+1 == s.writingSince && len(timers.Leases) > 0 && timers.Before >= s.timersAdopted {
 		s.set.host.Count(coverage.TimersAdopted)
-		s.registry.Leases.Adopt(timers, s.set.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.set.host.Now()))
+		s.registry.Leases.Adopt(timers, s.set.host.Now(), s.attested.justHeard(timers.At.Epoch, s.set.host.Now()))
 		if s.timersAdopted == 0 {
-			s.set.doubts.evidence.Crowds.Inherit(timers.Usual, s.set.host.Now())
+			s.set.expiry.evidence.Crowds.Inherit(timers.Usual, s.set.host.Now())
 		}
 		if s.handed, s.timersAdopted = (peer.Timers{}), timers.Before+uint64(len(timers.Leases)); timers.After == 0 {
 			s.timersDue, s.writingSince = 0, 0

@@ -121,8 +121,8 @@ func (s *shard) checkHead(w *write) verdict {
 	if !h.is(next, s.Info().Base()) {
 		return refuse(h.refusal(next, s.Info().Base()))
 	}
-	if s.doubtsHead(h) {
-		return turnAway(api.Code_LOST, headInDoubt)
+	if s.headIsUnconfirmed(h) {
+		return turnAway(api.Code_LOST, unconfirmedHead)
 	}
 	return admitted
 }

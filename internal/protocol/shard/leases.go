@@ -76,7 +76,7 @@ func (s *shard) tryRenewal(r renewal) {
 
 // sweepLeases accounts for the time since the last sweep, and appends the expiries, marks and revivals that are due.
 func (set *Set) sweepLeases(now time.Duration) {
-	set.doubts.reason = set.findDoubt(now)
+	set.expiry.reason = set.findPauseReason(now)
 	for _, s := range set.shards {
 		if s.registry.Leases != nil {
 			s.sweepLeases(now)
@@ -84,21 +84,21 @@ func (set *Set) sweepLeases(now time.Duration) {
 		s.sendTimers(now)
 	}
 	set.appendFlips()
-	if set.doubts.evidence.Crowds.AllSilent() {
+	if set.expiry.evidence.Crowds.AllSilent() {
 		set.host.Count(coverage.AllSilent)
 	}
 	set.logHold(now)
 }
 
 func (s *shard) sweepLeases(now time.Duration) {
-	reason := s.doubt()
+	reason := s.pauseReason()
 	if !s.Serving() {
 		reason = api.HoldNoQuorum // The epoch is sealed, and the next has yet to open.
 	}
 	if reason != "" {
 		s.set.host.Count(coverage.ClockStopped)
 	}
-	for _, e := range s.registry.Leases.Sweep(now, reason, &s.set.doubts.evidence, s.Next()) {
+	for _, e := range s.registry.Leases.Sweep(now, reason, &s.set.expiry.evidence, s.Next()) {
 		s.set.served.expiries++
 		s.Append([]record.Record{record.New(e.Kind, e.Service, record.Origin{}, false, e.Data)}, nil)
 	}

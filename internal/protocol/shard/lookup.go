@@ -24,9 +24,9 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness())}
 		answer.SetExpiryHeld(s.ExpiryHeldFor(filterOf(l.Filter)))
 		op := operation.Of(r)
-		switch doubt := s.doubtAboutLookup(op, l); {
-		case doubt != "":
-			session.Fail(r, api.Code_LOST, doubt)
+		switch refusal := s.refusalOfLookup(op, l); {
+		case refusal != "":
+			session.Fail(r, api.Code_LOST, refusal)
 		case l.Command.GetOperation() == api.OpUnsureTrims:
 			s.listUnsure(session, r, answer, s.unsureTrims)
 		case l.Command.GetOperation() == api.OpUnsureChanges:

@@ -27,7 +27,7 @@ type runningMachine struct {
 }
 
 // startMachines starts every machine in the table of operations. The node itself knows three:
-// it runs the registry's timers, any write may have to pass a fence, and a loss puts values in doubt.
+// it runs the registry's timers, any write may have to pass a fence, and a loss leaves values unconfirmed.
 func (s *shard) startMachines() {
 	shared := machine.Shard{ID: s.ID, Room: machine.NewRoom(s.set.tuning.MaxStateBytes), Now: s.set.host.Now}
 	s.room = shared.Room

@@ -103,16 +103,16 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 	if !m.Backward {
 		q.Range.From = s.Info().PastSkipped(q.Range.From, q.Range, false) // The horizon may have passed a leap that follows the cursor.
 	}
-	key := s.strayKeyOf(q)
+	key := s.stubsKeyOf(q)
 	var answerWith func(page record.Page, start record.Offset, err error)
 	answerWith = func(page record.Page, start record.Offset, err error) {
 		if fromStart && history.ResumeAt(err) > s.History.Start(q.Filter) {
-			// The note counts only once strays are met, since they may have been a peer's, and be events by now.
-			if known := s.strays[key]; known > horizon {
+			// The note counts only once unexplained stubs are met, since they may have been a peer's, and be events by now.
+			if known := s.unexplained[key]; known > horizon {
 				horizon, q.Range.From = known, min(known, q.Range.To)
 				s.readToStart(session, q, answerWith)
 			} else {
-				s.passStrays(session, r, key, q, history.ResumeAt(err), now()+timing.LongestScan)
+				s.passUnexplainedStubs(session, r, key, q, history.ResumeAt(err), now()+timing.LongestScan)
 			}
 			return
 		}

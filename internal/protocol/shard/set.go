@@ -3,7 +3,7 @@
 // A session hands a request to Set.Serve (shard.go), which may park it (parking.go). Then it is one of these:
 //
 //   - a write (write.go), which passes the checks of admission.go and is answered by acks.go;
-//   - a renewal (leases.go), whose timers may pause (doubt.go), and move with the writer (handover.go);
+//   - a renewal (leases.go), whose timers may pause (expirypause.go), and move with the writer (handover.go);
 //   - a read of records (read.go) or of state (lookup.go, streams.go);
 //   - a subscription (watch.go), or a step of a backup (cuts.go).
 //
@@ -80,7 +80,7 @@ type Set struct {
 	served   served
 	waited   commitWaits
 	unnoted  []*shard // See commitnotes.go.
-	doubts   doubts
+	expiry   expiryPause
 	lockWait lockWait
 	loads    loads
 
@@ -102,7 +102,7 @@ func NewSet(c Config) *Set {
 	set := &Set{
 		tuning: c.Tuning, host: c.Host, detector: c.Detector, store: c.Store, clock: c.Clock, auth: c.Auth,
 		sessions: c.Sessions, watches: c.Watches, groups: c.Groups,
-		doubts: doubts{isPaused: c.IsPaused, renewalLag: c.RenewalLag, roll: c.Roll},
+		expiry: expiryPause{isPaused: c.IsPaused, renewalLag: c.RenewalLag, roll: c.Roll},
 	}
 	c.Sessions.Attach(set)
 	return set
@@ -145,7 +145,7 @@ func (set *Set) ReceiveBeforeLog(e *peer.Envelope) {
 
 // ReceiveAfterLog takes what an envelope says of silent holders, and its lease timers.
 func (set *Set) ReceiveAfterLog(e *peer.Envelope) {
-	set.doubts.evidence.Crowds.Receive(e, set.host.Now())
+	set.expiry.evidence.Crowds.Receive(e, set.host.Now())
 	set.receiveTimers(e)
 }
 

@@ -49,11 +49,11 @@ type shard struct {
 	timersAdopted uint64
 	// hasCrowd is set on a follower once it has taken watchers off the writer.
 	hasCrowd bool
-	// writersWord is the last that a writer of the shard has said about expiry, and lastWarning
+	// attested is the last that a writer of the shard has said about expiry, and lastWarning
 	// is the last that had a reason.
-	writersWord, lastWarning writersWord
+	attested, lastWarning attestation
 	// olderWarnings sums up those before that, which were about other services.
-	olderWarnings writersWord
+	olderWarnings attestation
 
 	// heads has those of the streams that take conditional appends. They follow the state, and go when it is replaced.
 	heads map[string]*head
@@ -62,8 +62,8 @@ type shard struct {
 	// unsearched says how far the searches before accepted losses had got when they paused.
 	unsearched  map[searchBeforeLoss]record.Offset
 	knownLosses knownLosses
-	// strays has where streams begin whose first events are purged, though the state knows of no trim. See strays.go.
-	strays map[strayKey]record.Offset
+	// unexplained has where streams begin whose first events are purged, though the state knows of no trim. See stubs.go.
+	unexplained map[stubsKey]record.Offset
 
 	// cuts has the states that backups have yet to read. See cuts.go.
 	cuts []*cut

@@ -16,8 +16,8 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 		next, diverges := s.diverges(m.History, m.From)
 		switch conn := session.Awaiting(r); {
 		case conn == nil:
-		case s.doubtAboutWatch(m) != "":
-			session.Fail(r, api.Code_LOST, s.doubtAboutWatch(m))
+		case s.refusalOfWatch(m) != "":
+			session.Fail(r, api.Code_LOST, s.refusalOfWatch(m))
 		case m.Filter.HasState() && s.isLeavingFork():
 			session.Fail(r, api.Code_RETRY, "the shard is about to go on after a loss")
 		case m.MaySpread && s.hub.Alike(filterOf(m.Filter)) >= api.CrowdedAt:

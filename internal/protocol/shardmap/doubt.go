@@ -10,7 +10,7 @@ import (
 
 // A state that has gone on without lost records may have gone back, and nothing that is left says where. Nor does
 // anything say which locks those records granted, or for how long. So the shard is in doubt about both from its fork
-// on, and shard/unsure.go refuses what rests on them. All of this needs api.ClusterVersionCertain.
+// on, and shard/unconfirmed.go refuses what rests on them. All of this needs api.ClusterVersionCertain.
 
 // Doubts names each kind of doubt by the version of the map with its fork, or has 0 for none.
 type Doubts struct {

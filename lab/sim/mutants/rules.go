@@ -271,13 +271,13 @@ var All = append([]Mutant{
 		{"protocol/registry/leases.go", "max(t.lapse.deadline, now+timing.Grace)", "now + t.TTL/2"},
 	}},
 	{"14b", "timers are not passed on in a handover", []Edit{
-		{"protocol/shard/handover.go", "s.registry.Leases.Adopt(timers, s.set.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.set.host.Now()))", ""},
+		{"protocol/shard/handover.go", "s.registry.Leases.Adopt(timers, s.set.host.Now(), s.attested.justHeard(timers.At.Epoch, s.set.host.Now()))", ""},
 	}},
 	{"14c", "timers that are lost are not sent again", []Edit{
 		{"protocol/shard/leases.go", "s.sendTimers(now)", ""},
 	}},
 	{"14d", "timers that were long on their way pass for new", []Edit{
-		{"protocol/shard/doubt.go", "w.at - w.late + ", "w.at + "},
+		{"protocol/shard/expirypause.go", "w.at - w.late + ", "w.at + "},
 	}},
 	{"14e", "late messages from nodes that are cut off show them to be in reach", []Edit{
 		{"protocol/silence/attendance.go", "now-a.answeredTo > timing.RollCallWait", "false"},
@@ -286,7 +286,7 @@ var All = append([]Mutant{
 		{"protocol/silence/rollcall.go", "HeardAt: a.provenAt()", "HeardAt: a.heardAt"},
 	}},
 	{"15a", "leases run down in a minority of the nodes", []Edit{
-		{"protocol/shard/doubt.go", "case count.InMinority:", "case count.InMinority && false:"},
+		{"protocol/shard/expirypause.go", "case count.InMinority:", "case count.InMinority && false:"},
 	}},
 	{"15b", "leases run down through pauses and without a quorum", []Edit{
 		{"protocol/registry/doubt.go", "case v.reason != \"\":\n\t\tc.deadline += quiet\n", "case v.reason != \"\":\n"},
@@ -294,7 +294,7 @@ var All = append([]Mutant{
 		{"protocol/registry/doubt.go", "v.grace, d.lasted = d.lasted > timing.LongestGap, 0", "d.lasted = 0"},
 	}},
 	{"15c", "leases run down while their renewals wait unread", []Edit{
-		{"protocol/shard/doubt.go", "case lag > timing.LongestLag:", "case false:"},
+		{"protocol/shard/expirypause.go", "case lag > timing.LongestLag:", "case false:"},
 	}},
 	{"15d", "a lease is expired without proof that its holder could have been heard", []Edit{
 		{"protocol/registry/evidence.go", "deadline <= e.ProvenAt &&", ""},
@@ -499,13 +499,13 @@ var All = append([]Mutant{
 		{"protocol/shardmap/history.go", "s.Unsure.Has(e.Offset) && e.Record.RemovesEvents()", "false"},
 	}},
 	{"25b", "state from before a loss is served as sure", []Edit{
-		{"protocol/shard/unsure.go", "s.Info().Doubts.State != 0", "false"},
+		{"protocol/shard/unconfirmed.go", "s.Info().Doubts.State != 0", "false"},
 	}},
 	{"25c", "a lock is granted though a lost one's holder may run", []Edit{
-		{"protocol/shard/unsure.go", "s.Info().Doubts.Locks != 0", "false"},
+		{"protocol/shard/unconfirmed.go", "s.Info().Doubts.Locks != 0", "false"},
 	}},
 	{"25d", "a place in a queue is renewed though a lost record may have ended it", []Edit{
-		{"protocol/shard/unsure.go", "api.IsQueue(key.Service) || ", ""},
+		{"protocol/shard/unconfirmed.go", "api.IsQueue(key.Service) || ", ""},
 	}},
 	{"25g", "a rebuild goes by answers to a seal from before it", []Edit{
 		{"protocol/shardlog/log.go", "s.followRebuild()", ""},
@@ -514,7 +514,7 @@ var All = append([]Mutant{
 		{"protocol/shardmap/doubt.go", " && !s.losesMore(f)", ""},
 	}},
 	{"25f", "a group in doubt has members", []Edit{
-		{"protocol/shard/unsure.go", "!api.IsQueue(service) && s.doubtsState()", "false"},
+		{"protocol/shard/unconfirmed.go", "!api.IsQueue(service) && s.stateIsUnconfirmed()", "false"},
 	}},
 	{"23a", "a lone survivor runs an epoch store", []Edit{
 		{"protocol/epochstore/check.go", " || s.host.Map.IsLone()", ""},

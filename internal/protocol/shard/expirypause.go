@@ -14,63 +14,64 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// This file finds the node's reasons to doubt that holders can reach it, and tells
-// clients and operators of them. registry/doubt.go says what a doubt does to leases.
+// This file finds the node's reasons to pause expiry, which are signs that holders may not reach it, and tells
+// clients and operators of them. registry/doubt.go says what a pause does to leases.
 
-type doubts struct {
+// An expiryPause has the evidence that all of a node's shards share.
+type expiryPause struct {
 	// These three are from the Config.
 	isPaused   func(now time.Duration) bool
 	renewalLag func() (shared, handshakes time.Duration, byTenant map[access.Tenant]time.Duration)
 	roll       *silence.Roll
 
 	evidence registry.Evidence
-	// reason is the last sweep's reason for doubt in all of the node's shards, if any.
+	// reason is the last sweep's reason to pause in all of the node's shards, if any.
 	reason api.HoldReason
 	// logged is what the log last said expiry was held for, and heldAt when it last was held.
 	logged api.HoldReason
 	heldAt time.Duration
 }
 
-// findDoubt gathers the evidence, and returns the reason for doubt that all of the node's shards share, if any.
-func (set *Set) findDoubt(now time.Duration) api.HoldReason {
+// findPauseReason gathers the evidence, and returns the reason to pause that all of the node's shards share, if any.
+func (set *Set) findPauseReason(now time.Duration) api.HoldReason {
 	var written []silence.Shard
 	for _, s := range set.shards {
 		if s.registry.Leases != nil {
 			written = append(written, s.registry.Leases)
 		}
 	}
-	count := set.doubts.roll.Take(now)
-	lag, handshakes, lags := set.doubts.renewalLag()
-	e := &set.doubts.evidence
+	count := set.expiry.roll.Take(now)
+	lag, handshakes, lags := set.expiry.renewalLag()
+	e := &set.expiry.evidence
 	e.ProvenAt, e.Lags, e.Absence = min(now-lag, count.MostHeardSince), lags, count.Absence
 	e.HandshakeLag, e.Revoked = handshakes, set.auth.RevokedTenants()
 	e.Crowds.Weigh(written, now)
 	e.Crowds.Announce(set.host)
 	if e.Crowds.AnyMissed() {
-		set.doubts.roll.Call(now)
+		set.expiry.roll.Call(now)
 	}
 	switch {
 	case count.InMinority:
 		return api.HoldMinority
 	case lag > timing.LongestLag:
 		return api.HoldOverloaded
-	case set.doubts.isPaused(now):
+	case set.expiry.isPaused(now):
 		return api.HoldPaused
 	}
 	return ""
 }
 
-// doubt returns the shard's own reason for doubt, or else the node's. A quorum shows in
+// pauseReason returns the shard's own reason to pause, or else the node's. A quorum shows in
 // confirmations that keep arriving, however long each took on its way.
-func (s *shard) doubt() api.HoldReason {
+func (s *shard) pauseReason() api.HoldReason {
 	if s.SinceConfirmation() > timing.LongestGap {
 		return api.HoldNoQuorum
 	}
-	return s.set.doubts.reason
+	return s.set.expiry.reason
 }
 
-// A writersWord says why the writer of an epoch holds expiry, if it does, and when that was heard.
-type writersWord struct {
+// An attestation says why the writer of an epoch holds expiry, if it does, and when that was heard.
+type attestation struct {
 	reason api.HoldReason
 	epoch  record.Epoch
 	at     time.Duration
@@ -81,12 +82,12 @@ type writersWord struct {
 }
 
 // warns reports whether w is a warning about some service that a filter picks.
-func (s *shard) warns(w writersWord, f record.Filter) bool {
+func (s *shard) warns(w attestation, f record.Filter) bool {
 	return w.reason != "" && (len(w.only) == 0 || s.registry.Table.Meets(f, w.only))
 }
 
 // stillCounts reports whether the expiries that ended a warning may have yet to be applied here.
-func (s *shard) stillCounts(w writersWord) bool {
+func (s *shard) stillCounts(w attestation) bool {
 	return w.reason != "" && s.Staleness() >= s.set.host.Now()-w.at
 }
 
@@ -104,23 +105,23 @@ func (s *shard) keepWarning() {
 }
 
 // freshUntil returns until when the writer is known to have been at work a moment ago.
-func (w writersWord) freshUntil() time.Duration { return w.at - w.late + timing.LongestGap }
+func (w attestation) freshUntil() time.Duration { return w.at - w.late + timing.LongestGap }
 
 // justHeard reports whether the writer of an epoch was at work a moment ago.
-func (w writersWord) justHeard(epoch record.Epoch, now time.Duration) bool {
+func (w attestation) justHeard(epoch record.Epoch, now time.Duration) bool {
 	return w.epoch == epoch && now <= w.freshUntil()
 }
 
-func (s *shard) hearWriter(w writersWord) {
+func (s *shard) hearWriter(w attestation) {
 	if w.reason != "" {
 		if !slices.Equal(w.only, s.lastWarning.only) {
 			s.keepWarning()
 		}
 		s.lastWarning = w
-	} else if s.writersWord.reason != "" && s.Ready() {
+	} else if s.attested.reason != "" && s.Ready() {
 		s.AwaitReadIndex(func(bool) {}) // Or an idle follower would go on warning until its next probe.
 	}
-	s.writersWord = w
+	s.attested = w
 }
 
 // ExpiryHeld says why the shard may list instances that are dead, or is empty.
@@ -132,7 +133,7 @@ func (s *shard) ExpiryHeld() api.HoldReason {
 	case s.registry.Leases == nil && s.Staleness() >= now-s.lastWarning.at:
 		return s.lastWarning.reason // The expiries that ended it may not be applied here yet.
 	case s.registry.Leases == nil:
-		return s.writersWord.reason
+		return s.attested.reason
 	}
 	reason := s.registry.Leases.Held(now)
 	if reason == api.HoldNewWriter && now < s.timersDue {
@@ -150,7 +151,7 @@ func (s *shard) ExpiryHeldFor(f record.Filter) api.HoldReason {
 		if s.warns(s.lastWarning, f) || s.stillCounts(s.olderWarnings) && s.warns(s.olderWarnings, f) {
 			return reason
 		}
-	case s.warns(writersWord{reason: reason, only: s.heldOnly()}, f):
+	case s.warns(attestation{reason: reason, only: s.heldOnly()}, f):
 		return reason
 	}
 	return ""
@@ -193,7 +194,7 @@ func (set *Set) AnnounceHolds(e *peer.Envelope) {
 func (set *Set) noteHolds(e *peer.Envelope) {
 	note := func(at peer.At, reason api.HoldReason, only peer.Services) {
 		if s := set.shards[at.Shard]; at.Epoch == s.Epoch() && s.Info().Open().Writer() == e.From.Replica() {
-			s.hearWriter(writersWord{reason, at.Epoch, set.host.Now(), set.detector.Backlog(e.From.Node), only})
+			s.hearWriter(attestation{reason, at.Epoch, set.host.Now(), set.detector.Backlog(e.From.Node), only})
 		}
 	}
 	set.eachConfirmed(e, func(_ *shard, at peer.At) { note(at, "", nil) })
@@ -225,14 +226,14 @@ func (set *Set) expiryHeld() api.HoldReason {
 func (set *Set) logHold(now time.Duration) {
 	reason := set.expiryHeld()
 	if reason.IsTrouble() || reason.IsGuess() {
-		set.doubts.heldAt = now
+		set.expiry.heldAt = now
 	} else {
 		reason = ""
 	}
-	if reason == set.doubts.logged || (reason == "" && now-set.doubts.heldAt < timing.ProblemLogGap) {
+	if reason == set.expiry.logged || (reason == "" && now-set.expiry.heldAt < timing.ProblemLogGap) {
 		return
 	}
-	set.doubts.logged = reason
+	set.expiry.logged = reason
 	if reason == "" {
 		set.host.Log.Info("expiry is no longer on hold")
 	} else {

@@ -16,33 +16,33 @@ import (
 // This file has what a shard refuses once its state has gone on without lost records. See shardmap/doubt.go.
 
 const (
-	stateInDoubt = "values, saved cursors, fences, groups and the list of streams may have gone back in a loss," +
+	unconfirmedState = "values, saved cursors, fences, groups and the list of streams may have gone back in a loss," +
 		" and are not served until an operator has run `tideline confirm-recovery`"
-	headInDoubt = "the stream may have lost later events, so no condition holds until it has had an append without one," +
+	unconfirmedHead = "the stream may have lost later events, so no condition holds until it has had an append without one," +
 		" or an operator has run `tideline confirm-recovery`"
 	tooManyDeletions = "the shard can remember no more deletions of values until an operator has run `tideline confirm-recovery`"
-	locksInDoubt     = "a lock or a place in a group may have been lost while its holder still runs, so none is given for 24 h," +
+	unconfirmedLocks = "a lock or a place in a group may have been lost while its holder still runs, so none is given for 24 h," +
 		" or until an operator states the longest TTL in use with `tideline confirm-recovery --lock-ttl`"
 )
 
-func (s *shard) doubtsState() bool { return s.Info().Doubts.State != 0 }
+func (s *shard) stateIsUnconfirmed() bool { return s.Info().Doubts.State != 0 }
 
-func (s *shard) doubtsLocks() bool { return s.Info().Doubts.Locks != 0 }
+func (s *shard) locksAreUnconfirmed() bool { return s.Info().Doubts.Locks != 0 }
 
-// doubtsGroup reports whether a service has the members of a group that lost records may have reset or deleted.
-func (s *shard) doubtsGroup(service string) bool {
-	return api.TakesTurns(service) && !api.IsQueue(service) && s.doubtsState()
+// groupIsUnconfirmed reports whether a service has the members of a group that lost records may have reset or deleted.
+func (s *shard) groupIsUnconfirmed(service string) bool {
+	return api.TakesTurns(service) && !api.IsQueue(service) && s.stateIsUnconfirmed()
 }
 
 // mayHaveGoneBack reports whether lost records may have changed a value that has this revision.
 func (s *shard) mayHaveGoneBack(revision uint64) bool {
 	fork := s.Info().Fork // Without one, the doubt has come with a restore.
-	return (fork.Epoch == 0 || record.Offset(revision) <= fork.At) && s.doubtsState()
+	return (fork.Epoch == 0 || record.Offset(revision) <= fork.At) && s.stateIsUnconfirmed()
 }
 
-// doubtsHead reports whether lost records may have had later events of a stream, so that a stale condition would hold.
-func (s *shard) doubtsHead(h head) bool {
-	return s.doubtsState() && s.Info().HasLoss(record.Range{From: h.next, To: s.Next()})
+// headIsUnconfirmed reports whether lost records may have had later events of a stream, so that a stale condition would hold.
+func (s *shard) headIsUnconfirmed(h head) bool {
+	return s.stateIsUnconfirmed() && s.Info().HasLoss(record.Range{From: h.next, To: s.Next()})
 }
 
 // isUnsureValue is also true, for good, of a value that an unsure record wrote.
@@ -50,48 +50,48 @@ func (s *shard) isUnsureValue(revision uint64) bool {
 	return s.mayHaveGoneBack(revision) || s.Info().IsUnsureRevision(record.Offset(revision))
 }
 
-// doubtAboutLookup says why a look-up can't be answered, or returns "".
-func (s *shard) doubtAboutLookup(op *operation.Operation, l *api.Lookup) string {
+// refusalOfLookup says why a look-up can't be answered, or returns "".
+func (s *shard) refusalOfLookup(op *operation.Operation, l *api.Lookup) string {
 	switch {
 	case l.IncludeUnsure:
 		return ""
 	case op.Machine == registry.Definition:
-		return s.doubtAboutService(l.Filter) // Any other instance is put right by its lease.
-	case !s.doubtsState(), op.Machine == nil && l.Command.GetOperation() != api.OpListStreams:
+		return s.refusalOfService(l.Filter) // Any other instance is put right by its lease.
+	case !s.stateIsUnconfirmed(), op.Machine == nil && l.Command.GetOperation() != api.OpListStreams:
 		return ""
 	case l.Filter.GetKind() == api.Filter_CURSOR && op.Machine == cursors.Definition && !s.mayHaveGoneBack(s.values.ChangedAt(l.Filter.Name)):
 		return ""
 	}
-	return stateInDoubt
+	return unconfirmedState
 }
 
-// doubtAboutWatch is the same for a subscription. One that resumes is told by its resync.
-func (s *shard) doubtAboutWatch(m *api.Subscribe) string {
-	if m.Filter.GetMachine() == api.ValuesMachine && m.From == nil && s.doubtsState() {
-		return stateInDoubt
+// refusalOfWatch is the same for a subscription. One that resumes is told by its resync.
+func (s *shard) refusalOfWatch(m *api.Subscribe) string {
+	if m.Filter.GetMachine() == api.ValuesMachine && m.From == nil && s.stateIsUnconfirmed() {
+		return unconfirmedState
 	}
-	return s.doubtAboutService(m.Filter)
+	return s.refusalOfService(m.Filter)
 }
 
-// doubtAboutService hides a queue that may lack its holder, since the next in line would take that for its turn.
-func (s *shard) doubtAboutService(f *api.Filter) string {
-	if s.doubtsLocks() && f.GetKind() == api.Filter_SERVICE && api.TakesTurns(f.Name) {
-		return locksInDoubt
+// refusalOfService hides a queue that may lack its holder, since the next in line would take that for its turn.
+func (s *shard) refusalOfService(f *api.Filter) string {
+	if s.locksAreUnconfirmed() && f.GetKind() == api.Filter_SERVICE && api.TakesTurns(f.Name) {
+		return unconfirmedLocks
 	}
 	return ""
 }
 
-// checkDoubts turns away a write that the lost records might have had refused. A fence
+// checkUnconfirmed turns away a write that the lost records might have had refused. A fence
 // may be raised and a value replaced outright, which is how they are put right.
-func (s *shard) checkDoubts(w *write) verdict {
+func (s *shard) checkUnconfirmed(w *write) verdict {
 	switch {
-	case w.Register != nil && s.doubtsLocks() && (w.IfAbsent || api.TakesTurns(w.Name)):
-		return turnAway(api.Code_LOST, locksInDoubt)
-	case w.Fence != nil && (w.FenceChange == nil || w.FenceChange.Remove) && s.doubtsState(),
-		w.Register != nil && s.doubtsGroup(w.Name),
-		w.Cursor != nil && s.doubtsState() && cursors.IsConditional(w.Write) && s.mayHaveGoneBack(s.values.ChangedAt(w.Name)):
-		return turnAway(api.Code_LOST, stateInDoubt)
-	case w.Cursor != nil && s.doubtsState() && s.values.CannotRemember(w.Write):
+	case w.Register != nil && s.locksAreUnconfirmed() && (w.IfAbsent || api.TakesTurns(w.Name)):
+		return turnAway(api.Code_LOST, unconfirmedLocks)
+	case w.Fence != nil && (w.FenceChange == nil || w.FenceChange.Remove) && s.stateIsUnconfirmed(),
+		w.Register != nil && s.groupIsUnconfirmed(w.Name),
+		w.Cursor != nil && s.stateIsUnconfirmed() && cursors.IsConditional(w.Write) && s.mayHaveGoneBack(s.values.ChangedAt(w.Name)):
+		return turnAway(api.Code_LOST, unconfirmedState)
+	case w.Cursor != nil && s.stateIsUnconfirmed() && s.values.CannotRemember(w.Write):
 		return turnAway(api.Code_LOST, tooManyDeletions)
 	}
 	return admitted
@@ -104,7 +104,7 @@ func (s *shard) mayHaveLostItsTurn(key registry.Key, incarnation uint64) bool {
 		return false
 	}
 	reg := s.registry.Table.Get(key)
-	return reg != nil && (api.IsQueue(key.Service) || s.doubtsGroup(key.Service) || s.doubtsLocks() && (reg.Lock || api.TakesTurns(key.Service)))
+	return reg != nil && (api.IsQueue(key.Service) || s.groupIsUnconfirmed(key.Service) || s.locksAreUnconfirmed() && (reg.Lock || api.TakesTurns(key.Service)))
 }
 
 // hasLostUpdate reports whether the state has gone on without the update that a renewal names. The lease is not
@@ -154,11 +154,11 @@ func (set *Set) outwaitLocks(now time.Duration) {
 	}
 }
 
-func (set *Set) describeDoubts(status *api.NodeStatus) {
-	if status.StateInDoubt = slices.ContainsFunc(set.shards, (*shard).doubtsState); status.StateInDoubt {
-		status.Advice = append(status.Advice, "in some shards, "+stateInDoubt)
+func (set *Set) describeUnconfirmed(status *api.NodeStatus) {
+	if status.StateInDoubt = slices.ContainsFunc(set.shards, (*shard).stateIsUnconfirmed); status.StateInDoubt {
+		status.Advice = append(status.Advice, "in some shards, "+unconfirmedState)
 	}
-	if status.LocksInDoubt = slices.ContainsFunc(set.shards, (*shard).doubtsLocks); status.LocksInDoubt {
-		status.Advice = append(status.Advice, "in some shards, "+locksInDoubt)
+	if status.LocksInDoubt = slices.ContainsFunc(set.shards, (*shard).locksAreUnconfirmed); status.LocksInDoubt {
+		status.Advice = append(status.Advice, "in some shards, "+unconfirmedLocks)
 	}
 }
