@@ -117,13 +117,20 @@ func New(given Config, w World) *Node {
 		AwayAfter: c.Tuning.AwayAfter, CompactAfter: c.Tuning.RaftEntries,
 		HighestArchived: highestIn(w.Archive), WholeShards: n.verifiedShards, TimeOfDay: w.TimeOfDay,
 	}, n.host, n.detector, n.onMap)
+	n.makeClientPath(w)
+	n.store.Start()
+	return n
+}
+
+// makeClientPath makes the parts that serve clients, each from those before it.
+func (n *Node) makeClientPath(w World) {
+	t := n.config.Tuning
 	n.auth = auth.New(n.host, n.store, n.clock, w.Tokens)
 	n.sessions = session.NewSet(session.Config{
 		Node: sessionsNode{n}, Host: n.host, Detector: n.detector, Store: n.store, Auth: n.auth,
 		Channels: n.channels, Watches: n.watches, Groups: n.groups,
-		PageRecords: c.Tuning.PageRecords, WriteLag: w.WriteLag, Budget: w.Budget, Forwarded: w.Forwarded,
+		PageRecords: t.PageRecords, WriteLag: w.WriteLag, Budget: w.Budget, Forwarded: w.Forwarded,
 	})
-	t := c.Tuning
 	n.shards = shard.NewSet(shard.Config{
 		Host: n.host, Detector: n.detector, Store: n.store, Clock: n.clock, Auth: n.auth, Sessions: n.sessions,
 		Watches: n.watches, Groups: n.groups, Roll: n.roll, IsPaused: n.isThawing, RenewalLag: w.RenewalLag,
@@ -134,11 +141,9 @@ func New(given Config, w World) *Node {
 	})
 	n.admin = admin.New(admin.Config{
 		Host: n.host, Detector: n.detector, Store: n.store, Clock: n.clock, Auth: n.auth, Sessions: n.sessions, Shards: n.shards, Watches: n.watches,
-		Join: c.Join, NewestVersion: t.NewestVersion, Counters: n.counters, Problems: w.Problems,
+		Join: n.config.Join, NewestVersion: t.NewestVersion, Counters: n.counters, Problems: w.Problems,
 		IgnoredFlags: func() []string { return ignoredFlags(n.given, n.host.Map) },
 	})
-	n.store.Start()
-	return n
 }
 
 func (n *Node) onMap() {

@@ -7,7 +7,7 @@ import (
 )
 
 // A write doesn't say when it was sent. One that has lain in a frozen node's socket may have been repeated
-// elsewhere, and its key may have expired since. Package gateway has the same rule for gRPC and HTTP.
+// elsewhere, and its key may have expired since. So sessions turn it away. Package gateway has the same rule for gRPC and HTTP.
 
 // thawLeftAt returns for how much longer the node must run to have read all that came during a long freeze.
 func (n *Node) thawLeftAt(now time.Duration) time.Duration {
