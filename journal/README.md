@@ -33,6 +33,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Comparing with etcd and NATS](comparing-with-rivals.md)
 - [After a recovery, no floor rises until an operator confirms the namespaces](confirming-a-recovery.md)
 - [Each shard's writer dispatches for a consumer group](consumer-groups.md)
+- [The node is cut at the session](cutting-the-node.md)
 - [Direct connections, one connection, or datagrams](datagrams.md)
 - [A silent writer is found by a gap in its stream, which keepalives fill from outside the turns](detecting-by-the-stream.md)
 - [After a loss, a shard refuses its older state and its locks until an operator speaks](doubt-after-a-loss.md)
