@@ -29,3 +29,40 @@ An earlier review held that six of 0.4.0's known bugs can't be fixed by any syst
 | [A holder that is cut off with a node](../bugs/holder-cut-off-with-a-node-loses-its-lock.md) | The argument holds. It stays listed. | The majority gets the same input from a dead machine, whose lock must pass. The minority can acknowledge no renewal, so the holder has stopped in any case. Promises 36 and 37 allow it as they stand, but such holders were reserved as a bug until fixed. |
 
 No test was deleted. Those of the closed entries now assert the stated behaviour, and what narrows it.
+
+## Tests that changed after 0.4.0
+
+The review read the changed parts of the existing tests and checkers between 5a5ee95c and the merged fixes, and the names of the tests that had gone. It did not judge new tests, or the deleted scripts' successors line by line.
+
+### Three had lost strength, which is restored
+
+| what | what was lost | now |
+| --- | --- | --- |
+| The simulator's L1 | A stopped member excused an expiry for as long as it stayed stopped, though a hold ends after `--away-after`. | The excuse has that bound. |
+| `TestAClaimAfterARecoveryKeepsWhatTheLostNodesArchived`, `TestAnotherHistoryInOneShardHoldsThemAll` | They waited for the trash before they looked for any event, though `archive discard` has no trash. | They want the other history's events gone at once, and wait only for the cluster's own. |
+| `TestARestoreIntoFewerShardsKeepsEveryTime` | It went with merging, and none took its place for more shards. | `TestARestoreIntoMoreShardsKeepsEveryTime`. |
+
+### Accepted
+
+| what | why |
+| --- | --- |
+| The stories of leases that want a mark in place of `EXPIRED`, and the audit's lateness | The requirements bound only how early a lease expires, and take an unknown renewal for live. Promise 40 allows a mark on time and an expiry within a hold. The mark's time is checked as strictly as the expiry's was, and several stories go on to the expiry. No holder can be kept in promise 37 without keeping the dead that look like it. But this is a real cost, and not only of tests: while any node is down, `EXPIRED` can be five minutes late. |
+| `TestReview`, a shard that has just moved | The old case asserted [the bug](../bugs/lossy-node-keeps-recently-moved-shards.md). Both sides of the new rule have a case. |
+| The deleted tests of cluster versions 1 and 2, b18acb5's client, merging, origins, brief freezes and nginx | Their code is gone. Refusals, the raising of an old map and the upgrade from 0.4.0 have tests, and nginx's were ported to HAProxy. |
+| Restores that end in a loss, or first run `archive finish` | Both ends are tested, and the contents are compared as before. The simulator's check is stricter: a shard that ends in no loss must have every committed event. |
+| Offsets after a cold start | They still count the records exactly, on each side of the leap. |
+| `TestARecoveryBesideASoundStoreNeverPassesForIt` without TLS | Its assertions are the same, and a new story has what happens with TLS. |
+| `TestALateAckSaysNothingOfALaterEpoch`, `TestASharedTailOfAClosedEpochChangesNothing`, `TestMembersThatAreCutOffJustAfterTheFirstTokenMissNoRevocation` | Each still fails when its check is taken out of the code. That was run. |
+| `TestARecoveryErasesNoStreamByADeletionThatWasRefused` | The old read was an old client's, which got no deletions. The stream is still whole, and the deletion must now be marked unsure. |
+| `TestAProducerIsPrivateToItsToken` | A resend must keep its mark now. A producer that two tokens shared would have the second refused, which fails the test too. |
+| `TestANodeThatThawsOverwritesNothingForACallThatMayHaveTimedOut` | The late registration now meets a retry, and must not replace it. It may take a free name, as the guarantees say. |
+| `TestARevocationReturnsThoughOnlySomeOfAMajorityAreRemoved` | It waits 15 minutes, where it wanted 6 s and failed. No shorter wait is safe unless two dead voters stop every caller as soon. |
+| The adapted copies of 17 outside scripts | They add `force` to calls that set a case up, and never to the late call. One uses HAProxy for nginx, one tolerates a missing origin file, and one demands the loss at the end of an archive. |
+
+### The promises
+
+Lines 17, 37, 43, 44, 93, 140 and 142 changed, and each is on record, as are the earlier changes of 48, 79 and 92. Four are stronger, and the changes of 140 and 142 had been asked for.
+
+- **44 is weaker, and had not been asked for by number.** The fallback that had been allowed, of voters alone, would have weakened it more.
+- **40 has its old words, and means less**, since it points to the limits on a hold, which grew. The record says so under 37.
+- **17 no longer says that `only_forwards` moves a cursor only forwards.** `TestAWriteSaysWhatItReplaces` still checks it.

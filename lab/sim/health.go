@@ -165,7 +165,7 @@ func (c *Cluster) patrol() {
 	if faulty || down > 1 {
 		c.disturb()
 	} else if down > 0 {
-		c.checker.MemberStopped()
+		c.checker.MemberStopped(c.awayAfter())
 	}
 	c.checkArchive()
 	c.checker.Tick(c.newest)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"reflect"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,7 +36,7 @@ func (c *Cluster) reach(n *Node, branch string) {
 	case coverage.MassSilence:
 		c.checker.MassSilence()
 	case coverage.AllSilent:
-		c.checker.AllSilent(cmp.Or(c.config.Tuning.AwayAfter, timing.AwayAfter))
+		c.checker.AllSilent(c.awayAfter())
 	}
 	c.Tracef("%v reaches %s", n, branch)
 }
@@ -174,4 +175,9 @@ func (c *Cluster) Describe() string {
 			n, n.Paused(), s.Ready, s.MapVersion, s.Leader, s.RepairShards, s.Problems)
 	}
 	return b.String()
+}
+
+// awayAfter is the longest that the nodes hold a lease.
+func (c *Cluster) awayAfter() time.Duration {
+	return cmp.Or(c.config.Tuning.AwayAfter, timing.AwayAfter)
 }

@@ -40,8 +40,12 @@ type expiry struct {
 func (c *Checker) Disturbed(until time.Duration) { c.expiry.calm = max(c.expiry.calm, until) }
 
 // MemberStopped notes that a member is down after a clean stop. That delays no mark, but the writers
-// can't tell that it hasn't started again beyond a cut, so they hold the leases that state no linger.
-func (c *Checker) MemberStopped() { c.expiry.stopped = c.ledger.Now() }
+// can't tell that it hasn't started again beyond a cut, so they hold the leases that state no linger,
+// each for at most longestHold.
+func (c *Checker) MemberStopped(longestHold time.Duration) {
+	c.expiry.stopped = c.ledger.Now()
+	c.expiry.longestHold = longestHold
+}
 
 // TakenFromFullDisk notes that an epoch has just taken a shard from a writer whose disk is
 // full. A calm cluster can fill a disk by itself, but that change of writer isn't planned, so
@@ -107,7 +111,7 @@ func (c *expiry) allowed(l *lease) time.Duration {
 		allowed = max(allowed, min(outage, l.ttl+c.longestHold)+max(l.ttl, grace)+lateness)
 	}
 	if stopped := c.stopped - max(l.lastHeard(), c.calm); stopped > 0 {
-		allowed = max(allowed, stopped+max(l.ttl, grace)+lateness)
+		allowed = max(allowed, min(stopped, l.ttl+c.longestHold)+max(l.ttl, grace)+lateness)
 	}
 	return allowed
 }

@@ -73,6 +73,7 @@ func TestAClaimAfterARecoveryKeepsWhatTheLostNodesArchived(t *testing.T) {
 			s.expect(slices.Equal(restored, events) && contents.Losses == 0, "the lost nodes' history has %v, and %d losses", restored, contents.Losses)
 
 			s.discardOthers()
+			s.expect(!s.bucketHas(otherSecret), "the other history's own events have outlived its discard")
 			s.Run(5 * config.ArchiveAfter) // The cluster's own packs go through the trash.
 			s.expect(!s.bucketHas(secret) && !s.bucketHas(otherSecret), "events have outlived the discard of their history")
 		})
