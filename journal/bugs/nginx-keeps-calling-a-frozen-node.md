@@ -15,7 +15,7 @@
 
 **What HAProxy lacked.** Moving nginx's tests to it showed two gaps:
 
-- It gave a frozen node no new connections, but kept the old ones. A plain gRPC caller never makes another, so all its calls timed out for as long as the freeze lasted. The file now has `on-marked-down shutdown-sessions`. The cost is that a node which fails two checks only because it is slow loses its callers, and their calls under way have unknown outcomes.
+- It gave a frozen node no new connections, but kept the old ones. A plain gRPC caller never makes another, so all its calls timed out for as long as the freeze lasted. The file now has `on-marked-down shutdown-sessions`. The cost is that a node which fails two checks only because it is slow loses its callers, and their calls under way have unknown outcomes. A new connection that is trying a stopped node at that instant is closed too, which two tests met in about 1 run of 10 on busy cores.
 - An `Acknowledge` over HTTP that came on a new connection reached a node that didn't know the member. nginx had tried each node. A node now passes it on, as it did over gRPC.
 
 **Tests.** `TestRenewalsBehindHAProxyGoRoundAFrozenNode` and `TestAMemberBehindHAProxyAcknowledgesAtItsOwnNode` failed without those two changes. Every other test behind nginx has its like behind HAProxy. An independent tester's script, which consumed through nginx, now does so through HAProxy, as its control did.

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
@@ -46,6 +48,16 @@ func (c cluster) startHAProxy() string {
 	start(c.t, "haproxy", "-db", "-f", c.shippedConfig("haproxy.cfg", "bind :7400", "bind "+addr, "maxconn 8000", "maxconn 100"))
 	await(c.t, func() string { return attempt(c.t, "curl", "-s", "http://"+addr+"/servingz") }, "serving")
 	return addr
+}
+
+// connectThrough returns a connection that has reached a node. HAProxy closes one that is still trying a stopped node when that fails its check.
+func connectThrough(t *testing.T, addr string) (service api.TidelineClient) {
+	await(t, func() string {
+		service = clustertest.StockGRPC(t, addr)
+		_, err := service.RenewMany(t.Context(), new(api.RenewManyRequest))
+		return status.Code(err).String()
+	}, "OK")
+	return service
 }
 
 func TestAMemberBehindHAProxyJoinsAgainAtAnotherNode(t *testing.T) {
@@ -95,7 +107,7 @@ func TestAMemberBehindHAProxyOutlastsTheReturnOfAnotherNode(t *testing.T) {
 	check(t, c.Node(0).Stop(t.Context()))
 	members := map[string]api.TidelineClient{}
 	for range 30 { // A third of them have the stopped node's turn.
-		service := clustertest.StockGRPC(t, addr)
+		service := connectThrough(t, addr)
 		batches, err := service.Consume(t.Context(), &api.ConsumeRequest{Group: "g", Streams: new("s"), TtlMs: 120_000})
 		check(t, err)
 		pulse, err := batches.Recv()
