@@ -67,13 +67,22 @@ func (r *ring) readAll() (gone int) {
 
 func TestAQuotaDropsOnlyWhatDoesNotFit(t *testing.T) {
 	t.Parallel()
+	for shards, restored := range map[int]int{256: 256, 1: 3} {
+		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
+			t.Parallel()
+			fillARingThroughFaults(t, shards, restored)
+		})
+	}
+}
+
+func fillARingThroughFaults(t *testing.T, shards, restoredShards int) {
 	r := &ring{random: rand.New(rand.NewPCG(1, 0))}
 	found := func(shards int) {
 		nodes := clustertest.Start(t, localcluster.Config{Shards: shards, Args: []string{"--pack-after", "8s"}})
 		r.cluster = cluster{nodes, shell{t, nodes.Addrs()}}
 		r.own = r.ownClient()
 	}
-	found(256)
+	found(shards)
 	r.run("namespace", "set", "ring/", "--quota", fmt.Sprint(ringQuota), "--when-full", "trim", "--yes")
 	for _, step := range []struct {
 		name string
@@ -89,7 +98,7 @@ func TestAQuotaDropsOnlyWhatDoesNotFit(t *testing.T) {
 			file := filepath.Join(t.TempDir(), "backup")
 			r.run("backup", file)
 			localcluster.Kill(r.Nodes()...)
-			found(3)
+			found(restoredShards)
 			r.run("restore", file)
 		}},
 	} {

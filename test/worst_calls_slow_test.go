@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
 	"path"
 	"slices"
 	"strings"
@@ -93,7 +94,12 @@ func (c secureCluster) crowd() {
 // markedBytes returns what a collection finds live at node 0, by its heap profile. Under load, liveBytes also has the garbage since then.
 func (c secureCluster) markedBytes() (total int) {
 	const samplingRate = 512 << 10
-	profile, err := io.ReadAll(c.https(0, c.root, "/debug/pprof/heap?gc=1&debug=1", "").Body)
+	var answer *http.Response
+	eventually(c.t, "the node can check tokens", func() bool { // It can't for a moment after a second without CPU.
+		answer = c.https(0, c.root, "/debug/pprof/heap?gc=1&debug=1", "")
+		return answer.StatusCode != http.StatusServiceUnavailable
+	})
+	profile, err := io.ReadAll(answer.Body)
 	check(c.t, err)
 	for line := range strings.Lines(string(profile)) {
 		var objects, bytes float64
