@@ -43,8 +43,10 @@ func FromArchive(a *archive.Archive, cluster uint64, shards int, era shardmap.Er
 		if *s, err = archived[id].remains(newest.Ends[id]); err != nil {
 			return nil, fmt.Errorf("shard %d: %w", id, err)
 		}
-		final := archived[id].Snapshot.Final
-		s.openEnded = final == 0 || voided[final] > 0
+		// A later era may be that of disks from before the finish, which take writes before each shard has a snapshot.
+		snapshot := archived[id].Snapshot
+		isOfLastEra := snapshot.Eras.Present() == r.Era()
+		s.openEnded = snapshot.Final == 0 || voided[snapshot.Final] > 0 || !isOfLastEra
 		if s.openEnded {
 			r.Backlog.add(archived[id], s.end)
 		}

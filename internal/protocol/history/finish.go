@@ -29,11 +29,14 @@ func (h *History) finishReport() *shardmap.FinishReport {
 		// It goes on saying so, since the member that the stop waits for may be removed.
 		report.Saved = h.SavedCommit() >= finish.ID
 	case shardmap.Stopped:
+		era := h.Map.Eras.Present()
+		report.MarkedIn = era
 		for _, s := range h.shards {
 			if end, known := s.writesEnd(); known {
 				report.Ends = append(report.Ends, end)
 			}
-			if !s.Info().Archive.Final.Marked && s.archiver.basis.final == finish.ID && !s.snapshotIsAhead() {
+			uploaded := s.archiver.basis
+			if s.Info().Archive.Final.MarkedIn != era && uploaded.era == era && uploaded.final == finish.ID && !s.snapshotIsAhead() {
 				report.Marked = append(report.Marked, s.ID)
 			}
 		}

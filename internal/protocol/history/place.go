@@ -20,7 +20,7 @@ type Place struct {
 func (h *History) place() Place {
 	evicts := h.Map.LocalRetention() > 0
 	isReliedOn := func(s *Shard) bool {
-		return evicts && len(s.Info().Archive.Volumes) > 0 || s.hasEvictedFrom(0) || s.Info().Archive.Final.Marked
+		return evicts && len(s.Info().Archive.Volumes) > 0 || s.hasEvictedFrom(0) || s.Info().Archive.Final.MarkedIn != 0
 	}
 	return Place{Cluster: h.Map.Cluster, Shards: len(h.shards), Node: h.ID(), IsFixed: slices.ContainsFunc(h.shards, isReliedOn)}
 }

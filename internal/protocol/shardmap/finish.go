@@ -15,7 +15,10 @@ import (
 //  4. The archive reaches that end. Snapshots then carry the marker.
 //
 // Writes resume only once the bucket has an object that voids those markers. To delete them would not do,
-// since an upload may arrive late. All of this needs api.ClusterVersion4.
+// since an upload may arrive late. A marker counts only in the era in which it was uploaded.
+// All of this needs api.ClusterVersion4.
+//
+// lab/model/finish has a model of these rules. Change that first.
 
 // A FinishState is how far the cluster has come in stopping its writes, or in resuming them.
 type FinishState uint8
@@ -54,8 +57,9 @@ type FinishReport struct {
 	Saved bool `cbor:"2,keyasint,omitempty"`
 	// Ends has those of the shards that it writes.
 	Ends []WritesEnd `cbor:"3,keyasint,omitempty"`
-	// Marked has the shards whose final marker it has uploaded.
-	Marked []record.ShardID `cbor:"4,keyasint,omitempty"`
+	// Marked has the shards whose final marker it has uploaded in the era MarkedIn.
+	Marked   []record.ShardID `cbor:"4,keyasint,omitempty"`
+	MarkedIn EraID            `cbor:"6,keyasint,omitempty"`
 	// Voided says that it has voided the markers, in a bucket in which another node has too.
 	Voided bool `cbor:"5,keyasint,omitempty"`
 }
@@ -72,8 +76,8 @@ type Final struct {
 	// Ended says that End is known, which is where the writes end.
 	Ended bool          `cbor:"1,keyasint,omitempty"`
 	End   record.Offset `cbor:"2,keyasint,omitempty"`
-	// Marked says that a final marker has been uploaded.
-	Marked bool `cbor:"3,keyasint,omitempty"`
+	// MarkedIn is the last era in which a final marker has been uploaded, or 0.
+	MarkedIn EraID `cbor:"4,keyasint,omitempty"`
 }
 
 // FinalMarker returns the Finish.ID if the archive has every write that a shard has acknowledged or will, and otherwise 0.
@@ -84,10 +88,11 @@ func (m *Map) FinalMarker(s *Shard) uint64 {
 	return 0
 }
 
-// Unmarked counts the shards that a restore would end in a loss.
+// Unmarked counts the shards that a restore may end in a loss.
 func (m *Map) Unmarked() (shards int) {
 	for _, s := range m.Shards {
-		if !s.Archive.Final.Marked || m.FinalMarker(s) == 0 {
+		markedIn := s.Archive.Final.MarkedIn
+		if markedIn == 0 || markedIn != m.Eras.Present() || m.FinalMarker(s) == 0 {
 			shards++
 		}
 	}
@@ -97,10 +102,9 @@ func (m *Map) Unmarked() (shards int) {
 func (m *Map) changeFinish(c FinishChange) {
 	switch {
 	case c.After != m.Finish.ID:
-	case c.Resume && m.Finish.State == Stopping: // There are no markers yet.
-		m.resumeWrites()
-	case c.Resume && m.Finish.State == Stopped:
-		m.Finish.State = Resuming
+	// Even Stopping may have markers: a recovery can go back to it from Stopped.
+	case c.Resume && (m.Finish.State == Stopping || m.Finish.State == Stopped):
+		m.Finish = Finish{ID: m.Finish.ID, State: Resuming}
 	case !c.Resume && m.Finish.State == Writing:
 		m.Finish = Finish{ID: m.Version, State: Stopping}
 	}
@@ -129,8 +133,8 @@ func (m *Map) noteFinish(by NodeID, r FinishReport) {
 			}
 		}
 		for _, id := range r.Marked {
-			if m.HasShard(id) {
-				m.edit(id).Archive.Final.Marked = true
+			if m.HasShard(id) && r.MarkedIn == m.Eras.Present() {
+				m.edit(id).Archive.Final.MarkedIn = r.MarkedIn
 			}
 		}
 	case f.State == Resuming && r.Voided:

@@ -43,7 +43,7 @@ var ofArchive = []Mutant{
 		{"protocol/history/archiver.go", "case s.owesRecheck():", "case false:"},
 	}},
 	{"A6a", "a final marker outlives a later write", []Edit{
-		{"salvage/archive.go", "voided[final] > 0", "voided[final] < 0"},
+		{"salvage/archive.go", "voided[snapshot.Final] > 0", "voided[snapshot.Final] < 0"},
 	}},
 	{"A6b", "a final marker is uploaded while a member knows nothing of the stop", []Edit{
 		{"protocol/shardmap/finish.go", "len(m.YetToStop()) == 0", "true"},
@@ -53,6 +53,12 @@ var ofArchive = []Mutant{
 	}},
 	{"A6d", "one node's word is enough to resume writes", []Edit{
 		{"server/archive/finish.go", "voided[finish] > 1", "voided[finish] > 0"},
+	}},
+	{"A6e", "a resume voids nothing if the map lacks that every member has saved the stop", []Edit{
+		{"protocol/shardmap/finish.go", "case c.Resume && (", "case c.Resume && m.Finish.State == Stopping:\n\t\tm.resumeWrites()\n\tcase c.Resume && ("},
+	}},
+	{"A6f", "a final marker counts in a later era", []Edit{
+		{"salvage/archive.go", "snapshot.Eras.Present() == r.Era()", "true"},
 	}},
 	{"A3a", "an object of a change that is under way is deleted", []Edit{
 		{"server/archive/collect.go", "wanted := o.Change >= of.NextChange || ", "wanted := "},

@@ -64,6 +64,8 @@ var Stories = map[string]Test{
 	"A6b": story("TestNoFinalMarkerIsUploadedUntilEveryMemberHasSavedTheStop"),
 	"A6c": story("TestNoFinalMarkerOutlivesAWriteThroughFaults"),
 	"A6d": story("TestANodeWithABucketOfItsOwnCannotResumeWrites"),
+	"A6e": story("TestAResumeVoidsMarkersOfWhichARecoveredClusterKnowsNothing"),
+	"A6f": story("TestAFinalMarkerCountsOnlyInItsOwnEra"),
 	"A2g": story("TestEvictionWaitsForAMemberThatMayHaveWhatTheArchiveLacks"),
 	"A2e": story("TestNothingIsEvictedToADirectoryThatOnlySomeNodesSee"),
 	"A5a": story("TestMendingTakesNoPackOfACopy"),

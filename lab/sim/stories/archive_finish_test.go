@@ -2,13 +2,16 @@ package stories
 
 import (
 	"errors"
+	"fmt"
 	mapping "maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim"
@@ -170,6 +173,115 @@ func TestNoFinalMarkerIsUploadedUntilEveryMemberHasSavedTheStop(t *testing.T) {
 	s.startResuming()
 	s.untilResumed()
 	s.save("after")
+}
+
+// The survivor's disk has the stop, but not that every member had saved it, after which the markers were uploaded.
+func TestAResumeVoidsMarkersOfWhichARecoveredClusterKnowsNothing(t *testing.T) {
+	config := neverArchiving()
+	config.Nodes = 5
+	s := begin(t, config)
+	s.Run(2 * time.Second)
+	others := s.Others(s.Leader())
+	survivor, slow := others[0], others[1]
+	slow.Stop()
+	s.Run(2 * time.Second)
+	s.stopWrites()
+	s.until(func() bool { return len(s.Map().YetToStop()) == 1 })
+	survivor.Stop()
+	s.Run(5 * time.Second)
+	slow.Start()
+	s.until(func() bool { return s.Map().Unmarked() == 0 })
+
+	s.WaivePromises()
+	s.crashEveryNode()
+	s.Bucket.Down = true
+	survivor.Start()
+	s.Run(3 * time.Second)
+	lost := s.Others(survivor)
+	s.recover(lost...)
+	replaceDisks(lost...)
+	for finish := survivor.Map().Finish; finish.State == shardmap.Stopping; finish = survivor.Map().Finish {
+		s.Dial(survivor).Send(&api.Request{Admin: &api.Admin{ResumeWrites: &finish.ID}})
+		s.Run(10 * time.Millisecond)
+		s.expect(s.Now() < 2*time.Minute, "the cluster takes no order")
+	}
+	s.expect(survivor.Map().Finish.State != shardmap.Stopped, "the order came only after every member had saved the stop again")
+	s.Run(10 * time.Second)
+	s.confirmRecovery()
+	s.client = s.NewClient()
+	s.expectReadOnly(s.client.Append(orders, s.client.Unique()))
+	s.Bucket.Down = false
+	s.untilResumed()
+	s.save("after")
+	_, contents := s.salvageArchive()
+	s.expect(contents.OpenEnded == config.Shards, "a restore would end %d shards in a loss", contents.OpenEnded)
+}
+
+// startCopyFromBeforeAFinish returns disks that know nothing of their original's finish.
+// They have acknowledged a write in every shard, and their bucket is down.
+func startCopyFromBeforeAFinish(t *testing.T) *story {
+	config := archiving(0)
+	config.Seed, config.Shards = *seed, 3
+	original, copied := newStory(t, config), newStory(t, config)
+	for _, s := range []*story{original, copied} {
+		s.saveInEveryShard("before the copy")
+		s.Run(5 * time.Second)
+	}
+	copied.crashEveryNode()
+	copied.Rand.Uint64() // Otherwise the two would draw the same boots.
+	original.finishArchive()
+	original.expectOpenEnded(0)
+	copied.Bucket.Objects, copied.ArchiveHarmed = original.Bucket.Objects, true
+	copied.Bucket.Down = true
+	for _, n := range copied.Nodes {
+		n.Start()
+	}
+	copied.Run(10 * time.Second)
+	copied.saveInEveryShard("after the copy")
+	return copied
+}
+
+func (s *story) saveInEveryShard(event string) {
+	for shard := range s.Map().Shards {
+		s.client.Append(s.NameIn(record.ShardID(shard)), event).Must()
+	}
+}
+
+func TestAFinalMarkerCountsOnlyInItsOwnEra(t *testing.T) {
+	s := startCopyFromBeforeAFinish(t)
+	snapshots := func() int {
+		era := fmt.Sprintf("%016x", s.Map().Eras.Present())
+		return len(slices.DeleteFunc(s.Bucket.Names(".snapshot"), func(name string) bool { return !strings.Contains(name, era) }))
+	}
+	s.Bucket.BucketFaults = sim.BucketFaults{Delay: 2 * time.Second}
+	s.until(func() bool { return snapshots() > 0 })
+	s.expect(snapshots() == 1, "the copy has uploaded %d snapshots at once", snapshots())
+	s.expectOpenEnded(3)
+}
+
+func TestAnArchiveIsFinishedAfterAWholeRestartOnlyOnceItsNewEraHasTheMarkers(t *testing.T) {
+	s := begin(t, neverArchiving())
+	s.save("last")
+	s.Run(2 * time.Second)
+	s.finishArchive()
+	first := s.Map().Eras.Present()
+	s.crashEveryNode()
+	s.Bucket.Delay = 2 * time.Second
+	s.startAll()
+	s.until(func() bool { return s.Map().Eras.Present() != first })
+	s.expect(s.Map().Unmarked() > 0, "the archive is called finished, and a restore of the new era may end in a loss")
+	s.until(func() bool { return s.Map().Unmarked() == 0 })
+	s.expectList(s.expectOpenEnded(0), "last")
+}
+
+func TestARestoreEndsInALossAfterACopyFromBeforeTheFinishHasTakenWrites(t *testing.T) {
+	if knownbug.Expect(t, "old-disks-write-behind-a-finished-archive", "a restore would end 0 shards in a loss") {
+		return
+	}
+	s := startCopyFromBeforeAFinish(t)
+	s.Bucket.Down = false
+	_, contents := s.salvageArchive()
+	s.expect(contents.OpenEnded == 3, "a restore would end %d shards in a loss", contents.OpenEnded)
 }
 
 func TestALateOrderToFinishOrResumeDoesNothing(t *testing.T) {
