@@ -46,15 +46,15 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"needless-hedges", "a write that was hedged in vain can't be called refused for half a second",
 		story("TestAHedgeIsSoonRefusedWhileTheWriterIsAlive"), []Edit{
-			{"protocol/node/parking.go", "writer.HeardAt > p.arrived+stay", "stay < 0"},
+			{"protocol/shard/parking.go", "writer.HeardAt > p.arrived+stay", "stay < 0"},
 		}},
 	{"hedges-stay", "a write that was already late when its writer failed waits for the new route",
 		story("TestAHedgeThatCameJustBeforeTheWriterFailedIsServed"), []Edit{
-			{"protocol/node/parking.go", "api.Code_RETRY, timing.HedgeStay", "api.Code_RETRY, 0*timing.HedgeStay"},
+			{"protocol/shard/parking.go", "api.Code_RETRY, timing.HedgeStay", "api.Code_RETRY, 0*timing.HedgeStay"},
 		}},
 	{"routes-after-hedges", "a client whose hedge was served goes on sending to the old writer",
 		story("TestRoutesFollowTheAnswerToAHedge"), []Edit{
-			{"protocol/node/parking.go", "session.hedgeServed = true", ""},
+			{"protocol/shard/parking.go", "session.NoteServedHedge()", ""},
 		}},
 	{"quiet-watches", "after a failover a delivery waits for a read for each watch that has missed nothing",
 		story("TestAFailoversWatchersAreSoonCurrent"), []Edit{
@@ -70,15 +70,15 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"push-only-writers", "a push also has the shards in which only a follower has changed",
 		story("TestAPushHasNoShardWhoseWriterStays"), []Edit{
-			{"protocol/node/routes.go", "changedAt = r.writersAt", ""},
+			{"protocol/session/routes.go", "changedAt = r.writersAt", ""},
 		}},
 	{"second-informant", "a client that can't hear its first informant waits for a progress mark",
 		story("TestAClientsSecondInformantTellsItIfTheFirstCannot"), []Edit{
-			{"protocol/node/push.go", "s.rank() <= rank", "s.rank() == 0"},
+			{"protocol/session/push.go", "s.rank() <= rank", "s.rank() == 0"},
 		}},
 	{"push-pace", "a node tells all its clients of a failover in one turn, while appends wait",
 		story("TestRoutesArePushedAtAPace"), []Edit{
-			{"protocol/node/push.go", " && told < pushesPerStep", ""},
+			{"protocol/session/push.go", " && told < pushesPerStep", ""},
 		}},
 	{"give-up-early", "in a long overload every append is sent just as its time runs out, and none is acknowledged",
 		sessionTest("TestAWriteThatWaitsForCreditUntilItIsTooLateIsRefused"), []Edit{
@@ -94,15 +94,15 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"prefetch-heads", "a client that starts many streams waits seconds for its other writes",
 		story("TestStartingManyStreamsHoldsUpAClientsOtherWritesBriefly"), []Edit{
-			{"protocol/node/write.go", "s.prefetchHead(session, r.Write)", ""},
+			{"protocol/shard/write.go", "s.prefetchHead(session, r.Write)", ""},
 		}},
 	{"routes-at-once", "after a planned handover, gRPC calls first go to the old writer",
 		story("TestAGatewayHearsOfAPlannedHandoverAtOnce"), []Edit{
-			{"protocol/node/push.go", "{ return s.eager }", "{ return false }"},
+			{"protocol/session/push.go", "{ return s.eager }", "{ return false }"},
 		}},
 	{"second-hop", "one cut link between two nodes expires the leases of the callers of either",
 		story("TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter"), []Edit{
-			{"protocol/node/forwarding.go", "if s.forwarded || (n.detector.View().Reachable(target.ID) && !n.channels.Troubled()) {", "if true {"},
+			{"protocol/session/forwarding.go", "if s.forwarded || (set.detector.View().Reachable(target.ID) && !set.channels.Troubled()) {", "if true {"},
 		}},
 	{"revive-after-cut-off", "after the client's network heals, work waits for a dial that is deep in its back-off",
 		sessionTest("TestTheFirstAnswerAfterACutOffHasEveryNodeDialledAfresh"), []Edit{
