@@ -3,14 +3,11 @@ package node
 import (
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A write doesn't say when it was sent. One that has lain in a frozen node's socket may have been repeated
-// elsewhere, and its key may have expired since. Package gateway has the same rule for gRPC and HTTP.
-
-const tooOldToTell = "the node was frozen, and can't tell how old this write is"
+// elsewhere, and its key may have expired since. So sessions turn it away. Package gateway has the same rule for gRPC and HTTP.
 
 // thawLeftAt returns for how much longer the node must run to have read all that came during a long freeze.
 func (n *Node) thawLeftAt(now time.Duration) time.Duration {
@@ -29,10 +26,5 @@ func (n *Node) isThawing(now time.Duration) bool {
 // mayStrandHolders reports whether other writers should hold the leases that fell silent with this node.
 // One that has just started takes no token yet either, but no holder has been renewing through it.
 func (n *Node) mayStrandHolders(now time.Duration) bool {
-	return n.thawLeft > 0 || n.isThawing(now) && n.authority.asOf != 0
-}
-
-// mayHaveOutlastedItsKey takes a write, or nil.
-func (n *Node) mayHaveOutlastedItsKey(w *api.Write) bool {
-	return len(w.GetIdempotencyKey()) > 0 && n.thawLeftAt(n.host.Now()) > 0
+	return n.thawLeft > 0 || n.isThawing(now) && n.auth.HasHadLease()
 }

@@ -139,7 +139,7 @@ const (
 	GatherCloses = 20 * time.Millisecond
 )
 
-// Telling clients of a new epoch. See node/push.go.
+// Telling clients of a new epoch. See session/push.go.
 const (
 	// GatherRoutes is how long a push of routes waits for the rest of a failed writer's shards to move.
 	GatherRoutes = 20 * time.Millisecond
@@ -404,7 +404,7 @@ const (
 	LossMemory = 5 * time.Second
 )
 
-// A node's lease on the right to accept tokens. See node/authority.go. All nodes must agree on these.
+// A node's lease on the right to accept tokens. See auth/authority.go. All nodes must agree on these.
 const (
 	// TokenQuestionGap is how often a node asks which tokens are revoked.
 	TokenQuestionGap = 2 * Sweep
