@@ -15,4 +15,14 @@
 
 **What remains.** A repeated registration or lock call also renews, and is still dropped if it is abandoned: repeating either could make something new.
 
+Nor does a renewal count if it is dropped before the gateway has it. An independent test sent 30 of each kind to healthy nodes on busy cores, and counted the revivals:
+
+| the call | HTTP | gRPC |
+| --- | --- | --- |
+| has 1 ms left | 30 | 29 |
+| has 1 µs left | 30 | 0 |
+| has 5 s, and is closed or reset at once | 4 | 8 |
+
+The HTTP server refuses every POST whose caller has hung up, which also keeps a thawed node from reviving the dead (`web/meter.go`). The gRPC losses were not traced. They are probably the library's, which ends a stream without handing over its message.
+
 **Tests.** `TestARenewalReachesItsWriterThoughItsCallerHasGivenUpUnlessTheNodeWasFrozen` and `TestARenewalReachesItsWriterThoughItsPipelineIsCancelledJustBehindIt`.

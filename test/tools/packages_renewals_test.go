@@ -75,8 +75,8 @@ func checkSlowRenewals(t *testing.T, l language, dir string) {
 	expect(t, run(t, "env", against(t, new(slowNode), l, dir, "slow", slowHolders)...), "first renewed", "refused renewed")
 }
 
-// against serves a node, and returns the arguments with which env runs a program that has only that one.
-func against(t *testing.T, node api.TidelineServer, l language, dir, name string, programs map[string]string) []string {
+// against serves a node, and returns the arguments with which env runs a program that has its address and any others.
+func against(t *testing.T, node api.TidelineServer, l language, dir, name string, programs map[string]string, others ...string) []string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	server := grpc.NewServer()
@@ -84,7 +84,7 @@ func against(t *testing.T, node api.TidelineServer, l language, dir, name string
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	lines := `echo "$PROGRAM" >` + name + l.extension + "; " + l.exec(name)
-	return script(dir, lines, "PROGRAM="+programs[l.name], addrVariable(listener.Addr().String()))
+	return script(dir, lines, "PROGRAM="+programs[l.name], addrVariable(append(others, listener.Addr().String())...))
 }
 
 // holders register LEASES instances of 3 s, which are named by number. They then keep printing how many are sure to be held.
@@ -109,8 +109,8 @@ asyncio.run(main())`,
 }
 
 // startHolder returns a function that waits until the holder next says that so many of its leases are sure.
-func startHolder(t *testing.T, node api.TidelineServer, l language, dir, name string, leases int) (awaitSure func(int)) {
-	holder := start(t, "env", append([]string{"LEASES=" + strconv.Itoa(leases), "env"}, against(t, node, l, dir, name, holders)...)...)
+func startHolder(t *testing.T, node api.TidelineServer, l language, dir, name string, leases int, others ...string) (awaitSure func(int)) {
+	holder := start(t, "env", append([]string{"LEASES=" + strconv.Itoa(leases), "env"}, against(t, node, l, dir, name, holders, others...)...)...)
 	return func(count int) {
 		t.Helper()
 		old := len(holder.output())
@@ -277,9 +277,16 @@ func (n *balancedNodes) freezeOnceTwinned() bool {
 }
 
 // checkTwin wants renewals to go on while no dial can reach a node that works.
-func checkTwin(t *testing.T, l language, dir string) {
+func checkTwin(t *testing.T, l language, dir string) { expectTwin(t, l, dir, "twin") }
+
+// checkTwinBesideADeadAddress is for a balancer whose name has a second address, at which nothing listens.
+func checkTwinBesideADeadAddress(t *testing.T, l language, dir string) {
+	expectTwin(t, l, dir, "dead_address", "127.0.0.1:1")
+}
+
+func expectTwin(t *testing.T, l language, dir, name string, others ...string) {
 	n := &balancedNodes{nodes: map[string]string{}, asked: map[string]int{}}
-	awaitSure := startHolder(t, n, l, dir, "twin", 1)
+	awaitSure := startHolder(t, n, l, dir, name, 1, others...)
 	await(t, func() string { return fmt.Sprint("a connection to the other node: ", n.freezeOnceTwinned()) }, "true")
 	await(t, func() string { return fmt.Sprint("renewed for over a TTL: ", n.rescued.Load() > 3) }, "true")
 	awaitSure(1)

@@ -127,6 +127,7 @@ func TestPackages(t *testing.T) {
 			t.Run(l.name+"/unanswered renewals", func(t *testing.T) { checkUnansweredRenewals(t, l, dirs[l.name]) })
 			for name, test := range map[string]func(*testing.T, language, string){
 				"slow renewals": checkSlowRenewals, "renewals beside a dead shard": checkRenewalsBesideADeadShard, "twin": checkTwin,
+				"twin beside a dead address": checkTwinBesideADeadAddress,
 			} {
 				t.Run(l.name+"/"+name, func(t *testing.T) {
 					t.Parallel()

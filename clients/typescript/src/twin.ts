@@ -56,11 +56,12 @@ export class Twin {
     }
   }
 
-  /** Dials the next of the other addresses. The old twin stays unless the new one is better. */
+  /** Dials the next address. The old twin stays unless the new one is better. */
   async #replace(patience: number, anyWillDo: boolean): Promise<void> {
     const cluster = this.#cluster;
     // It goes backwards, so that the client's next move is not to the twin's node.
-    const steps = -1 - (this.#turns++ % Math.max(cluster.names.addresses.length - 1, 1));
+    // The client's own address comes last. It may be a balancer's, and the only one that works.
+    const steps = -1 - (this.#turns++ % cluster.names.addresses.length);
     const next = new Connection(cluster.addrAfter(steps), cluster.config);
     const answers = await this.#answers(next, patience);
     if (cluster.closed.aborted) return next.close();

@@ -53,10 +53,11 @@ class Twin:
                 patience = min(patience + SHORTEST_PATIENCE, LONGEST_PATIENCE)
 
     async def _replace(self, patience: float, any_will_do: bool) -> None:
-        """Dials the next of the other addresses. The old twin stays unless the new one is better."""
+        """Dials the next address. The old twin stays unless the new one is better."""
         cluster = self._cluster
         # It goes backwards, so that the client's next move is not to the twin's node.
-        steps = -1 - next(self._turns) % max(len(cluster.names.addresses) - 1, 1)
+        # The client's own address comes last. It may be a balancer's, and the only one that works.
+        steps = -1 - next(self._turns) % len(cluster.names.addresses)
         new = cluster.dial(cluster.addr_after(steps))
         answers = await self._answers(new, patience)
         if not (answers and self._is_apart(new)):
