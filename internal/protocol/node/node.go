@@ -1,15 +1,13 @@
-// Package node is one whole Tideline node as a state machine. It joins the
-// epoch store, the log, the registry and the watches, and answers clients.
+// Package node is one whole Tideline node as a state machine. It makes the parts,
+// joins them, and says in which order they run in a turn.
 //
 // Messages, requests, finished disk work and the time go in; sends and disk
 // work come out. It has no goroutines, sockets, files or clocks of its own, so
 // the server and the simulator run the same code.
 //
-// A request enters at session.go, is validated by package operation, and goes to its shard
-// (shard.go), which may park it (parking.go). Then it is a write (write.go), a renewal
-// (leases.go), a read (read.go) or a subscription (subscriptions.go). A large answer
-// waits until its connection has room (congestion.go). A request that names another
-// node is passed on to it instead (forwarding.go). Under overload, clients need credit for appends (rationing.go).
+// Clients' requests are not served here. They enter at package session, which passes them to package shard or
+// package admin, and asks package auth about their tokens. This package keeps what concerns the node as a whole:
+// its health and reach (reach.go), pauses (thaw.go), a damaged disk (damage.go) and leaving (leave.go).
 //
 // The driver gives a node turns, one at a time: some inputs, and then a Flush, which
 // sends and stores what they have led to. No method or disk callback may be called
@@ -21,21 +19,24 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/admin"
+	"github.com/harborline/tideline/internal/protocol/auth"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/dispatch"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
-	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/session"
+	"github.com/harborline/tideline/internal/protocol/shard"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/internal/protocol/wallclock"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
@@ -45,6 +46,9 @@ var ErrReplaced = epochstore.ErrReplaced
 
 // ErrSuperseded means that another history has superseded this node's. It must stay stopped until an operator has chosen one.
 var ErrSuperseded = epochstore.ErrSuperseded
+
+// Stopping is the problem by which a World says that the process has been told to stop. The node is then not ready.
+const Stopping = admin.Stopping
 
 // A Node is one boot of one member.
 type Node struct {
@@ -57,61 +61,24 @@ type Node struct {
 	detector *detector.Detector
 	store    *epochstore.Store
 	channels *forward.Channels
-	// log and shards are nil until the node has a map.
-	log     *shardlog.Log
-	shards  []*shard
-	watches *watch.Watches
-	groups  *dispatch.Groups
-	unnoted []*shard // See commitnotes.go.
-	doubts  doubts
-	reach   Reach
+	// log is nil until the node has a map.
+	log      *shardlog.Log
+	watches  *watch.Watches
+	groups   *dispatch.Groups
+	roll     *silence.Roll
+	clock    *wallclock.Clock
+	auth     *auth.Authority
+	sessions *session.Set
+	shards   *shard.Set
+	admin    *admin.Admin
 
-	lockWait lockWait
+	reach Reach
+	// clientLag is World.ClientLag.
+	clientLag func() time.Duration
 
-	sessions []*Session
-	// closing has the sessions that are closed, until their subscriptions have been cancelled.
-	closing []*Session
-	marking marking
-	routes  routes
-	pushes  pushes
-	// startingBundles has those with parts that have yet to go to their shards.
-	startingBundles []*bundle
-	// onTokens has been told the tokens of the map tokensOf.
-	onTokens    func(cluster uint64, tokens access.Tokens)
-	tokensOf    *shardmap.Map
-	revocations revocations
-	authority   authority
-	timeOfDay   timeOfDay
-	// worldsProblems is World.Problems.
-	worldsProblems func() []*api.Problem
-	// budgetOf is World.Budget.
-	budgetOf func(tenant access.Tenant, evict func()) Budget
-	// onForwarded is World.Forwarded.
-	onForwarded func() (func(*api.Request), func(*api.Response))
-	rationing   rationing
-	// parkedBytes is the size of the requests that wait for a shard.
-	parkedBytes int
-	// hedged has the shards at which some of them are hedges.
-	hedged []*shard
-	// congested has the sessions with waiting reads, which are next looked at at congestionCheckAt.
-	congested         []*Session
-	congestionCheckAt time.Duration
-	// snapshotBytes has what each tenant has been sent in this turn.
-	snapshotBytes map[access.Tenant]int
-	// These record how much each token has used of the limits in confirm.go, congestion.go, head.go and fulldisk.go.
-	confirming, waitingReads, headLookups, writtenWhileFull fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
-	loopback  []*peer.Envelope
-	counters  map[string]uint64
-	appending appending
-	served    served
-	waited    commitWaits
-	loads     loads
-	quotas    quotas
-	margins   margins
-	// ringBytes is the least that the log has had since its limit could last drop events. A ring is
-	// always full, so the margin begins there, or a new namespace would stop all tenants at once.
-	ringBytes uint64
+	loopback []*peer.Envelope
+	counters map[string]uint64
 
 	// clearingDamage is set while the disk has a ClearDamage under way.
 	clearingDamage bool
@@ -126,23 +93,21 @@ type Node struct {
 // New boots a node.
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
-	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, worldsProblems: w.Problems, timeOfDay: timeOfDay{read: w.TimeOfDay}, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
-	n.snapshotBytes, n.reach = map[access.Tenant]int{}, Reach{Unfit: true}
-	n.revocations.mapVersions = map[string]uint64{}
+	n := &Node{config: c, given: given, send: w.Send, clientLag: w.ClientLag, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n.reach = Reach{Unfit: true}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Parallel: w.Parallel, Count: func(b coverage.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
 		}
 	}}
-	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag}
-	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: n.agreedTime}
-	n.host.TimeOfDay = n.agreedTime
-	n.rationing.writeLag = w.WriteLag
+	n.clock = wallclock.New(n.host, w.TimeOfDay)
+	n.archive = history.ArchiveConfig{Archive: w.Archive, Local: c.Local, PackAfter: c.PackAfter, TimeOfDay: n.clock.Now}
+	n.host.TimeOfDay = n.clock.Now
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	w.Disk.NoteBoot(uint64(n.host.From.Boot))
 	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, Streams: given.Tuning.Suspicion == 0, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow, Outflow: w.Outflow}, n.host)
-	n.doubts.roll = silence.NewRoll(n.host, n.detector)
+	n.roll = silence.NewRoll(n.host, n.detector)
 	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
 	n.watches = watch.New(n.host.Count)
 	n.groups = dispatch.New(dispatch.World{Now: w.Now, Count: n.host.Count, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself})
@@ -152,16 +117,42 @@ func New(given Config, w World) *Node {
 		AwayAfter: c.Tuning.AwayAfter, CompactAfter: c.Tuning.RaftEntries,
 		HighestArchived: highestIn(w.Archive), WholeShards: n.verifiedShards, TimeOfDay: w.TimeOfDay,
 	}, n.host, n.detector, n.onMap)
+	n.makeClientPath(w)
 	n.store.Start()
 	return n
 }
 
+// makeClientPath makes the parts that serve clients, each from those before it.
+func (n *Node) makeClientPath(w World) {
+	t := n.config.Tuning
+	n.auth = auth.New(n.host, n.store, n.clock, w.Tokens)
+	n.sessions = session.NewSet(session.Config{
+		Node: sessionsNode{n}, Host: n.host, Detector: n.detector, Store: n.store, Auth: n.auth,
+		Channels: n.channels, Watches: n.watches, Groups: n.groups,
+		PageRecords: t.PageRecords, WriteLag: w.WriteLag, Budget: w.Budget, Forwarded: w.Forwarded,
+	})
+	n.shards = shard.NewSet(shard.Config{
+		Host: n.host, Detector: n.detector, Store: n.store, Clock: n.clock, Auth: n.auth, Sessions: n.sessions,
+		Watches: n.watches, Groups: n.groups, Roll: n.roll, IsPaused: n.isThawing, RenewalLag: w.RenewalLag,
+		Tuning: shard.Tuning{
+			AwayAfter: t.AwayAfter, LongestLock: t.LongestLock, Remember: t.Remember, WriterZones: t.WriterZones,
+			MaxStateBytes: t.MaxStateBytes, MaxKeys: t.MaxKeys, PendingBytes: t.PendingBytes, PageRecords: t.PageRecords,
+		},
+	})
+	n.admin = admin.New(admin.Config{
+		Host: n.host, Detector: n.detector, Store: n.store, Clock: n.clock, Auth: n.auth, Sessions: n.sessions, Shards: n.shards, Watches: n.watches,
+		Join: n.config.Join, NewestVersion: t.NewestVersion, Counters: n.counters, Problems: w.Problems,
+		IgnoredFlags: func() []string { return ignoredFlags(n.given, n.host.Map) },
+	})
+}
+
 func (n *Node) onMap() {
 	if t := n.config.Tuning; n.log == nil {
-		n.log = shardlog.New(shardlog.Config{
+		n.log = n.shards.OpenLog(shardlog.Config{
 			PendingBytes: t.PendingBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond, NoHandovers: t.NoHandovers,
-		}, n.host, n.detector, n.store, n.newShard)
+		})
+		n.admin.SetLog(n.log)
 		n.archive.ScrubPeriod = n.config.scrubPeriod(n.host.Map.Settings.Retention)
 		n.log.History.ArchiveConfig = n.archive
 		n.host.Disk.ScrubEvery(n.archive.ScrubPeriod)
@@ -169,8 +160,8 @@ func (n *Node) onMap() {
 			n.host.Log.Warn(problem)
 		}
 	}
-	n.noteRoutes()
-	n.followNamespaces()
+	n.sessions.MapChanged()
+	n.shards.FollowNamespaces()
 	n.log.MapChanged()
 	n.groups.MapChanged()
 }
@@ -184,11 +175,14 @@ func (n *Node) Self() shardmap.Replica { return n.host.Self() }
 // Map returns the newest map that the node knows, or nil.
 func (n *Node) Map() *shardmap.Map { return n.host.Map }
 
+// Status describes the node, and the cluster as it sees it.
+func (n *Node) Status() *api.NodeStatus { return n.admin.Status() }
+
 // GroupStreams returns how many streams the node keeps in memory for consumer groups.
 func (n *Node) GroupStreams() int { return n.groups.Streams() }
 
 // Applied returns how far a node that has a map has applied a shard.
-func (n *Node) Applied(shard record.ShardID) record.Offset { return n.shards[shard].Applied() }
+func (n *Node) Applied(id record.ShardID) record.Offset { return n.shards.Applied(id) }
 
 // Receive handles an envelope from another node.
 func (n *Node) Receive(e *peer.Envelope) {
@@ -197,13 +191,13 @@ func (n *Node) Receive(e *peer.Envelope) {
 		return
 	}
 	n.log.Prefetch(e)
-	n.noteRevocations(e)
+	n.auth.Receive(e)
 	if n.host.Map.Has(e.From.Node) {
 		n.detector.Receive(e)
 		if e.Heartbeat != nil {
-			n.timeOfDay.hear(e.From.Node, e.Heartbeat, n.host.Now())
+			n.clock.Hear(e.From.Node, e.Heartbeat, n.host.Now())
 		}
-		n.doubts.roll.Receive(e)
+		n.roll.Receive(e)
 		for i := range e.Batches {
 			n.channels.Receive(e.From.Addr, &e.Batches[i])
 		}
@@ -211,17 +205,12 @@ func (n *Node) Receive(e *peer.Envelope) {
 	if e.Heartbeat != nil {
 		n.host.Disk.AdvanceClock(e.Heartbeat.DiskClock)
 	}
-	if e.Loads != nil {
-		n.loads.balancer.Add(*e.Loads)
-	}
-	n.receiveUses(e)
-	n.noteHolds(e)
-	n.noteFollowed(e)
+	n.shards.ReceiveBeforeLog(e)
+	n.sessions.NoteFollowed(e)
 	if !n.store.HasOldMap() { // See epochstore/oldmap.go.
 		n.log.Receive(e)
 	}
-	n.doubts.evidence.Crowds.Receive(e, n.host.Now())
-	n.receiveTimers(e)
+	n.shards.ReceiveAfterLog(e)
 }
 
 // Disconnected says that the process at addr closed or refused a connection.
@@ -239,24 +228,23 @@ func (n *Node) Flush() (next time.Duration) {
 	var watchAt time.Duration
 	if n.log != nil {
 		n.log.ApplyCommitted()
-		n.writeCommitNotes()
+		n.shards.WriteCommitNotes()
 		watchAt = n.detector.Watch(now)
 	}
 	// A failover is several steps of news, and none should wait for the next tick.
 	if since := now - n.lastTick; since >= timing.Tick || (n.log != nil && n.detector.Pending() && since >= timing.NewsTick) {
 		n.tick(now)
 		n.lastTick = now
+		n.sessions.NoteTick(now)
 	}
-	n.cancelAbandoned()
-	n.startParts()
-	n.answerWaitingReads(now)
+	n.sessions.Continue(now)
 	next = n.lastTick + timing.Tick
 	if n.log != nil && n.detector.Pending() {
 		next = n.lastTick + timing.NewsTick
 	}
 	next = min(next, cmp.Or(watchAt, next))
-	next = min(next, cmp.Or(n.grantCredit(now), next))
-	next = min(next, cmp.Or(n.watches.Flush(now, n.waited.lately), next))
+	next = min(next, cmp.Or(n.sessions.GrantCredit(now), next))
+	next = min(next, cmp.Or(n.watches.Flush(now, n.shards.CommitWait()), next))
 	next = min(next, cmp.Or(n.groups.Flush(now), next))
 	for {
 		if n.log != nil {
@@ -276,24 +264,17 @@ func (n *Node) Flush() (next time.Duration) {
 			n.Receive(e)
 		}
 	}
-	next = min(next, cmp.Or(n.pushRoutes(now), next))
+	next = min(next, cmp.Or(n.sessions.PushRoutes(now), next))
 	n.channels.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
-	clear(n.snapshotBytes)
-	if len(n.startingBundles) > 0 {
-		next = min(next, now+timing.CatchUpStep)
-	}
-	if len(n.congested) > 0 {
-		next = min(next, now+timing.CongestionCheck)
-	}
-	return next
+	return min(next, cmp.Or(n.sessions.EndTurn(now), next))
 }
 
 func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
-	n.announceHolds(e)
-	n.announceRevocations(addr, e)
+	n.shards.AnnounceHolds(e)
+	n.auth.Announce(addr, e)
 	if e.Heartbeat != nil {
-		n.timeOfDay.tell(e.Heartbeat, n.lastTick)
+		n.clock.Tell(e.Heartbeat, n.lastTick)
 	}
 	if addr == n.config.Addr {
 		n.loopback = append(n.loopback, e)
@@ -307,14 +288,14 @@ func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
 }
 
 func (n *Node) tick(now time.Duration) {
-	n.waited.due = true
+	n.shards.TimeNextWrite()
 	if n.thawLeft == 0 {
 		n.thawBegan = now
 	}
 	n.thawLeft = n.thawLeftAt(now)
 	if now-n.lastComplained >= timing.ProblemLogGap {
 		n.lastComplained = now
-		problems := n.problems()
+		problems := n.admin.Problems()
 		if n.log != nil {
 			problems = append(problems, n.log.History.ArchiveProblems()...)
 		}
@@ -330,44 +311,30 @@ func (n *Node) tick(now time.Duration) {
 	if sweep {
 		n.clearMendedDamage() // First, since the leader's tick leaves Raft with work that is not synced.
 	}
-	n.tickClocks(now)
+	n.clock.Tick(now)
 	n.detector.Tick()
-	n.tickRationing(now, now-n.lastTick)
+	n.sessions.TickRationing(now, now-n.lastTick, n.log)
 	n.store.Tick()
 	n.continueLeaving(now)
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
-	n.refuseNeedlessHedges()
-	n.channels.Tick()
-	n.channels.Bypass(n.controlLaneWorks)
-	n.channels.Divert(n.shouldLeave)
+	n.shards.RefuseNeedlessHedges()
+	n.sessions.TickForwarding()
 	n.reach = n.findReach()
-	n.shareTokens()
-	n.renewAuthority(now)
-	n.quotas.Refill(now)
-	n.tickMargins()
-	n.markProgress(now - n.lastTick)
+	n.auth.Tick(now)
+	n.shards.TickLimits(now)
+	n.sessions.MarkProgress(now - n.lastTick)
 	if sweep {
 		n.lastSweep = now
 		n.watches.Sweep()
 		n.groups.Sweep(now)
-		n.renewFullDiskAllowance()
-		n.sweepQuotas(now)
-		n.expireTokens(now)
+		n.shards.SweepLimits(now)
+		n.auth.ExpireTokens(now)
 		n.noteLead(now)
 		// A thaw is told from its start, since an absence that has ended can't be prolonged.
-		n.doubts.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now))
+		n.roll.Report(n.channels.StuckRenewals(), n.mayStrandHolders(now))
 		n.log.History.SweepArchive(now)
-		n.sweepLeases(now)
-		n.outwaitLocks(now)
-		n.balance(now)
-		for _, s := range n.shards {
-			s.expireCuts(now)
-			s.expireParked(now)
-			s.sweepMachines(now)
-			s.shedCrowd()
-			s.noteLosses(now)
-		}
+		n.shards.Sweep(now)
 	}
 }
 
@@ -375,7 +342,7 @@ func (n *Node) health(now time.Duration) peer.Health {
 	usage := n.host.Disk.Usage()
 	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0, NewestVersion: n.config.Tuning.NewestVersion}
 	h.Low = usage.Low
-	h.Margin, h.MarginUsed, h.MarginOfLimit = n.ownMargin(usage)
+	h.Margin, h.MarginUsed, h.MarginOfLimit = n.shards.OwnMargin(usage)
 	for _, since := range [...]time.Duration{n.log.SyncingSince(), n.store.SavingSince()} {
 		// After a pause of the whole node, a finished sync is just waiting to be noticed.
 		if since != 0 && now-max(since, n.detector.AwakeSince()) > timing.StuckAfter {
@@ -384,7 +351,7 @@ func (n *Node) health(now time.Duration) peer.Health {
 	}
 	// A disk can fail to read while it still syncs, as when it retries a bad sector.
 	h.Stuck = h.Stuck || min(usage.ReadingFor, now-n.detector.AwakeSince()) > timing.ReadStuckAfter
-	h.Rationing = n.rationing.gate.Rationing()
+	h.Rationing = n.sessions.IsRationing()
 	n.store.Describe(&h)
 	return h
 }
