@@ -8,7 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/clientcore"
 )
 
-// PlumbingOf is for package operator, which builds its calls from what this returns. It may change in any release.
+// PlumbingOf is for package operator and the commands, which build on what this returns. It may change in any release.
 func PlumbingOf(c *Client) plumbing { return plumbing{c} }
 
 // plumbing lends some of a client's inner calls to package operator, whose interface of that name describes them.
@@ -29,6 +29,19 @@ func (p plumbing) Bound(ctx context.Context) (context.Context, context.CancelFun
 }
 
 func (p plumbing) Pause(ctx context.Context) bool { return pause(ctx) }
+
+// AwaitNotices returns once no notice between two histories is on its way, or ctx has ended.
+// Close drops them, so a program that ends at once would leave superseded nodes running.
+func (p plumbing) AwaitNotices(ctx context.Context) {
+	for p.carriesNotices() && pause(ctx) {
+	}
+}
+
+func (p plumbing) carriesNotices() bool {
+	p.c.mu.Lock()
+	defer p.c.mu.Unlock()
+	return p.c.session.CarriesNotices()
+}
 
 func (p plumbing) Nodes() []string { return p.c.nodes() }
 

@@ -20,7 +20,7 @@ That news stops a whole cluster, and a client can't be trusted with it. It needs
 **What is left.**
 - The client must reach both within seconds. One that has only seen the later history some time ago stops nothing.
 - A cluster without TLS gets no notices. Nor do gRPC and HTTP callers carry any: they keep to one node at a time, and [only refuse to go back](bugs/packages-go-back-to-a-superseded-history.md).
-- A command that exits within a few round trips may not finish an exchange.
+- A Go program that closes its client within a few round trips may not finish an exchange. [The commands wait for it](bugs/short-command-left-superseded-nodes-running.md).
 - A request without a token may have 4 KiB, so a chain of certificates of over about 3 KiB gets through only with an operator's `--certs`.
 - A history that `vouch` has parted from keeps its id, so no client sees two.
 

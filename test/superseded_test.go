@@ -83,23 +83,42 @@ func TestRecoverRefusesBesideASilentAddressInJoinUnlessItIsLost(t *testing.T) {
 	c.run("recover", "--addr", survivor, lostFlag(c.Nodes()[1:]))
 }
 
-// Each node comes back at a port that only the clients know, so that none can reach another.
-func TestAClientThatReachesTwoHistoriesStopsTheEarlier(t *testing.T) {
-	t.Parallel()
+// startTwoHistories recovers a cluster from its first node. It then starts each
+// node at a hidden address that only clients know, so that none can reach another.
+func startTwoHistories(t *testing.T) (c secureCluster, clusterID uint64, hidden []string) {
+	t.Helper()
 	args := make([][]string, 3)
-	c := startSecure(t, localcluster.Config{NodeArgs: args})
+	c = startSecure(t, localcluster.Config{NodeArgs: args})
 	cluster, err := c.admin.Cluster(deadline(t))
 	check(t, err)
 	check(t, c.admin.Close())
 	localcluster.Kill(c.Nodes()[1:]...)
 	c.run("recover", "--certs", c.Node(0).Certs(), "--addr", c.Node(0).Addr, lostFlag(c.Nodes()[1:]))
 	c.Node(0).Kill()
-	var hidden []string
 	for i, n := range c.Nodes() {
 		hidden = append(hidden, clustertest.FreeAddr(t))
 		args[i] = []string{"--listen", hidden[i], "--advertise", n.Addr}
 		check(t, n.Start())
 	}
+	return c, cluster.ID, hidden
+}
+
+// expectToBeStopped waits for a node to exit because of a client's notice.
+func (c secureCluster) expectToBeStopped(earlier *localcluster.Node) {
+	c.t.Helper()
+	select {
+	case exit := <-c.Crashes():
+		if earlier.Running() || !strings.Contains(exit.Error(), "a client has brought word") {
+			c.t.Fatal(exit)
+		}
+	case <-deadline(c.t).Done():
+		c.t.Fatalf("%s runs on", earlier.Addr)
+	}
+}
+
+func TestAClientThatReachesTwoHistoriesStopsTheEarlier(t *testing.T) {
+	t.Parallel()
+	c, clusterID, hidden := startTwoHistories(t)
 	operator, err := certs.Load(c.Node(0).Certs())
 	check(t, err)
 
@@ -111,17 +130,10 @@ func TestAClientThatReachesTwoHistoriesStopsTheEarlier(t *testing.T) {
 		if !earlier.Running() {
 			t.Fatalf("%s has stopped before any client has met it: %v", earlier.Addr, earlier.Crash())
 		}
-		config.Addrs, config.OnlyAddrs, config.Cluster = []string{hidden[0], hidden[1+i]}, true, cluster.ID
+		config.Addrs, config.OnlyAddrs, config.Cluster = []string{hidden[0], hidden[1+i]}, true, clusterID
 		both, err := client.New(config)
 		check(t, err)
-		select {
-		case exit := <-c.Crashes():
-			if earlier.Running() || !strings.Contains(exit.Error(), "a client has brought word") {
-				t.Fatal(exit)
-			}
-		case <-deadline(t).Done():
-			t.Fatalf("%s runs on", earlier.Addr)
-		}
+		c.expectToBeStopped(earlier)
 		check(t, both.Close())
 		marks, err := filepath.Glob(filepath.Join(earlier.Dir, "superseded-*"))
 		if err != nil || len(marks) != 1 {
@@ -131,4 +143,14 @@ func TestAClientThatReachesTwoHistoriesStopsTheEarlier(t *testing.T) {
 	if !c.Node(0).Running() {
 		t.Errorf("the later history has stopped: %v", c.Node(0).Crash())
 	}
+}
+
+func TestACommandThatEndsAtOnceStopsTheEarlierHistory(t *testing.T) {
+	t.Parallel()
+	c, _, hidden := startTwoHistories(t)
+	for _, addr := range hidden[:2] { // Status doesn't wait for one node to start once another has answered.
+		c.run("status", "--certs", c.Node(0).Certs(), "--addr", addr)
+	}
+	c.run("status", "--certs", c.Node(0).Certs(), "--addr", hidden[0]+","+hidden[1])
+	c.expectToBeStopped(c.Node(1))
 }

@@ -65,6 +65,7 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, invocation) err
 			return err
 		}
 		defer c.Close()
+		defer client.PlumbingOf(c).AwaitNotices(cmd.Context())
 		c = client.OnBehalfOf(c, request.Origin{TimeoutPerRequest: true})
 		return run(cmd.Context(), invocation{cmd, args, config, c, newOutput(cmd, f.json)})
 	}

@@ -48,6 +48,11 @@ func (s *Session) noteHistory(n *node, history uint64) {
 	}
 }
 
+// CarriesNotices reports whether an exchange awaits an answer. None does for longer than exchangeLasts.
+func (s *Session) CarriesNotices() bool {
+	return slices.ContainsFunc(s.exchanges, func(x *exchange) bool { return x.link != 0 })
+}
+
 // carry ends the leg that is under way, and takes its answer to the other node, if there is one.
 func (x *exchange) carry(answer *api.NoticeExchange) {
 	s := x.s
