@@ -63,7 +63,17 @@ func TestNodesGoBackToTheLastReleaseOnlyUntilTheUpgradeIsFinished(t *testing.T) 
 	await(t, tideline("upgrade", "finish"), "version 4")
 	check(t, c.WaitRepaired(t.Context()))
 	restartWith(released)
-	for _, n := range c.Nodes() {
-		await(t, func() string { return fmt.Sprint(n.Crash(), n.LogTail()) }, "exit status", "is at version 4")
-	}
+	// A node that had yet to save the raise can't learn of it once the others have refused. It has no quorum either.
+	refused := map[string]bool{}
+	await(t, func() string {
+		var ends string
+		for _, n := range c.Nodes() {
+			end := fmt.Sprint(n.Crash(), n.LogTail())
+			ends += end
+			if strings.Contains(end, "exit status") && strings.Contains(end, "is at version 4") {
+				refused[n.Addr] = true
+			}
+		}
+		return fmt.Sprintf("%s\nmost have refused: %t", ends, len(refused) >= 2)
+	}, "most have refused: true")
 }
