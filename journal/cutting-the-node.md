@@ -32,7 +32,9 @@ These were weighed by reading, and only the chosen ones were built.
 
 ## How it was checked
 
-Each move left the simulator's traces of seeds 1 to 50 unchanged, byte for byte but for pointers and spaces. `lab/hotpath` passes.
+Each move left the simulator's traces of seeds 1 to 50 unchanged, byte for byte but for pointers and spaces. The whole cut did so for seeds 1 to 100. All 39 mutants and 19 heuristics that edit these packages still apply, compile and are caught. Mutant 17d now also adds the accessor that it needs to `session`.
+
+`lab/hotpath` shows no allocation for an append in any shape, as before. Its times were taken on a machine with four times more work than cores, and varied by a factor of two, so they can hide a change of a tenth. With the old build always first, `hot` was slower after the cut in 7 of 7 pairs, and `calm` and `pipelined` went either way. With the order alternating, 8 runs each of `hot` averaged 6.7 µs before and 6.8 µs after. It should be timed again on a quiet machine.
 
 ## What remains
 

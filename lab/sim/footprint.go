@@ -8,7 +8,7 @@ import (
 )
 
 // Footprint returns the bytes that a running node's protocol can reach, by the struct
-// field that leads to them, such as "node.Node.sessions". It walks the real objects, so
+// field that leads to them, such as "session.Set.sessions". It walks the real objects, so
 // a field that is added later is counted too.
 //
 // It counts lengths and not capacities, which would depend on the worst moment so
