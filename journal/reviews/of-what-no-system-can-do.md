@@ -42,6 +42,10 @@ The review read the changed parts of the existing tests and checkers between 5a5
 | `TestAClaimAfterARecoveryKeepsWhatTheLostNodesArchived`, `TestAnotherHistoryInOneShardHoldsThemAll` | They waited for the trash before they looked for any event, though `archive discard` has no trash. | They want the other history's events gone at once, and wait only for the cluster's own. |
 | `TestARestoreIntoFewerShardsKeepsEveryTime` | It went with merging, and none took its place for more shards. | `TestARestoreIntoMoreShardsKeepsEveryTime`. |
 
+### One checker was too strict
+
+Seeds 3066 and 4120 failed L1, with and without that bound. In each, a lease was held beside a stopped member, and a keyed repeat of its registration then reached the writer and was refused as `KEY_OUTDATED`. That renews nothing, but the checker took it for a renewal after the stop, and so allowed no hold. Now only an acknowledged renewal ends the excuse, which still ends a grace after the member's return. The review made this change itself, so it has not checked it independently.
+
 ### Accepted
 
 | what | why |

@@ -110,7 +110,9 @@ func (c *expiry) allowed(l *lease) time.Duration {
 	if outage := min(c.allSilent, l.noneHeard) - max(l.lastHeard(), c.calm); outage > 0 {
 		allowed = max(allowed, min(outage, l.ttl+c.longestHold)+max(l.ttl, grace)+lateness)
 	}
-	if stopped := c.stopped - max(l.lastHeard(), c.calm); stopped > 0 {
+	// A node may have heard a repeat of the registration and refused it, so only an acknowledged renewal ends this excuse.
+	if c.stopped > max(l.registered.proposed, l.renewed, c.calm) {
+		stopped := c.stopped - max(l.lastHeard(), c.calm)
 		allowed = max(allowed, min(stopped, l.ttl+c.longestHold)+max(l.ttl, grace)+lateness)
 	}
 	return allowed
