@@ -102,7 +102,7 @@ var Stories = map[string]Test{
 	"N1d": story("TestShorteningARetentionChangesNothingUnlessItIsConfirmed"),
 	"N1e": story("TestAQuotaTrimsNothingForBytesThatHaveLeftItsNamespace"),
 	"N1f": story("TestAFollowerWithAnOldMapDoesNotShowADeletedStreamAgain"),
-	"N1g": story("TestAQuotaTrimsNothingForEventsThatWereNeverCommitted"),
+	"N1g": story("TestAQuotaGoesOnTrimmingAfterItsFloorHasDividedAPack"),
 	"N1h": story("TestAQuotaTrimsNothingThatFitsAndOtherwiseAboutASixteenth"),
 	"N2a": story("TestAQuotaHoldsThroughFailoversAndRestartsAndHarmsNobodyElse"),
 	"N2b": story("TestARateIsSharedByTheWritersThatWantIt"),

@@ -109,6 +109,7 @@ func TestOfTwoCopiesTheLaterGoesOn(t *testing.T) {
 }
 
 // Both sides have written the same offsets, and the parent's disks have checkpoints of theirs.
+// The sides start in the same second, so their leaps land together and neither leap overrules those checkpoints.
 func TestDisksOfAMovedClustersParentBringNothingOfTheirOwn(t *testing.T) {
 	s := begin(t, sim.Config{Tuning: node.Tuning{CheckpointBytes: 1}})
 	s.WaivePromises() // The checkers know of one history.
@@ -118,12 +119,15 @@ func TestDisksOfAMovedClustersParentBringNothingOfTheirOwn(t *testing.T) {
 		n.Crash()
 	}
 	moved := s.startCopies(old)
-	s.cutPower(moved...)
+	for _, n := range old {
+		n.Start()
+	}
 	s.client = s.NewClientOf(old...)
 	s.saveMany(300)
 	s.Run(5 * time.Second)
-	for _, n := range moved {
-		n.Start()
+	for _, n := range moved { // The moved cluster writes in a later epoch than its parent.
+		n.Restart()
+		s.Run(5 * time.Second)
 	}
 	s.client = s.NewClientOf(moved...)
 	events := append([]string{"shared"}, s.saveMany(3)...)
