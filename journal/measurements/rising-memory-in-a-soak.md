@@ -35,6 +35,12 @@ The node allocated 12 MiB a second at first and 31 at the most, which explains 6
 
 Both follow the retained history, so they should level off once that is a day old. The limit on garbage begins to bind at 65 to 100 MiB a second, which this run would have reached after one or two hours, if its trend had held.
 
+## The checker's verdict
+
+The run did not pass. Four repeats of a bare idempotency key were taken as new, and one stored its two events again (P1b). The freeze caused that: all four were due within 90 s of the first call, and were sent as the clients woke, after 160 to 183 s, when a key's two minutes were over. Every other check of P1 to P5 held.
+
+Of 86,179 checks that calls were served in time, 878 failed, and one dead holder was marked late, at 783 s. Those were not traced. The nodes waited for a core for up to 0.7 s of a second.
+
 ## What this doesn't show
 
 - **Neither bound was reached**, so the level at which resident memory stops is from the code, and was not measured. A run with a retention of a few minutes would settle it.
