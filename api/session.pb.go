@@ -4892,7 +4892,9 @@ type ShardStatus struct {
 	// The size of the shard's packs on this node.
 	PackedBytes uint64 `protobuf:"varint,140,opt,name=packed_bytes,json=packedBytes,proto3" json:"packed_bytes,omitempty"`
 	// Below this offset, only the archive need have the records.
-	Evicted       uint64 `protobuf:"varint,230,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	Evicted uint64 `protobuf:"varint,230,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	// The offsets that leaps have skipped, oldest first. They have no records.
+	Skipped       []*Loss `protobuf:"bytes,290,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5002,6 +5004,13 @@ func (x *ShardStatus) GetEvicted() uint64 {
 		return x.Evicted
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetSkipped() []*Loss {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
 }
 
 type SegmentStatus struct {
@@ -5805,7 +5814,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\fprobation_ms\x18\n" +
 	" \x01(\x04R\vprobationMs\x12\x1f\n" +
 	"\vvoted_until\x18\x1d \x01(\x04R\n" +
-	"votedUntil\"\xce\x02\n" +
+	"votedUntil\"\xfc\x02\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05homes\x18\x02 \x03(\tR\x05homes\x126\n" +
@@ -5817,7 +5826,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06moving\x18\b \x01(\bR\x06moving\x12\x1d\n" +
 	"\tshortened\x18\x82\x01 \x01(\bR\tshortened\x12\"\n" +
 	"\fpacked_bytes\x18\x8c\x01 \x01(\x04R\vpackedBytes\x12\x19\n" +
-	"\aevicted\x18\xe6\x01 \x01(\x04R\aevicted\"o\n" +
+	"\aevicted\x18\xe6\x01 \x01(\x04R\aevicted\x12,\n" +
+	"\askipped\x18\xa2\x02 \x03(\v2\x11.tideline.v1.LossR\askipped\"o\n" +
 	"\rSegmentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
@@ -6018,11 +6028,12 @@ var file_api_session_proto_depIdxs = []int32{
 	57, // 70: tideline.v1.NodeStatus.groups:type_name -> tideline.v1.GroupSummary
 	58, // 71: tideline.v1.NodeStatus.findings:type_name -> tideline.v1.Problem
 	41, // 72: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	42, // 73: tideline.v1.ShardStatus.skipped:type_name -> tideline.v1.Loss
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }

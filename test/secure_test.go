@@ -110,7 +110,9 @@ func dialTLS(t *testing.T, addr string, config *tls.Config) (net.Conn, error) {
 	ctx := deadline(t)
 	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", addr)
 	if err == nil {
-		context.AfterFunc(ctx, func() { conn.Close() })
+		t.Cleanup(func() { conn.Close() })
+		end, _ := ctx.Deadline()
+		err = conn.SetDeadline(end) // A caller that is making progress may put it off.
 	}
 	return conn, err
 }

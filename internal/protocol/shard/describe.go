@@ -67,6 +67,9 @@ func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	status := &api.ShardStatus{Shard: uint32(s.ID), Horizon: uint64(s.Horizon()), Applied: uint64(s.Applied()), Moving: s.Moving()}
 	status.Evicted = uint64(s.Info().Archive.Evicted)
 	status.Shortened, status.PackedBytes = s.Info().Shortened, s.set.host.Disk.PackedBytes(s.ID)
+	for _, leap := range s.Info().Leaps {
+		status.Skipped = append(status.Skipped, &api.Loss{From: uint64(leap.Offsets.From), To: uint64(leap.Offsets.To)})
+	}
 	if s.IsWriter() {
 		status.Serving = s.Serving() && s.HasFollower()
 		for _, id := range s.InSync() {

@@ -174,7 +174,7 @@ func (s scrape) shards(status *api.NodeStatus) {
 	s.gauge("shards_moving", "Shards that this node writes, but isn't serving during a planned change of epoch.", moving)
 	s.gauge("shards_short_of_replicas", "Shards that this node serves with fewer than three replicas that are taking records.", shortOfReplicas)
 	s.gauge("shards_short_of_zones", "Shards that this node serves with replicas in fewer zones than the cluster could give.", shortOfZones)
-	s.gauge("epochs", "The sum of all shards' epochs. It rises by one with each change of epoch in the cluster.", epochs)
+	s.gauge("epochs", "The sum of all shards' epochs. It rises by one with each change of epoch in the cluster, and jumps when all nodes restart.", epochs)
 	s.gauge("repair_backlog", "Records that this node has yet to copy.", float64(status.RepairBacklog))
 	s.gauge("repair_shards", "Shards of which this node lacks records or a checkpoint.", float64(status.RepairShards))
 	s.gauge("losses", "Ranges of records of which this node has found no copy anywhere.", float64(len(status.Losses)))

@@ -99,8 +99,34 @@ func (in *Injector) count(nodes []*localcluster.Node, shards []*census, dir func
 type census struct {
 	*api.ShardStatus
 
+	// offsets has the retained ones, without those that leaps have skipped.
+	offsets record.Ranges
+
 	mu      sync.Mutex
-	records []tally // From the horizon on.
+	records []tally // One for each of the offsets.
+}
+
+// index returns the place of an offset in records, if it has one.
+func (c *census) index(offset record.Offset) (i int, ok bool) {
+	for _, r := range c.offsets {
+		if r.From <= offset && offset < r.To {
+			return i + int(offset-r.From), true
+		}
+		i += int(r.To - r.From)
+	}
+	return 0, false
+}
+
+// offsetAt is the inverse of index.
+func (c *census) offsetAt(i int) record.Offset {
+	left := record.Offset(i)
+	for _, r := range c.offsets {
+		if left < r.To-r.From {
+			return r.From + left
+		}
+		left -= r.To - r.From
+	}
+	return c.offsets.End()
 }
 
 // A tally counts the copies of the record that one epoch has at an offset.
@@ -126,21 +152,27 @@ func retained(early, late []*api.NodeStatus) (shards []*census) {
 				s = status.Shards[i]
 			}
 		}
-		s.Horizon = max(s.Horizon, s.Evicted)
-		shards = append(shards, &census{ShardStatus: s, records: make([]tally, max(ends[s.Shard], s.Horizon)-s.Horizon)})
+		var skipped record.Ranges
+		for _, r := range s.Skipped {
+			skipped = skipped.Add(record.Range{From: record.Offset(r.From), To: record.Offset(r.To)})
+		}
+		from := max(s.Horizon, s.Evicted)
+		offsets := skipped.Gaps(record.Range{From: record.Offset(from), To: record.Offset(max(ends[s.Shard], from))})
+		shards = append(shards, &census{ShardStatus: s, offsets: offsets, records: make([]tally, offsets.Count())})
 	}
 	return shards
 }
 
 func (c *census) count(holder uint64, e record.Entry) {
-	offset, epoch := uint64(e.Offset), uint64(e.Epoch)
-	if offset < c.Horizon || offset-c.Horizon >= uint64(len(c.records)) || !c.mayBeIn(offset, epoch) {
+	epoch := uint64(e.Epoch)
+	i, isRetained := c.index(e.Offset)
+	if !isRetained || !c.mayBeIn(uint64(e.Offset), epoch) {
 		return // Trimmed, too new, or past the end of a closed epoch.
 	}
 	hash := crc32.ChecksumIEEE(e.Record)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t := &c.records[offset-c.Horizon]
+	t := &c.records[i]
 	switch {
 	case epoch > t.epoch:
 		*t = tally{epoch: epoch, holders: holder, hash: hash}
@@ -173,7 +205,7 @@ func (c *census) report(copies *Copies) {
 	copies.Records += uint64(len(c.records))
 	copies.Short += uint64(n)
 	if i := slices.IndexFunc(c.records, short); i >= 0 {
-		t, offset := c.records[i], c.Horizon+uint64(i)
+		t, offset := c.records[i], c.offsetAt(i)
 		copies.Problems = append(copies.Problems, fmt.Sprintf(
 			"shard %d has %d short records; the first, offset %d, has %d copies (of epoch %d; differing: %v)",
 			c.Shard, n, offset, bits.OnesCount64(t.holders), t.epoch, t.differ))

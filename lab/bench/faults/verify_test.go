@@ -21,7 +21,10 @@ func TestCopiesAreCountedInEpochsThatTheStatusLeavesOut(t *testing.T) {
 		"three in the listed epoch":     {1, []record.Epoch{9, 9, 9}, false},
 		"only strays in the listed one": {1, []record.Epoch{5, 5, 5}, true},
 	} {
-		c := &census{ShardStatus: &api.ShardStatus{Horizon: uint64(test.offset), Segments: []*api.SegmentStatus{{Epoch: 9, Start: 1}}}, records: make([]tally, 1)}
+		c := &census{
+			ShardStatus: &api.ShardStatus{Segments: []*api.SegmentStatus{{Epoch: 9, Start: 1}}},
+			offsets:     record.Ranges{{From: test.offset, To: test.offset + 1}}, records: make([]tally, 1),
+		}
 		for disk, epoch := range test.epochs {
 			c.count(1<<disk, record.Entry{Offset: test.offset, Epoch: epoch})
 		}
