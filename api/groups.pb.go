@@ -107,6 +107,7 @@ const (
 	// The member wants no more events, and an answer of SAVED. This has no run.
 	RunAck_LEAVING RunAck_Kind = 4
 	// The member has got through a stream's events below next, in any run. This has shard and stream, and no run.
+	// epoch is that of the last of those events, or 0.
 	RunAck_RECAP RunAck_Kind = 5
 	// The same for the one parked event before next.
 	RunAck_RECAP_PARKED RunAck_Kind = 6

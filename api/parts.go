@@ -20,7 +20,7 @@ func (s *Subscribe) Shards() int { return max(len(s.GetParts()), 1) }
 
 // MarkFor returns the progress mark at next that r, which has advances, stands for in one of its parts.
 func (r *Response) MarkFor(next uint64) *Response {
-	return &Response{Next: next, StalenessUs: r.StalenessUs, ExpiryHeld: r.ExpiryHeld, ExpiryHeldReason: r.ExpiryHeldReason, History: r.History}
+	return &Response{Next: next, StalenessUs: r.StalenessUs, ExpiryHeld: r.ExpiryHeld, ExpiryHeldReason: r.ExpiryHeldReason, History: r.History, Leap: r.Leap}
 }
 
 // CrowdedAt is how many subscriptions with one filter a writer takes before it answers CROWDED.

@@ -554,8 +554,11 @@ type Request struct {
 	Informants *Informants `protobuf:"bytes,43,opt,name=informants,proto3" json:"informants,omitempty"`
 	// The first and only request of its connection, which needs no Hello and no token.
 	NoticeExchange *NoticeExchange `protobuf:"bytes,201,opt,name=notice_exchange,json=noticeExchange,proto3" json:"notice_exchange,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With a request that has a cursor: the client puts each answer's leap into its cursors.
+	// So one that lacks a leap is from before it, and is checked against that leap's lone tail.
+	NamesLeaps    bool `protobuf:"varint,280,opt,name=names_leaps,json=namesLeaps,proto3" json:"names_leaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -754,6 +757,13 @@ func (x *Request) GetNoticeExchange() *NoticeExchange {
 		return x.NoticeExchange
 	}
 	return nil
+}
+
+func (x *Request) GetNamesLeaps() bool {
+	if x != nil {
+		return x.NamesLeaps
+	}
+	return false
 }
 
 // A client that is answered by nodes of two histories of a cluster has them exchange notices, so that the superseded one stops.
@@ -982,6 +992,8 @@ type Write struct {
 	// With events or a deletion: only if the stream's last event is at offset if_next - 1, or, for 0, if
 	// it is new or deleted. Otherwise CONFLICT, or TRIMMED if both that offset and the stream are forgotten.
 	IfNext *uint64 `protobuf:"varint,8,opt,name=if_next,json=ifNext,proto3,oneof" json:"if_next,omitempty"`
+	// The history of the cursor that if_next is from. To set it is to say names_leaps.
+	IfHistory *uint64 `protobuf:"fixed64,280,opt,name=if_history,json=ifHistory,proto3,oneof" json:"if_history,omitempty"`
 	// Starts a new incarnation, numbered offset + 1, which replaces any other. Count its
 	// TTL from the first attempt with this producer and sequence.
 	Register *Instance `protobuf:"bytes,9,opt,name=register,proto3" json:"register,omitempty"`
@@ -1128,6 +1140,13 @@ func (x *Write) GetEvents() [][]byte {
 func (x *Write) GetIfNext() uint64 {
 	if x != nil && x.IfNext != nil {
 		return *x.IfNext
+	}
+	return 0
+}
+
+func (x *Write) GetIfHistory() uint64 {
+	if x != nil && x.IfHistory != nil {
+		return *x.IfHistory
 	}
 	return 0
 }
@@ -3267,7 +3286,9 @@ type Response struct {
 	// The answer to list_namespaces.
 	Namespaces *NamespaceTable `protobuf:"bytes,132,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
 	// The history that this answer's offsets are of. A cluster's first is 0.
-	History        uint64          `protobuf:"fixed64,200,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,200,opt,name=history,proto3" json:"history,omitempty"`
+	// The number of the last leap that kept a lone tail, or 0. A cursor's history is the two combined: see leaps.go.
+	Leap           uint32          `protobuf:"varint,280,opt,name=leap,proto3" json:"leap,omitempty"`
 	NoticeExchange *NoticeExchange `protobuf:"bytes,201,opt,name=notice_exchange,json=noticeExchange,proto3" json:"notice_exchange,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3656,6 +3677,13 @@ func (x *Response) GetNamespaces() *NamespaceTable {
 func (x *Response) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *Response) GetLeap() uint32 {
+	if x != nil {
+		return x.Leap
 	}
 	return 0
 }
@@ -5270,7 +5298,7 @@ var File_api_session_proto protoreflect.FileDescriptor
 
 const file_api_session_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/session.proto\x12\vtideline.v1\x1a\x10api/groups.proto\x1a\x12api/tideline.proto\"\x87\a\n" +
+	"\x11api/session.proto\x12\vtideline.v1\x1a\x10api/groups.proto\x1a\x12api/tideline.proto\"\xa9\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -5299,7 +5327,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"informants\x18+ \x01(\v2\x17.tideline.v1.InformantsR\n" +
 	"informants\x12E\n" +
-	"\x0fnotice_exchange\x18\xc9\x01 \x01(\v2\x1b.tideline.v1.NoticeExchangeR\x0enoticeExchangeB\x0f\n" +
+	"\x0fnotice_exchange\x18\xc9\x01 \x01(\v2\x1b.tideline.v1.NoticeExchangeR\x0enoticeExchange\x12 \n" +
+	"\vnames_leaps\x18\x98\x02 \x01(\bR\n" +
+	"namesLeapsB\x0f\n" +
 	"\r_token_serial\"\xbe\x01\n" +
 	"\x0eNoticeExchange\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1c\n" +
@@ -5314,7 +5344,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\x82\t\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xb6\t\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -5323,7 +5353,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05known\x18\x05 \x01(\x04R\x05known\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x16\n" +
 	"\x06events\x18\a \x03(\fR\x06events\x12\x1c\n" +
-	"\aif_next\x18\b \x01(\x04H\x00R\x06ifNext\x88\x01\x01\x121\n" +
+	"\aif_next\x18\b \x01(\x04H\x00R\x06ifNext\x88\x01\x01\x12#\n" +
+	"\n" +
+	"if_history\x18\x98\x02 \x01(\x06H\x01R\tifHistory\x88\x01\x01\x121\n" +
 	"\bregister\x18\t \x01(\v2\x15.tideline.v1.InstanceR\bregister\x12\x1b\n" +
 	"\tif_absent\x18\n" +
 	" \x01(\bR\bifAbsent\x12-\n" +
@@ -5331,29 +5363,30 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"deregister\x18\f \x01(\v2\x15.tideline.v1.InstanceR\n" +
 	"deregister\x12\x1b\n" +
-	"\x06cursor\x18\r \x01(\fH\x01R\x06cursor\x88\x01\x01\x12\x1f\n" +
+	"\x06cursor\x18\r \x01(\fH\x02R\x06cursor\x88\x01\x01\x12\x1f\n" +
 	"\vempty_value\x18n \x01(\bR\n" +
 	"emptyValue\x12'\n" +
 	"\x0fidempotency_key\x18F \x01(\fR\x0eidempotencyKey\x12 \n" +
 	"\fwait_for_key\x18G \x01(\bR\n" +
 	"waitForKey\x12\x1e\n" +
-	"\bkey_mark\x18\x19 \x01(\x04H\x02R\akeyMark\x88\x01\x01\x12 \n" +
-	"\tkey_known\x18\x1a \x01(\x04H\x03R\bkeyKnown\x88\x01\x01\x12\x1f\n" +
-	"\brevision\x18\x14 \x01(\x04H\x04R\brevision\x88\x01\x01\x12\x1f\n" +
-	"\breplaces\x18\x15 \x01(\x04H\x05R\breplaces\x88\x01\x01\x12&\n" +
-	"\fmax_revision\x18\x16 \x01(\x04H\x06R\vmaxRevision\x88\x01\x01\x12\x18\n" +
+	"\bkey_mark\x18\x19 \x01(\x04H\x03R\akeyMark\x88\x01\x01\x12 \n" +
+	"\tkey_known\x18\x1a \x01(\x04H\x04R\bkeyKnown\x88\x01\x01\x12\x1f\n" +
+	"\brevision\x18\x14 \x01(\x04H\x05R\brevision\x88\x01\x01\x12\x1f\n" +
+	"\breplaces\x18\x15 \x01(\x04H\x06R\breplaces\x88\x01\x01\x12&\n" +
+	"\fmax_revision\x18\x16 \x01(\x04H\aR\vmaxRevision\x88\x01\x01\x12\x18\n" +
 	"\arelayed\x18I \x01(\bR\arelayed\x12\x1a\n" +
 	"\bunstated\x18{ \x01(\bR\bunstated\x12\x19\n" +
 	"\bin_doubt\x18J \x01(\bR\ainDoubt\x12\x17\n" +
-	"\x04seen\x18H \x01(\x04H\aR\x04seen\x88\x01\x01\x12(\n" +
+	"\x04seen\x18H \x01(\x04H\bR\x04seen\x88\x01\x01\x12(\n" +
 	"\x05fence\x18\x17 \x01(\v2\x12.tideline.v1.FenceR\x05fence\x12;\n" +
 	"\ffence_change\x18\x18 \x01(\v2\x18.tideline.v1.FenceChangeR\vfenceChange\x12\x19\n" +
 	"\aheaders\x18\xb4\x01 \x01(\fR\aheaders\x12\x1d\n" +
-	"\atime_ms\x18\xb5\x01 \x01(\x03H\bR\x06timeMs\x88\x01\x01\x12\x1d\n" +
+	"\atime_ms\x18\xb5\x01 \x01(\x03H\tR\x06timeMs\x88\x01\x01\x12\x1d\n" +
 	"\trestoring\x18\x82\x01 \x01(\bR\trestoring\x12.\n" +
 	"\acommand\x18\x1b \x01(\v2\x14.tideline.v1.CommandR\acommandB\n" +
 	"\n" +
-	"\b_if_nextB\t\n" +
+	"\b_if_nextB\r\n" +
+	"\v_if_historyB\t\n" +
 	"\a_cursorB\v\n" +
 	"\t_key_markB\f\n" +
 	"\n" +
@@ -5570,7 +5603,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xd0\x0f\n" +
+	"\x06_maker\"\xe5\x0f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5630,7 +5663,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"namespaces\x18\x84\x01 \x01(\v2\x1b.tideline.v1.NamespaceTableR\n" +
 	"namespaces\x12\x19\n" +
-	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x12E\n" +
+	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x12\x13\n" +
+	"\x04leap\x18\x98\x02 \x01(\rR\x04leap\x12E\n" +
 	"\x0fnotice_exchange\x18\xc9\x01 \x01(\v2\x1b.tideline.v1.NoticeExchangeR\x0enoticeExchange\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -50,6 +50,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NamesLeaps {
+		i--
+		if m.NamesLeaps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.NoticeExchange != nil {
 		size, err := m.NoticeExchange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -492,6 +504,14 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IfHistory != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.IfHistory))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.TimeMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TimeMs))
@@ -2588,6 +2608,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Leap != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leap))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.OffsetLead != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OffsetLead))
 		i--
@@ -4606,6 +4633,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.NoticeExchange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NamesLeaps {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4792,6 +4822,9 @@ func (m *Write) SizeVT() (n int) {
 	}
 	if m.TimeMs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TimeMs))
+	}
+	if m.IfHistory != nil {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5683,6 +5716,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.OffsetLead != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OffsetLead))
+	}
+	if m.Leap != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Leap))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7044,6 +7080,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamesLeaps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamesLeaps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8287,6 +8343,17 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TimeMs = &v
+		case 280:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfHistory", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.IfHistory = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13956,6 +14023,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leap", wireType)
+			}
+			m.Leap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leap |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18480,6 +18566,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamesLeaps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamesLeaps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19712,6 +19818,17 @@ func (m *Write) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TimeMs = &v
+		case 280:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfHistory", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.IfHistory = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25452,6 +25569,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OffsetLead |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leap", wireType)
+			}
+			m.Leap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leap |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

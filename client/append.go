@@ -113,7 +113,7 @@ func (c *Client) AppendWith(ctx context.Context, stream string, o AppendOptions,
 	if r.Response.GetCode() == api.Code_KEYS_FULL && c.awaitingKeys.TryAcquire(1) {
 		defer c.awaitingKeys.Release(1)
 		w := &a.write
-		again := &api.Write{Name: w.Name, Events: w.Events, Headers: w.Headers, TimeMs: w.TimeMs, IfNext: w.IfNext, Fence: w.Fence, IdempotencyKey: w.IdempotencyKey, WaitForKey: true}
+		again := &api.Write{Name: w.Name, Events: w.Events, Headers: w.Headers, TimeMs: w.TimeMs, IfNext: w.IfNext, IfHistory: w.IfHistory, Fence: w.Fence, IdempotencyKey: w.IdempotencyKey, WaitForKey: true}
 		if o.Mark != nil {
 			again.KeyMark = w.KeyMark
 		}
@@ -221,10 +221,8 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 	if err := cmp.Or(call.Encode(&a.write, c.cluster.fixed(), events), c.checkNodesTake(&a.write)); err != nil {
 		return nil, err
 	}
-	if o.IfLast != nil {
-		if err := c.checkHistory(*o.IfLast); err != nil {
-			return nil, err
-		}
+	if err := c.checkHistory(a.write.GetIfHistory()); err != nil {
+		return nil, err
 	}
 	a.client, a.called, a.deadline, a.weight = c, called, deadline, int64(min(weigh(events, a.write.Headers), c.config.MaxPendingBytes))
 	if !c.pending.TryAcquire(a.weight) {
@@ -288,6 +286,6 @@ func (c *Client) ack(r clientcore.Result, count int) (Ack, error) {
 	}
 	return Ack{
 		Shard: r.Shard, Epoch: r.Response.Epoch, Offset: r.Response.Offset, Count: count,
-		Writer: r.Response.Writer, WriterBoot: r.Response.WriterBoot, cluster: c.cluster.ID, history: r.Response.History, source: place.LogSource,
+		Writer: r.Response.Writer, WriterBoot: r.Response.WriterBoot, cluster: c.cluster.ID, history: r.Response.CursorHistory(), source: place.LogSource,
 	}, nil
 }

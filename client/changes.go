@@ -28,7 +28,7 @@ func (c *Client) askSince(l *api.Lookup, since Cursor) error {
 func (c *Client) decodeChanges(shard uint32, r *api.Response, meta map[string]string) (changed []Instance, removed []string, err error) {
 	last := map[string]Event{}
 	for _, entry := range r.Entries {
-		e, err := c.decodeEntry(shard, r.History, entry)
+		e, err := c.decodeEntry(shard, r.CursorHistory(), entry)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -137,6 +137,8 @@ type Cluster struct {
 	Nodes         []string
 	// History is 0 until `tideline recover` begins another.
 	History uint64
+	// leap is as in api.Response.
+	leap uint32
 }
 
 // ShardOf returns the shard of a stream or service.
@@ -145,7 +147,7 @@ func (c Cluster) ShardOf(name string) uint32 { return api.ShardOf(name, c.Shards
 // CursorAt returns the cursor that goes on with the record at offset next. It comes
 // from no read or watch, so any of that shard takes it.
 func (c Cluster) CursorAt(shard uint32, next uint64) Cursor {
-	return cursorAt(c.ID, c.History, place.AnySource, shard, next)
+	return cursorAt(c.ID, api.CursorHistory(c.History, c.leap), place.AnySource, shard, next)
 }
 
 // Cluster waits until the client is connected, and describes the cluster.
@@ -157,6 +159,7 @@ func (c *Client) Cluster(ctx context.Context) (Cluster, error) {
 	defer c.mu.Unlock()
 	cluster := c.cluster
 	cluster.Nodes, cluster.History = c.session.Nodes(), c.session.History()
+	cluster.leap = c.session.Leap()
 	return cluster, nil
 }
 

@@ -86,9 +86,9 @@ func (c *Client) descends(history uint64) bool {
 	return c.session.Descends(history)
 }
 
-// checkHistory fails unless a write may go by a cursor, which may be empty.
-func (c *Client) checkHistory(cursor Cursor) error {
-	if cursor != "" && !c.descends(historyOf(cursor)) {
+// checkHistory fails unless a write may go by a cursor that names a history.
+func (c *Client) checkHistory(history uint64) error {
+	if !c.descends(history) {
 		return &clientcore.Error{Cause: ErrConflict, Detail: "the cursor is from a history that a recovery has given up"}
 	}
 	return nil

@@ -195,7 +195,7 @@ func (c *Client) list(filter *api.Filter, results []clientcore.Result, called ti
 		}
 		staleness := stalenessOf(r, micros(o.MaxStaleness))
 		l.Shards = append(l.Shards, ShardState{result.Shard, r.Next, staleness})
-		l.histories = append(l.histories, r.History)
+		l.histories = append(l.histories, r.CursorHistory())
 		l.Staleness = max(l.Staleness, staleness)
 		l.ExpiryHeld = l.ExpiryHeld || r.ExpiryHeld
 		l.ExpiryHeldReason = cmp.Or(l.ExpiryHeldReason, api.HoldReason(r.ExpiryHeldReason))

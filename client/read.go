@@ -165,23 +165,23 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 	r := result.Response
 	switch {
 	case errors.Is(result.Err, ErrTrimmed):
-		return Page{}, &GapError{shard, r.Horizon, c.logCursor(shard, r.History, r.Horizon), false, result.Err}
+		return Page{}, &GapError{shard, r.Horizon, c.logCursor(shard, r.CursorHistory(), r.Horizon), false, result.Err}
 	case errors.Is(result.Err, ErrLost) && scan.Backward:
 		// A read fails only if it gets nowhere, so the loss ends where this one began.
-		return Page{}, &GapError{shard, r.End, c.logCursor(shard, r.History, r.End), !r.LossAccepted, result.Err}
+		return Page{}, &GapError{shard, r.End, c.logCursor(shard, r.CursorHistory(), r.End), !r.LossAccepted, result.Err}
 	case errors.Is(result.Err, ErrLost):
-		return Page{}, &GapError{shard, r.Next, c.logCursor(shard, r.History, r.Next), !r.LossAccepted, result.Err}
+		return Page{}, &GapError{shard, r.Next, c.logCursor(shard, r.CursorHistory(), r.Next), !r.LossAccepted, result.Err}
 	case result.Err != nil:
 		return Page{}, result.Err
 	}
 	page := Page{
 		Events: make([]Event, len(r.Entries)), Shard: shard, Next: r.Next, End: r.End, Horizon: r.Horizon, ThinnedBelow: r.ThinnedBelow, Floors: r.Floors,
-		Staleness: stalenessOf(r, scan.MaxStalenessUs), cluster: c.cluster.ID, history: r.History, applied: r.Applied,
+		Staleness: stalenessOf(r, scan.MaxStalenessUs), cluster: c.cluster.ID, history: r.CursorHistory(), applied: r.Applied,
 	}
 	page.AsOf = called.Add(-page.Staleness)
 	for i, entry := range r.Entries {
 		var err error
-		if page.Events[i], err = c.decodeEntry(shard, r.History, entry); err != nil {
+		if page.Events[i], err = c.decodeEntry(shard, r.CursorHistory(), entry); err != nil {
 			return Page{}, err
 		}
 	}

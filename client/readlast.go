@@ -41,7 +41,7 @@ func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStalenes
 				r.maxStaleness = 0
 				continue
 			case head.Revision > 0:
-				last.Last = c.logCursor(r.shard, head.History, head.Revision)
+				last.Last = c.logCursor(r.shard, head.CursorHistory(), head.Revision)
 			}
 		}
 		slices.Reverse(last.Events)

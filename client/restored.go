@@ -28,7 +28,7 @@ func (c Cluster) RestoredCursor(shard uint32, next uint64, overtaken bool) Curso
 func (c Cluster) RestoredCursorOf(first uint32, nexts []uint64, overtaken bool) Cursor {
 	p := place.Place{Cluster: c.ID, First: first, Next: make([]uint64, len(nexts)), Missed: place.MissedRegistry}
 	for i, next := range nexts {
-		p.Set(i, c.History, next)
+		p.Set(i, api.CursorHistory(c.History, c.leap), next)
 	}
 	if overtaken {
 		p.Missed = place.MissedEvents

@@ -64,15 +64,15 @@ func (c *Client) seek(ctx context.Context, filter *api.Filter, first uint32, cou
 			return found{}, r.Err
 		}
 		if !at.After(Oldest) {
-			return found{ends.History, min(ends.Horizon, ends.End)}, nil
+			return found{ends.CursorHistory(), min(ends.Horizon, ends.End)}, nil
 		}
 		// A backward scan gives a loss at the very end as the horizon, if nothing of the filter's comes before it.
 		hasNone := len(ends.Entries) == 0 && ends.Next <= ends.Horizon && ends.Horizon < ends.End
 		if r.Err == nil && (hasNone || len(ends.Entries) > 0 && ends.Entries[0].IsBefore(at.UnixMilli())) {
-			return found{ends.History, ends.End}, nil
+			return found{ends.CursorHistory(), ends.End}, nil
 		}
 		next, err := c.searchFor(ctx, shard, filter, at).below(ends.End)
-		return found{ends.History, next}, err
+		return found{ends.CursorHistory(), next}, err
 	})
 	if err != nil {
 		return "", err

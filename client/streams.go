@@ -67,7 +67,7 @@ func (c *Client) listShard(ctx context.Context, shard uint32, prefix string, req
 	}
 	page := StreamPage{Next: found.Next}
 	for _, s := range found.Streams {
-		stream := Stream{Name: s.Stream, Last: c.logCursor(shard, r.Response.History, s.Offset+1), Offset: s.Offset, Unsure: s.Unsure}
+		stream := Stream{Name: s.Stream, Last: c.logCursor(shard, r.Response.CursorHistory(), s.Offset+1), Offset: s.Offset, Unsure: s.Unsure}
 		if s.TimeMs != 0 {
 			stream.Time = time.UnixMilli(s.TimeMs)
 		}
@@ -113,12 +113,15 @@ func (c *Client) changeStream(ctx context.Context, stream string, cursor Cursor,
 	}
 	offset, err := c.cluster.fixed().OffsetIn(stream, string(cursor))
 	if err == nil {
-		err = c.checkHistory(cursor)
+		err = c.checkHistory(historyOf(cursor))
 	}
 	if err != nil {
 		return Ack{}, refused(err)
 	}
 	w := build(offset)
 	w.Name = stream
+	if w.GetIfNext() != 0 {
+		w.IfHistory = new(historyOf(cursor))
+	}
 	return c.ack(c.replace(ctx, w, c.now(), deadline), 1)
 }

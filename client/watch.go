@@ -300,7 +300,7 @@ func (w *Watcher) deliver(d delivery) {
 	if w.pending > 0 && !f.answered {
 		f.answered = true
 		if !w.registry {
-			w.place.Set(d.feed, r.History, r.Next) // Cursor is good even before the first Next.
+			w.place.Set(d.feed, r.CursorHistory(), r.Next) // Cursor is good even before the first Next.
 		}
 		if w.pending--; w.pending == 0 {
 			close(w.begun)
@@ -346,7 +346,7 @@ func (w *Watcher) Next(ctx context.Context) (Event, error) {
 		if err != nil {
 			return Event{}, err
 		}
-		w.shard, w.history, w.entries = w.place.First+uint32(d.feed), d.Response.History, d.Response.Entries
+		w.shard, w.history, w.entries = w.place.First+uint32(d.feed), d.Response.CursorHistory(), d.Response.Entries
 		if w.answer = d.Response; len(w.entries) == 0 {
 			return w.yield(w.decodeNotice(d))
 		}
@@ -414,7 +414,7 @@ func signal(c chan struct{}) {
 // decodeNotice decodes a delivery that has no entries.
 func (w *Watcher) decodeNotice(d delivery) (e Event, err error) {
 	r := d.Response
-	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.Cluster, history: r.History, source: w.place.Source}
+	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.Cluster, history: r.CursorHistory(), source: w.place.Source}
 	e.ExpiryHeld, e.ExpiryHeldReason = r.ExpiryHeld, api.HoldReason(r.ExpiryHeldReason)
 	if r.Restart != api.Restart_RESTART_NONE {
 		e.Type = Resync

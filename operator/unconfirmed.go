@@ -22,7 +22,7 @@ type UnsureTrim struct {
 func (op *Operator) UnsureTrims(ctx context.Context) ([]UnsureTrim, error) {
 	return listUnsure(ctx, op, api.OpUnsureTrims, func(shard uint32, page *api.Response, e *api.Entry) UnsureTrim {
 		before, _ := binary.Uvarint(e.Data) // Only a deletion reaches past its own record.
-		return UnsureTrim{e.Name, before > e.Offset, op.calls.LogCursor(shard, page.History, before)}
+		return UnsureTrim{e.Name, before > e.Offset, op.calls.LogCursor(shard, page.CursorHistory(), before)}
 	})
 }
 

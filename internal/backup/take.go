@@ -166,18 +166,25 @@ func firstPage(ctx context.Context, c *client.Client, shard uint32) (client.Page
 	}
 }
 
-// followFork moves p's i-th offset, if it is of another history, to where a watch would go on after its resync.
+// followFork moves p's i-th offset, if it is of another history or from before a leap, to where a watch would go on after its resync.
 func (t *taking) followFork(ctx context.Context, p place.Place, i int, saved *api.BackupPart_SavedCursor) error {
-	other, shard := t.cluster, p.First+uint32(i)
-	if other.History = p.History(i); other.History == t.cluster.History {
+	shard := p.First + uint32(i)
+	other := client.Cluster{ID: t.cluster.ID, History: p.History(i)}
+	cursor := other.CursorAt(shard, p.Next[i])
+	if cursor == t.cluster.CursorAt(shard, p.Next[i]) {
 		return nil
 	}
-	_, err := t.read(ctx, shard, client.ReadOptions{After: other.CursorAt(shard, p.Next[i]), Limit: 1, IncludeUnsure: true})
-	if gap, ok := errors.AsType[*client.GapError](err); ok {
+	_, err := t.read(ctx, shard, client.ReadOptions{After: cursor, Limit: 1, IncludeUnsure: true})
+	gap, ok := errors.AsType[*client.GapError](err)
+	if !ok {
+		return err
+	}
+	// In the cluster's own history, only the resync of a lone tail counts, which goes on where it is.
+	_, isOwn := api.LeapIn(other.History, t.cluster.History)
+	if !isOwn || gap.Next == p.Next[i] {
 		p.Next[i], saved.Overtaken = gap.Next, true
-		return nil
 	}
-	return err
+	return nil
 }
 
 // maxMoments is how many a backup tries, before it settles for one of which it lacks events.

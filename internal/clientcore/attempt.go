@@ -73,6 +73,7 @@ func (s *Session) send(a *attempt, n *node, l *link, sh *shard, r *api.Request) 
 // begin is send without the sending.
 func (s *Session) begin(a *attempt, n *node, l *link, sh *shard, r *api.Request) {
 	r.Id = s.attempts.nextID()
+	r.NamesLeaps = r.Scan != nil || r.Subscribe != nil || r.Lookup != nil && r.Lookup.Since != nil
 	if sh != nil {
 		r.Shard, r.Epoch = sh.id, sh.epoch
 	}

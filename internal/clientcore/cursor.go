@@ -22,7 +22,7 @@ func (s *Session) cursorAt(from, history *uint64) cursor {
 	if from == nil {
 		return cursor{asOf: -UnknownStaleness}
 	}
-	return cursor{started: true, next: *from, history: *cmp.Or(history, new(s.History())), asOf: -UnknownStaleness}
+	return cursor{started: true, next: *from, history: *cmp.Or(history, new(s.CursorHistory())), asOf: -UnknownStaleness}
 }
 
 // from returns the cursor as a request has it.
@@ -40,7 +40,7 @@ func (c *cursor) take(s *Session, sh *shard, l *link, choice choice, r *api.Resp
 	if !stuck {
 		c.missed = 0
 	}
-	c.started, c.next, c.history = true, r.Next, r.History
+	c.started, c.next, c.history = true, r.Next, r.CursorHistory()
 	sh.known = max(sh.known, r.Next)
 	d = Delivery{Shard: sh.id, Response: r}
 	for _, e := range r.Entries {

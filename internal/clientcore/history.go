@@ -19,9 +19,19 @@ var ErrOtherHistory = errors.New("a recovery has set the node apart")
 // History returns the id of the history that the session is in.
 func (s *Session) History() uint64 { return historyOf(s.histories) }
 
-// Descends reports whether a history is the session's own, or an ancestor.
-func (s *Session) Descends(history uint64) bool {
-	return history == 0 || slices.ContainsFunc(s.histories, func(h *api.History) bool { return h.Id == history })
+// Leap returns the highest that any answer has named: see api.Response.
+func (s *Session) Leap() uint32 { return s.leap }
+
+// CursorHistory returns the history of a cursor that is made from a bare offset, which is taken to be of the present.
+func (s *Session) CursorHistory() uint64 { return api.CursorHistory(s.History(), s.leap) }
+
+// Descends reports whether the history that a cursor names is the session's own, or an ancestor.
+func (s *Session) Descends(named uint64) bool {
+	_, isFirst := api.LeapIn(named, 0)
+	return isFirst || slices.ContainsFunc(s.histories, func(h *api.History) bool {
+		_, ok := api.LeapIn(named, h.Id)
+		return ok
+	})
 }
 
 func historyOf(histories []*api.History) uint64 {

@@ -13,7 +13,7 @@ import (
 // recaps returns what the member remembers of a stream.
 func (st *memberStream) recaps() (acks []*api.RunAck) {
 	if st.handled > 0 {
-		acks = append(acks, &api.RunAck{Kind: api.RunAck_RECAP, Shard: st.shard, Stream: st.name, Next: st.handled})
+		acks = append(acks, &api.RunAck{Kind: api.RunAck_RECAP, Shard: st.shard, Stream: st.name, Next: st.handled, Epoch: st.handledEpoch})
 	}
 	for _, offset := range st.replayed {
 		acks = append(acks, &api.RunAck{Kind: api.RunAck_RECAP_PARKED, Shard: st.shard, Stream: st.name, Next: offset + 1})
@@ -21,9 +21,13 @@ func (st *memberStream) recaps() (acks []*api.RunAck) {
 	return acks
 }
 
-// hasHandled reports whether an event of the stream's run is a repeat.
+// hasHandled reports whether an event of the stream's run is a repeat. After a leap has kept a lone tail, one of an earlier
+// epoch than the last that was handled may be new: that last one may be lost, and this one have been unknown until the leap.
 func (st *memberStream) hasHandled(e *api.Entry) bool {
 	kind := st.run.first.Kind
+	if kind == api.Run_EVENTS && e.Epoch < st.handledEpoch && st.run.history != st.handledHistory {
+		return false
+	}
 	return kind == api.Run_EVENTS && e.Offset < st.handled || kind == api.Run_PARKED && slices.Contains(st.replayed, e.Offset)
 }
 

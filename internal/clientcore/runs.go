@@ -23,6 +23,8 @@ type memberStream struct {
 	queue []*api.Entry
 	// handled is the offset after the last event that it has handled in order, and committed is how much of that is known to be safe.
 	handled, committed uint64
+	// handledEpoch is that event's, and handledHistory is that of its run.
+	handledEpoch, handledHistory uint64
 	// replayed has the parked events that it has handled, until that is committed. confirms is as in its last run.
 	replayed []uint64
 	confirms bool
@@ -36,6 +38,8 @@ type run struct {
 	seat  *seat
 	id    uint64
 	first *api.Run
+	// history is the one that its events' cursors name.
+	history uint64
 	// next is what to acknowledge, and unreported is set while it is in seat.unreported.
 	next                        uint64
 	unreported, recalled, ended bool
@@ -63,7 +67,7 @@ type barrier struct {
 	epoch uint64
 }
 
-func (m *Member) receive(from *seat, r *api.Run, entries []*api.Entry) {
+func (m *Member) receive(from *seat, r *api.Run, entries []*api.Entry, history uint64) {
 	if r.Kind == api.Run_SAVED {
 		from.saving = false
 		from.askAbout((*memberStream).awaitsCommit)
@@ -101,9 +105,9 @@ func (m *Member) receive(from *seat, r *api.Run, entries []*api.Entry) {
 	switch st.confirms = r.Confirms; {
 	case r.First:
 		st.endRun()
-		st.run = &run{seat: from, id: r.Id, first: r}
+		st.run = &run{seat: from, id: r.Id, first: r, history: history}
 	case st.run == nil: // It has failed an earlier event, or has been idle for so long that it forgot the run.
-		st.run = &run{seat: from, id: r.Id, first: r, recalled: true}
+		st.run = &run{seat: from, id: r.Id, history: history, first: r, recalled: true}
 	}
 	st.run.recalled = st.run.recalled || r.Kind == api.Run_RECALL
 	if st.idle = 0; len(st.queue) == 0 {
@@ -187,7 +191,7 @@ func (m *Member) Take(most int) *Batch {
 			continue
 		}
 		first := st.run.first
-		b := &Batch{Kind: first.Kind, Shard: first.Shard, History: m.history, Entries: st.queue[:min(most, len(st.queue))], stream: st, run: st.run}
+		b := &Batch{Kind: first.Kind, Shard: first.Shard, History: st.run.history, Entries: st.queue[:min(most, len(st.queue))], stream: st, run: st.run}
 		if st.busy = true; st.run.next == 0 {
 			b.Failures = first.Failures
 		}
@@ -208,6 +212,8 @@ func (m *Member) Done(b *Batch, n int, failure error) {
 	m.inHand.remove(b)
 	if st.busy = false; n > 0 && b.Kind == api.Run_EVENTS {
 		st.handled = b.Entries[n-1].Offset + 1
+		st.handledEpoch = b.Entries[n-1].Epoch
+		st.handledHistory = b.History
 	} else if n > 0 && b.Kind == api.Run_PARKED {
 		st.replayed = append(st.replayed, b.Entries[0].Offset)
 	}

@@ -56,7 +56,7 @@ func (t *seat) onAnswer(r *api.Response) {
 	case r.Code == api.Code_OK:
 		if t.missed, t.tries, t.answered = 0, 0, true; r.Run != nil {
 			t.hold(costOf(r.Entries))
-			m.receive(t, r.Run, r.Entries)
+			m.receive(t, r.Run, r.Entries, r.CursorHistory())
 		}
 	case retryable(r.Code):
 		t.detach()

@@ -105,7 +105,8 @@ type Session struct {
 
 	cluster       uint64
 	histories     []*api.History // as in api.Routes
-	version       uint64         // of the list of members
+	leap          uint32
+	version       uint64 // of the list of members
 	maxEventBytes int
 	knowsHeaders  bool
 	shards        []shard
@@ -185,6 +186,7 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 		s.fail(s.links[id], s.otherHistory(r.History)) // The next Hello decides whether to follow the node.
 		return
 	}
+	s.leap = max(s.leap, r.Leap)
 	a := s.attempts.find(r.Id)
 	if a != nil && a.link.id == id && a.link.state != closed {
 		s.receiveAnswer(a, r)

@@ -54,6 +54,9 @@ func (a *Append) Encode(w *api.Write, c Cluster, events [][]byte) (err error) {
 			return err
 		}
 		w.IfNext = &next
+		if *a.IfLast != "" {
+			w.IfHistory = new(HistoryOf(*a.IfLast))
+		}
 	}
 	if a.Time != nil {
 		w.TimeMs = new(max(a.Time.UnixMilli(), 0))

@@ -115,6 +115,9 @@ func (c *copying) sendState(id record.ShardID) error {
 		if next, diverges := c.known.Diverges(shard, p.History(i), record.Offset(p.Next[i])); diverges {
 			p.Next[i], saved.Overtaken = uint64(next), true
 		}
+		if c.known.IsAmbiguous(shard, p.History(i), record.Offset(p.Next[i])) {
+			saved.Overtaken = true
+		}
 		// Each shard ends at its own time, so a reader may have had events that another shard's remains lack.
 		if info := c.known.Shards[shard]; record.Offset(p.Next[i]) > info.Lost.Reach(max(c.endOf(shard), info.Horizon)) {
 			saved.Overtaken = true

@@ -26,6 +26,9 @@ func (d *dispatcher) recap(from *member, ack *api.RunAck) (committed bool) {
 		return !parked
 	}
 	d.noteHandover(ack.Stream, from)
+	if d.shard.log.Info().MayHaveReused(record.Epoch(ack.Epoch)) {
+		return true // It is of lost events, and the stream may have others at their offsets.
+	}
 	if d.isDormant(ack.Stream) && next > p.Backlogs[ack.Stream].From {
 		s = d.stream(ack.Stream)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/groups"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
@@ -15,6 +16,7 @@ import (
 type Log interface {
 	watch.Log
 	Epoch() record.Epoch
+	Info() *shardmap.Shard
 }
 
 // A Shard has the dispatchers of one shard, while this node writes it. It implements groups.Driver.

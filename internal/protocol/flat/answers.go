@@ -20,8 +20,8 @@ type Answer interface {
 	Encode(dst []byte) []byte
 	// Response converts the answer. It is for the node's turns.
 	Response() *api.Response
-	// SetHistory sets the field of that name, before the answer is sent.
-	SetHistory(uint64)
+	// SetHistory sets the fields with those names, before the answer is sent.
+	SetHistory(history uint64, leap uint32)
 }
 
 // A Conn is a connection that takes Answers as well as Responses.
@@ -34,13 +34,17 @@ type Conn interface {
 type Ack struct {
 	ID, Offset, Epoch, WriterBoot, Next, History uint64
 	Writer                                       string
+	Leap                                         uint32
 }
 
 // AckBytes is about the size of an encoded Ack.
 const AckBytes = 48
 
 // SetHistory implements Answer.
-func (a *Ack) SetHistory(history uint64) { a.History = history }
+func (a *Ack) SetHistory(history uint64, leap uint32) {
+	a.History = history
+	a.Leap = leap
+}
 
 // Encode implements Answer. The numbers here and below are those of session.proto.
 func (a *Ack) Encode(b []byte) []byte {
@@ -50,18 +54,19 @@ func (a *Ack) Encode(b []byte) []byte {
 	b = appendBytes(b, 6, a.Writer)
 	b = appendFixed(b, 7, a.WriterBoot)
 	b = appendVarint(b, 8, a.Next)
-	return appendFixed(b, 200, a.History)
+	b = appendFixed(b, 200, a.History)
+	return appendVarint(b, 280, uint64(a.Leap))
 }
 
 // Response implements Answer.
 func (a *Ack) Response() *api.Response {
-	return &api.Response{Id: a.ID, Offset: a.Offset, Epoch: a.Epoch, Writer: a.Writer, WriterBoot: a.WriterBoot, Next: a.Next, History: a.History}
+	return &api.Response{Id: a.ID, Offset: a.Offset, Epoch: a.Epoch, Writer: a.Writer, WriterBoot: a.WriterBoot, Next: a.Next, History: a.History, Leap: a.Leap}
 }
 
 // A Delivery is some of a subscription's records. See api.Response for its fields.
 type Delivery struct {
 	ID, Next, History uint64
-	Part              uint32
+	Part, Leap        uint32
 	Entries           []*Entry
 }
 
@@ -73,7 +78,10 @@ type Entry struct {
 }
 
 // SetHistory implements Answer.
-func (d *Delivery) SetHistory(history uint64) { d.History = history }
+func (d *Delivery) SetHistory(history uint64, leap uint32) {
+	d.History = history
+	d.Leap = leap
+}
 
 // SharesMemory implements poller.Sharing.
 func (d *Delivery) SharesMemory() {}
@@ -86,7 +94,8 @@ func (d *Delivery) Encode(b []byte) []byte {
 		b = e.encode(appendTag(b, 9, protowire.BytesType))
 	}
 	b = appendVarint(b, 110, uint64(d.Part))
-	return appendFixed(b, 200, d.History)
+	b = appendFixed(b, 200, d.History)
+	return appendVarint(b, 280, uint64(d.Leap))
 }
 
 // encode appends an api.Entry, after its length.
@@ -109,7 +118,7 @@ func (d *Delivery) Response() *api.Response {
 		}
 		entries[i] = e.described
 	}
-	return &api.Response{Id: d.ID, Next: d.Next, History: d.History, Part: d.Part, Entries: entries}
+	return &api.Response{Id: d.ID, Next: d.Next, History: d.History, Leap: d.Leap, Part: d.Part, Entries: entries}
 }
 
 // Describe fills in a record as clients see it. Its data and headers point into the record.

@@ -99,7 +99,7 @@ func FuzzAnswers(f *testing.F) {
 			{Entry: record.Entry{Epoch: record.Epoch(a), Offset: record.Offset(b), Record: event}}, {Entry: record.Entry{Record: change}},
 		}}
 		for _, answer := range []Answer{&Ack{ID: a, Offset: b, Epoch: 2 * a, WriterBoot: 3 * a, Next: 2 * b, Writer: name}, delivery} {
-			answer.SetHistory(5 * a)
+			answer.SetHistory(5*a, uint32(b))
 			if got, want := answer.Encode([]byte("before")), frame.Marshal([]byte("before"), answer.Response()); !bytes.Equal(got, want) {
 				t.Errorf("%v is encoded as %x, want %x", answer.Response(), got, want)
 			}

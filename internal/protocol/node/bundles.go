@@ -47,7 +47,7 @@ func (n *Node) startParts() {
 		b.begun++
 		n.startingBundles = append(n.startingBundles, b)
 		n.shards[p.Shard].handle(b.session, &api.Request{
-			Id: b.request.Id, Shard: p.Shard, Epoch: p.Epoch,
+			Id: b.request.Id, Shard: p.Shard, Epoch: p.Epoch, NamesLeaps: b.request.NamesLeaps,
 			Subscribe: &api.Subscribe{Filter: whole.Filter, From: p.From, History: p.History, CountsHeaders: true, Pages: whole.Pages},
 		})
 	}

@@ -54,7 +54,7 @@ func (s *Session) SendFlat(a flat.Answer, bytes int) {
 		return
 	}
 	s.noteAnswer(api.Code_OK)
-	a.SetHistory(s.node.host.From.History)
+	a.SetHistory(s.node.host.From.History, s.node.lastLeap())
 	conn.SendFlat(a, bytes)
 }
 

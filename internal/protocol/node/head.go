@@ -121,6 +121,9 @@ func (s *shard) checkHead(w *write) verdict {
 	if !h.is(next, s.Info().Base()) {
 		return refuse(h.refusal(next, s.Info().Base()))
 	}
+	if w.IfHistory != nil && s.node.host.Map.IsAmbiguous(s.ID, *w.IfHistory, next) {
+		return refuse(api.Code_CONFLICT) // The caller may mean a lost event that had the head's offset.
+	}
 	if s.doubtsHead(h) {
 		return turnAway(api.Code_LOST, headInDoubt)
 	}

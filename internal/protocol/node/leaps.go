@@ -42,3 +42,11 @@ func highestIn(a history.Archive) func(uint64, record.ShardID, func(record.Offse
 		a.Go(func() { highest, err = a.Highest(history.ArchivedShard{Cluster: cluster, Shard: shard}) }, func() { done(highest, err) })
 	}
 }
+
+// lastLeap returns the leap that this node's answers name: see api.Response.
+func (n *Node) lastLeap() uint32 {
+	if n.host.Map == nil {
+		return 0
+	}
+	return n.host.Map.LastLeap
+}

@@ -39,7 +39,7 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 		case op.Machine != registry.Definition || l.Subset != nil:
 			op.Lookup(s.machine(op.Machine), l, answer)
 			session.sendIfAllowed(r, op, answer)
-		case s.hasChangesSince(l):
+		case s.hasChangesSince(r):
 			s.sendChanges(session, r, answer)
 		default:
 			session.snapshotSender(l.Pages)(&watch.Transfer{
@@ -55,12 +55,13 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 }
 
 // hasChangesSince reports whether a look-up names an earlier state from which the retained log leads to the present one.
-func (s *shard) hasChangesSince(l *api.Lookup) bool {
+func (s *shard) hasChangesSince(r *api.Request) bool {
+	l := r.Lookup
 	if l.Since == nil {
 		return false
 	}
 	since := record.Offset(*l.Since)
-	_, diverges := s.diverges(&l.SinceHistory, l.Since)
+	_, diverges := s.diverges(r, &l.SinceHistory, l.Since)
 	return !diverges && s.Horizon() <= since && since <= s.Applied() && !s.Diverged(since)
 }
 

@@ -57,15 +57,16 @@ func (s *shard) scan(session *Session, r *api.Request) {
 	if record.Offset(max(r.Scan.GetFrom(), r.Scan.GetTo())) > s.Applied() {
 		maxStalenessUs = 0 // The client has seen more than this node has.
 	}
-	if _, diverges := s.diverges(r.Scan.History, r.Scan.From); diverges {
+	if _, diverges := s.diverges(r, r.Scan.History, r.Scan.From); diverges {
 		maxStalenessUs = 0 // Only a current state knows where the reader can go on.
 	}
 	s.whenFresh(session, r, maxStalenessUs, func() {
-		if next, diverges := s.diverges(r.Scan.History, r.Scan.From); diverges {
-			session.Send(&api.Response{
-				Id: r.Id, Code: api.Code_LOST, Next: uint64(next), End: uint64(next), LossAccepted: true,
-				Message: "the cursor is from a history that the cluster has given up",
-			})
+		if next, diverges := s.diverges(r, r.Scan.History, r.Scan.From); diverges {
+			message := "the cursor is from a history that the cluster has given up"
+			if s.node.host.Map.IsAmbiguous(s.ID, *r.Scan.History, record.Offset(*r.Scan.From)) {
+				message = "the cursor may be from writes that were lost, if `tideline vouch` was given for an old disk. Otherwise nothing is missing"
+			}
+			session.Send(&api.Response{Id: r.Id, Code: api.Code_LOST, Next: uint64(next), End: uint64(next), LossAccepted: true, Message: message})
 		} else if s.withinLog(session, r, max(r.Scan.GetFrom(), r.Scan.GetTo())) {
 			s.readPage(session, r)
 		}

@@ -94,6 +94,9 @@ func (s *Session) Send(r *api.Response) {
 	if history := s.node.host.From.History; history != 0 && r.Id != 0 && r.History == 0 {
 		r.History = history
 	}
+	if leap := s.node.lastLeap(); leap != 0 && r.Id != 0 && r.Leap == 0 {
+		r.Leap = leap
+	}
 	s.noteSnapshot(r)
 	if !s.closed {
 		s.conn.Send(r)

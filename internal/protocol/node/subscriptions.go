@@ -102,7 +102,7 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 		when = s.whenFreshAndUncongested // It may begin with a snapshot.
 	}
 	when(session, r, 0, func() {
-		next, diverges := s.diverges(m.History, m.From)
+		next, diverges := s.diverges(r, m.History, m.From)
 		switch conn := session.awaiting(r); {
 		case conn == nil:
 		case s.doubtAboutWatch(m) != "":
@@ -263,11 +263,15 @@ func (s *Session) mark(count int) {
 	}
 }
 
-// diverges is shardmap.Map.Diverges for a request, which may have no cursor, or name no history.
-func (s *shard) diverges(history, cursor *uint64) (next record.Offset, diverges bool) {
+// diverges is shardmap.Map.Diverges for a request, which may have no cursor, or name no history. An ambiguous cursor goes on
+// where it is. A client that names no leaps is not told of one, since its next cursor would be ambiguous too.
+func (s *shard) diverges(r *api.Request, history, cursor *uint64) (next record.Offset, diverges bool) {
 	if history == nil || cursor == nil {
 		return 0, false
 	}
 	next, diverges = s.node.host.Map.Diverges(s.ID, *history, record.Offset(*cursor))
+	if !diverges && r.NamesLeaps && s.node.host.Map.IsAmbiguous(s.ID, *history, record.Offset(*cursor)) {
+		return record.Offset(*cursor), true
+	}
 	return min(next, s.Applied()), diverges
 }

@@ -178,5 +178,6 @@ func (s *Shard) decide(now time.Duration) bool {
 			r.holders = append(r.holders, reply.From.Node)
 		}
 	}
+	r.isLone = s.keepsLoneTail()
 	return true
 }

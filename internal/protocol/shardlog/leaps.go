@@ -3,9 +3,12 @@ package shardlog
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // leapTo returns where the shard must go on because the replies rest on disks that may be old, or 0. See shardmap/leaps.go.
@@ -20,6 +23,38 @@ func (s *Shard) leapTo() record.Offset {
 // hasSealedWriter reports whether knownCommit includes the writer's own commit point, which is then final.
 func (s *Shard) hasSealedWriter() bool {
 	return slices.ContainsFunc(s.recovery.answers, func(r Reply) bool { return r.From == s.segment.Writer() && r.Sure })
+}
+
+// keepsLoneTail reports whether the recovery, which has just decided, keeps records on an operator's word that only a
+// restarted writer holds. See shardmap/lonetail.go.
+func (s *Shard) keepsLoneTail() bool {
+	r := s.recovery
+	writer := s.segment.Writer().Node
+	if s.log.Map.ClusterVersion() < api.ClusterVersion4 || r.evidence != AllButOne || r.safe() || !slices.Contains(r.holders, writer) {
+		return false
+	}
+	return !s.hasSealedWriter() && (s.Info().WillLeap || s.leapTo() != 0)
+}
+
+// loneTail returns the part of the recovery's tail that no follower has answered with.
+func (s *Shard) loneTail() record.Range {
+	lone := s.recovery.tail
+	for _, reply := range s.recovery.answers {
+		if reply.From.Node != s.segment.Writer().Node {
+			lone.From = min(max(lone.From, reply.Held.End()), lone.To)
+		}
+	}
+	return lone
+}
+
+// noteLoneTail asks the map to note it. In an epoch of two replicas the writer's answer alone decides,
+// so it waits a while for the follower's. Without that, all since the last checkpoint would be lone.
+func (s *Shard) noteLoneTail(now time.Duration) {
+	if len(s.recovery.answers) < 2 && now-s.recovery.decidedAt < timing.CopyTimeout/2 {
+		s.sendSeals()
+		return
+	}
+	s.log.store.Propose(shardmap.Command{LoneTail: &shardmap.LoneTail{Shard: s.ID, Epoch: s.segment.Epoch, Offsets: s.loneTail()}})
 }
 
 // mayEndTooEarly takes ChooseEnd's arguments. One doubted disk is enough, since the other with a record may be lost.

@@ -32,6 +32,8 @@ type recovery struct {
 	tail      record.Range
 	holders   []shardmap.NodeID
 	evidence  Evidence
+	// isLone means that the map must have the tail as a lone one before it is copied.
+	isLone bool
 }
 
 // WillEndOnAGuess reports whether the epoch is abandoned, and may have been followed by another:
@@ -137,6 +139,8 @@ func (s *Shard) press(now time.Duration) {
 	switch {
 	case r.decidedAt == 0:
 		s.sendSeals()
+	case r.isLone && !s.Info().HasNoted(s.loneTail()):
+		s.noteLoneTail(now)
 	case !r.safe():
 		s.sendCopies(now)
 	default:

@@ -30,6 +30,8 @@ type Command struct {
 	LeapTo record.Offset `cbor:"219,keyasint,omitempty"`
 	// LeadAt is a Unix time at which the offsets' lead over the clock is to be noted. It needs api.ClusterVersion4: see lead.go.
 	LeadAt int64 `cbor:"270,keyasint,omitempty"`
+	// LoneTail needs api.ClusterVersion4.
+	LoneTail *LoneTail `cbor:"280,keyasint,omitempty"`
 	// LeapSince is the first term in which such a leap makes this one needless.
 	LeapSince uint64 `cbor:"218,keyasint,omitempty"`
 	// ConfirmLeaps raises the map's LeapsConfirmed. It needs api.ClusterVersionCertain.
@@ -130,6 +132,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 		return &next
 	}
 	next.Shards, next.Limited = slices.Clone(next.Shards), m.Limited || c.Limited
+	if c.LoneTail != nil {
+		next.noteLoneTail(*c.LoneTail)
+	}
 	for _, change := range c.Closes {
 		next.close(change)
 	}

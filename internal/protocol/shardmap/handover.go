@@ -62,6 +62,9 @@ func (s *Shard) PlannedFrom(start record.Offset) Segment {
 func (m *Map) openPlanned(h Handover) {
 	s := m.edit(h.Shard)
 	s.Planned = nil
+	if !s.WillLeap {
+		s.LoneTail = record.Range{}
+	}
 	m.noteBranch(s, record.Range{From: h.Next.Start, To: h.Next.Start})
 	s.Add(h.Next, s.Base())
 }

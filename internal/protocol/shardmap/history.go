@@ -59,6 +59,7 @@ func (m *Map) ChildOf(history uint64) (History, bool) {
 // Without any fork the cursor is a descendant's, which may have left at any point, so its reader goes on from the horizon.
 func (m *Map) Diverges(shard record.ShardID, history uint64, cursor record.Offset) (next record.Offset, diverges bool) {
 	s := m.Shards[shard]
+	history, _ = m.splitHistory(history)
 	if g, ok := m.generation(history); ok {
 		// An epoch that is yet to be closed either goes on as it was, or serves nobody.
 		if g >= len(s.Branches) || cursor <= s.Branches[g].From {

@@ -26,6 +26,9 @@ type Leap struct {
 	TermBegan uint64 `cbor:"6,keyasint"`
 	// Exact says that the writer of Ended is known to have acknowledged nothing beyond the end.
 	Exact bool `cbor:"7,keyasint,omitempty"`
+	// LoneTail is the one that the leap has kept, if any, and Number is how cursors then name the leap. See lonetail.go.
+	LoneTail record.Range `cbor:"280,keyasint,omitzero"`
+	Number   uint32       `cbor:"281,keyasint,omitempty"`
 }
 
 // leapCycle is three days of the clock's floor. Where the map lacks the offsets' lead (lead.go), that much of the clock goes into
@@ -73,8 +76,10 @@ func (m *Map) skipAll(s *Shard, epoch record.Epoch, end record.Offset, exact boo
 	leap := Leap{Ended: s.Open().Epoch, Resumed: max(epoch, s.SkipToEpoch) + 1, Version: m.Version, Term: m.Term, TermBegan: m.TermBegan}
 	last, next := s.skip(leap.Resumed-1, end)
 	if leap.Offsets, leap.Exact = (record.Range{From: end, To: next}), exact; s.WillLeap && end < next {
+		m.keepLoneTail(s, &leap)
 		s.Leaps = append(slices.Clip(s.Leaps), leap)
 	}
+	s.LoneTail = record.Range{}
 	s.SkipToEpoch, s.WillLeap = 0, false
 	return last, next
 }

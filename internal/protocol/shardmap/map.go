@@ -103,6 +103,8 @@ type Map struct {
 	TermBegan uint64 `cbor:"211,keyasint,omitempty"`
 	// LeaptIn is the last term in which every shard was told to leap, or 0.
 	LeaptIn uint64 `cbor:"219,keyasint,omitempty"`
+	// LastLeap is the number of the last leap that kept a lone tail, or 0. It needs api.ClusterVersion4: see lonetail.go.
+	LastLeap uint32 `cbor:"280,keyasint,omitempty"`
 	// LeapsConfirmed is the version up to which an operator knows that leaps have left records out, or 0.
 	LeapsConfirmed uint64 `cbor:"217,keyasint,omitempty"`
 	// Age is the clock that retention runs on. See retention.go.

@@ -91,6 +91,8 @@ type Shard struct {
 	SkipToEpoch record.Epoch `cbor:"211,keyasint,omitempty"`
 	WillLeap    bool         `cbor:"212,keyasint,omitempty"`
 	Leaps       []Leap       `cbor:"213,keyasint,omitempty"`
+	// LoneTail is the one that the next leap will keep, if any. It needs api.ClusterVersion4: see lonetail.go.
+	LoneTail record.Range `cbor:"280,keyasint,omitzero"`
 	// Lead is how far the cluster's offsets have been ahead of the clock. It needs api.ClusterVersion4: see lead.go.
 	Lead record.Offset `cbor:"270,keyasint,omitempty"`
 	// Abandoned is an epoch that an operator lets close though its end can't be known.

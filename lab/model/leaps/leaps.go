@@ -6,7 +6,7 @@
 //     Unless the writer has restarted, the shard keeps none of the writer's records at those.
 //
 // Followers learn of commits only from the writer and the map, so the writer's commit point stands for all that was seen.
-// When a shard leaps, and where it lands, is in landing.go.
+// When a shard leaps, and where it lands, is in landing.go. The tail of a writer that has restarted is in lonetail.go.
 package leaps
 
 import (
@@ -52,6 +52,9 @@ var Searches = []model.Search{
 	soundLanding.search("snapshots"),
 	coldStartGoesOn.search("flaw/a-cold-start-goes-on"),
 	leadIsForgotten.search("flaw/the-lead-is-forgotten"),
+	soundNote.search("lone-tail"),
+	nothingIsNoted.search("flaw/a-lone-tail-is-not-noted"),
+	theCopyComesFirst.search("flaw/a-lone-tail-is-copied-first"),
 }
 
 func (f flaw) search(name string) model.Search {

@@ -157,6 +157,11 @@ func (w *Watch) hasMissed() bool {
 	return slices.ContainsFunc(w.from(w.shard, cursor), func(e *entry) bool { return e.matches(w.filter) && w.mayMiss(e) })
 }
 
+// isInLoneTail reports whether the cursor is in a lone tail, and from before its leap. r is the answer that follows it.
+func (w *Watch) isInLoneTail(r *api.Response) bool {
+	return r.Leap > w.leap && w.newest.IsAmbiguous(w.shard, api.CursorHistory(r.History, w.leap), record.Offset(w.cursor))
+}
+
 func (w *Watch) mayMiss(e *entry) bool {
 	return w.shards[w.shard].mayLack(w.filter, e)
 }

@@ -22,6 +22,8 @@ type Watch struct {
 	filter  *api.Filter
 	started bool
 	cursor  uint64
+	// leap is that of its last answer.
+	leap uint32
 	// excused is how far the log had come at the last resync of a watch of several streams, which goes on without what was removed.
 	excused uint64
 	// Subset is set if the watcher follows only that. members is then its last snapshot.
@@ -62,7 +64,7 @@ func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 			w.members = r.Snapshot
 		}
 		w.reads.snapshot("P3", w.shard, selection{filter: w.filter, subset: w.Subset}, &api.Response{Next: r.Next, Snapshot: w.members})
-	case r.Restart == api.Restart_RESTART_RESYNC && !w.hasMissed():
+	case r.Restart == api.Restart_RESTART_RESYNC && !w.hasMissed() && !w.isInLoneTail(r):
 		w.failf("L3", "a watch of shard %d was told to resync at %d, which is retained", w.shard, w.cursor)
 	case r.Restart == api.Restart_RESTART_FIRST && w.started:
 		w.failf("P3", "a watch of shard %d at %d began again without a resync", w.shard, w.cursor)
@@ -86,6 +88,7 @@ func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 		w.excused = uint64(w.next(w.shard))
 	}
 	w.started, w.cursor = true, r.Next
+	w.leap = r.Leap
 }
 
 // Current reports whether nothing that the watcher wants is committed past its cursor.

@@ -550,6 +550,18 @@ var All = append([]Mutant{
 		{"protocol/epochstore/campaign.go", "\ts.proposeLeap()\n", ""},
 		{"protocol/epochstore/store.go", "s.onRaft(e.From, m)", "s.onRaft(e.From, m); s.proposeLeap()"},
 	}},
+	{"23vn", "a lone tail is not noted", []Edit{
+		{"protocol/shardlog/end.go", "r.isLone = s.keepsLoneTail()", ""},
+	}},
+	{"23vm", "a cursor from after a leap doesn't name it", []Edit{
+		{"protocol/shardmap/lonetail.go", "known < leap.Number", "known <= leap.Number"},
+	}},
+	{"23vr", "a member's recap of lost events passes a lone tail", []Edit{
+		{"protocol/dispatch/recap.go", "if d.shard.log.Info().MayHaveReused(", "if false && d.shard.log.Info().MayHaveReused("},
+	}},
+	{"23vh", "a member takes a lone tail for the lost events that it has handled", []Edit{
+		{"clientcore/recap.go", "e.Epoch < st.handledEpoch &&", "false &&"},
+	}},
 	{"23vd", "a cold start goes on at the next offset", []Edit{
 		{"protocol/shardlog/seal.go", "if !current && !s.isProvedIn(at.Epoch) {", "if s.log.Vouched && !current && !s.isProvedIn(at.Epoch) {"},
 	}},
