@@ -224,6 +224,12 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **New:** The same. Each shard then ends in a loss, unless `archive finish` had returned and writes had not resumed, in which case it has every acknowledged write that the cluster had.
 - **Why:** stronger: [no reader passes over writes that were never uploaded](bugs/half-uploaded-archive-restores-with-success.md).
 
+## 30: no needless resync
+
+- **Old:** There is no resync while the records after the cursor are retained. A watcher that stops reading delays nobody and loses nothing retained.
+- **New:** There is no resync while the records after the cursor are retained, but for one after a `vouch`, if the cursor is from before it and among the records that only a restarted writer held. A watcher that stops reading delays nobody and loses nothing retained.
+- **Why:** weaker after a true `vouch`, so that [a mistaken one skips no event in silence](bugs/mistaken-vouch-keeps-a-restarted-writers-tail.md). No disk tells the two apart.
+
 ## Exceptions that were noted after failing runs
 
 These lines stand as they were, so the runs count as breaches. Only the pages have changed, to say what an independent check measured.
