@@ -128,7 +128,13 @@ func TestAGroupGetsALoneTailAtTheOffsetsOfLostEvents(t *testing.T) {
 	absent.Crash()
 	restored.Crash()
 	restored.Disk = old
+	// The member's recap can pass the event only while no run has it, as after a failure.
+	k.Handle = func(*clientcore.Batch) (time.Duration, int) {
+		k.Handle = takes(time.Millisecond)
+		return 5 * time.Second, 0
+	}
 	s.vouch(s.cutPowerAndHeal(absent)...)
+	s.Run(5 * time.Second)
 	s.Run(5 * time.Second)
 	s.expect(s.Map().LastLeap != 0, "no leap has kept a lone tail")
 	_, times := s.handlers("waiting")
