@@ -6,6 +6,9 @@ import "math"
 // from before that leap or after it. It has the leap's number in the low half of its history's id, which is random. Cursors and
 // requests therefore need no field for it, and those of a cluster without such a leap are the same as ever.
 
+// FirstLeap is the lowest number that a leap can have.
+const FirstLeap = 1 << 20
+
 // CursorHistory returns the history that a cursor names, if it is made after the leap with a number.
 func CursorHistory(history uint64, leap uint32) uint64 { return history ^ uint64(leap) }
 
@@ -14,8 +17,9 @@ func (r *Response) CursorHistory() uint64 { return CursorHistory(r.GetHistory(),
 
 // LeapIn is the inverse of CursorHistory. ok is false if the cursor names another history.
 func LeapIn(named, history uint64) (leap uint32, ok bool) {
-	if named^history > math.MaxUint32 {
+	number := named ^ history
+	if number > math.MaxUint32 || 0 < number && number < FirstLeap {
 		return 0, false
 	}
-	return uint32(named ^ history), true
+	return uint32(number), true
 }

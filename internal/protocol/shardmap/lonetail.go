@@ -42,7 +42,7 @@ func (s *Shard) HasNoted(r record.Range) bool {
 func (m *Map) keepLoneTail(s *Shard, leap *Leap) {
 	kept := record.Range{From: s.LoneTail.From, To: min(s.LoneTail.To, leap.Offsets.From)}
 	if kept.From < kept.To {
-		m.LastLeap = max(m.LastLeap+1, uint32(leap.Offsets.To/floorPerSecond))
+		m.LastLeap = max(api.FirstLeap, m.LastLeap+1, uint32(leap.Offsets.To/floorPerSecond))
 		leap.LoneTail, leap.Number = kept, m.LastLeap
 	}
 }

@@ -1,0 +1,157 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// This file keeps track of which routes each session lacks. push.go decides when it gets them.
+
+// maxUpdates bounds the messages that are kept, since clients choose the versions.
+const maxUpdates = 256
+
+// A stamp dates a change of the routes. It is the map's version, and then a count, because
+// a node may enter an epoch before the version that records it.
+type stamp uint64
+
+func stampOf(version uint64) stamp { return stamp(version << 16) }
+
+type routes struct {
+	// noted is the map that MapChanged last saw, and now is its stamp.
+	noted *shardmap.Map
+	now   stamp
+	// shardsAt says when each shard's route was seen to change last, and changedAt when any did, or the members.
+	shardsAt  []stamp
+	changedAt stamp
+	// writersAt and movedAt are the same for changes of writer.
+	writersAt []stamp
+	movedAt   stamp
+	// tookOverAt is when this node last became a shard's writer.
+	tookOverAt stamp
+	// updates has the messages that have been made from the noted map.
+	updates map[update]*api.Response
+}
+
+// An update names a message with the routes that have changed after a stamp.
+type update struct {
+	after       stamp
+	onlyWriters bool
+}
+
+// MapChanged dates the changes in the map, and plans a push for those that clients can't wait to hear of.
+func (set *Set) MapChanged() {
+	r, m := &set.routes, set.host.Map
+	r.now = max(r.now+1, stampOf(m.Version))
+	if r.noted == nil || r.noted.History() != m.History() {
+		r.shardsAt, r.writersAt, r.changedAt = slices.Repeat([]stamp{r.now}, len(m.Shards)), make([]stamp, len(m.Shards)), r.now
+	}
+	before := cmp.Or(r.noted, m)
+	if before.History() != m.History() {
+		// Even a quiet session must decide whether to follow.
+		defer set.updateSessions(func(s *Session) bool { return !s.forwarded })
+	}
+	r.noted, r.updates = m, map[update]*api.Response{}
+	if !slices.Equal(before.Members, m.Members) {
+		r.changedAt = r.now
+	}
+	var failed []shardmap.Replica
+	for i, s := range m.Shards {
+		id, was, is := record.ShardID(i), before.Shards[i].Open(), s.Open()
+		if was.Epoch != is.Epoch || (s != before.Shards[i] && before.Successor(id) != m.Successor(id)) {
+			r.shardsAt[id], r.changedAt = r.now, r.now
+		}
+		if was.Writer() == is.Writer() {
+			continue
+		}
+		r.writersAt[id], r.movedAt = r.now, r.now
+		if is.Writer() == set.host.Self() {
+			r.tookOverAt = r.now
+		}
+		if planned := is.Reason.IsHandover() && is.Epoch == was.Epoch+1; !planned && !slices.Contains(failed, was.Writer()) {
+			failed = append(failed, was.Writer())
+		}
+	}
+	switch {
+	case failed == nil:
+	case slices.ContainsFunc(m.Shards, func(s *shardmap.Shard) bool { return slices.Contains(failed, s.Open().Writer()) }):
+		set.planPush(set.host.Now() + timing.GatherRoutes) // The rest of the failover is probably in the next map.
+	default:
+		set.planPush(set.host.Now())
+	}
+}
+
+// UpdateRoutes sends what has changed since the session was last told.
+func (s *Session) UpdateRoutes() {
+	if r := &s.set.routes; s.routed != 0 && s.routed < r.changedAt {
+		s.Send(r.message(update{after: s.routed}))
+		s.routed = r.now
+	}
+}
+
+// updateWriters is UpdateRoutes for only the shards whose writer has changed. It reports whether there were any.
+func (s *Session) updateWriters() bool {
+	r, told := &s.set.routes, max(s.routed, s.toldOfWriters)
+	if s.routed == 0 || told >= r.movedAt {
+		return false
+	}
+	s.Send(r.message(update{after: told, onlyWriters: true}))
+	s.toldOfWriters = r.now
+	return true
+}
+
+// LacksRoute is for a request that has come to the wrong node. If its epoch is old, the session's
+// next update has the shard, whatever version the client claims: it may have that from a push.
+func (s *Session) LacksRoute(r *api.Request) {
+	if routes := &s.set.routes; routes.shardsAt[r.Shard] <= s.claimed && record.Epoch(r.Epoch) < routes.noted.Shards[r.Shard].Open().Epoch {
+		s.claimed = max(routes.shardsAt[r.Shard]-1, 1)
+		s.routed = min(s.routed, s.claimed)
+	}
+}
+
+func (r *routes) message(u update) *api.Response {
+	message := r.updates[u]
+	if message == nil {
+		changedAt := r.shardsAt
+		if u.onlyWriters {
+			changedAt = r.writersAt
+		}
+		message = &api.Response{Routes: routesOf(r.noted, func(id int) bool { return changedAt[id] > u.after })}
+		if len(r.updates) < maxUpdates {
+			r.updates[u] = message
+		}
+	}
+	return message
+}
+
+func routesOf(m *shardmap.Map, include func(shard int) bool) *api.Routes {
+	routes := &api.Routes{KnowsHeaders: true, Cluster: m.Cluster, Version: m.Version, ShardCount: uint32(len(m.Shards)), MaxEventBytes: uint32(m.Settings.MaxEventBytes)}
+	for _, h := range m.Histories {
+		routes.Histories = append(routes.Histories, &api.History{Id: h.ID, ForkedAt: h.ForkedAt})
+	}
+	index := map[shardmap.NodeID]uint32{}
+	for i, member := range m.Members {
+		routes.Nodes, index[member.ID] = append(routes.Nodes, member.Addr), uint32(i)
+	}
+	for id, s := range m.Shards {
+		if !include(id) {
+			continue
+		}
+		route := &api.Route{Shard: uint32(id), Epoch: uint64(s.Open().Epoch), Start: uint64(s.Open().Start)}
+		successor := m.Successor(record.ShardID(id))
+		for _, r := range s.Open().Replicas {
+			if i, ok := index[r.Node]; ok && m.Has(s.Open().Writer().Node) {
+				if r.Node == successor {
+					route.Successor = uint32(len(route.Replicas))
+				}
+				route.Replicas = append(route.Replicas, i)
+			}
+		}
+		routes.Shards = append(routes.Shards, route)
+	}
+	return routes
+}
