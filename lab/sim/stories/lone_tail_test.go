@@ -128,14 +128,12 @@ func TestAGroupGetsALoneTailAtTheOffsetsOfLostEvents(t *testing.T) {
 	absent.Crash()
 	restored.Crash()
 	restored.Disk = old
-	// The member's recap can pass the event only while no run has it, as after a failure.
-	k.Handle = func(*clientcore.Batch) (time.Duration, int) {
-		k.Handle = takes(time.Millisecond)
-		return 5 * time.Second, 0
-	}
+	// The member recaps a stream that is idle, as this one is once its failures have made the waits long.
+	k.Handle = func(*clientcore.Batch) (time.Duration, int) { return time.Millisecond, 0 }
 	s.vouch(s.cutPowerAndHeal(absent)...)
-	s.Run(5 * time.Second)
-	s.Run(5 * time.Second)
+	s.Run(30 * time.Second)
+	k.Handle = takes(time.Millisecond)
+	s.Run(time.Minute)
 	s.expect(s.Map().LastLeap != 0, "no leap has kept a lone tail")
 	_, times := s.handlers("waiting")
 	s.expect(times == 1, "the event in the lone tail was handled %d times", times)
