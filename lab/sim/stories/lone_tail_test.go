@@ -147,10 +147,8 @@ func (s *story) cutPowerAndHeal(absent *sim.Node) []*sim.Node {
 	return s.cutPower(absent)
 }
 
-const tailBug = "a-restarted-writers-tail-has-the-offsets-of-lost-writes"
-
 func TestALoneTailGivesNoFencingTokenTwice(t *testing.T) {
-	if knownbug.Expect(t, tailBug, `token \d+ was given twice`) {
+	if knownbug.Expect(t, "a-restarted-writers-tail-has-the-offsets-of-lost-writes", `token \d+ was given twice`) {
 		return
 	}
 	s := begin(t, sim.Config{})
@@ -163,7 +161,7 @@ func TestALoneTailGivesNoFencingTokenTwice(t *testing.T) {
 }
 
 func TestSnapshotsFromAroundAFailoverResyncALostCursor(t *testing.T) {
-	if knownbug.Expect(t, tailBug, `cursor got 0 resyncs`) {
+	if knownbug.Expect(t, "a-restarted-writers-tail-has-the-offsets-of-lost-writes", `cursor got 0 resyncs`) {
 		return
 	}
 	s := begin(t, sim.Config{})
