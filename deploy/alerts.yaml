@@ -196,7 +196,7 @@ groups:
           summary: "One write in 100 at {{ $labels.instance }} waits over 100 ms. Check disks, CPU and the network."
 
       - alert: TidelineEpochsFlapping
-        expr: max by (job) (delta(tideline_epochs[5m]) / tideline_shards) > 10 < 1e6 # More is a restart of all nodes, which skips epochs.
+        expr: max by (job) (delta(tideline_epochs[5m]) / tideline_shards) > 10
         for: 15m
         labels: {severity: warning}
         annotations:
