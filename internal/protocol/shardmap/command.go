@@ -234,7 +234,7 @@ func (m *Map) close(c Close) {
 		return
 	}
 	if c.LeapTo != 0 {
-		m.edit(c.Shard).awaitLeap(c)
+		m.awaitLeap(m.edit(c.Shard), c)
 	}
 	var exact bool
 	c.End, exact = m.endBeforeLeap(c)

@@ -42,18 +42,23 @@ func landing(end, clock record.Offset) record.Offset {
 }
 
 // awaitLeap has the next close that may skip anything go beyond the floor that c names.
-func (s *Shard) awaitLeap(c Close) {
+// Two histories that leap in one second get different epochs, or a disk of one would pass its records off as the other's.
+func (m *Map) awaitLeap(s *Shard, c Close) {
 	clock := c.LeapTo + s.Lead
+	epoch := record.Epoch(clock)
+	if m.ClusterVersion() >= api.ClusterVersion4 {
+		epoch += record.Epoch(scatter(m.History()))
+	}
 	s.WillLeap = true
 	s.SkipTo = max(s.SkipTo, landing(c.End, clock))
-	s.SkipToEpoch = max(s.SkipToEpoch, c.Epoch+guessedEpochs, record.Epoch(clock))
+	s.SkipToEpoch = max(s.SkipToEpoch, c.Epoch+guessedEpochs, epoch)
 }
 
 // leapAll has every shard end its open epoch, and leap.
 func (m *Map) leapAll(floor record.Offset) {
 	m.LeaptIn = m.Term
 	for id, s := range m.Shards {
-		m.edit(record.ShardID(id)).awaitLeap(Close{Epoch: s.Open().Epoch, End: max(s.Open().Start, s.Committed()), LeapTo: floor})
+		m.awaitLeap(m.edit(record.ShardID(id)), Close{Epoch: s.Open().Epoch, End: max(s.Open().Start, s.Committed()), LeapTo: floor})
 	}
 }
 

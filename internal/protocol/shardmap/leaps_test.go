@@ -11,7 +11,7 @@ const someSecond = floorOrigin + 1<<25
 // leapAt returns where a shard that ends at an offset goes on, if it leaps at that time.
 func leapAt(unixSeconds int64, end record.Offset) record.Offset {
 	var s Shard
-	s.awaitLeap(Close{Epoch: 1, End: end, LeapTo: FloorAbove(unixSeconds, 0)})
+	new(Map).awaitLeap(&s, Close{Epoch: 1, End: end, LeapTo: FloorAbove(unixSeconds, 0)})
 	return s.SkipTo
 }
 

@@ -125,10 +125,6 @@ func TestDisksOfAMovedClustersParentBringNothingOfTheirOwn(t *testing.T) {
 	s.client = s.NewClientOf(old...)
 	s.saveMany(300)
 	s.Run(5 * time.Second)
-	for _, n := range moved { // The moved cluster writes in a later epoch than its parent.
-		n.Restart()
-		s.Run(5 * time.Second)
-	}
 	s.client = s.NewClientOf(moved...)
 	events := append([]string{"shared"}, s.saveMany(3)...)
 	s.Heal()
