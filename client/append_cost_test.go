@@ -1,3 +1,5 @@
+//go:build !race
+
 package client
 
 import (
@@ -11,6 +13,7 @@ import (
 )
 
 // Checking and encoding pass through package request, where an argument that escaped would cost every append an allocation.
+// The race detector makes pools drop what they are given, so it leaves this test out.
 func TestAdmittingAPlainAppendAllocatesNothing(t *testing.T) {
 	c := &Client{driver: &driver{
 		config: Config{Timeout: time.Minute, MaxPendingBytes: 1 << 20}, pending: semaphore.NewWeighted(1 << 20),

@@ -79,3 +79,12 @@ The host's steal decides these figures, so they show neither a gain nor a loss. 
 | 0.4.0 | 5.8 | 36.1 / 137 | 508 | 9.0 |
 
 The medians of the longest wait are 193 ms and, for 0.4.0, 173. No run had a violation, a false alarm or a lost lease.
+
+After [the cut of the node](cutting-the-node.md), 783e760e had a quieter host, with 0.2 to 1.4 cores stolen. These are the medians and ranges of four runs each, in turn, with `--no-stamps`:
+
+| build | calm p50, ms | calm p99, ms | longest append wait, ms | server cores |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 14.4 (12.8 to 15.7) | 31 (27 to 36) | 106 (97 to 115) | 9.7 |
+| 783e760e | 13.5 (12.3 to 16.7) | 31 (27 to 34) | 113 (102 to 130) | 9.7 |
+
+`failover.json` ran three times at aedd9477, with no violation and no lost lease in 21 million appends each. The host withheld 2.9 to 5.8 cores, and the silent node's longest waits were 197, 754 and 213 ms. The third run's calm p99 was 3.2 s, which was not traced, and 0.4.0 was not run beside them.

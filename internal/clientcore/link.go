@@ -222,8 +222,8 @@ func (l *link) onWelcome(routes *api.Routes) {
 		return
 	}
 	if l.isAstray(routes) {
-		s.mergeRoutes(routes)
 		s.fail(l, fmt.Errorf("the node that answers there is %s", l.member))
+		s.mergeRoutes(routes) // Only now, since new routes may close a link that is still dialling.
 		return
 	}
 	wasCutOff := s.healthyLinks() == 0

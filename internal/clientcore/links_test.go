@@ -263,3 +263,26 @@ func TestALinkThatReachesAnotherMemberIsDialledAgain(t *testing.T) {
 	s.append(time.Minute)
 	equal(t, "the way of a's write", s.await("a", time.Second).wire.addr, "a")
 }
+
+// The new epoch makes the session dial its writer afresh, which closes the link that has brought it.
+func TestALinkThatReachesAnotherMemberWithNewRoutesIsClosedOnce(t *testing.T) {
+	s := newStory(t)
+	closeWire, closed := s.world.Close, map[LinkID]bool{}
+	s.world.Close = func(id LinkID) {
+		if closed[id] {
+			t.Errorf("link %d was closed twice, which crashes the client", id)
+		}
+		closed[id] = true
+		closeWire(id)
+	}
+	s.answersAt = map[string]string{"a": "b"}
+	s.epoch++
+	s.disconnect("a")
+	s.append(time.Minute)
+	s.pass(time.Second)
+	equal(t, "the epoch, as the wrong node gave it", s.shards[0].epoch, s.epoch)
+
+	s.answersAt = nil
+	s.pass(5 * time.Second)
+	equal(t, "the connections to a's name", len(s.open("a")), 1)
+}
