@@ -64,3 +64,11 @@ A review of 0.4.0 ran the tests on crowded cores, and traced their false failure
 | Plain repetition found nothing in 67,741 runs, while injected pauses found 17 failures. | The injector is committed, as `lab/cmd/tideline-stall`. |
 
 No test is retried, and no bound on the product was loosened.
+
+At 783e760e the stages took these seconds, with little else on the machine. The seeds now follow the race detector, since the mutants alone had become the longest stage.
+
+| compile | test | packages | slow-others | race | open | seeds | slow-test | tools | timed | lint | mutants | slow-sim |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 73 | 362 | 269 | 142 | 693 | 39 | 192 | 423 | 109 | 200 | 68 | 747 | about 330 |
+
+That is about 18 minutes, and the aim is 15. The 250 mutants take 7,300 s of CPU and the race detector 4,600, so no other split of 32 cores gets there. An earlier run, beside seven other builds, starved two tests of a node's memory into failing. Both now wait where they had given up.
