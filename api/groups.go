@@ -6,6 +6,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // The commands and queries of consumer groups. See groups.proto.
@@ -32,6 +33,8 @@ const (
 	MaxParked = 1024
 	// MaxFailureBytes is how much of a failure's text is kept.
 	MaxFailureBytes = 256
+	// MaxRetryAfter is the longest pause that a handler can ask for. Its stream keeps a place in the window meanwhile.
+	MaxRetryAfter = time.Hour
 )
 
 // JoinedGeneration is no group's. A member that has registered sends an OpUpdateGroup with it. That is
@@ -58,6 +61,16 @@ const GenerationKey = "generation"
 func GenerationOf(meta map[string]string) uint64 {
 	generation, _ := strconv.ParseUint(meta[GenerationKey], 10, 64)
 	return generation
+}
+
+// TermKey is the item of a member's metadata that rises each time that it is resumed. Only the
+// subscriptions of that term speak for the member. It needs ClusterVersion4.
+const TermKey = "term"
+
+// TermOf returns that term, or 0.
+func TermOf(meta map[string]string) uint64 {
+	term, _ := strconv.ParseUint(meta[TermKey], 10, 64)
+	return term
 }
 
 // CheckGroupName explains what is wrong with the name of a group.

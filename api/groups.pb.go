@@ -44,6 +44,8 @@ const (
 	Run_SAVED Run_Kind = 5
 	// The answer to those recaps that the shards' committed progress bears out.
 	Run_COMMITTED Run_Kind = 6
+	// The answer to TRYING: the run with this id may begin.
+	Run_PROCEED Run_Kind = 7
 )
 
 // Enum value maps for Run_Kind.
@@ -56,6 +58,7 @@ var (
 		4: "BARRIER",
 		5: "SAVED",
 		6: "COMMITTED",
+		7: "PROCEED",
 	}
 	Run_Kind_value = map[string]int32{
 		"EVENTS":    0,
@@ -65,6 +68,7 @@ var (
 		"BARRIER":   4,
 		"SAVED":     5,
 		"COMMITTED": 6,
+		"PROCEED":   7,
 	}
 )
 
@@ -110,18 +114,36 @@ const (
 	RunAck_RECAP RunAck_Kind = 5
 	// The same for the one parked event before next.
 	RunAck_RECAP_PARKED RunAck_Kind = 6
+	// The member could begin count more batches now.
+	RunAck_ROOM RunAck_Kind = 7
+	// The run in subject waits for a free slot.
+	RunAck_WAITING RunAck_Kind = 8
+	// It no longer does.
+	RunAck_STARTED RunAck_Kind = 9
+	// The member begins no more batches.
+	RunAck_DRAINING RunAck_Kind = 10
+	// The member has events of an earlier epoch in hand. This has shard, epoch and stream, and comes before CLEARED.
+	RunAck_HOLDS RunAck_Kind = 11
+	// The member is about to begin the run in subject, which is in quarantine.
+	RunAck_TRYING RunAck_Kind = 12
 )
 
 // Enum value maps for RunAck_Kind.
 var (
 	RunAck_Kind_name = map[int32]string{
-		0: "HANDLED",
-		1: "RELEASED",
-		2: "FAILED",
-		3: "CLEARED",
-		4: "LEAVING",
-		5: "RECAP",
-		6: "RECAP_PARKED",
+		0:  "HANDLED",
+		1:  "RELEASED",
+		2:  "FAILED",
+		3:  "CLEARED",
+		4:  "LEAVING",
+		5:  "RECAP",
+		6:  "RECAP_PARKED",
+		7:  "ROOM",
+		8:  "WAITING",
+		9:  "STARTED",
+		10: "DRAINING",
+		11: "HOLDS",
+		12: "TRYING",
 	}
 	RunAck_Kind_value = map[string]int32{
 		"HANDLED":      0,
@@ -131,6 +153,12 @@ var (
 		"LEAVING":      4,
 		"RECAP":        5,
 		"RECAP_PARKED": 6,
+		"ROOM":         7,
+		"WAITING":      8,
+		"STARTED":      9,
+		"DRAINING":     10,
+		"HOLDS":        11,
+		"TRYING":       12,
 	}
 )
 
@@ -337,7 +365,9 @@ type GroupRef struct {
 	Stream string  `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
 	Offset *uint64 `protobuf:"varint,5,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
 	// With the same two: only those at these offsets, which the client has listed. A late request then passes over what was parked since.
-	Listed        []uint64 `protobuf:"varint,20,rep,packed,name=listed,proto3" json:"listed,omitempty"`
+	Listed []uint64 `protobuf:"varint,20,rep,packed,name=listed,proto3" json:"listed,omitempty"`
+	// In a Subscribe: how often the member has been resumed, as under TermKey in its registration.
+	Term          uint64 `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +444,13 @@ func (x *GroupRef) GetListed() []uint64 {
 	return nil
 }
 
+func (x *GroupRef) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // The result of "group.parked". That of "group.lag" is one shard's GroupLag.
 type ParkedEvents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -477,7 +514,16 @@ type Run struct {
 	// The writer answers recaps. One of an earlier release doesn't.
 	Confirms bool `protobuf:"varint,8,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	// With COMMITTED.
-	Committed     []*RunAck `protobuf:"bytes,9,rep,name=committed,proto3" json:"committed,omitempty"`
+	Committed []*RunAck `protobuf:"bytes,9,rep,name=committed,proto3" json:"committed,omitempty"`
+	// With BARRIER: don't wait for the events in hand, but name each of their streams with HOLDS.
+	TakesHolds bool `protobuf:"varint,10,opt,name=takes_holds,json=takesHolds,proto3" json:"takes_holds,omitempty"`
+	// The stream was moved to this member for its room. It is to say again how much it has.
+	Lent bool `protobuf:"varint,11,opt,name=lent,proto3" json:"lent,omitempty"`
+	// More events wait for the acknowledgement of these, so send that at once.
+	Rationed bool `protobuf:"varint,12,opt,name=rationed,proto3" json:"rationed,omitempty"`
+	// Unless this is 0, the event may have ended other members. Begin it only after TRYING and PROCEED, and
+	// with no more such events in hand than this, itself included. Only a member that has said ROOM gets these.
+	Quarantine    uint32 `protobuf:"varint,13,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,16 +621,49 @@ func (x *Run) GetCommitted() []*RunAck {
 	return nil
 }
 
+func (x *Run) GetTakesHolds() bool {
+	if x != nil {
+		return x.TakesHolds
+	}
+	return false
+}
+
+func (x *Run) GetLent() bool {
+	if x != nil {
+		return x.Lent
+	}
+	return false
+}
+
+func (x *Run) GetRationed() bool {
+	if x != nil {
+		return x.Rationed
+	}
+	return false
+}
+
+func (x *Run) GetQuarantine() uint32 {
+	if x != nil {
+		return x.Quarantine
+	}
+	return 0
+}
+
 type RunAck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  RunAck_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=tideline.v1.RunAck_Kind" json:"kind,omitempty"`
 	Run   uint64                 `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
 	// The run's events below this offset have been handled.
-	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
-	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	Shard         uint32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Stream        string `protobuf:"bytes,7,opt,name=stream,proto3" json:"stream,omitempty"`
+	Next    uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	Error   string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Shard   uint32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch   uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Stream  string `protobuf:"bytes,7,opt,name=stream,proto3" json:"stream,omitempty"`
+	Subject uint64 `protobuf:"varint,8,opt,name=subject,proto3" json:"subject,omitempty"`
+	// With ROOM. With RELEASED, unless it is 0: the member has dropped events that took its room, and takes so many at a time.
+	Count uint32 `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
+	// With FAILED: the pause before the next try, in place of the usual one.
+	RetryAfterMs  uint32 `protobuf:"varint,10,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +747,113 @@ func (x *RunAck) GetStream() string {
 	return ""
 }
 
+func (x *RunAck) GetSubject() uint64 {
+	if x != nil {
+		return x.Subject
+	}
+	return 0
+}
+
+func (x *RunAck) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *RunAck) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
+// A Receipt is what a member needs to take a batch over from another node. Callers get it as bytes.
+type Receipt struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind    Run_Kind               `protobuf:"varint,2,opt,name=kind,proto3,enum=tideline.v1.Run_Kind" json:"kind,omitempty"`
+	Shard   uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	History uint64                 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
+	Stream  string                 `protobuf:"bytes,5,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The first event's offset, and then each next one's distance from the last.
+	Steps         []uint64 `protobuf:"varint,6,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_api_groups_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_api_groups_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_api_groups_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Receipt) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Receipt) GetKind() Run_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Run_EVENTS
+}
+
+func (x *Receipt) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Receipt) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Receipt) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *Receipt) GetSteps() []uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 var File_api_groups_proto protoreflect.FileDescriptor
 
 const file_api_groups_proto_rawDesc = "" +
@@ -687,7 +873,7 @@ const file_api_groups_proto_rawDesc = "" +
 	"\rnot_before_ms\x18= \x01(\x03R\vnotBeforeMs\x12)\n" +
 	"\x11new_not_before_ms\x18> \x01(\x03R\x0enewNotBeforeMs\"H\n" +
 	"\x10GroupDefinitions\x124\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1c.tideline.v1.GroupDefinitionR\x06groups\"\xbe\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1c.tideline.v1.GroupDefinitionR\x06groups\"\xd2\x01\n" +
 	"\bGroupRef\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -696,10 +882,11 @@ const file_api_groups_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06stream\x18\x04 \x01(\tR\x06stream\x12\x1b\n" +
 	"\x06offset\x18\x05 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x16\n" +
-	"\x06listed\x18\x14 \x03(\x04R\x06listedB\t\n" +
+	"\x06listed\x18\x14 \x03(\x04R\x06listed\x12\x12\n" +
+	"\x04term\x18\x15 \x01(\x04R\x04termB\t\n" +
 	"\a_offset\"@\n" +
 	"\fParkedEvents\x120\n" +
-	"\x06events\x18\x01 \x03(\v2\x18.tideline.v1.ParkedEventR\x06events\"\xe1\x02\n" +
+	"\x06events\x18\x01 \x03(\v2\x18.tideline.v1.ParkedEventR\x06events\"\xdf\x03\n" +
 	"\x03Run\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.tideline.v1.Run.KindR\x04kind\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -709,7 +896,15 @@ const file_api_groups_proto_rawDesc = "" +
 	"\x06stream\x18\x06 \x01(\tR\x06stream\x12\x1a\n" +
 	"\bfailures\x18\a \x01(\rR\bfailures\x12\x1a\n" +
 	"\bconfirms\x18\b \x01(\bR\bconfirms\x121\n" +
-	"\tcommitted\x18\t \x03(\v2\x13.tideline.v1.RunAckR\tcommitted\"Z\n" +
+	"\tcommitted\x18\t \x03(\v2\x13.tideline.v1.RunAckR\tcommitted\x12\x1f\n" +
+	"\vtakes_holds\x18\n" +
+	" \x01(\bR\n" +
+	"takesHolds\x12\x12\n" +
+	"\x04lent\x18\v \x01(\bR\x04lent\x12\x1a\n" +
+	"\brationed\x18\f \x01(\bR\brationed\x12\x1e\n" +
+	"\n" +
+	"quarantine\x18\r \x01(\rR\n" +
+	"quarantine\"g\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06EVENTS\x10\x00\x12\n" +
@@ -720,7 +915,8 @@ const file_api_groups_proto_rawDesc = "" +
 	"\x06RECALL\x10\x03\x12\v\n" +
 	"\aBARRIER\x10\x04\x12\t\n" +
 	"\x05SAVED\x10\x05\x12\r\n" +
-	"\tCOMMITTED\x10\x06\"\x9c\x02\n" +
+	"\tCOMMITTED\x10\x06\x12\v\n" +
+	"\aPROCEED\x10\a\"\xbc\x03\n" +
 	"\x06RunAck\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tideline.v1.RunAck.KindR\x04kind\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x12\n" +
@@ -728,7 +924,11 @@ const file_api_groups_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06stream\x18\a \x01(\tR\x06stream\"d\n" +
+	"\x06stream\x18\a \x01(\tR\x06stream\x12\x18\n" +
+	"\asubject\x18\b \x01(\x04R\asubject\x12\x14\n" +
+	"\x05count\x18\t \x01(\rR\x05count\x12$\n" +
+	"\x0eretry_after_ms\x18\n" +
+	" \x01(\rR\fretryAfterMs\"\xad\x01\n" +
 	"\x04Kind\x12\v\n" +
 	"\aHANDLED\x10\x00\x12\f\n" +
 	"\bRELEASED\x10\x01\x12\n" +
@@ -737,7 +937,22 @@ const file_api_groups_proto_rawDesc = "" +
 	"\aCLEARED\x10\x03\x12\v\n" +
 	"\aLEAVING\x10\x04\x12\t\n" +
 	"\x05RECAP\x10\x05\x12\x10\n" +
-	"\fRECAP_PARKED\x10\x06B$Z\"github.com/harborline/tideline/apib\x06proto3"
+	"\fRECAP_PARKED\x10\x06\x12\b\n" +
+	"\x04ROOM\x10\a\x12\v\n" +
+	"\aWAITING\x10\b\x12\v\n" +
+	"\aSTARTED\x10\t\x12\f\n" +
+	"\bDRAINING\x10\n" +
+	"\x12\t\n" +
+	"\x05HOLDS\x10\v\x12\n" +
+	"\n" +
+	"\x06TRYING\x10\f\"\xa2\x01\n" +
+	"\aReceipt\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x15.tideline.v1.Run.KindR\x04kind\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x18\n" +
+	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x16\n" +
+	"\x06stream\x18\x05 \x01(\tR\x06stream\x12\x14\n" +
+	"\x05steps\x18\x06 \x03(\x04R\x05stepsB$Z\"github.com/harborline/tideline/apib\x06proto3"
 
 var (
 	file_api_groups_proto_rawDescOnce sync.Once
@@ -752,7 +967,7 @@ func file_api_groups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_groups_proto_goTypes = []any{
 	(Run_Kind)(0),            // 0: tideline.v1.Run.Kind
 	(RunAck_Kind)(0),         // 1: tideline.v1.RunAck.Kind
@@ -762,19 +977,21 @@ var file_api_groups_proto_goTypes = []any{
 	(*ParkedEvents)(nil),     // 5: tideline.v1.ParkedEvents
 	(*Run)(nil),              // 6: tideline.v1.Run
 	(*RunAck)(nil),           // 7: tideline.v1.RunAck
-	(*ParkedEvent)(nil),      // 8: tideline.v1.ParkedEvent
+	(*Receipt)(nil),          // 8: tideline.v1.Receipt
+	(*ParkedEvent)(nil),      // 9: tideline.v1.ParkedEvent
 }
 var file_api_groups_proto_depIdxs = []int32{
 	2, // 0: tideline.v1.GroupDefinitions.groups:type_name -> tideline.v1.GroupDefinition
-	8, // 1: tideline.v1.ParkedEvents.events:type_name -> tideline.v1.ParkedEvent
+	9, // 1: tideline.v1.ParkedEvents.events:type_name -> tideline.v1.ParkedEvent
 	0, // 2: tideline.v1.Run.kind:type_name -> tideline.v1.Run.Kind
 	7, // 3: tideline.v1.Run.committed:type_name -> tideline.v1.RunAck
 	1, // 4: tideline.v1.RunAck.kind:type_name -> tideline.v1.RunAck.Kind
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0, // 5: tideline.v1.Receipt.kind:type_name -> tideline.v1.Run.Kind
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_groups_proto_init() }
@@ -790,7 +1007,7 @@ func file_api_groups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_groups_proto_rawDesc), len(file_api_groups_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2196,6 +2196,8 @@ type Event struct {
 	Unsure bool `protobuf:"varint,57,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// As in the Batch of a group that has this event. It is absent unless it is true.
 	WasParked *bool `protobuf:"varint,75,opt,name=was_parked,json=wasParked,proto3,oneof" json:"was_parked,omitempty"`
+	// Only from Consume: 1, and one more for each time that this event has failed.
+	Attempt *uint32 `protobuf:"varint,76,opt,name=attempt,proto3,oneof" json:"attempt,omitempty"`
 	// With APPENDED: when the shard's writer took it, in Unix milliseconds by that machine's clock. It never
 	// goes back within a shard. It is 0 for an event from before cluster version 2.
 	TimeMs int64 `protobuf:"varint,13,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -2348,6 +2350,13 @@ func (x *Event) GetWasParked() bool {
 		return *x.WasParked
 	}
 	return false
+}
+
+func (x *Event) GetAttempt() uint32 {
+	if x != nil && x.Attempt != nil {
+		return *x.Attempt
+	}
+	return 0
 }
 
 func (x *Event) GetTimeMs() int64 {
@@ -4726,7 +4735,12 @@ type ConsumeRequest struct {
 	// For a call that is made late, or again: a duration in from counts from so long before it.
 	WaitedMs uint64 `protobuf:"varint,42,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// As in ReadRequest, for a duration in from.
-	AskedUnixMs   int64 `protobuf:"varint,43,opt,name=asked_unix_ms,json=askedUnixMs,proto3" json:"asked_unix_ms,omitempty"`
+	AskedUnixMs int64 `protobuf:"varint,43,opt,name=asked_unix_ms,json=askedUnixMs,proto3" json:"asked_unix_ms,omitempty"`
+	// No more batches come once the unacknowledged ones have about so many bytes. The default is 256 MiB.
+	MaxBytes uint64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Goes on with a member whose last Batch was resumable, in place of joining. It needs generation too.
+	// NOT_FOUND says that the member has ended: drop its batches, and join anew.
+	Resume        *ConsumeRequest_Resume `protobuf:"bytes,10,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4831,6 +4845,20 @@ func (x *ConsumeRequest) GetAskedUnixMs() int64 {
 	return 0
 }
 
+func (x *ConsumeRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *ConsumeRequest) GetResume() *ConsumeRequest_Resume {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 // A Batch is consecutive events of one stream. No other of that stream comes until it is acknowledged, so
 // batches may be handled side by side. The call's first has no events, and nor has one after each 2 s, or quarter of the TTL, without another.
 type Batch struct {
@@ -4846,7 +4874,11 @@ type Batch struct {
 	// The address of this node, for a caller behind a load balancer.
 	Node string `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
 	// It changes when the group is reset, or deleted and made again.
-	Generation    uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Another node can take the member over: see ConsumeRequest.resume. It is false until the cluster is at version 4.
+	Resumable bool `protobuf:"varint,8,opt,name=resumable,proto3" json:"resumable,omitempty"`
+	// What that node needs to know of this batch.
+	Receipt       []byte `protobuf:"bytes,9,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4930,6 +4962,20 @@ func (x *Batch) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Batch) GetResumable() bool {
+	if x != nil {
+		return x.Resumable
+	}
+	return false
+}
+
+func (x *Batch) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 type AcknowledgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// NOT_FOUND says that it has ended or, over HTTP, is at another node.
@@ -4938,7 +4984,9 @@ type AcknowledgeRequest struct {
 	Ids      []uint64                      `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	Failures []*AcknowledgeRequest_Failure `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
 	// The caller has stopped work. The member ends, and its streams pass on at once.
-	Leave         bool `protobuf:"varint,4,opt,name=leave,proto3" json:"leave,omitempty"`
+	Leave bool `protobuf:"varint,4,opt,name=leave,proto3" json:"leave,omitempty"`
+	// The caller only finishes what it has begun. No more batches come, and its other streams pass on at once.
+	Drain         bool `protobuf:"varint,5,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4997,6 +5045,13 @@ func (x *AcknowledgeRequest) GetFailures() []*AcknowledgeRequest_Failure {
 func (x *AcknowledgeRequest) GetLeave() bool {
 	if x != nil {
 		return x.Leave
+	}
+	return false
+}
+
+func (x *AcknowledgeRequest) GetDrain() bool {
+	if x != nil {
+		return x.Drain
 	}
 	return false
 }
@@ -7449,6 +7504,132 @@ func (x *BackupPart_End) GetOffsetLead() uint64 {
 	return 0
 }
 
+type ConsumeRequest_Resume struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// 1 for the member's first call with resume, and higher for each later one, even if the last has failed.
+	// Begin no batch of an earlier call once you have made this one.
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The receipt of each batch that no Acknowledge is known to have named. Acknowledge them under the same ids.
+	InHand [][]byte `protobuf:"bytes,3,rep,name=in_hand,json=inHand,proto3" json:"in_hand,omitempty"`
+	// Batches that you have lately acknowledged, of each stream the last. The node may have failed before that
+	// was saved, and these keep their events from coming again.
+	Acknowledged  []*ConsumeRequest_Acknowledged `protobuf:"bytes,4,rep,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsumeRequest_Resume) Reset() {
+	*x = ConsumeRequest_Resume{}
+	mi := &file_api_tideline_proto_msgTypes[88]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsumeRequest_Resume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsumeRequest_Resume) ProtoMessage() {}
+
+func (x *ConsumeRequest_Resume) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[88]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsumeRequest_Resume.ProtoReflect.Descriptor instead.
+func (*ConsumeRequest_Resume) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{49, 0}
+}
+
+func (x *ConsumeRequest_Resume) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *ConsumeRequest_Resume) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ConsumeRequest_Resume) GetInHand() [][]byte {
+	if x != nil {
+		return x.InHand
+	}
+	return nil
+}
+
+func (x *ConsumeRequest_Resume) GetAcknowledged() []*ConsumeRequest_Acknowledged {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return nil
+}
+
+type ConsumeRequest_Acknowledged struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt []byte                 `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// So many of its events were handled.
+	Handled       uint32 `protobuf:"varint,2,opt,name=handled,proto3" json:"handled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsumeRequest_Acknowledged) Reset() {
+	*x = ConsumeRequest_Acknowledged{}
+	mi := &file_api_tideline_proto_msgTypes[89]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsumeRequest_Acknowledged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsumeRequest_Acknowledged) ProtoMessage() {}
+
+func (x *ConsumeRequest_Acknowledged) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[89]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsumeRequest_Acknowledged.ProtoReflect.Descriptor instead.
+func (*ConsumeRequest_Acknowledged) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{49, 1}
+}
+
+func (x *ConsumeRequest_Acknowledged) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *ConsumeRequest_Acknowledged) GetHandled() uint32 {
+	if x != nil {
+		return x.Handled
+	}
+	return 0
+}
+
 type AcknowledgeRequest_Failure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -7456,14 +7637,16 @@ type AcknowledgeRequest_Failure struct {
 	Handled uint32 `protobuf:"varint,2,opt,name=handled,proto3" json:"handled,omitempty"`
 	Error   string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// The next has not failed: the caller has stopped before it, as when it leaves. No failure is counted.
-	Interrupted   bool `protobuf:"varint,4,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	Interrupted bool `protobuf:"varint,4,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// The event that has failed is tried again no sooner than this, in place of the usual pause. The limit is an hour.
+	RetryAfterMs  uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcknowledgeRequest_Failure) Reset() {
 	*x = AcknowledgeRequest_Failure{}
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7475,7 +7658,7 @@ func (x *AcknowledgeRequest_Failure) String() string {
 func (*AcknowledgeRequest_Failure) ProtoMessage() {}
 
 func (x *AcknowledgeRequest_Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[88]
+	mi := &file_api_tideline_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7519,6 +7702,13 @@ func (x *AcknowledgeRequest_Failure) GetInterrupted() bool {
 	return false
 }
 
+func (x *AcknowledgeRequest_Failure) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
 type LockQueue_Holder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -7529,7 +7719,7 @@ type LockQueue_Holder struct {
 
 func (x *LockQueue_Holder) Reset() {
 	*x = LockQueue_Holder{}
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7541,7 +7731,7 @@ func (x *LockQueue_Holder) String() string {
 func (*LockQueue_Holder) ProtoMessage() {}
 
 func (x *LockQueue_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[89]
+	mi := &file_api_tideline_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7719,7 +7909,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06source\".\n" +
 	"\x06Subset\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\xce\a\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xf9\a\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -7739,7 +7929,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x12expiry_held_reason\x188 \x01(\tR\x10expiryHeldReason\x12\x16\n" +
 	"\x06unsure\x189 \x01(\bR\x06unsure\x12\"\n" +
 	"\n" +
-	"was_parked\x18K \x01(\bH\x01R\twasParked\x88\x01\x01\x12\x17\n" +
+	"was_parked\x18K \x01(\bH\x01R\twasParked\x88\x01\x01\x12\x1d\n" +
+	"\aattempt\x18L \x01(\rH\x02R\aattempt\x88\x01\x01\x12\x17\n" +
 	"\atime_ms\x18\r \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04time\x18\x1f \x01(\tR\x04time\x129\n" +
 	"\aheaders\x18\x0e \x03(\v2\x1f.tideline.v1.Event.HeadersEntryR\aheaders\x12*\n" +
@@ -7765,7 +7956,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04PAGE\x10\x0e\x12\x12\n" +
 	"\x0eSTREAM_DELETED\x10(B\a\n" +
 	"\x05_textB\r\n" +
-	"\v_was_parked\"\xf9\x03\n" +
+	"\v_was_parkedB\n" +
+	"\n" +
+	"\b_attempt\"\xf9\x03\n" +
 	"\fRegistration\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -8035,7 +8228,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"\b_streamsB\a\n" +
 	"\x05_seen\"\x0e\n" +
-	"\fGroupChanged\"\xbc\x02\n" +
+	"\fGroupChanged\"\xf7\x04\n" +
 	"\x0eConsumeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
 	"\astreams\x18\x02 \x01(\tH\x00R\astreams\x88\x01\x01\x12\x12\n" +
@@ -8051,9 +8244,20 @@ const file_api_tideline_proto_rawDesc = "" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\twaited_ms\x18* \x01(\x04R\bwaitedMs\x12\"\n" +
-	"\rasked_unix_ms\x18+ \x01(\x03R\vaskedUnixMsB\n" +
+	"\rasked_unix_ms\x18+ \x01(\x03R\vaskedUnixMs\x12\x1b\n" +
+	"\tmax_bytes\x18\t \x01(\x04R\bmaxBytes\x12:\n" +
+	"\x06resume\x18\n" +
+	" \x01(\v2\".tideline.v1.ConsumeRequest.ResumeR\x06resume\x1a\x9b\x01\n" +
+	"\x06Resume\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
+	"\ain_hand\x18\x03 \x03(\fR\x06inHand\x12L\n" +
+	"\facknowledged\x18\x04 \x03(\v2(.tideline.v1.ConsumeRequest.AcknowledgedR\facknowledged\x1aB\n" +
+	"\fAcknowledged\x12\x18\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
+	"\ahandled\x18\x02 \x01(\rR\ahandledB\n" +
 	"\n" +
-	"\b_streams\"\xca\x01\n" +
+	"\b_streams\"\x82\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12*\n" +
@@ -8064,17 +8268,21 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x04node\x18\x06 \x01(\tR\x04node\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"\x86\x02\n" +
+	"generation\x12\x1c\n" +
+	"\tresumable\x18\b \x01(\bR\tresumable\x12\x18\n" +
+	"\areceipt\x18\t \x01(\fR\areceipt\"\xc3\x02\n" +
 	"\x12AcknowledgeRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12C\n" +
 	"\bfailures\x18\x03 \x03(\v2'.tideline.v1.AcknowledgeRequest.FailureR\bfailures\x12\x14\n" +
-	"\x05leave\x18\x04 \x01(\bR\x05leave\x1ak\n" +
+	"\x05leave\x18\x04 \x01(\bR\x05leave\x12\x14\n" +
+	"\x05drain\x18\x05 \x01(\bR\x05drain\x1a\x91\x01\n" +
 	"\aFailure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\ahandled\x18\x02 \x01(\rR\ahandled\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12 \n" +
-	"\vinterrupted\x18\x04 \x01(\bR\vinterrupted\"0\n" +
+	"\vinterrupted\x18\x04 \x01(\bR\vinterrupted\x12$\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"0\n" +
 	"\x13AcknowledgeResponse\x12\x19\n" +
 	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\"K\n" +
 	"\rGroupsRequest\x12\x16\n" +
@@ -8303,100 +8511,102 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_api_tideline_proto_goTypes = []any{
-	(WhenFull)(0),                      // 0: tideline.v1.WhenFull
-	(Event_Type)(0),                    // 1: tideline.v1.Event.Type
-	(*AppendRequest)(nil),              // 2: tideline.v1.AppendRequest
-	(*FencingToken)(nil),               // 3: tideline.v1.FencingToken
-	(*Conflict)(nil),                   // 4: tideline.v1.Conflict
-	(*FenceRequest)(nil),               // 5: tideline.v1.FenceRequest
-	(*ListFencesRequest)(nil),          // 6: tideline.v1.ListFencesRequest
-	(*ListFencesResponse)(nil),         // 7: tideline.v1.ListFencesResponse
-	(*MarkRequest)(nil),                // 8: tideline.v1.MarkRequest
-	(*MarkResponse)(nil),               // 9: tideline.v1.MarkResponse
-	(*WriteResponse)(nil),              // 10: tideline.v1.WriteResponse
-	(*AppendManyRequest)(nil),          // 11: tideline.v1.AppendManyRequest
-	(*Outcomes)(nil),                   // 12: tideline.v1.Outcomes
-	(*Outcome)(nil),                    // 13: tideline.v1.Outcome
-	(*ReadRequest)(nil),                // 14: tideline.v1.ReadRequest
-	(*ReadLastRequest)(nil),            // 15: tideline.v1.ReadLastRequest
-	(*ReadResponse)(nil),               // 16: tideline.v1.ReadResponse
-	(*ListStreamsRequest)(nil),         // 17: tideline.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),        // 18: tideline.v1.ListStreamsResponse
-	(*StreamInfo)(nil),                 // 19: tideline.v1.StreamInfo
-	(*TrimStreamRequest)(nil),          // 20: tideline.v1.TrimStreamRequest
-	(*DeleteStreamRequest)(nil),        // 21: tideline.v1.DeleteStreamRequest
-	(*WatchRequest)(nil),               // 22: tideline.v1.WatchRequest
-	(*Subset)(nil),                     // 23: tideline.v1.Subset
-	(*Event)(nil),                      // 24: tideline.v1.Event
-	(*Registration)(nil),               // 25: tideline.v1.Registration
-	(*RegisterRequest)(nil),            // 26: tideline.v1.RegisterRequest
-	(*RegisterResponse)(nil),           // 27: tideline.v1.RegisterResponse
-	(*DrainInstanceRequest)(nil),       // 28: tideline.v1.DrainInstanceRequest
-	(*EvictInstanceRequest)(nil),       // 29: tideline.v1.EvictInstanceRequest
-	(*LeaseRequest)(nil),               // 30: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),              // 31: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),           // 32: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),              // 33: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),            // 34: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),           // 35: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),          // 36: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),          // 37: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),         // 38: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),              // 39: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),             // 40: tideline.v1.StatusResponse
-	(*Problem)(nil),                    // 41: tideline.v1.Problem
-	(*HotStream)(nil),                  // 42: tideline.v1.HotStream
-	(*GroupSummary)(nil),               // 43: tideline.v1.GroupSummary
-	(*ShardSummary)(nil),               // 44: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),               // 45: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),                // 46: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),              // 47: tideline.v1.BackupRequest
-	(*BackupPart)(nil),                 // 48: tideline.v1.BackupPart
-	(*Group)(nil),                      // 49: tideline.v1.Group
-	(*GroupChanged)(nil),               // 50: tideline.v1.GroupChanged
-	(*ConsumeRequest)(nil),             // 51: tideline.v1.ConsumeRequest
-	(*Batch)(nil),                      // 52: tideline.v1.Batch
-	(*AcknowledgeRequest)(nil),         // 53: tideline.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),        // 54: tideline.v1.AcknowledgeResponse
-	(*GroupsRequest)(nil),              // 55: tideline.v1.GroupsRequest
-	(*GroupsResponse)(nil),             // 56: tideline.v1.GroupsResponse
-	(*GroupStatus)(nil),                // 57: tideline.v1.GroupStatus
-	(*GroupLag)(nil),                   // 58: tideline.v1.GroupLag
-	(*ParkedEvent)(nil),                // 59: tideline.v1.ParkedEvent
-	(*ParkedRequest)(nil),              // 60: tideline.v1.ParkedRequest
-	(*ParkedResponse)(nil),             // 61: tideline.v1.ParkedResponse
-	(*LockRequest)(nil),                // 62: tideline.v1.LockRequest
-	(*LockResponse)(nil),               // 63: tideline.v1.LockResponse
-	(*GetLockRequest)(nil),             // 64: tideline.v1.GetLockRequest
-	(*LockQueue)(nil),                  // 65: tideline.v1.LockQueue
-	(*PutRequest)(nil),                 // 66: tideline.v1.PutRequest
-	(*DeleteRequest)(nil),              // 67: tideline.v1.DeleteRequest
-	(*GetRequest)(nil),                 // 68: tideline.v1.GetRequest
-	(*ListValuesRequest)(nil),          // 69: tideline.v1.ListValuesRequest
-	(*Value)(nil),                      // 70: tideline.v1.Value
-	(*Values)(nil),                     // 71: tideline.v1.Values
-	(*Namespace)(nil),                  // 72: tideline.v1.Namespace
-	(*SetNamespaceRequest)(nil),        // 73: tideline.v1.SetNamespaceRequest
-	(*NamespaceChanged)(nil),           // 74: tideline.v1.NamespaceChanged
-	(*NamespacesRequest)(nil),          // 75: tideline.v1.NamespacesRequest
-	(*NamespacesResponse)(nil),         // 76: tideline.v1.NamespacesResponse
-	(*ArchiveStatus)(nil),              // 77: tideline.v1.ArchiveStatus
-	nil,                                // 78: tideline.v1.AppendRequest.HeadersEntry
-	nil,                                // 79: tideline.v1.Event.HeadersEntry
-	nil,                                // 80: tideline.v1.Registration.MetaEntry
-	nil,                                // 81: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                                // 82: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),          // 83: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil),     // 84: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_State)(nil),           // 85: tideline.v1.BackupPart.State
-	(*BackupPart_Place)(nil),           // 86: tideline.v1.BackupPart.Place
-	(*BackupPart_Page)(nil),            // 87: tideline.v1.BackupPart.Page
-	(*BackupPart_Floor)(nil),           // 88: tideline.v1.BackupPart.Floor
-	(*BackupPart_End)(nil),             // 89: tideline.v1.BackupPart.End
-	(*AcknowledgeRequest_Failure)(nil), // 90: tideline.v1.AcknowledgeRequest.Failure
-	(*LockQueue_Holder)(nil),           // 91: tideline.v1.LockQueue.Holder
+	(WhenFull)(0),                       // 0: tideline.v1.WhenFull
+	(Event_Type)(0),                     // 1: tideline.v1.Event.Type
+	(*AppendRequest)(nil),               // 2: tideline.v1.AppendRequest
+	(*FencingToken)(nil),                // 3: tideline.v1.FencingToken
+	(*Conflict)(nil),                    // 4: tideline.v1.Conflict
+	(*FenceRequest)(nil),                // 5: tideline.v1.FenceRequest
+	(*ListFencesRequest)(nil),           // 6: tideline.v1.ListFencesRequest
+	(*ListFencesResponse)(nil),          // 7: tideline.v1.ListFencesResponse
+	(*MarkRequest)(nil),                 // 8: tideline.v1.MarkRequest
+	(*MarkResponse)(nil),                // 9: tideline.v1.MarkResponse
+	(*WriteResponse)(nil),               // 10: tideline.v1.WriteResponse
+	(*AppendManyRequest)(nil),           // 11: tideline.v1.AppendManyRequest
+	(*Outcomes)(nil),                    // 12: tideline.v1.Outcomes
+	(*Outcome)(nil),                     // 13: tideline.v1.Outcome
+	(*ReadRequest)(nil),                 // 14: tideline.v1.ReadRequest
+	(*ReadLastRequest)(nil),             // 15: tideline.v1.ReadLastRequest
+	(*ReadResponse)(nil),                // 16: tideline.v1.ReadResponse
+	(*ListStreamsRequest)(nil),          // 17: tideline.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),         // 18: tideline.v1.ListStreamsResponse
+	(*StreamInfo)(nil),                  // 19: tideline.v1.StreamInfo
+	(*TrimStreamRequest)(nil),           // 20: tideline.v1.TrimStreamRequest
+	(*DeleteStreamRequest)(nil),         // 21: tideline.v1.DeleteStreamRequest
+	(*WatchRequest)(nil),                // 22: tideline.v1.WatchRequest
+	(*Subset)(nil),                      // 23: tideline.v1.Subset
+	(*Event)(nil),                       // 24: tideline.v1.Event
+	(*Registration)(nil),                // 25: tideline.v1.Registration
+	(*RegisterRequest)(nil),             // 26: tideline.v1.RegisterRequest
+	(*RegisterResponse)(nil),            // 27: tideline.v1.RegisterResponse
+	(*DrainInstanceRequest)(nil),        // 28: tideline.v1.DrainInstanceRequest
+	(*EvictInstanceRequest)(nil),        // 29: tideline.v1.EvictInstanceRequest
+	(*LeaseRequest)(nil),                // 30: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),               // 31: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),            // 32: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),               // 33: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),             // 34: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),            // 35: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),           // 36: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),           // 37: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),          // 38: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),               // 39: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),              // 40: tideline.v1.StatusResponse
+	(*Problem)(nil),                     // 41: tideline.v1.Problem
+	(*HotStream)(nil),                   // 42: tideline.v1.HotStream
+	(*GroupSummary)(nil),                // 43: tideline.v1.GroupSummary
+	(*ShardSummary)(nil),                // 44: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),                // 45: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),                 // 46: tideline.v1.NodeSummary
+	(*BackupRequest)(nil),               // 47: tideline.v1.BackupRequest
+	(*BackupPart)(nil),                  // 48: tideline.v1.BackupPart
+	(*Group)(nil),                       // 49: tideline.v1.Group
+	(*GroupChanged)(nil),                // 50: tideline.v1.GroupChanged
+	(*ConsumeRequest)(nil),              // 51: tideline.v1.ConsumeRequest
+	(*Batch)(nil),                       // 52: tideline.v1.Batch
+	(*AcknowledgeRequest)(nil),          // 53: tideline.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),         // 54: tideline.v1.AcknowledgeResponse
+	(*GroupsRequest)(nil),               // 55: tideline.v1.GroupsRequest
+	(*GroupsResponse)(nil),              // 56: tideline.v1.GroupsResponse
+	(*GroupStatus)(nil),                 // 57: tideline.v1.GroupStatus
+	(*GroupLag)(nil),                    // 58: tideline.v1.GroupLag
+	(*ParkedEvent)(nil),                 // 59: tideline.v1.ParkedEvent
+	(*ParkedRequest)(nil),               // 60: tideline.v1.ParkedRequest
+	(*ParkedResponse)(nil),              // 61: tideline.v1.ParkedResponse
+	(*LockRequest)(nil),                 // 62: tideline.v1.LockRequest
+	(*LockResponse)(nil),                // 63: tideline.v1.LockResponse
+	(*GetLockRequest)(nil),              // 64: tideline.v1.GetLockRequest
+	(*LockQueue)(nil),                   // 65: tideline.v1.LockQueue
+	(*PutRequest)(nil),                  // 66: tideline.v1.PutRequest
+	(*DeleteRequest)(nil),               // 67: tideline.v1.DeleteRequest
+	(*GetRequest)(nil),                  // 68: tideline.v1.GetRequest
+	(*ListValuesRequest)(nil),           // 69: tideline.v1.ListValuesRequest
+	(*Value)(nil),                       // 70: tideline.v1.Value
+	(*Values)(nil),                      // 71: tideline.v1.Values
+	(*Namespace)(nil),                   // 72: tideline.v1.Namespace
+	(*SetNamespaceRequest)(nil),         // 73: tideline.v1.SetNamespaceRequest
+	(*NamespaceChanged)(nil),            // 74: tideline.v1.NamespaceChanged
+	(*NamespacesRequest)(nil),           // 75: tideline.v1.NamespacesRequest
+	(*NamespacesResponse)(nil),          // 76: tideline.v1.NamespacesResponse
+	(*ArchiveStatus)(nil),               // 77: tideline.v1.ArchiveStatus
+	nil,                                 // 78: tideline.v1.AppendRequest.HeadersEntry
+	nil,                                 // 79: tideline.v1.Event.HeadersEntry
+	nil,                                 // 80: tideline.v1.Registration.MetaEntry
+	nil,                                 // 81: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                                 // 82: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),           // 83: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil),      // 84: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_State)(nil),            // 85: tideline.v1.BackupPart.State
+	(*BackupPart_Place)(nil),            // 86: tideline.v1.BackupPart.Place
+	(*BackupPart_Page)(nil),             // 87: tideline.v1.BackupPart.Page
+	(*BackupPart_Floor)(nil),            // 88: tideline.v1.BackupPart.Floor
+	(*BackupPart_End)(nil),              // 89: tideline.v1.BackupPart.End
+	(*ConsumeRequest_Resume)(nil),       // 90: tideline.v1.ConsumeRequest.Resume
+	(*ConsumeRequest_Acknowledged)(nil), // 91: tideline.v1.ConsumeRequest.Acknowledged
+	(*AcknowledgeRequest_Failure)(nil),  // 92: tideline.v1.AcknowledgeRequest.Failure
+	(*LockQueue_Holder)(nil),            // 93: tideline.v1.LockQueue.Holder
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	3,   // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
@@ -8440,123 +8650,125 @@ var file_api_tideline_proto_depIdxs = []int32{
 	89,  // 38: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
 	5,   // 39: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
 	85,  // 40: tideline.v1.BackupPart.state:type_name -> tideline.v1.BackupPart.State
-	24,  // 41: tideline.v1.Batch.events:type_name -> tideline.v1.Event
-	90,  // 42: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
-	57,  // 43: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
-	58,  // 44: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
-	59,  // 45: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
-	91,  // 46: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
-	3,   // 47: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
-	3,   // 48: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
-	70,  // 49: tideline.v1.Values.values:type_name -> tideline.v1.Value
-	0,   // 50: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
-	0,   // 51: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
-	72,  // 52: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
-	72,  // 53: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
-	86,  // 54: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
-	24,  // 55: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	88,  // 56: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 57: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 58: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
-	88,  // 59: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
-	72,  // 60: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
-	2,   // 61: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	11,  // 62: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	14,  // 63: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	15,  // 64: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	17,  // 65: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
-	20,  // 66: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
-	21,  // 67: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
-	22,  // 68: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	26,  // 69: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	30,  // 70: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	32,  // 71: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	32,  // 72: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	33,  // 73: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	30,  // 74: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	28,  // 75: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
-	29,  // 76: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
-	34,  // 77: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	34,  // 78: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
-	36,  // 79: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	37,  // 80: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	5,   // 81: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	5,   // 82: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	6,   // 83: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	8,   // 84: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	73,  // 85: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
-	75,  // 86: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
-	39,  // 87: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	47,  // 88: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	51,  // 89: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
-	53,  // 90: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
-	55,  // 91: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
-	49,  // 92: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
-	49,  // 93: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
-	49,  // 94: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
-	49,  // 95: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
-	60,  // 96: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
-	60,  // 97: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
-	60,  // 98: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
-	62,  // 99: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
-	62,  // 100: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
-	64,  // 101: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
-	64,  // 102: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
-	66,  // 103: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
-	67,  // 104: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
-	68,  // 105: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
-	69,  // 106: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
-	10,  // 107: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	12,  // 108: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	16,  // 109: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	16,  // 110: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	18,  // 111: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
-	10,  // 112: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
-	10,  // 113: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
-	24,  // 114: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	27,  // 115: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	31,  // 116: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	12,  // 117: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	12,  // 118: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	10,  // 119: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	10,  // 120: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	10,  // 121: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
-	10,  // 122: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
-	35,  // 123: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	35,  // 124: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
-	10,  // 125: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	38,  // 126: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	10,  // 127: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	10,  // 128: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	7,   // 129: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	9,   // 130: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	74,  // 131: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
-	76,  // 132: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
-	40,  // 133: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	48,  // 134: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	52,  // 135: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
-	54,  // 136: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
-	56,  // 137: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
-	50,  // 138: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 139: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 140: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
-	50,  // 141: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
-	61,  // 142: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
-	61,  // 143: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
-	61,  // 144: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
-	63,  // 145: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
-	10,  // 146: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
-	65,  // 147: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
-	65,  // 148: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
-	10,  // 149: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
-	10,  // 150: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
-	70,  // 151: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
-	71,  // 152: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
-	107, // [107:153] is the sub-list for method output_type
-	61,  // [61:107] is the sub-list for method input_type
-	61,  // [61:61] is the sub-list for extension type_name
-	61,  // [61:61] is the sub-list for extension extendee
-	0,   // [0:61] is the sub-list for field type_name
+	90,  // 41: tideline.v1.ConsumeRequest.resume:type_name -> tideline.v1.ConsumeRequest.Resume
+	24,  // 42: tideline.v1.Batch.events:type_name -> tideline.v1.Event
+	92,  // 43: tideline.v1.AcknowledgeRequest.failures:type_name -> tideline.v1.AcknowledgeRequest.Failure
+	57,  // 44: tideline.v1.GroupsResponse.groups:type_name -> tideline.v1.GroupStatus
+	58,  // 45: tideline.v1.GroupStatus.lag:type_name -> tideline.v1.GroupLag
+	59,  // 46: tideline.v1.ParkedResponse.events:type_name -> tideline.v1.ParkedEvent
+	93,  // 47: tideline.v1.LockQueue.queue:type_name -> tideline.v1.LockQueue.Holder
+	3,   // 48: tideline.v1.PutRequest.fence:type_name -> tideline.v1.FencingToken
+	3,   // 49: tideline.v1.DeleteRequest.fence:type_name -> tideline.v1.FencingToken
+	70,  // 50: tideline.v1.Values.values:type_name -> tideline.v1.Value
+	0,   // 51: tideline.v1.Namespace.when_full:type_name -> tideline.v1.WhenFull
+	0,   // 52: tideline.v1.SetNamespaceRequest.when_full:type_name -> tideline.v1.WhenFull
+	72,  // 53: tideline.v1.NamespacesResponse.namespaces:type_name -> tideline.v1.Namespace
+	72,  // 54: tideline.v1.BackupPart.Header.namespaces:type_name -> tideline.v1.Namespace
+	86,  // 55: tideline.v1.BackupPart.State.places:type_name -> tideline.v1.BackupPart.Place
+	24,  // 56: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	88,  // 57: tideline.v1.BackupPart.Page.floors:type_name -> tideline.v1.BackupPart.Floor
+	88,  // 58: tideline.v1.BackupPart.Page.namespace_floors:type_name -> tideline.v1.BackupPart.Floor
+	88,  // 59: tideline.v1.BackupPart.Page.left_out:type_name -> tideline.v1.BackupPart.Floor
+	88,  // 60: tideline.v1.BackupPart.Page.removed:type_name -> tideline.v1.BackupPart.Floor
+	72,  // 61: tideline.v1.BackupPart.End.namespaces:type_name -> tideline.v1.Namespace
+	91,  // 62: tideline.v1.ConsumeRequest.Resume.acknowledged:type_name -> tideline.v1.ConsumeRequest.Acknowledged
+	2,   // 63: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	11,  // 64: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	14,  // 65: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	15,  // 66: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	17,  // 67: tideline.v1.Tideline.ListStreams:input_type -> tideline.v1.ListStreamsRequest
+	20,  // 68: tideline.v1.Tideline.TrimStream:input_type -> tideline.v1.TrimStreamRequest
+	21,  // 69: tideline.v1.Tideline.DeleteStream:input_type -> tideline.v1.DeleteStreamRequest
+	22,  // 70: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	26,  // 71: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	30,  // 72: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	32,  // 73: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	32,  // 74: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	33,  // 75: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	30,  // 76: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	28,  // 77: tideline.v1.Tideline.DrainInstance:input_type -> tideline.v1.DrainInstanceRequest
+	29,  // 78: tideline.v1.Tideline.EvictInstance:input_type -> tideline.v1.EvictInstanceRequest
+	34,  // 79: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	34,  // 80: tideline.v1.Tideline.DiscoverPages:input_type -> tideline.v1.DiscoverRequest
+	36,  // 81: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	37,  // 82: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	5,   // 83: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	5,   // 84: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	6,   // 85: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	8,   // 86: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	73,  // 87: tideline.v1.Tideline.SetNamespace:input_type -> tideline.v1.SetNamespaceRequest
+	75,  // 88: tideline.v1.Tideline.Namespaces:input_type -> tideline.v1.NamespacesRequest
+	39,  // 89: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	47,  // 90: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	51,  // 91: tideline.v1.Tideline.Consume:input_type -> tideline.v1.ConsumeRequest
+	53,  // 92: tideline.v1.Tideline.Acknowledge:input_type -> tideline.v1.AcknowledgeRequest
+	55,  // 93: tideline.v1.Tideline.Groups:input_type -> tideline.v1.GroupsRequest
+	49,  // 94: tideline.v1.Tideline.CreateGroup:input_type -> tideline.v1.Group
+	49,  // 95: tideline.v1.Tideline.UpdateGroup:input_type -> tideline.v1.Group
+	49,  // 96: tideline.v1.Tideline.ResetGroup:input_type -> tideline.v1.Group
+	49,  // 97: tideline.v1.Tideline.DeleteGroup:input_type -> tideline.v1.Group
+	60,  // 98: tideline.v1.Tideline.Parked:input_type -> tideline.v1.ParkedRequest
+	60,  // 99: tideline.v1.Tideline.RetryParked:input_type -> tideline.v1.ParkedRequest
+	60,  // 100: tideline.v1.Tideline.DiscardParked:input_type -> tideline.v1.ParkedRequest
+	62,  // 101: tideline.v1.Tideline.Lock:input_type -> tideline.v1.LockRequest
+	62,  // 102: tideline.v1.Tideline.Unlock:input_type -> tideline.v1.LockRequest
+	64,  // 103: tideline.v1.Tideline.GetLock:input_type -> tideline.v1.GetLockRequest
+	64,  // 104: tideline.v1.Tideline.WatchLock:input_type -> tideline.v1.GetLockRequest
+	66,  // 105: tideline.v1.Tideline.Put:input_type -> tideline.v1.PutRequest
+	67,  // 106: tideline.v1.Tideline.Delete:input_type -> tideline.v1.DeleteRequest
+	68,  // 107: tideline.v1.Tideline.Get:input_type -> tideline.v1.GetRequest
+	69,  // 108: tideline.v1.Tideline.ListValues:input_type -> tideline.v1.ListValuesRequest
+	10,  // 109: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	12,  // 110: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	16,  // 111: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	16,  // 112: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	18,  // 113: tideline.v1.Tideline.ListStreams:output_type -> tideline.v1.ListStreamsResponse
+	10,  // 114: tideline.v1.Tideline.TrimStream:output_type -> tideline.v1.WriteResponse
+	10,  // 115: tideline.v1.Tideline.DeleteStream:output_type -> tideline.v1.WriteResponse
+	24,  // 116: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	27,  // 117: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	31,  // 118: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	12,  // 119: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	12,  // 120: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	10,  // 121: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	10,  // 122: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	10,  // 123: tideline.v1.Tideline.DrainInstance:output_type -> tideline.v1.WriteResponse
+	10,  // 124: tideline.v1.Tideline.EvictInstance:output_type -> tideline.v1.WriteResponse
+	35,  // 125: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	35,  // 126: tideline.v1.Tideline.DiscoverPages:output_type -> tideline.v1.DiscoverResponse
+	10,  // 127: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	38,  // 128: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	10,  // 129: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	10,  // 130: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	7,   // 131: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	9,   // 132: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	74,  // 133: tideline.v1.Tideline.SetNamespace:output_type -> tideline.v1.NamespaceChanged
+	76,  // 134: tideline.v1.Tideline.Namespaces:output_type -> tideline.v1.NamespacesResponse
+	40,  // 135: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	48,  // 136: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	52,  // 137: tideline.v1.Tideline.Consume:output_type -> tideline.v1.Batch
+	54,  // 138: tideline.v1.Tideline.Acknowledge:output_type -> tideline.v1.AcknowledgeResponse
+	56,  // 139: tideline.v1.Tideline.Groups:output_type -> tideline.v1.GroupsResponse
+	50,  // 140: tideline.v1.Tideline.CreateGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 141: tideline.v1.Tideline.UpdateGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 142: tideline.v1.Tideline.ResetGroup:output_type -> tideline.v1.GroupChanged
+	50,  // 143: tideline.v1.Tideline.DeleteGroup:output_type -> tideline.v1.GroupChanged
+	61,  // 144: tideline.v1.Tideline.Parked:output_type -> tideline.v1.ParkedResponse
+	61,  // 145: tideline.v1.Tideline.RetryParked:output_type -> tideline.v1.ParkedResponse
+	61,  // 146: tideline.v1.Tideline.DiscardParked:output_type -> tideline.v1.ParkedResponse
+	63,  // 147: tideline.v1.Tideline.Lock:output_type -> tideline.v1.LockResponse
+	10,  // 148: tideline.v1.Tideline.Unlock:output_type -> tideline.v1.WriteResponse
+	65,  // 149: tideline.v1.Tideline.GetLock:output_type -> tideline.v1.LockQueue
+	65,  // 150: tideline.v1.Tideline.WatchLock:output_type -> tideline.v1.LockQueue
+	10,  // 151: tideline.v1.Tideline.Put:output_type -> tideline.v1.WriteResponse
+	10,  // 152: tideline.v1.Tideline.Delete:output_type -> tideline.v1.WriteResponse
+	70,  // 153: tideline.v1.Tideline.Get:output_type -> tideline.v1.Value
+	71,  // 154: tideline.v1.Tideline.ListValues:output_type -> tideline.v1.Values
+	109, // [109:155] is the sub-list for method output_type
+	63,  // [63:109] is the sub-list for method input_type
+	63,  // [63:63] is the sub-list for extension type_name
+	63,  // [63:63] is the sub-list for extension extendee
+	0,   // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -8625,7 +8837,7 @@ func file_api_tideline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   90,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

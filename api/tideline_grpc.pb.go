@@ -274,9 +274,10 @@ type TidelineClient interface {
 	// Consume is one member of a consumer group, which it creates if need be. The members share the
 	// streams under a prefix: each goes to one at a time, in order, and at least once. There are two rules:
 	//  1. Acknowledge every batch, at the same node. One without events is to be acknowledged at once.
-	//  2. Work on a batch only while the call lasts, and the last Acknowledge's valid_ms has not run out.
+	//  2. Work on a batch only while the last Acknowledge's valid_ms has not run out.
 	//
-	// If the call ends, drop its batches and call any node again.
+	// If the call ends or an Acknowledge fails, call any node with resume, and go on working while valid_ms lasts.
+	// Or else drop the call's batches, and join anew.
 	Consume(ctx context.Context, in *ConsumeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Batch], error)
 	Acknowledge(ctx context.Context, in *AcknowledgeRequest, opts ...grpc.CallOption) (*AcknowledgeResponse, error)
 	// Groups lists groups, with their members and lag.
@@ -905,9 +906,10 @@ type TidelineServer interface {
 	// Consume is one member of a consumer group, which it creates if need be. The members share the
 	// streams under a prefix: each goes to one at a time, in order, and at least once. There are two rules:
 	//  1. Acknowledge every batch, at the same node. One without events is to be acknowledged at once.
-	//  2. Work on a batch only while the call lasts, and the last Acknowledge's valid_ms has not run out.
+	//  2. Work on a batch only while the last Acknowledge's valid_ms has not run out.
 	//
-	// If the call ends, drop its batches and call any node again.
+	// If the call ends or an Acknowledge fails, call any node with resume, and go on working while valid_ms lasts.
+	// Or else drop the call's batches, and join anew.
 	Consume(*ConsumeRequest, grpc.ServerStreamingServer[Batch]) error
 	Acknowledge(context.Context, *AcknowledgeRequest) (*AcknowledgeResponse, error)
 	// Groups lists groups, with their members and lag.

@@ -8,6 +8,9 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"sync"
+	"time"
+
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // Consume is a member of a consumer group until ctx ends. It creates the group if need be, for all streams whose
@@ -15,18 +18,21 @@ import (
 //
 // handle gets each stream's events one at a time, in order, and at least once. Different streams are handled side
 // by side. To return nil acknowledges the event. After an error or a panic it is tried again, after 100 ms and then twice as
-// long each time, up to 30 s, and only its own stream waits. handle's context ends with ctx, and when the member's
-// lease is at risk: another member may then be given the event. If a stream is deleted, handle gets an event of the
+// long each time, up to 30 s, or as [RetryAfter] says. Only its own stream waits. If a stream is deleted, handle gets an event of the
 // type StreamDeleted, which has no data.
 //
-// Consume outlasts any outage, and joins again if its lease has expired. When ctx ends it waits for handle,
-// passes its streams on, and returns nil. It fails with ErrConflict if the group is reset or deleted.
+// handle's context ends when the member's lease is at risk, with the cause ErrAtRisk: another member may then be given
+// the event. It also ends ConsumeOptions.Drain after ctx has, with the cause context.Canceled.
+//
+// Consume outlasts any outage, and joins again if its lease has expired. When ctx ends it passes on the streams that it
+// is not handling, waits for handle, and returns nil. It fails with ErrConflict if the group is reset or deleted.
 func (c *Client) Consume(ctx context.Context, group, streams string, o ConsumeOptions, handle func(context.Context, Event) error) error {
+	o.Concurrency = max(cmp.Or(o.Concurrency, defaultConcurrency), 1)
 	return c.ConsumeBatches(ctx, group, streams, o, func(ctx context.Context, m *Member) error { return m.serve(ctx, o, handle) })
 }
 
 // ConsumeBatches is Consume for a caller that takes batches from the Member itself. serve is called each time that
-// it has joined. It must finish its batches, and return the error of Next.
+// it has joined. It must finish its batches, and return the error of Next. When ctx ends, the member drains.
 func (c *Client) ConsumeBatches(ctx context.Context, group, streams string, o ConsumeOptions, serve func(context.Context, *Member) error) error {
 	for warned := false; ctx.Err() == nil; {
 		m, err := c.Join(ctx, group, streams, o)
@@ -40,7 +46,9 @@ func (c *Client) ConsumeBatches(ctx context.Context, group, streams string, o Co
 		}
 		if err == nil {
 			warned = false
+			forget := context.AfterFunc(ctx, m.Drain)
 			o.Generation, err = m.generation, cmp.Or(serve(ctx, m), ErrClosed)
+			forget()
 			_ = m.Leave(context.WithoutCancel(ctx)) // If that fails, the lease expires.
 		}
 		switch {
@@ -54,10 +62,36 @@ func (c *Client) ConsumeBatches(ctx context.Context, group, streams string, o Co
 	return nil
 }
 
+// RetryAfter returns a failure whose event is tried again no sooner than d, in place of the usual pause. d counts as an
+// hour at most. Return it from a handler, wrapped or not, or give it to Batch.Fail. It counts towards ParkAfter. err may be nil.
+func RetryAfter(d time.Duration, err error) error {
+	return &clientcore.RetryError{After: d, Err: cmp.Or(err, errRetryAsked)}
+}
+
+var errRetryAsked = errors.New("the handler has asked for a retry")
+
+type drainingKey struct{}
+
+// Draining returns a channel that is closed once the member of a handler's or a batch's context takes no more
+// events. The member still has its lease, so the handler may finish. For any other context it is nil.
+func Draining(ctx context.Context) <-chan struct{} {
+	draining, _ := ctx.Value(drainingKey{}).(chan struct{})
+	return draining
+}
+
 // serve returns once the member or ctx has ended, and no handler runs.
 func (m *Member) serve(ctx context.Context, o ConsumeOptions, handle func(context.Context, Event) error) error {
-	defer context.AfterFunc(ctx, m.interrupt)()
-	errs := make([]error, max(cmp.Or(o.Concurrency, defaultConcurrency), 1))
+	served := make(chan struct{})
+	defer close(served)
+	defer context.AfterFunc(ctx, func() {
+		m.Drain()
+		select {
+		case <-time.After(o.Drain):
+			m.interrupt()
+		case <-served:
+		}
+	})()
+	errs := make([]error, o.Concurrency)
 	var workers sync.WaitGroup
 	for i := range errs {
 		workers.Go(func() { errs[i] = m.work(ctx, o, handle) })
@@ -81,9 +115,11 @@ func (m *Member) work(ctx context.Context, o ConsumeOptions, handle func(context
 		if err != nil {
 			return err
 		}
+		if ctx.Err() != nil {
+			b.Release(0)
+			continue
+		}
 		switch e := b.Events[0]; {
-		case ctx.Err() != nil:
-			err = ctx.Err()
 		case e.Type != Resync:
 			err = m.try(b.ctx, e, handle)
 		case o.OnResync != nil:
@@ -94,7 +130,7 @@ func (m *Member) work(ctx context.Context, o ConsumeOptions, handle func(context
 		switch {
 		case err == nil:
 			b.Ack()
-		case ctx.Err() != nil || b.ctx.Err() != nil:
+		case b.ctx.Err() != nil || ctx.Err() != nil && (o.Drain <= 0 || errors.Is(err, context.Canceled)):
 			b.Release(0) // It was interrupted, which is no fault of the event's.
 		default:
 			b.Fail(0, err)

@@ -77,6 +77,8 @@ type Event struct {
 	Unsure bool
 	// WasParked says that a group delivers the event again on request, out of its stream's order.
 	WasParked bool
+	// Attempt is set by a group: 1, and one more for each time that the event has failed.
+	Attempt int
 	// Instances, in a Snapshot or Resync, replace all that are known of Shard.
 	Instances []Instance
 	// Values is in place of Instances and Instance, for WatchValues.

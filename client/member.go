@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 const (
 	defaultMemberBuffer = 1 << 20
+	defaultMemberBudget = 256 << 20
 	defaultConcurrency  = 32
 )
 
@@ -37,9 +39,16 @@ type ConsumeOptions struct {
 	Linger time.Duration
 	// BufferBytes is how much each node sends ahead of the handling. One stream gets a quarter of it. The default is 1 MiB.
 	BufferBytes int
+	// MaxBytesInHand bounds the events that are being handled. Beyond it they take room from BufferBytes,
+	// so fewer than Concurrency may run. The default is 256 MiB.
+	MaxBytesInHand int
 
-	// Concurrency is how many streams Consume handles at a time. The default is 32.
+	// Concurrency is how many streams the member handles at a time. Those that wait for it move to members with
+	// room. For Consume the default is 32. For Join it is the batches in hand and the calls of Next that wait.
 	Concurrency int
+	// Drain is how long the handlers that are running may go on once Consume's context has ended. With 0 their contexts
+	// end at once. Set it to the longest task, within the time that the process is given to stop. See [Draining].
+	Drain time.Duration
 	// OnResync is told by Consume that events of a shard may have been gone before the group got to them, as
 	// when retention has overtaken it. One member is told. By default it logs a warning with package slog.
 	OnResync func(Event)
@@ -52,12 +61,19 @@ type Member struct {
 	generation uint64
 	lease      *Lease
 	wake       chan struct{} // there may be a batch or an error
+	// slots is ConsumeOptions.Concurrency. term is as under api.TermKey.
+	slots int
+	term  uint64
 
 	// Guarded by the client's lock.
 	core *clientcore.Member
 	// held lasts until the lease is next at risk. It is nil until a batch needs it.
 	held context.Context
 	risk context.CancelCauseFunc
+	// draining is closed by Drain.
+	draining chan struct{}
+	// waiting counts the calls of Next that do.
+	waiting int
 }
 
 // Join makes a member of a group, which it creates if need be. It is for those who want batches, or to do
@@ -90,9 +106,8 @@ func (c *Client) groupToJoin(ctx context.Context, group, streams string, o Consu
 }
 
 func (c *Client) join(ctx context.Context, g *api.GroupDefinition, o ConsumeOptions) (*Member, error) {
-	m := &Member{client: c, name: uniqueName(o.Name), generation: g.Generation, wake: make(chan struct{}, 1)}
 	in := Instance{
-		Service: api.MembersOf(g.Name), Name: m.name, TTL: o.TTL, Linger: &o.Linger,
+		Service: api.MembersOf(g.Name), Name: uniqueName(o.Name), TTL: o.TTL, Linger: &o.Linger,
 		Meta: map[string]string{api.GenerationKey: strconv.FormatUint(g.Generation, 10)},
 	}
 	lease, err := c.Register(ctx, in, LeaseOptions{})
@@ -109,15 +124,27 @@ func (c *Client) join(ctx context.Context, g *api.GroupDefinition, o ConsumeOpti
 		return nil, err
 	}
 	defer c.unlock()
-	config := clientcore.MemberConfig{Group: g.Name, Ref: refTo(g), Lease: lease.keeper, Window: max(cmp.Or(o.BufferBytes, defaultMemberBuffer), minBuffer)}
-	config.Ref.Incarnation = lease.Incarnation()
-	if meter := c.origin.Meter; meter != nil {
-		config.OnHeld = meter.Add
+	return c.newMember(g, lease, 0, o), nil
+}
+
+// newMember needs the client's lock.
+func (c *Client) newMember(g *api.GroupDefinition, lease *Lease, term uint64, o ConsumeOptions) *Member {
+	m := &Member{
+		client: c, name: lease.instance.Name, generation: g.Generation, lease: lease, slots: o.Concurrency, term: term,
+		wake: make(chan struct{}, 1), draining: make(chan struct{}),
 	}
-	m.lease, lease.watcher = lease, m.changed
+	config := clientcore.MemberConfig{
+		Group: g.Name, Ref: refTo(g), Lease: lease.keeper,
+		Window: max(cmp.Or(o.BufferBytes, defaultMemberBuffer), minBuffer), Budget: cmp.Or(o.MaxBytesInHand, defaultMemberBudget),
+	}
+	config.Ref.Incarnation, config.Ref.Term = lease.Incarnation(), term
+	if meter := c.origin.Meter; meter != nil {
+		config.OnHeld, config.Relays = meter.Add, true
+	}
+	lease.watcher = m.changed
 	m.core = c.session.Join(config, m.changed)
 	m.changed()
-	return m, nil
+	return m
 }
 
 // uniqueName returns an instance's name that begins with stem, or else the host's. A second
@@ -171,37 +198,59 @@ type Batch struct {
 // may Join again. ErrConflict means that the group was reset or deleted.
 func (m *Member) Next(ctx context.Context, most int) (*Batch, error) {
 	c := m.client
-	for ctx.Err() == nil {
-		c.mu.Lock()
-		core, err := m.core.Take(max(most, 1)), m.core.Err()
-		if core != nil && m.held == nil {
-			m.held, m.risk = context.WithCancelCause(context.Background())
-		}
-		if err != nil || core != nil && m.core.HasReady() {
-			signal(m.wake) // For the next goroutine that waits.
-		}
-		held := m.held
-		c.unlock()
-		if err != nil {
-			return nil, err
-		} else if core != nil {
+	c.mu.Lock()
+	m.waiting++
+	for ctx.Err() == nil && m.core.Err() == nil {
+		if core := m.core.Take(max(most, 1)); core != nil {
+			held := m.heldContext()
+			m.stopWaiting(m.core.HasReady())
+			c.unlock()
 			return m.batchOf(held, core), nil
 		}
+		m.noteFreeSlots()
+		c.unlock()
 		select {
 		case <-m.wake:
 		case <-ctx.Done():
 		}
+		c.mu.Lock()
 	}
-	signal(m.wake) // This call may have taken a signal that another needs.
-	return nil, ctx.Err()
+	defer c.unlock()
+	m.stopWaiting(true) // This call may have taken a signal that another needs.
+	return nil, cmp.Or(ctx.Err(), m.core.Err())
+}
+
+// stopWaiting ends a call of Next, and may wake the next that waits. It needs the client's lock, as the next two do.
+func (m *Member) stopWaiting(wakeAnother bool) {
+	m.waiting--
+	m.noteFreeSlots()
+	if wakeAnother {
+		signal(m.wake)
+	}
+}
+
+func (m *Member) noteFreeSlots() {
+	if m.slots > 0 {
+		m.core.SetFree(m.slots - m.core.InHand())
+	} else {
+		m.core.SetFree(m.waiting)
+	}
+}
+
+func (m *Member) heldContext() context.Context {
+	if m.held == nil {
+		m.held, m.risk = context.WithCancelCause(context.WithValue(context.Background(), drainingKey{}, m.draining))
+	}
+	return m.held
 }
 
 func (m *Member) batchOf(held context.Context, core *clientcore.Batch) *Batch {
 	b := &Batch{Events: make([]Event, len(core.Entries)), Failures: int(core.Failures), WasParked: core.Kind == api.Run_PARKED, ctx: held, member: m, core: core}
 	for i, entry := range core.Entries {
 		b.Events[i], _ = m.client.decodeEntry(core.Shard, core.History, entry) // An event always decodes.
-		b.Events[i].WasParked = b.WasParked
+		b.Events[i].WasParked, b.Events[i].Attempt = b.WasParked, 1
 	}
+	b.Events[0].Attempt += b.Failures
 	if core.Kind == api.Run_GAP {
 		b.Events[0].Type = Resync
 	}
@@ -212,9 +261,10 @@ func (m *Member) batchOf(held context.Context, core *clientcore.Batch) *Batch {
 func (b *Batch) Context() context.Context { return b.ctx }
 
 // Ack says that all the events have been handled. It doesn't wait: if the member dies within a moment, they come again.
-func (b *Batch) Ack() { b.done(len(b.Events), nil) }
+func (b *Batch) Ack() { b.done(math.MaxInt, nil) }
 
 // Fail says that the first so many events have been handled, and the next has failed. That one is tried again, or parked.
+// See also [RetryAfter].
 func (b *Batch) Fail(handled int, why error) { b.done(handled, cmp.Or(why, errors.New("failed"))) }
 
 // Release says that the first so many events have been handled. The rest come again, and count as no failure.
@@ -227,15 +277,30 @@ func (b *Batch) done(handled int, failure error) {
 	if b.core != nil {
 		b.member.core.Done(b.core, min(max(handled, 0), len(b.core.Entries)), failure)
 		b.core = nil
+		b.member.noteFreeSlots()
 	}
 }
 
-// Leave waits for the batches in hand, and then passes the member's streams to the others. Next returns ErrClosed
+// Drain has Next return no more batches. The streams that are not in hand pass to other members
+// at once, and each of the rest when its batch is done. The lease goes on until Leave.
+func (m *Member) Drain() {
+	m.client.mu.Lock()
+	defer m.client.unlock()
+	select {
+	case <-m.draining:
+	default:
+		close(m.draining)
+		m.core.Drain()
+	}
+}
+
+// Leave drains the member, waits for the batches in hand, and then ends it. Next returns ErrClosed
 // from then on. If ctx or Config.Timeout ends first, the streams pass on when the lease has expired.
 func (m *Member) Leave(ctx context.Context) error {
 	c, left := m.client, make(chan struct{})
 	ctx, cancel := c.until(ctx, c.deadline(ctx))
 	defer cancel()
+	m.Drain()
 	c.mu.Lock()
 	m.core.Leave(func() { close(left) })
 	c.unlock()

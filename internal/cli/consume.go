@@ -4,14 +4,19 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/input"
 	"github.com/harborline/tideline/internal/supervisor"
 )
 
@@ -28,6 +33,8 @@ type consumeCommand struct {
 	refusal error
 	// named has the offset of the event that setAside has last named in each stream.
 	named map[string]uint64
+	// retryFile exists only from when COMMAND writes it until it has exited.
+	retryFile string
 }
 
 func newConsumeCommand() *cobra.Command {
@@ -40,7 +47,12 @@ PREFIX. Each stream goes to one member at a time, in order, and at least once.
 
 COMMAND is run for each batch, with the batch as its input, and exit status 0 acknowledges
 it. After any other, its events are given to COMMAND one by one. One that fails alone is
-tried again, after 100 ms and then up to 30 s, and only its own stream waits for it.
+tried again, after 100 ms and then up to 30 s, and only its own stream waits for it. For
+another pause, COMMAND writes a duration such as 5m to the file $TIDELINE_RETRY_AFTER_FILE
+before it fails. $TIDELINE_ATTEMPT counts the tries of the batch's first event from 1.
+
+For tasks that take long, use --max-batch 1: what waits then moves to idle members. When
+interrupted, the member passes on all that it has not begun, and COMMAND has --drain to finish.
 
 A group that doesn't exist is created, and starts at the oldest event unless --from says
 otherwise. If retention has overtaken the group, one member says "resync".`,
@@ -50,6 +62,7 @@ otherwise. If retention has overtaken the group, one member says "resync".`,
 	}, c.run)
 	addDefinitionFlags(cmd, &c.streams, &c.from, &c.options.ParkAfter)
 	cmd.Flags().DurationVar(&c.options.TTL, "ttl", client.DefaultTTL, "how long this member's streams wait for it, if it dies")
+	cmd.Flags().DurationVar(&c.options.Drain, "drain", consumerGrace, "on a stop, how long COMMAND may go on before it gets SIGTERM")
 	cmd.Flags().IntVar(&c.maxBatch, "max-batch", 1000, "give COMMAND at most `N` events at a time")
 	cmd.Flags().BoolVarP(&c.verbose, "verbose", "v", false, "give each event's shard/epoch/offset and stream before it")
 	return cmd
@@ -61,6 +74,8 @@ func (c *consumeCommand) run(ctx context.Context, in invocation) (err error) {
 		return usagef("give a COMMAND after --, such as `-- cat`: it gets each batch on its input, and exit 0 acknowledges it")
 	case c.maxBatch < 1:
 		return usagef("--max-batch must be at least 1")
+	case c.options.Drain < 0:
+		return usagef("--drain must not be negative")
 	}
 	if c.options.Start, err = parseStart(c.from); err != nil {
 		return err
@@ -69,6 +84,9 @@ func (c *consumeCommand) run(ctx context.Context, in invocation) (err error) {
 		return err
 	}
 	c.out, c.named = in.out, make(map[string]uint64)
+	c.command.drain = c.options.Drain
+	c.retryFile = filepath.Join(os.TempDir(), "tideline-retry-"+rand.Text())
+	c.options.MaxBytesInHand = 1 // One COMMAND runs at a time, so more room would only fetch again what it has set aside.
 	ctx, c.leave = context.WithCancel(ctx)
 	defer c.leave()
 	err = in.client.ConsumeBatches(ctx, in.args[0], c.streams, c.options, c.serve)
@@ -195,9 +213,12 @@ func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) e
 	if lines.Len() == 0 {
 		return nil
 	}
-	c.command.env = []string{fmt.Sprint("TIDELINE_WAS_PARKED=", events[0].WasParked)} // Such an event comes alone.
+	c.command.env = []string{ // An event that was parked, or has failed, comes alone.
+		fmt.Sprint("TIDELINE_WAS_PARKED=", events[0].WasParked), fmt.Sprint("TIDELINE_ATTEMPT=", events[0].Attempt), "TIDELINE_RETRY_AFTER_FILE=" + c.retryFile,
+	}
 	for {
 		outcome, err := c.command.run(ctx, held, lines.Bytes())
+		err = c.withRetryAfter(err)
 		switch {
 		case outcome == supervisor.NotRunnable:
 			return c.refuse(err)
@@ -206,6 +227,24 @@ func (c *consumeCommand) try(ctx, held context.Context, events []client.Event) e
 		}
 		c.out.note("%v; trying again", err)
 	}
+}
+
+// withRetryAfter adds to COMMAND's failure the pause that it has asked for, if any.
+func (c *consumeCommand) withRetryAfter(failure error) error {
+	text, err := os.ReadFile(c.retryFile)
+	if err != nil {
+		return failure
+	}
+	_ = os.Remove(c.retryFile) // If that fails, the next failure waits as long.
+	if failure == nil {
+		return nil
+	}
+	pause, err := input.Duration(strings.TrimSpace(string(text)))
+	if err != nil {
+		c.out.note("ignoring what COMMAND wrote to $TIDELINE_RETRY_AFTER_FILE: %v", err)
+		return failure
+	}
+	return client.RetryAfter(pause, failure)
 }
 
 // refuse ends the member, for a reason that is no event's fault and that won't pass.

@@ -43,11 +43,13 @@ type batchCommand struct {
 	stdout, stderr io.Writer
 	// leaseEnd is nil unless the batches are held under a lease.
 	leaseEnd func() time.Time
+	// drain is how long it may go on once its context has ended, before it gets SIGTERM.
+	drain time.Duration
 }
 
 func newBatchCommand(args []string, stdout, stderr io.Writer) (batchCommand, error) {
 	_, err := exec.LookPath(args[0]) // Or it would show only with the first event, which may be hours away.
-	return batchCommand{args: args, stdout: stdout, stderr: stderr}, err
+	return batchCommand{args: args, stdout: stdout, stderr: stderr, drain: consumerGrace}, err
 }
 
 // run gives the program some grace once ctx has ended, and kills it at once when allowed does.
@@ -82,8 +84,8 @@ func (c batchCommand) supervise(ctx, allowed context.Context, batch []byte) (sup
 	allowed, kill := context.WithCancel(allowed)
 	defer kill()
 	defer context.AfterFunc(ctx, func() {
-		time.AfterFunc(consumerGrace, terminate)
-		time.AfterFunc(2*consumerGrace, kill)
+		time.AfterFunc(c.drain, terminate)
+		time.AfterFunc(c.drain+consumerGrace, kill)
 	})()
 	outcome, err := supervisor.RunBatch(overdue, allowed, supervisor.Command{Args: c.args, Env: append(os.Environ(), c.env...), Stdin: input, Stdout: c.stdout, Stderr: c.stderr}, c.leaseEnd)
 	switch {

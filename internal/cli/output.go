@@ -187,7 +187,8 @@ func (o *output) record(e client.Event, cursor client.Cursor, verbose bool) erro
 		Text    *string           `json:"data,omitempty"`
 		Binary  []byte            `json:"data_base64,omitempty"`
 		Parked  bool              `json:"was_parked,omitempty"`
-	}{header: head, Stream: e.Name, Headers: e.Headers, Parked: e.WasParked}
+		Attempt int               `json:"attempt,omitempty"`
+	}{header: head, Stream: e.Name, Headers: e.Headers, Parked: e.WasParked, Attempt: e.Attempt}
 	if e.Headers == nil {
 		line.Headers = map[string]string{}
 	}

@@ -17,10 +17,14 @@ type MemberConfig struct {
 	Window int
 	// OnHeld, if set, is told of each change in that Cost. A node's last event may exceed the window.
 	OnHeld func(change int)
+	// Budget bounds the Cost of the batches in hand that take no room in a window. See budget.go.
+	Budget int
+	// Relays says that the driver passes its batches on, and then calls Relayed.
+	Relays bool
 }
 
 // A Member gets its share of a group's events. It has a seat at every node (seat.go), and
-// lets its driver take one batch of each stream at a time (runs.go).
+// lets its driver take one batch of each stream at a time (runs.go, batches.go).
 type Member struct {
 	slot
 	s       *Session
@@ -40,6 +44,10 @@ type Member struct {
 	// barriers have yet to be answered.
 	barriers []barrier
 	acking   timer
+	// suspects has the streams in quarantine that have had their turn in ready, in that order.
+	suspects []suspectRun
+	slots
+	handBudget
 
 	// left has those to call when it has finished leaving.
 	leaving bool
@@ -52,6 +60,7 @@ func (s *Session) Join(config MemberConfig, notify func()) *Member {
 	config.Window = min(config.Window, maxWindow)
 	m := &Member{s: s, config: config, history: s.History(), notify: notify, epochs: map[uint32]uint64{}, streams: map[string]*memberStream{}}
 	m.acking.fire, m.leaveBy.fire = m.sendAcks, func() { m.End(ErrClosed) }
+	m.looking.fire = m.lookAtSlots
 	s.groupMembers.add(m)
 	s.armSweep()
 	m.findNodes()
@@ -72,14 +81,16 @@ func (m *Member) End(cause error) {
 	}
 	m.s.timers.stop(&m.acking)
 	m.s.timers.stop(&m.leaveBy)
+	m.s.timers.stop(&m.looking)
 	m.s.groupMembers.remove(m)
 	m.notify()
 	m.continueLeaving()
 }
 
-// Leave starts no more batches. Once those in hand are done and all that it has handled is
+// Leave drains the member. Once the batches in hand are done and all that it has handled is
 // committed, it ends the member and calls left. The driver should then deregister it.
 func (m *Member) Leave(left func()) {
+	m.Drain()
 	m.leaving, m.left = true, append(m.left, left)
 	m.continueLeaving()
 }
@@ -192,6 +203,7 @@ func (m *Member) sweep() {
 	for _, seat := range m.seats {
 		seat.sweep()
 	}
+	m.admitSuspects() // One may have been waiting behind a run that has ended with its seat or its epoch.
 	m.forgetIdleStreams()
 }
 

@@ -18,7 +18,7 @@ const idleSweeps = 3
 type memberStream struct {
 	name  string
 	shard uint32
-	// run is nil if it has none. queue has that run's events that have not been handled.
+	// run is nil if it has none. queue has that run's events that have not been taken.
 	run   *run
 	queue []*api.Entry
 	// handled is the offset after the last event that it has handled in order, and committed is how much of that is known to be safe.
@@ -26,6 +26,8 @@ type memberStream struct {
 	// replayed has the parked events that it has handled, until that is committed. confirms is as in its last run.
 	replayed []uint64
 	confirms bool
+	// failure is one that no run was there to report.
+	failure *failure
 	// busy is set while a batch is in hand, and ready while it is in Member.ready.
 	busy, ready bool
 	idle        int // sweeps
@@ -39,28 +41,21 @@ type run struct {
 	// next is what to acknowledge, and unreported is set while it is in seat.unreported.
 	next                        uint64
 	unreported, recalled, ended bool
+	// rationed is as in its last api.Run. takes is the count for its release.
+	rationed bool
+	takes    int
+	// waits is set while its node has been told that it waits for a slot.
+	waits bool
+	// trying is set once the member has asked to begin it in quarantine, and proceeds once it may.
+	trying, proceeds bool
 }
 
-// A Batch is consecutive events of one stream, which the driver must pass to Done.
-type Batch struct {
-	slot
-	Kind  api.Run_Kind
-	Shard uint32
-	// History is the one that the entries' offsets are of.
-	History uint64
-	Entries []*api.Entry
-	// Failures is how often the first has failed.
-	Failures uint32
-
-	stream *memberStream
-	run    *run
-}
-
-// A barrier waits for the batches from a shard's earlier epochs.
+// A barrier waits for the batches from a shard's earlier epochs, unless it takes holds.
 type barrier struct {
-	seat  *seat
-	shard uint32
-	epoch uint64
+	seat       *seat
+	shard      uint32
+	epoch      uint64
+	takesHolds bool
 }
 
 func (m *Member) receive(from *seat, r *api.Run, entries []*api.Entry) {
@@ -75,14 +70,18 @@ func (m *Member) receive(from *seat, r *api.Run, entries []*api.Entry) {
 		m.continueLeaving()
 		return
 	}
+	if r.Kind == api.Run_PROCEED {
+		m.proceed(from, r.Id)
+		return
+	}
 	if known := m.epochs[r.Shard]; r.Epoch < known {
-		from.free(entries)
+		from.free(costOf(entries))
 		return
 	} else if r.Epoch > known {
 		m.epochs[r.Shard] = r.Epoch
 	}
 	if r.Kind == api.Run_BARRIER {
-		m.barriers = append(m.barriers, barrier{from, r.Shard, r.Epoch})
+		m.barriers = append(m.barriers, barrier{from, r.Shard, r.Epoch, r.TakesHolds})
 		m.answerBarriers()
 		return
 	}
@@ -90,14 +89,7 @@ func (m *Member) receive(from *seat, r *api.Run, entries []*api.Entry) {
 	if len(entries) > 0 {
 		name = entries[0].Name
 	}
-	if name == "" {
-		name = noticesOf(r.Shard)
-	}
-	st := m.streams[name]
-	if st == nil {
-		st = &memberStream{name: strings.Clone(name), shard: r.Shard}
-		m.streams[st.name] = st
-	}
+	st := m.stream(name, r.Shard)
 	switch st.confirms = r.Confirms; {
 	case r.First:
 		st.endRun()
@@ -106,12 +98,32 @@ func (m *Member) receive(from *seat, r *api.Run, entries []*api.Entry) {
 		st.run = &run{seat: from, id: r.Id, first: r, recalled: true}
 	}
 	st.run.recalled = st.run.recalled || r.Kind == api.Run_RECALL
+	st.run.rationed = r.Rationed
 	if st.idle = 0; len(st.queue) == 0 {
 		st.queue = slices.Clip(entries)
 	} else {
 		st.queue = append(st.queue, entries...)
 	}
+	if r.Kind == api.Run_RECALL && st.busy {
+		from.flush() // The node may be keeping a slot for it, since it has yet to hear that it has started.
+	}
+	m.owesRoom = m.owesRoom || r.Lent
 	m.review(st)
+	m.admitSuspects()
+	m.reviewSlots()
+}
+
+// stream returns the one with a name, which it adds if need be. That of a shard's notices has none.
+func (m *Member) stream(name string, shard uint32) *memberStream {
+	if name == "" {
+		name = noticesOf(shard)
+	}
+	st := m.streams[name]
+	if st == nil {
+		st = &memberStream{name: strings.Clone(name), shard: shard}
+		m.streams[st.name] = st
+	}
+	return st
 }
 
 // noticesOf stands for a stream's name in the notices of a shard's gaps. No name has a space.
@@ -120,20 +132,34 @@ func noticesOf(shard uint32) string { return fmt.Sprint(" ", shard) }
 // review does what a stream can do without its driver, and lists it if it has events to take.
 func (m *Member) review(st *memberStream) {
 	r := st.run
+	if st.busy && r != nil && r.recalled {
+		st.dropQueue()
+	}
 	if st.busy || r == nil || m.dropIfOutdated(st) {
 		return
 	}
-	repeats := 0
-	for repeats < len(st.queue) && st.hasHandled(st.queue[repeats]) {
-		repeats++
-	}
-	switch st.acknowledge(repeats); {
+	st.skipRepeats()
+	switch {
+	case st.failure != nil && len(st.queue) > 0 && st.queue[0].Offset == st.failure.offset:
+		st.reportFailure()
 	case r.recalled:
 		st.endRun()
-		r.seat.say(append(st.recaps(), &api.RunAck{Kind: api.RunAck_RELEASED, Run: r.id, Next: r.next})...)
+		r.seat.say(append(st.recaps(), &api.RunAck{Kind: api.RunAck_RELEASED, Run: r.id, Next: r.next, Count: uint32(r.takes)})...)
 	case len(st.queue) > 0 && !st.ready:
 		st.ready, m.ready = true, append(m.ready, st)
 		m.notify()
+	}
+}
+
+func (st *memberStream) skipRepeats() {
+	n := 0
+	for n < len(st.queue) && st.hasHandled(st.queue[n]) {
+		n++
+	}
+	if n > 0 {
+		repeats := st.dequeue(n)
+		st.run.seat.free(costOf(repeats))
+		st.acknowledge(repeats)
 	}
 }
 
@@ -145,91 +171,63 @@ func (m *Member) dropIfOutdated(st *memberStream) bool {
 	return outdated
 }
 
-// acknowledge takes the first n events off the queue as handled.
-func (st *memberStream) acknowledge(n int) {
-	if n == 0 {
-		return
-	}
-	r, handled := st.run, st.queue[:n]
-	awaited := r.next == 0 && (r.first.Failures > 0 || r.first.Kind != api.Run_EVENTS)
-	if r.next, st.queue = handled[n-1].Offset+1, st.queue[n:]; len(st.queue) == 0 {
+// dequeue removes the first n events of the queue, and returns them. They still take room in the window.
+func (st *memberStream) dequeue(n int) []*api.Entry {
+	first := st.queue[:n:n]
+	if st.queue = st.queue[n:]; len(st.queue) == 0 {
 		st.queue = nil
 	}
+	return first
+}
+
+func (st *memberStream) dropQueue() {
+	if len(st.queue) > 0 {
+		st.run.seat.free(costOf(st.dequeue(len(st.queue))))
+	}
+}
+
+// acknowledge takes the run's next events as handled.
+func (st *memberStream) acknowledge(handled []*api.Entry) {
+	r := st.run
+	sentAlone := r.first.Failures > 0 || r.first.Kind != api.Run_EVENTS || r.first.Quarantine > 0
+	awaited := r.next == 0 && sentAlone || r.rationed && len(st.queue) == 0
+	r.next = handled[len(handled)-1].Offset + 1
+	r.seat.handled += costOf(handled)
 	if !r.unreported {
 		r.unreported, r.seat.unreported = true, append(r.seat.unreported, r)
 	}
-	if r.seat.free(handled); awaited {
+	if awaited {
 		r.seat.flush()
+	} else {
+		r.seat.flushIfDue()
 	}
 }
 
 // endRun drops the stream's run, without a word.
 func (st *memberStream) endRun() {
-	if r, dropped := st.run, st.queue; r != nil {
-		if r.ended, st.run, st.queue = true, nil, nil; len(dropped) > 0 {
-			r.seat.free(dropped)
-		}
+	if r := st.run; r != nil {
+		r.ended = true
+		st.dropQueue()
+		st.run = nil
 	}
-}
-
-// Take returns up to most events of a stream that has none in hand. It returns nil if there is no such stream, or the lease is at risk.
-func (m *Member) Take(most int) *Batch {
-	if len(m.ready) == 0 || m.err != nil || m.leaving {
-		return nil
-	}
-	if lease := m.config.Lease.Status(); lease.State != Held || m.s.world.Now() >= lease.Until {
-		return nil
-	}
-	for len(m.ready) > 0 {
-		st := m.ready[0]
-		m.ready[0], m.ready, st.ready = nil, m.ready[1:], false
-		if len(st.queue) == 0 || m.dropIfOutdated(st) {
-			continue
-		}
-		first := st.run.first
-		b := &Batch{Kind: first.Kind, Shard: first.Shard, History: m.history, Entries: st.queue[:min(most, len(st.queue))], stream: st, run: st.run}
-		if st.busy = true; st.run.next == 0 {
-			b.Failures = first.Failures
-		}
-		m.inHand.add(b)
-		return b
-	}
-	return nil
-}
-
-// HasReady reports whether Take may have another batch.
-func (m *Member) HasReady() bool { return len(m.ready) > 0 }
-
-// Done says that the first n events of a batch have been handled. If failure is not nil, the next has
-// failed, and comes again after a wait. Otherwise the rest can be taken again at once.
-// But with n of 0 the stream goes back to its node, so that its events take no room meanwhile.
-func (m *Member) Done(b *Batch, n int, failure error) {
-	st, r := b.stream, b.run
-	m.inHand.remove(b)
-	if st.busy = false; n > 0 && b.Kind == api.Run_EVENTS {
-		st.handled = b.Entries[n-1].Offset + 1
-	} else if n > 0 && b.Kind == api.Run_PARKED {
-		st.replayed = append(st.replayed, b.Entries[0].Offset)
-	}
-	if st.run == r {
-		st.acknowledge(n)
-		r.recalled = r.recalled || n == 0
-		if failure != nil && n < len(b.Entries) {
-			st.endRun()
-			r.seat.say(&api.RunAck{Kind: api.RunAck_FAILED, Run: r.id, Next: r.next, Error: api.FailureText(failure.Error())})
-		}
-	}
-	m.review(st)
-	m.answerBarriers()
-	m.continueLeaving()
 }
 
 func (m *Member) answerBarriers() {
 	m.barriers = slices.DeleteFunc(m.barriers, func(b barrier) bool {
-		if slices.ContainsFunc(m.inHand.items, func(held *Batch) bool { return held.Shard == b.shard && held.run.first.Epoch < b.epoch }) {
-			return false
+		var holds []*api.RunAck
+		for _, held := range m.inHand.items {
+			if held.Shard != b.shard || held.epoch >= b.epoch {
+				continue
+			}
+			if !b.takesHolds || held.Kind == api.Run_GAP {
+				return false
+			}
+			holds = append(holds, &api.RunAck{Kind: api.RunAck_HOLDS, Shard: b.shard, Epoch: b.epoch, Stream: held.stream.name})
 		}
 		b.seat.recap(func(st *memberStream) bool { return st.shard == b.shard })
+		for some := range slices.Chunk(holds, maxUnsentAcks) {
+			b.seat.say(some...)
+		}
 		b.seat.say(&api.RunAck{Kind: api.RunAck_CLEARED, Shard: b.shard, Epoch: b.epoch})
 		return true
 	})
@@ -240,6 +238,11 @@ func (m *Member) forgetSeat(t *seat) {
 	for _, st := range m.streams {
 		if st.run != nil && st.run.seat == t {
 			st.run, st.queue = nil, nil
+		}
+	}
+	for _, b := range m.inHand.items {
+		if b.window == t {
+			m.chargeBudget(b)
 		}
 	}
 	m.barriers = slices.DeleteFunc(m.barriers, func(b barrier) bool { return b.seat == t })

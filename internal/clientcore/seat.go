@@ -14,9 +14,12 @@ type seat struct {
 	at *node
 	// needed is set if the node has a replica, and writes if it is a writer.
 	needed, writes bool
-	// unreported has the runs with handled events that the node has not been told of, and freed is the credit to give back.
+	// unreported has the runs with handled events that the node has not been told of, and handled is the Cost of those.
 	unreported []*run
-	freed      int
+	handled    int
+	// notes go with the next message. So does freed, the credit to give back, unless it is negative.
+	notes []*api.RunAck
+	freed int
 	// held is the Cost of the events that it has been sent, and has yet to free.
 	held int
 	// saving is set while a member that leaves waits for this node.
@@ -54,7 +57,12 @@ func (t *seat) onAnswer(r *api.Response) {
 	case m.history != m.s.History():
 		m.End(ErrNoLease) // The epochs that it knows may be ahead of the new history's.
 	case r.Code == api.Code_OK:
-		if t.missed, t.tries, t.answered = 0, 0, true; r.Run != nil {
+		t.missed, t.tries = 0, 0
+		if !t.answered {
+			t.answered = true
+			t.tellSlots()
+		}
+		if r.Run != nil {
 			t.hold(costOf(r.Entries))
 			m.receive(t, r.Run, r.Entries)
 		}
@@ -82,13 +90,16 @@ func costOf(entries []*api.Entry) (cost int) {
 	return cost
 }
 
-// free gives back the credit of entries that have been handled or dropped.
-func (t *seat) free(entries []*api.Entry) {
-	cost := costOf(entries)
+// free gives back the credit of entries that have been taken or dropped.
+func (t *seat) free(cost int) {
 	t.freed += cost
 	t.hold(-cost)
+	t.flushIfDue()
+}
+
+func (t *seat) flushIfDue() {
 	// A stream may have a quarter of the window, and must not run dry while it waits for the timer.
-	if t.freed >= t.m.config.Window/16 || len(t.unreported) >= maxUnsentAcks {
+	if max(t.freed, t.handled) >= t.m.config.Window/16 || len(t.unreported)+len(t.notes) >= maxUnsentAcks {
 		t.flush()
 	} else {
 		t.m.ackSoon()
@@ -97,17 +108,19 @@ func (t *seat) free(entries []*api.Entry) {
 
 // say sends something that the node is waiting for, after what it has yet to be told.
 func (t *seat) say(acks ...*api.RunAck) {
-	all := make([]*api.RunAck, 0, len(t.unreported)+len(acks))
+	all := append(make([]*api.RunAck, 0, len(t.notes)+len(t.unreported)+len(acks)), t.notes...)
 	for _, r := range t.unreported {
 		if r.unreported = false; !r.ended {
 			all = append(all, &api.RunAck{Run: r.id, Next: r.next})
 		}
 	}
-	if all = append(all, acks...); len(all) > 0 || t.freed > 0 {
-		t.m.s.steer(&t.attempt, &api.Request{Acks: all, Credit: uint32(t.freed)})
+	credit := max(t.freed, 0)
+	if all = append(all, acks...); len(all) > 0 || credit > 0 {
+		t.m.s.steer(&t.attempt, &api.Request{Acks: all, Credit: uint32(credit)})
 	}
 	clear(t.unreported)
-	t.unreported, t.freed = t.unreported[:0], 0
+	t.unreported, t.handled = t.unreported[:0], 0
+	t.notes, t.freed = nil, t.freed-credit
 }
 
 func (t *seat) flush() { t.say() }
@@ -131,7 +144,9 @@ func (t *seat) detach() {
 	t.m.s.release(&t.attempt)
 	t.m.forgetSeat(t)
 	t.hold(-t.held)
-	t.unreported, t.freed, t.saving, t.answered = nil, 0, false, false
+	t.unreported, t.handled = nil, 0
+	t.notes, t.freed = nil, 0
+	t.saving, t.answered = false, false
 }
 
 func (t *seat) sweep() {

@@ -3,7 +3,10 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
@@ -77,9 +80,14 @@ type Consumer struct {
 	// Handle says how long a batch takes, and how many of its events succeed. The next then fails.
 	// By default all succeed in a millisecond.
 	Handle func(*clientcore.Batch) (took time.Duration, succeeded int)
+	// RetryAfter is the pause that its failures ask for, or 0.
+	RetryAfter time.Duration
 	// These count from the next time that it joins, or takes a batch.
 	TTL                           time.Duration
 	Window, Concurrency, MaxBatch int
+	Budget                        int
+	// Mute has it say nothing of its free slots, like a member of release 0.4.0.
+	Mute bool
 	// Handled has the events that have succeeded, in order, and Gaps counts the notices.
 	Handled []*api.Entry
 	Gaps    int
@@ -99,14 +107,26 @@ type membership struct {
 	*clientcore.Member
 	lease   *Lease
 	checker *check.Member
-	inHand  int
 	killed  bool
+	in      *api.Instance
+	ref     *api.GroupRef
+	// inHand has the batches that are being handled, and done those that have been.
+	inHand, done []*task
+	// resuming is set while it takes no batches, since another session is about to take it over.
+	resuming bool
+}
+
+// A task is a batch, and what it takes to adopt that.
+type task struct {
+	*clientcore.Batch
+	receipt   *api.Receipt
+	succeeded int
 }
 
 // NewConsumer returns a consumer that has yet to Start.
 func (cl *Client) NewConsumer(g *api.GroupDefinition) *Consumer {
 	return &Consumer{
-		client: cl, group: g, TTL: 2 * time.Second, Window: 1 << 20, Concurrency: 8, MaxBatch: 1,
+		client: cl, group: g, TTL: 2 * time.Second, Window: 1 << 20, Budget: 256 << 20, Concurrency: 8, MaxBatch: 1,
 		Handle: func(b *clientcore.Batch) (time.Duration, int) { return time.Millisecond, len(b.Entries) },
 	}
 }
@@ -137,15 +157,69 @@ func (k *Consumer) join(life int) {
 			return
 		}
 		ref.Incarnation = op.Renewal().Incarnation
-		m := &membership{lease: cl.Keep(op), checker: cl.cluster.checker.Member(k.group.Name, ref)}
-		poke := func() { cl.after(0, func() { k.work(m) }) }
-		m.Member = cl.session.Join(clientcore.MemberConfig{Group: k.group.Name, Ref: ref, Lease: m.lease.lease, Window: k.Window}, poke)
-		k.current, m.lease.onChange = m, poke
+		m := &membership{lease: cl.Keep(op), checker: cl.cluster.checker.Member(k.group.Name, ref), in: in, ref: ref}
+		k.current = m
+		k.seat(m)
+	}
+}
+
+func (k *Consumer) seat(m *membership) {
+	cl := k.client
+	poke := func() { cl.after(0, func() { k.work(m) }) }
+	config := clientcore.MemberConfig{Group: k.group.Name, Ref: m.ref, Lease: m.lease.lease, Window: k.Window, Budget: k.Budget}
+	m.Member, m.lease.onChange = cl.session.Join(config, poke), poke
+	poke()
+}
+
+// Resume has a new core take the member over, as another gateway would, with nothing but its receipts.
+// The old one is told nothing, and goes on answering for the member until the nodes refuse it.
+func (k *Consumer) Resume() {
+	if m := k.current; m != nil && !m.resuming {
+		m.resuming = true
+		k.raiseTerm(m, m.ref.Term+1)
+	}
+}
+
+func (k *Consumer) raiseTerm(m *membership, term uint64) {
+	in := proto.CloneOf(m.in)
+	in.Incarnation = m.ref.Incarnation
+	in.Meta[api.TermKey] = fmt.Sprint(term)
+	k.client.Write(clientcore.Replacing(&api.Write{Name: in.Service, Update: in})).Then = func(op *Op) {
+		switch {
+		case m != k.current:
+		case errors.Is(op.Err, clientcore.ErrNoLease):
+			m.resuming = false
+			m.End(op.Err)
+			k.work(m)
+		case op.Err != nil:
+			k.client.after(100*time.Millisecond, func() { k.raiseTerm(m, term+1) })
+		default:
+			k.takeOver(m, term)
+		}
+	}
+}
+
+func (k *Consumer) takeOver(m *membership, term uint64) {
+	m.resuming = false
+	m.ref = proto.CloneOf(m.ref)
+	m.ref.Term = term
+	k.seat(m)
+	for _, t := range m.done {
+		if b := m.Adopt(t.receipt); b != nil {
+			m.Done(b, t.succeeded, nil)
+		}
+	}
+	for _, t := range m.inHand {
+		if b := m.Adopt(t.receipt); b != nil {
+			t.Batch = b
+		} else {
+			m.End(clientcore.ErrNoLease)
+		}
 	}
 }
 
 func (k *Consumer) work(m *membership) {
-	if m != k.current {
+	if m != k.current || m.resuming {
 		return
 	}
 	if m.lease.Status.State == clientcore.Ended {
@@ -159,34 +233,61 @@ func (k *Consumer) work(m *membership) {
 			k.Err, k.running = err, false
 		}
 	}
-	for m.inHand < k.Concurrency {
+	for len(m.inHand) < k.Concurrency {
 		b := m.Take(k.MaxBatch)
 		if b == nil {
-			return
+			break
 		}
 		m.checker.Took(b.Kind, record.ShardID(b.Shard), b.Entries)
-		m.inHand++
-		took, succeeded := k.Handle(b)
-		k.client.after(took, func() { k.finish(m, b, succeeded) })
+		t := &task{Batch: b, receipt: b.Receipt()}
+		m.inHand = append(m.inHand, t)
+		var took time.Duration
+		took, t.succeeded = k.Handle(b)
+		k.client.after(took, func() { k.finish(m, t, b) })
+	}
+	if !k.Mute {
+		m.SetFree(k.Concurrency - len(m.inHand))
 	}
 }
 
 var errPoison = errors.New("the handler has failed")
 
-func (k *Consumer) finish(m *membership, b *clientcore.Batch, succeeded int) {
+// finish ends a task, which began as the batch b.
+func (k *Consumer) finish(m *membership, t *task, b *clientcore.Batch) {
 	if m.killed {
 		m.checker.Finished(b.Kind, record.ShardID(b.Shard), b.Entries, 0, false)
 		return
 	}
-	m.checker.Finished(b.Kind, record.ShardID(b.Shard), b.Entries, succeeded, true)
-	if b.Kind == api.Run_GAP {
-		k.Gaps += succeeded
-	} else {
-		k.Handled = append(k.Handled, b.Entries[:succeeded]...)
+	if m.resuming && m == k.current { // There is nobody to tell yet.
+		k.client.after(10*time.Millisecond, func() { k.finish(m, t, b) })
+		return
 	}
-	m.inHand--
-	m.Done(b, succeeded, errPoison)
+	m.checker.Finished(b.Kind, record.ShardID(b.Shard), b.Entries, t.succeeded, true)
+	if b.Kind == api.Run_GAP {
+		k.Gaps += t.succeeded
+	} else {
+		k.Handled = append(k.Handled, b.Entries[:t.succeeded]...)
+	}
+	m.inHand = slices.DeleteFunc(m.inHand, func(other *task) bool { return other == t })
+	m.keepReceipt(t)
+	why := errPoison
+	if k.RetryAfter > 0 {
+		why = &clientcore.RetryError{After: k.RetryAfter, Err: why}
+	}
+	m.Done(t.Batch, t.succeeded, why)
 	k.work(m)
+}
+
+// keepReceipt keeps the last of each stream, and those of parked events, up to a bound.
+func (m *membership) keepReceipt(t *task) {
+	const most = 256
+	if t.succeeded == 0 {
+		return
+	}
+	m.done = slices.DeleteFunc(m.done, func(old *task) bool {
+		return t.Kind == api.Run_EVENTS && old.Kind == api.Run_EVENTS && old.receipt.Stream == t.receipt.Stream
+	})
+	m.done = append(m.done[max(len(m.done)-most, 0):], t)
 }
 
 func (k *Consumer) stop() (m *membership) {
@@ -202,7 +303,7 @@ func (k *Consumer) Leave() {
 			began := cl.cluster.Now()
 			m.Leave(func() {
 				const drift = 100 * time.Millisecond
-				if errors.Is(m.Err(), clientcore.ErrClosed) && cl.cluster.Now()-began < timing.LongestLeave-drift {
+				if errors.Is(m.Err(), clientcore.ErrClosed) && !m.resuming && cl.cluster.Now()-began < timing.LongestLeave-drift {
 					m.checker.Left()
 				}
 				m.lease.Abandon()

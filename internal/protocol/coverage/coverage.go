@@ -117,6 +117,8 @@ var (
 // Consumer groups.
 var (
 	GroupRecall     = branch("group_stream_recalled")
+	GroupLoan       = branch("group_stream_lent")
+	GroupHold       = branch("group_stream_held_over")
 	GroupBarrier    = branch("group_barrier")
 	GroupReread     = branch("group_stream_reread")
 	GroupWindowFull = branch("group_window_full")

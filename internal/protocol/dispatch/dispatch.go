@@ -9,6 +9,8 @@
 // group's events (dispatcher.go), gives each stream to its owner (stream.go, owner.go), and saves what has
 // been acknowledged (save.go). So a new writer finds the members already connected.
 //
+// A stream that waits at a member without a free slot is lent to one that has (balance.go, loans.go).
+//
 // A stream that is held up is only two offsets. Its events are read again from the log when it can go on (backlog.go).
 package dispatch
 
@@ -41,6 +43,8 @@ const TooManyUnknownGroups = "the node is looking for too many groups"
 type World struct {
 	Now   func() time.Duration
 	Count func(coverage.Branch)
+	// Version returns the cluster's.
+	Version func() api.ClusterVersion
 	// Window is api.GroupWindow, except in tests.
 	Window int
 	// Subscribe starts a subscription, from now, at the writer of the filter's shard. It may answer before it returns.
@@ -70,6 +74,9 @@ type Groups struct {
 	begun []*group
 	fed   []*dispatcher
 	ready []*stream
+	// unbalanced may have both a waiting stream and a member with room. hurried have streams that wait for a record.
+	unbalanced []*group
+	hurried    []*dispatcher
 	// loaded counts the saved backlogs that this turn has taken up, and unloaded has the groups that wait for the next.
 	loaded   int
 	unloaded []*group
@@ -86,6 +93,7 @@ type Groups struct {
 
 	cachedBytes int
 	lastRun     uint64
+	lastTicket  uint64
 	// idleStreams and busyStreams are the sums of the groups'.
 	idleStreams int
 	busyStreams fairshare.Account
@@ -169,13 +177,18 @@ func (gs *Groups) Flush(now time.Duration) (next time.Duration) {
 	for visits, reads := 0, 0; visits < streamsPerTurn; visits++ {
 		if len(gs.ready) > 0 {
 			shift(&gs.ready).visit()
+		} else if len(gs.unbalanced) > 0 {
+			shift(&gs.unbalanced).balance()
 		} else if reads++; gs.mayRead() && reads <= readsPerTurn {
 			shift(&gs.unread).read()
 		} else {
 			break
 		}
 	}
-	if len(gs.news)+len(gs.fed)+len(gs.ready)+len(gs.unloaded) > 0 || gs.mayRead() {
+	for len(gs.hurried) > 0 {
+		shift(&gs.hurried).saveNow()
+	}
+	if len(gs.news)+len(gs.fed)+len(gs.ready)+len(gs.unloaded)+len(gs.unbalanced) > 0 || gs.mayRead() {
 		return now + timing.CatchUpStep
 	}
 	if len(gs.blocked) > 0 {

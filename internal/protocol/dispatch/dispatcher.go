@@ -62,6 +62,9 @@ type dispatcher struct {
 
 	// admitted is the committed Roster, and settled is as in groups.Marks.
 	admitted, settled uint64
+	// lent has the streams with loans, and some whose loans have ended.
+	lent []*stream
+	departures
 	barriers
 	saving
 }
@@ -77,7 +80,10 @@ func (s *Shard) startDispatcher(g *group, p *groups.Progress) {
 		s.byGroup = map[string]*dispatcher{}
 	}
 	s.byGroup[g.name], g.dispatchers = d, append(g.dispatchers, d)
-	d.dormant = slices.Sorted(maps.Keys(p.Backlogs))
+	d.departures = departures{departedAt: g.departedAt, unknown: g.departedAt > p.Roster}
+	d.dormant = slices.AppendSeq(slices.Collect(maps.Keys(p.Backlogs)), maps.Keys(p.Loans))
+	slices.Sort(d.dormant)
+	d.dormant = slices.Compact(d.dormant)
 	d.loadDormant(len(d.dormant))
 	d.noteParked(&groups.Change{Parked: p.ParkedInOrder()})
 	if s.log.Diverged(p.Next) { // Some of its progress may be among the records that were lost.
@@ -102,6 +108,7 @@ func (d *dispatcher) close() {
 	for _, s := range d.list {
 		s.endRun()
 		s.dropCache()
+		s.stopMoving()
 	}
 	for ; len(d.waiters) > 0; d.waiters = d.waiters[1:] {
 		d.waiters[0].done()
@@ -202,6 +209,7 @@ func (d *dispatcher) remove(s *stream) {
 	d.list[last], d.list = nil, d.list[:last]
 	delete(d.streams, s.Stream)
 	d.group.track(-1)
+	s.stopMoving()
 	if s.removed = true; len(d.inbox)+len(d.dormant) > 0 {
 		d.schedule()
 	}
@@ -244,7 +252,12 @@ func (d *dispatcher) sweep(now time.Duration) {
 	}
 	d.sweepLag(now)
 	d.sweepRecaps()
+	d.sweepLoans(now)
 	d.settle()
+	if d.refused {
+		d.refused = false
+		d.wakeAll()
+	}
 	if d.saveIsDue(now) {
 		d.save()
 	}

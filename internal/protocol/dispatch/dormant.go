@@ -25,7 +25,7 @@ func (d *dispatcher) isDormant(name string) bool {
 	return found
 }
 
-// takeDormant gives a new stream its dormant backlog, if it has one.
+// takeDormant gives a new stream its dormant backlog and its loan, if it has those.
 func (s *stream) takeDormant() {
 	d := s.d
 	switch i, found := slices.BinarySearch(d.dormant, s.Stream); {
@@ -38,16 +38,21 @@ func (s *stream) takeDormant() {
 	default:
 		d.dormant = slices.Delete(d.dormant, i, i+1)
 	}
-	s.Backlog = d.progress().Backlogs[s.Stream]
+	s.wake()
+	s.takeLoan()
+	backlog, behind := d.progress().Backlogs[s.Stream]
+	if !behind {
+		return
+	}
+	s.Backlog, s.delayMs = backlog, d.progress().Delays[s.Stream]
 	if s.unread = s.From; s.From < max(d.horizon, d.floors.Of([]byte(s.Stream))) {
 		d.horizon, d.floors = 0, nil // The next sweep holds it against them.
 	}
 	if s.Failures > 0 { // An earlier writer began the pause.
-		if left := s.FailedAt + pauseAfter(s.Failures) - d.groups.Now(); left > 0 {
+		if left := s.FailedAt + s.pauseAfter(s.Failures) - d.groups.Now(); left > 0 {
 			s.rest(left)
 		}
 	}
-	s.wake()
 }
 
 // loadExpired takes up the dormant backlogs of which retention has left nothing, so that the group is told. They soon go.

@@ -27,6 +27,9 @@ type group struct {
 	roster     roster
 	// rosterAt is an offset of the members' shard at which the roster was as it is now.
 	rosterAt uint64
+	// departedAt is one after which no member has ended, as far as the node has followed them.
+	departedAt uint64
+	balancing
 
 	// seats has the members' subscriptions by incarnation. Some may be ahead of what the node knows.
 	seats map[uint64]*Seat
@@ -64,6 +67,7 @@ func (g *group) sweep(now time.Duration) {
 	if len(g.seats)+len(g.dispatchers) > 0 {
 		g.usedAt = now
 	}
+	g.sweepPromises(now)
 	g.definitions.sweep(now)
 	g.registry.sweep(now)
 	g.startDispatchers()
@@ -92,6 +96,7 @@ func (g *group) define(r *api.Response) {
 // register takes an answer about the members. One that is unheard keeps its streams until it expires.
 func (g *group) register(r *api.Response) {
 	if r.Restart != api.Restart_RESTART_NONE {
+		g.departedAt = r.Next // A snapshot doesn't show who has come and gone.
 		before := g.registered
 		g.registered = map[string]*member{}
 		for _, encoded := range r.Snapshot {
@@ -122,6 +127,9 @@ func (g *group) enrol(in *api.Instance, known *member) {
 	if known == nil || known.incarnation != in.Incarnation {
 		known = &member{incarnation: in.Incarnation, generation: api.GenerationOf(in.Meta)}
 	}
+	if term := api.TermOf(in.Meta); term != known.term {
+		known.term, known.termAt = term, api.RevisionOf(in)
+	}
 	g.registered[in.Instance] = known
 }
 
@@ -134,7 +142,13 @@ func (g *group) changed() {
 		}
 	}
 	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.incarnation, b.incarnation) })
+	before := g.roster.members
 	g.roster.set(members)
+	for _, m := range before {
+		if !m.listed {
+			g.noteDeparture(m)
+		}
+	}
 	g.track(0)
 	for _, incarnation := range slices.Sorted(maps.Keys(g.seats)) {
 		g.seats[incarnation].check()

@@ -8,7 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 )
 
-// A stream belongs to the member that scores highest for it (rendezvous hashing). So every writer
+// Unless it is lent, a stream belongs to the member that scores highest for it (rendezvous hashing). So every writer
 // picks the same one, a join takes streams only for the newcomer, and a leave moves only the leaver's.
 //
 // A leaver holds nothing, since its lease has ended. But a join takes a stream from a member that
@@ -19,6 +19,9 @@ import (
 //  2. Until the shard has a Settled that has it, it gets a stream only once every member
 //     who could have had that stream in an earlier epoch has answered a barrier. Or it recaps the stream,
 //     which shows that an earlier writer has handed that over.
+//  3. A member's end moves no stream, and a resumed member gets none, until the shard has committed a Roster with that.
+//
+// So a deposed writer, which commits nothing, gives each stream only to a member that its successors know about.
 
 // barriersPerSweep paces the barriers that no stream waits for.
 const barriersPerSweep = 32
@@ -26,8 +29,10 @@ const barriersPerSweep = 32
 // A member is one incarnation.
 type member struct {
 	incarnation, generation uint64
-	// listed is set while it is in the roster.
-	listed bool
+	// term is as under api.TermKey, and termAt a revision that has it.
+	term, termAt uint64
+	// listed is set while it is in the roster, and leaves once it has said that it has nothing in hand for good.
+	listed, leaves bool
 	// seat is nil while it has no subscription here.
 	seat *Seat
 }
@@ -96,6 +101,9 @@ func mix(x uint64) uint64 {
 
 // findOwner returns the member that the stream belongs to, or nil.
 func (s *stream) findOwner() *member {
+	if s.borrower != nil && s.borrower.listed {
+		return s.borrower
+	}
 	r, admitted := &s.d.group.roster, s.d.admitted
 	if s.owner == nil || !s.owner.listed {
 		s.owner = r.best(s.hash, admitted)
@@ -108,6 +116,39 @@ func (s *stream) findOwner() *member {
 	}
 	s.ownerAt = admitted
 	return s.owner
+}
+
+// departures has the members whose ends the shard has yet to commit.
+type departures struct {
+	departed []*member
+	// departedAt is a Roster that has all those ends. unknown says that departed may lack some.
+	departedAt uint64
+	unknown    bool
+}
+
+func (g *group) noteDeparture(m *member) {
+	g.departedAt = g.rosterAt
+	for _, d := range g.dispatchers {
+		if m.incarnation <= d.progress().Roster {
+			d.departed, d.departedAt = append(d.departed, m), g.rosterAt
+			d.awaitRoster(d.departedAt)
+		}
+	}
+}
+
+// rosterAllows applies rule 3 to a stream's owner. If that holds the stream up, it has the Roster saved.
+func (d *dispatcher) rosterAllows(s *stream, owner *member) bool {
+	needed := owner.termAt
+	if d.departedAt > d.admitted && s.borrower != owner {
+		hadIt := func(m *member) bool { return m == s.borrower || m.outranks(owner, s.hash) }
+		if d.unknown || slices.ContainsFunc(d.departed, hadIt) {
+			needed = max(needed, d.departedAt)
+		}
+	}
+	if needed > d.admitted {
+		d.awaitRoster(needed)
+	}
+	return needed <= d.admitted
 }
 
 // barriers says which members may still hold events from a shard's earlier epochs.
@@ -141,7 +182,7 @@ func (d *dispatcher) noteHandover(name string, to *member) {
 
 // mayBegin applies rule 2 to a stream that nobody holds in this epoch.
 func (d *dispatcher) mayBegin(s *stream, owner *member) bool {
-	if d.inherited == 0 || owner.incarnation <= d.settled {
+	if d.inherited == 0 || owner.incarnation <= d.settled || owner == s.borrower {
 		return true
 	}
 	// A parked event has no place in the stream's order, so only the former member can say that it has handled one.
@@ -167,9 +208,28 @@ func (d *dispatcher) hasCleared(m *member) bool {
 	if m.seat != nil && m.seat != seat {
 		d.asked[m] = m.seat
 		d.groups.Count(coverage.GroupBarrier)
-		m.seat.send(d.newRun(api.Run_BARRIER), nil)
+		barrier := d.newRun(api.Run_BARRIER)
+		barrier.TakesHolds = true
+		m.seat.send(barrier, nil)
 	}
 	return false
+}
+
+// noteHold takes a member's word that it has a stream in hand from an earlier epoch. It can then answer
+// the barrier at once, so that a long task holds up only its own stream.
+func (d *dispatcher) noteHold(name string, m *member) {
+	if d.asked[m] == nil || api.CheckName("stream", name) != nil || !strings.HasPrefix(name, d.group.definition.Streams) {
+		return
+	}
+	if d.streams[name] == nil && !d.isDormant(name) && len(d.list) >= maxRecapped {
+		m.seat.end(api.Code_RETRY, "the member holds too many streams") // Its answer to the barrier must not count.
+		return
+	}
+	if s := d.stream(name); s.holder == nil {
+		d.groups.Count(coverage.GroupHold)
+		s.holder = m
+		s.wake()
+	}
 }
 
 func (d *dispatcher) cleared(m *member) {

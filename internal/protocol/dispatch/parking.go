@@ -54,6 +54,7 @@ func (s *stream) park(e sent, isReplay bool, text string) bool {
 	d.groups.Count(coverage.GroupParked)
 	s.awaitsParking, s.parkedAt = true, e.offset
 	s.forgetReplay(e.offset)
+	s.suspicion = suspicion{}
 	return true
 }
 

@@ -27,6 +27,13 @@ type saving struct {
 	unsaved bool
 	savedAt time.Duration
 	noRoom  bool
+	// refused is set from when a record could not be proposed, until the next sweep.
+	refused bool
+	// hurried is set while it is in Groups.hurried. moves has the streams whose loans change with the next record.
+	hurried bool
+	moves   []*stream
+	// awaitedRoster is the Roster that streams wait for.
+	awaitedRoster uint64
 	// gaps is as in groups.Marks, and lastGap is the offset of the last notice.
 	gaps, committedGaps uint64
 	lastGap             record.Offset
@@ -49,9 +56,31 @@ func (d *dispatcher) noteChange(s *stream) {
 	d.changed[s.Stream] = struct{}{}
 }
 
-func (d *dispatcher) hasNewcomer() bool {
-	r := &d.group.roster
-	return r.count(d.progress().Roster) < len(r.members)
+// needsRoster reports whether there is a newcomer, or another change of the members that streams wait for.
+func (d *dispatcher) needsRoster() bool {
+	r, saved := &d.group.roster, d.progress().Roster
+	return r.count(saved) < len(r.members) || saved < d.awaitedRoster
+}
+
+func (d *dispatcher) awaitRoster(at uint64) {
+	if at > d.awaitedRoster {
+		d.awaitedRoster = at
+		d.hurry()
+	}
+}
+
+// hurry has a record proposed at the end of this turn.
+func (d *dispatcher) hurry() {
+	if !d.hurried {
+		d.hurried, d.groups.hurried = true, append(d.groups.hurried, d)
+	}
+}
+
+func (d *dispatcher) saveNow() {
+	d.hurried = false
+	if !d.closed && (len(d.moves) > 0 || d.needsRoster()) {
+		d.save()
+	}
 }
 
 // hasNotice reports whether a notice waits to be saved, and no event's parking.
@@ -63,17 +92,20 @@ func (d *dispatcher) saveIsDue(now time.Duration) bool {
 	next := d.progress().Next
 	// A writer that found Next below the horizon would have to report a gap.
 	overtaken := d.scanned > next && d.shard.log.Horizon() > next
-	return d.hasNewcomer() || d.hasNotice() || overtaken || (d.unsaved || d.scanned >= next+longestRescan) && now-d.savedAt >= timing.ProgressGap
+	return d.needsRoster() || d.hasNotice() || overtaken || (d.unsaved || d.scanned >= next+longestRescan) && now-d.savedAt >= timing.ProgressGap
 }
 
 // save proposes all that has changed, and reports whether it could.
 func (d *dispatcher) save() bool {
 	p := d.progress()
 	marks := groups.Marks{Next: d.scanned, Roster: max(p.Roster, d.group.rosterAt), Settled: d.settled, Gaps: d.gaps}
-	c := &groups.Change{Marks: marks, Parked: d.parked, Unparked: d.unparked}
+	c := &groups.Change{Marks: marks, Parked: d.parked, Unparked: d.unparked, Loans: d.changesOfLoans()}
 	for _, name := range slices.Sorted(maps.Keys(d.changed)) {
 		if s := d.streams[name]; s != nil && s.From < s.End {
 			c.Backlogs = append(c.Backlogs, s.Backlog)
+			if s.Failures > 0 && s.delayMs > 0 && d.groups.Version() >= api.ClusterVersion4 {
+				c.Delays = append(c.Delays, groups.Delay{Stream: name, Ms: s.delayMs})
+			}
 		} else if _, had := p.Backlogs[name]; had {
 			c.CaughtUp = append(c.CaughtUp, name)
 		} else {
@@ -87,13 +119,16 @@ func (d *dispatcher) save() bool {
 		if _, code := d.shard.ledger.Append(d.group.name, &groups.Change{Marks: marks, Parked: d.parked, Unparked: d.unparked}); code == api.Code_OK {
 			d.parked, d.unparked = nil, nil
 		}
-	} else if d.noRoom && d.hasNewcomer() { // It may be the one who will make room.
+	} else if d.noRoom && d.needsRoster() { // Its members may be the ones who will make room.
 		marks.Next, marks.Gaps = p.Next, p.Gaps
 		d.shard.ledger.Append(d.group.name, &groups.Change{Marks: marks})
 	}
 	if code != api.Code_OK {
+		d.refused = true
+		d.cancelMoves()
 		return false
 	}
+	d.moves = nil
 	clear(d.changed)
 	d.parked, d.unparked, d.unsaved, d.proposed = nil, nil, false, offset+1
 	return true
@@ -114,7 +149,11 @@ func (d *dispatcher) committed(c *groups.Change, offset record.Offset) {
 		d.admitted, d.committedGaps = max(d.admitted, c.Marks.Roster), c.Marks.Gaps
 		d.wakeAll()
 	}
+	if d.departedAt <= d.admitted {
+		d.departures = departures{}
+	}
 	d.noteParked(c)
+	d.noteLoans(c)
 	if d.proposed == offset+1 {
 		d.proposed = 0
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
+const resumedElsewhere = "the member has been resumed by a later call"
+
 // A Seat is a member's subscription at this node.
 type Seat struct {
 	group *group
@@ -32,6 +34,7 @@ type Seat struct {
 	// leaving is set once it wants no more. unsaved then counts the dispatchers that have yet to save its acknowledgements.
 	leaving bool
 	unsaved int
+	slots
 }
 
 // Seat starts a member's subscription, in place of any other that it has here. It returns nil if the node is too busy.
@@ -41,7 +44,11 @@ func (gs *Groups) Seat(tenant access.Tenant, conn watch.Conn, id uint64, m *api.
 		return nil
 	}
 	s := &Seat{group: g, conn: conn, id: id, ref: m.Group, credit: int(m.Credit), window: int(m.Credit), runs: map[uint64]*stream{}}
-	if old := g.seats[s.ref.Incarnation]; old != nil {
+	if old := g.seats[s.ref.Incarnation]; old != nil && old.ref.Term > s.ref.Term {
+		s.ended = true
+		conn.Send(&api.Response{Id: id, Code: api.Code_NO_LEASE, Message: resumedElsewhere})
+		return s
+	} else if old != nil {
 		old.end(api.Code_RETRY, "the member has subscribed again")
 	}
 	g.seats[s.ref.Incarnation] = s
@@ -60,8 +67,11 @@ func (s *Seat) check() {
 	case g.registry.next < s.ref.Incarnation:
 	case m == nil:
 		s.end(api.Code_NO_LEASE, "")
-	case s.member == nil:
+	case m.term > s.ref.Term: // It doesn't know what the member has in hand.
+		s.end(api.Code_NO_LEASE, resumedElsewhere)
+	case s.member == nil && m.term == s.ref.Term:
 		s.member, m.seat = m, s
+		s.reviewRoom()
 		g.wakeAll()
 	}
 }
@@ -84,6 +94,7 @@ func (s *Seat) Cancel() {
 	}
 	s.member, s.ended = nil, true
 	delete(s.group.seats, s.ref.Incarnation)
+	s.reviewRoom()
 	for _, id := range slices.Sorted(maps.Keys(s.runs)) {
 		s.runs[id].endRun()
 	}
@@ -96,6 +107,7 @@ func (s *Seat) Mark() { s.conn.Send(&api.Response{Id: s.id}) }
 // Credit lets the seat be sent more.
 func (s *Seat) Credit(bytes int) {
 	s.credit += bytes
+	s.reviewRoom()
 	s.wake()
 }
 
@@ -123,7 +135,7 @@ func (s *Seat) wake() {
 // admits reports whether the seat can be sent events now. If not, the stream is woken when that may have changed.
 func (s *Seat) admits(st *stream) bool {
 	full := s.full()
-	if !full && s.credit > 0 && !s.leaving {
+	if !full && s.credit > 0 && !s.leaving && !s.draining {
 		return true
 	}
 	if full && !s.blocked {
@@ -141,6 +153,7 @@ func (s *Seat) admits(st *stream) bool {
 
 func (s *Seat) send(run *api.Run, entries []*api.Entry) {
 	s.credit -= costOf(entries)
+	s.reviewRoom()
 	s.conn.Send(&api.Response{Id: s.id, Run: run, Entries: entries})
 }
 
@@ -156,11 +169,21 @@ func (s *Seat) Acknowledge(acks []*api.RunAck) {
 					committed = append(committed, &api.RunAck{Kind: ack.Kind, Stream: strings.Clone(ack.Stream), Next: ack.Next})
 				}
 			}
+		case api.RunAck_HOLDS:
+			if d := s.dispatcherOf(ack); d != nil {
+				d.noteHold(ack.Stream, s.member)
+			}
 		case api.RunAck_CLEARED:
-			for _, d := range s.group.dispatchers {
-				if uint32(d.shard.id) == ack.Shard && d.epoch == ack.Epoch {
-					d.cleared(s.member)
-				}
+			if d := s.dispatcherOf(ack); d != nil {
+				d.cleared(s.member)
+			}
+		case api.RunAck_ROOM:
+			s.noteRoom(int(min(ack.Count, api.GroupWindow)))
+		case api.RunAck_DRAINING:
+			s.drain()
+		case api.RunAck_WAITING, api.RunAck_STARTED, api.RunAck_TRYING:
+			if st := s.runs[ack.Subject]; st != nil {
+				st.noteState(ack.Kind)
 			}
 		case api.RunAck_LEAVING:
 			s.leave()
@@ -175,12 +198,24 @@ func (s *Seat) Acknowledge(acks []*api.RunAck) {
 	}
 }
 
+// dispatcherOf returns the one whose barrier ack answers, or nil.
+func (s *Seat) dispatcherOf(ack *api.RunAck) *dispatcher {
+	for _, d := range s.group.dispatchers {
+		if uint32(d.shard.id) == ack.Shard && d.epoch == ack.Epoch && s.member != nil {
+			return d
+		}
+	}
+	return nil
+}
+
 func (s *Seat) leave() {
 	if s.leaving || s.ended {
 		return
 	}
 	s.leaving, s.unsaved = true, 1
+	s.reviewRoom()
 	if s.member != nil {
+		s.member.leaves = true
 		for _, d := range s.group.dispatchers {
 			s.unsaved++
 			d.whenSaved(s.saved)

@@ -46,7 +46,14 @@ type stream struct {
 	afterGap uint64
 	// returned is set from when a member gives the stream back of its own accord, until an event is handled.
 	returned bool
+	// ration bounds the events of a run, unless it is 0. It is for a member that has dropped some for want of room.
+	ration int
+	// delayMs is the pause that the handler asked for at the last failure, or 0.
+	delayMs uint32
 	parking
+	loan
+	queueing
+	suspicion
 
 	// awake is set while it is in Groups.ready, and reading while it waits for a read.
 	awake, reading bool
@@ -64,6 +71,8 @@ type run struct {
 	sent     []sent
 	bytes    int
 	recalled bool
+	// waits is set while the member has no slot for it.
+	waits bool
 }
 
 type sent struct {
@@ -90,23 +99,31 @@ func (s *stream) visit() {
 // advance does whatever the stream can do now. All that it may have to wait for wakes it.
 func (s *stream) advance() {
 	if s.holder != nil && !s.holder.listed {
-		s.release()
+		s.outliveHolder()
 	}
-	hasWork := s.From < s.End || len(s.replays) > 0
-	awaitsCommit := s.awaitsParking || s.afterGap > s.d.committedGaps
-	if !hasWork && s.holder == nil && !awaitsCommit {
+	hasWork := s.hasWork()
+	awaitsCommit := s.awaitsParking || s.moving || s.afterGap > s.d.committedGaps
+	if !hasWork && s.holder == nil && !awaitsCommit && !s.lent {
 		s.d.remove(s)
 		return
 	}
+	if s.run.waits && !s.run.recalled {
+		s.enqueue()
+	}
 	switch owner := s.findOwner(); {
-	case s.holder != nil && (s.holder != owner || !hasWork):
+	case s.holder != nil && (s.holder != owner || !hasWork || owner.seat.isDraining()):
 		s.recall()
 	case s.reading || s.restsUntil != 0 || awaitsCommit:
 	case s.passRecapped(): // A member that leaves waits for this, so it needs no seat.
+	case s.move(owner):
 	case owner == nil || owner.seat == nil:
 	case s.run.id != 0 && (s.run.recalled || s.run.kind != api.Run_EVENTS || s.isStuck() || len(s.replays) > 0):
 	case len(s.replays) == 0 && len(s.cached) == 0 && s.unread >= s.End:
-	case s.holder == nil && !s.d.mayBegin(s, owner), !owner.seat.admits(s):
+	case !s.d.rosterAllows(s, owner) || s.holder == nil && !s.d.mayBegin(s, owner):
+	case !owner.seat.admits(s):
+		if s.holder == nil && owner.seat.crowded {
+			s.enqueue()
+		}
 	case len(s.replays) > 0:
 		s.sendReplay(owner)
 	default:
@@ -114,8 +131,11 @@ func (s *stream) advance() {
 	}
 }
 
-// isStuck reports whether the first event has failed or come back. It is then sent alone, since that will probably happen again.
-func (s *stream) isStuck() bool { return s.Failures > 0 || s.returned }
+func (s *stream) hasWork() bool { return s.From < s.End || len(s.replays) > 0 }
+
+// isStuck reports whether the first event has failed, come back or may have ended its members. It is
+// then sent alone, since that will probably happen again.
+func (s *stream) isStuck() bool { return s.Failures > 0 || s.returned || s.quarantine() > 0 }
 
 func (s *stream) sendEvents(to *member) {
 	most := min(maxRunBytes, to.seat.window/4+1)
@@ -128,6 +148,9 @@ func (s *stream) sendEvents(to *member) {
 	n := 0
 	for room := min(most-s.run.bytes, to.seat.credit); room > 0 && n < len(s.cached) && (n == 0 || !s.isStuck()); n++ {
 		room -= s.cached[n].Cost()
+	}
+	if s.ration > 0 {
+		n = min(n, max(s.ration-len(s.run.sent), 0))
 	}
 	if n == 0 {
 		return
@@ -147,6 +170,10 @@ func (s *stream) send(to *member, kind api.Run_Kind, failures uint32, entries []
 	}
 	if m.Id, m.Failures = s.run.id, failures; kind == api.Run_RECALL {
 		m.Stream = s.Stream
+	} else {
+		m.Rationed, m.Lent = s.ration > 0, s.arrive(to.seat)
+		s.releasedBy = nil
+		s.expose(m, entries)
 	}
 	for _, e := range entries {
 		s.run.sent, s.run.bytes = append(s.run.sent, sent{record.Offset(e.Offset), e.TimeMs, e.Cost()}), s.run.bytes+e.Cost()
@@ -170,9 +197,15 @@ func (s *stream) acknowledge(ack *api.RunAck) {
 	}
 	switch {
 	case len(s.run.sent) > 0 && ack.Kind == api.RunAck_FAILED:
-		s.fail(ack.Error)
+		failed, isReplay := s.run.sent[0], s.run.kind != api.Run_EVENTS
+		s.release()
+		s.fail(failed, isReplay, ack.Error, ack.RetryAfterMs)
 	case len(s.run.sent) == 0 || ack.Kind != api.RunAck_HANDLED:
-		s.returned = len(s.run.sent) > 0 && !s.run.recalled
+		s.returned = len(s.run.sent) > 0 && !s.run.recalled && ack.Count == 0
+		if ack.Kind == api.RunAck_RELEASED {
+			s.releasedBy = s.holder
+			s.ration = cmp.Or(int(ack.Count), s.ration)
+		}
 		s.release()
 	}
 	s.wake()
@@ -185,6 +218,10 @@ func (s *stream) handled(n int) {
 		s.run.bytes -= e.cost
 	}
 	s.run.sent, s.d.unsaved = s.run.sent[n:], true
+	if s.ration > 0 {
+		s.ration += n
+	}
+	s.acquit(last.offset)
 	if s.run.kind == api.Run_EVENTS {
 		s.pass(last, n)
 	} else {
@@ -192,26 +229,30 @@ func (s *stream) handled(n int) {
 	}
 }
 
-// fail has the first event that is not acknowledged tried again, or parks it.
-func (s *stream) fail(text string) {
-	failed, isReplay, failures := s.run.sent[0], s.run.kind != api.Run_EVENTS, &s.Failures
-	if s.release(); isReplay && !s.isParked(failed.offset) {
+// fail has the first event that is not acknowledged tried again, or parks it. Nobody may hold the stream.
+func (s *stream) fail(failed sent, isReplay bool, text string, delayMs uint32) {
+	failures := &s.Failures
+	if isReplay && !s.isParked(failed.offset) {
 		s.forgetReplay(failed.offset)
 		return
 	} else if isReplay {
 		failures = &s.replayFailures
 	}
 	*failures++
+	s.delayMs = min(delayMs, uint32(api.MaxRetryAfter.Milliseconds()))
 	s.d.noteChange(s)
 	s.d.unsaved = true
 	if !s.mayPark(*failures) || !s.park(failed, isReplay, text) {
-		s.rest(pauseAfter(*failures))
+		s.rest(s.pauseAfter(*failures))
 	}
 }
 
 // pauseAfter returns how long an event waits for its next try, once it has failed at least once.
-func pauseAfter(failures uint32) time.Duration {
+func (s *stream) pauseAfter(failures uint32) time.Duration {
 	const mostDoublings = 16
+	if s.delayMs > 0 {
+		return time.Duration(s.delayMs) * time.Millisecond
+	}
 	return min(timing.FirstRetry<<min(failures-1, mostDoublings), timing.LongestRetry)
 }
 
@@ -225,7 +266,7 @@ func (s *stream) rest(d time.Duration) {
 // release notes that nobody is handling the stream.
 func (s *stream) release() {
 	s.endRun()
-	s.holder = nil
+	s.holder, s.exposure = nil, exposure{}
 }
 
 // endRun leaves whatever the run has not had acknowledged to be sent again.
@@ -239,5 +280,6 @@ func (s *stream) endRun() {
 	}
 	delete(s.run.seat.runs, s.run.id)
 	s.run = run{}
+	s.dequeue()
 	s.wake()
 }

@@ -27,7 +27,9 @@ func (c *Change) ExportTo(entry *api.BackupPart_State, shard record.ShardID) {
 	for _, offset := range offsets {
 		entry.Places = append(entry.Places, &api.BackupPart_Place{Shard: uint32(shard), Next: uint64(offset)})
 	}
-	entry.Data = codec.Append(nil, c)
+	exported := *c
+	exported.Loans, exported.Delays = nil, nil
+	entry.Data = codec.Append(nil, exported)
 }
 
 // Split returns an entry as some that each fit a record, and are imported in order.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// entryBytes is what a backlog or a parked event is charged, beside its text.
+	// entryBytes is what a backlog, a loan or a parked event is charged, beside its text.
 	entryBytes = 64
 	// leastBytes is the least that a group is charged in a shard, so that one with a few streams goes on in a full shard.
 	leastBytes = 4 << 10
@@ -25,7 +25,11 @@ type Progress struct {
 	Marks
 	Backlogs map[string]Backlog
 	Parked   map[ParkedKey]Parked
-	// bytes is the size of the two maps.
+	// Loans has the incarnation of the member that each lent stream belongs to.
+	Loans map[string]uint64
+	// Delays has the pause that a handler has asked for, in milliseconds, for some of the backlogs.
+	Delays map[string]uint32
+	// bytes is the size of the maps, in which a delay counts as part of its backlog.
 	bytes int
 }
 
@@ -39,8 +43,8 @@ type Identity struct {
 // Marks are the numbers of a Progress, which only rise.
 type Marks struct {
 	Next record.Offset `cbor:"1,keyasint"`
-	// Roster is a position in the shard of the group's members. Only those that had registered by then get
-	// events, and a writer that doesn't know the members as of then neither gives out events nor takes acknowledgements.
+	// Roster is a position in the shard of the group's members. A join, a resumption or an end after that moves no
+	// stream, and a writer that doesn't know the members as of then neither gives out events nor takes acknowledgements.
 	Roster uint64 `cbor:"2,keyasint"`
 	// Settled is an earlier Roster. No stream that belongs to a member of that one is in another's hands.
 	Settled uint64 `cbor:"3,keyasint"`
@@ -89,6 +93,21 @@ func (p Parked) bytes() int {
 	return entryBytes + len(p.Key.Stream) + len(p.Error)
 }
 
+// A Loan has a stream belong to another member than its hash says, for as long as that one is a member.
+type Loan struct {
+	_      struct{} `cbor:",toarray"`
+	Stream string
+	// To is that member's incarnation. In a Change, 0 ends the loan.
+	To uint64
+}
+
+// A Delay replaces the usual pause after the last failure of a backlog's first event.
+type Delay struct {
+	_      struct{} `cbor:",toarray"`
+	Stream string
+	Ms     uint32
+}
+
 // A Change is the data of one record. It names no stream or parked event twice.
 type Change struct {
 	// Begin discards all earlier progress first, and Drop does nothing else.
@@ -100,6 +119,9 @@ type Change struct {
 	CaughtUp []string    `cbor:"5,keyasint,omitempty"`
 	Parked   []Parked    `cbor:"6,keyasint,omitempty"`
 	Unparked []ParkedKey `cbor:"7,keyasint,omitempty"`
+	// Loans and Delays need api.ClusterVersion4. Delays has all those of Backlogs. A backup has neither.
+	Loans  []Loan  `cbor:"8,keyasint,omitempty"`
+	Delays []Delay `cbor:"9,keyasint,omitempty"`
 }
 
 // apply returns p after c, or nil if there is no progress then. It modifies p.
@@ -109,16 +131,28 @@ func (p *Progress) apply(c *Change) *Progress {
 	case c.Drop:
 		return nil
 	case c.Begin != nil:
-		p = &Progress{Identity: *c.Begin, Backlogs: map[string]Backlog{}, Parked: map[ParkedKey]Parked{}}
+		p = &Progress{Identity: *c.Begin, Backlogs: map[string]Backlog{}, Parked: map[ParkedKey]Parked{}, Loans: map[string]uint64{}, Delays: map[string]uint32{}}
 	case p == nil:
 		return nil // Its beginning is among records whose loss was accepted. The group will start again here.
 	}
 	p.Marks, p.bytes = c.Marks, bytes
 	for _, b := range c.Backlogs {
 		p.Backlogs[b.Stream] = b
+		delete(p.Delays, b.Stream)
 	}
 	for _, stream := range c.CaughtUp {
 		delete(p.Backlogs, stream)
+		delete(p.Delays, stream)
+	}
+	for _, delay := range c.Delays {
+		p.Delays[delay.Stream] = delay.Ms
+	}
+	for _, loan := range c.Loans {
+		if loan.To == 0 {
+			delete(p.Loans, loan.Stream)
+		} else {
+			p.Loans[loan.Stream] = loan.To
+		}
 	}
 	for _, parked := range c.Parked {
 		p.Parked[parked.Key] = parked
@@ -151,6 +185,14 @@ func (p *Progress) bytesAfter(c *Change) int {
 	for _, stream := range c.CaughtUp {
 		if _, has := p.Backlogs[stream]; has {
 			bytes -= entryBytes + len(stream)
+		}
+	}
+	for _, loan := range c.Loans {
+		if _, has := p.Loans[loan.Stream]; has {
+			bytes -= entryBytes + len(loan.Stream)
+		}
+		if loan.To != 0 {
+			bytes += entryBytes + len(loan.Stream)
 		}
 	}
 	remove := func(key ParkedKey) {
@@ -187,18 +229,26 @@ func (p *Progress) clone() *Progress {
 	}
 	twin := *p
 	twin.Backlogs, twin.Parked = maps.Clone(p.Backlogs), maps.Clone(p.Parked)
+	twin.Loans, twin.Delays = maps.Clone(p.Loans), maps.Clone(p.Delays)
 	return &twin
 }
 
 // Whole returns the change that makes p out of nothing, with the oldest backlogs and parked events first.
 func (p *Progress) Whole() *Change {
-	return &Change{
+	c := &Change{
 		Begin: new(p.Identity), Marks: p.Marks,
 		Backlogs: slices.SortedFunc(maps.Values(p.Backlogs), func(a, b Backlog) int {
 			return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Stream, b.Stream))
 		}),
 		Parked: p.ParkedInOrder(),
 	}
+	for _, stream := range slices.Sorted(maps.Keys(p.Loans)) {
+		c.Loans = append(c.Loans, Loan{Stream: stream, To: p.Loans[stream]})
+	}
+	for _, stream := range slices.Sorted(maps.Keys(p.Delays)) {
+		c.Delays = append(c.Delays, Delay{Stream: stream, Ms: p.Delays[stream]})
+	}
+	return c
 }
 
 // ParkedInOrder returns the parked events, the oldest first.

@@ -110,7 +110,10 @@ func New(given Config, w World) *Node {
 	n.roll = silence.NewRoll(n.host, n.detector)
 	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
 	n.watches = watch.New(n.host.Count)
-	n.groups = dispatch.New(dispatch.World{Now: w.Now, Count: n.host.Count, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself})
+	n.groups = dispatch.New(dispatch.World{
+		Now: w.Now, Count: n.host.Count, Window: cmp.Or(c.Tuning.GroupWindow, api.GroupWindow), Subscribe: n.subscribeItself,
+		Version: func() api.ClusterVersion { return n.host.Map.ClusterVersion() },
+	})
 	n.store = epochstore.New(epochstore.Config{
 		Zone: c.Zone, Join: c.Join, Shards: c.Shards,
 		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes, Version: c.Tuning.NewestVersion},

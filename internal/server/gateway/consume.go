@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	maxBatches                         = 1000
 	// memberBufferBytes is what each node may send a member ahead of its caller.
 	memberBufferBytes = 128 << 10
+	// termShift puts a member's term in the high bits of its batches' ids, so that those of two calls differ.
+	termShift = 40
 )
 
 var (
@@ -29,6 +32,7 @@ var (
 	errSilentMember = status.Error(codes.NotFound, "no Acknowledge has come for a whole TTL, so the member has ended")
 	errNoRoom       = status.Error(codes.ResourceExhausted, "the token has no room on this node for another member, or for its events")
 	errCannotRenew  = status.Error(codes.Unavailable, "this node can't renew the member's lease: call another")
+	errResumed      = status.Error(codes.NotFound, "the member has been resumed by a later call")
 	errLeft         = errors.New("the member has left")
 )
 
@@ -36,8 +40,9 @@ var (
 // long as the caller is heard from, and tells the caller how long it may rely on that.
 type member struct {
 	*client.Member
-	ttl time.Duration
-	end context.CancelCauseFunc
+	ttl  time.Duration
+	term uint64
+	end  context.CancelCauseFunc
 	// room has a token for each batch in batches.
 	room chan struct{}
 
@@ -52,19 +57,41 @@ func (g *Gateway) Consume(r *api.ConsumeRequest, stream api.Tideline_ConsumeServ
 	return g.follow(stream.Context(), func(ctx context.Context, t *tenant) error {
 		ctx, end := context.WithCancelCause(ctx)
 		defer end(nil)
+		if r.Resume != nil && g.ClusterVersion() < api.ClusterVersion4 {
+			return errCannotResume
+		}
 		m, err := join(ctx, t.client, r, asked, end)
 		if err != nil {
 			return forbidden(err)
 		}
 		name := r.Group + "#" + m.Name()
-		t.members.Store(name, m)
-		defer t.members.Delete(name)
+		defer t.members.CompareAndDelete(name, m)
+		if !t.seat(name, m) {
+			return m.finish(errResumed)
+		}
 		err = m.relay(ctx, int(cmp.Or(r.MaxEvents, defaultBatchEvents)), func(b *api.Batch) error {
 			b.Member, b.Node, b.Generation = memberAt(name, g.addr), g.addr, m.Generation()
+			b.Resumable = g.ClusterVersion() >= api.ClusterVersion4
 			return stream.Send(b)
 		})
 		return m.finish(cmp.Or(context.Cause(ctx), forbidden(err)))
 	})
+}
+
+// seat lists a member under its name, in place of any of an earlier term. It reports false if there is a later one.
+func (t *tenant) seat(name string, m *member) bool {
+	for {
+		found, taken := t.members.LoadOrStore(name, m)
+		if !taken {
+			return true
+		}
+		other := found.(*member)
+		if other.term > m.term {
+			return false
+		}
+		other.end(errResumed)
+		t.members.CompareAndDelete(name, other)
+	}
 }
 
 func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, asked time.Time, end context.CancelCauseFunc) (*member, error) {
@@ -89,73 +116,93 @@ func join(ctx context.Context, c *client.Client, r *api.ConsumeRequest, asked ti
 			end(errNoRoom)
 		}
 	})
+	slots := int(cmp.Or(r.MaxBatches, defaultBatches))
 	m := &member{
-		ttl: cmp.Or(duration(r.TtlMs), client.DefaultTTL), end: end,
-		room: make(chan struct{}, cmp.Or(r.MaxBatches, defaultBatches)), batches: map[uint64]*client.Batch{},
+		ttl: cmp.Or(duration(r.TtlMs), client.DefaultTTL), term: r.Resume.GetTerm(), end: end,
+		room: make(chan struct{}, slots), batches: map[uint64]*client.Batch{},
 	}
-	options := client.ConsumeOptions{Start: start, ParkAfter: int(r.ParkAfter), Generation: r.Generation, Name: "caller", TTL: m.ttl, BufferBytes: memberBufferBytes}
-	if m.Member, err = client.OnBehalfOf(c, request.Origin{Meter: meter}).Join(ctx, r.Group, *r.Streams, options); err != nil {
+	options := client.ConsumeOptions{
+		Start: start, ParkAfter: int(r.ParkAfter), Generation: r.Generation, Name: "caller", TTL: m.ttl,
+		BufferBytes: memberBufferBytes, MaxBytesInHand: int(min(r.MaxBytes, math.MaxInt/2)), Concurrency: slots,
+	}
+	c = client.OnBehalfOf(c, request.Origin{Meter: meter})
+	if r.Resume != nil {
+		err = m.resume(ctx, c, r, options)
+	} else {
+		m.Member, err = c.Join(ctx, r.Group, *r.Streams, options)
+	}
+	if err != nil {
 		return nil, err
 	}
-	m.silence = time.AfterFunc(host.Padded(m.ttl), func() { m.leave(errSilentMember) })
+	m.silence = time.AfterFunc(host.Padded(m.ttl), m.dismiss)
 	return m, nil
 }
 
 // relay sends batches until ctx or the member ends.
 func (m *member) relay(ctx context.Context, maxEvents int, send func(*api.Batch) error) error {
-	for id, next := uint64(1), new(api.Batch); ; id++ {
+	var b *client.Batch
+	for id, next := m.term<<termShift+1, new(api.Batch); ; id++ {
 		if m.LeaseStatus().State == client.AtRisk {
 			return errCannotRenew
 		}
 		if err := send(next); err != nil {
 			return err
 		}
+		if b != nil {
+			client.Relayed(b)
+		}
 		pulse, cancel := context.WithTimeout(ctx, min(api.ProgressInterval, m.ttl/4))
-		b, err := m.take(pulse, id, maxEvents)
+		var err error
+		b, next, err = m.take(pulse, id, maxEvents)
 		if cancel(); err != nil && (ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded)) {
 			return err
-		}
-		if next = new(api.Batch); b != nil {
-			next.Id, next.Failures, next.WasParked = id, uint32(b.Failures), b.WasParked
-			for _, e := range b.Events {
-				next.Events = append(next.Events, fromEvent(e, e.Cursor()))
-			}
 		}
 	}
 }
 
-func (m *member) take(ctx context.Context, id uint64, maxEvents int) (*client.Batch, error) {
+func fromBatch(b *client.Batch, id uint64) *api.Batch {
+	batch := &api.Batch{Id: id, Failures: uint32(b.Failures), WasParked: b.WasParked}
+	for _, e := range b.Events {
+		batch.Events = append(batch.Events, fromEvent(e, e.Cursor()))
+	}
+	receipt := client.ReceiptOf(b)
+	receipt.Id = id
+	batch.Receipt, _ = receipt.MarshalVT() // It can't fail.
+	return batch
+}
+
+// take waits for a batch, and returns it with its message. That is a pulse if there is none.
+func (m *member) take(ctx context.Context, id uint64, maxEvents int) (*client.Batch, *api.Batch, error) {
 	select {
 	case m.room <- struct{}{}:
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, new(api.Batch), ctx.Err()
 	}
 	b, err := m.Next(ctx, maxEvents)
 	if err != nil {
 		<-m.room
-		return nil, err
+		return nil, new(api.Batch), err
 	}
+	message := fromBatch(b, id)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.batches == nil {
 		b.Release(0)
-		return nil, context.Cause(ctx)
+		return nil, new(api.Batch), context.Cause(ctx)
 	}
 	m.batches[id] = b
-	return b, nil
+	return b, message, nil
 }
 
-// leave is for a caller that is known to have stopped work. It doesn't wait for the call, which may be stuck in sending.
+// leave is for a caller that has said that it has stopped work. It doesn't wait for the call, which may be stuck in sending.
 // The channel is closed once the leave has ended. That can take the client's whole timeout, so a
 // handler must also wait for its own context, or it would outlast its deadline and hold up the node's exit.
-func (m *member) leave(why error) <-chan struct{} {
-	m.end(why)
-	m.mu.Lock()
-	for _, b := range m.batches {
+func (m *member) leave() <-chan struct{} {
+	m.end(errLeft)
+	m.Drain()
+	for _, b := range m.close() {
 		b.Release(0)
 	}
-	m.batches = nil
-	m.mu.Unlock()
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
@@ -164,16 +211,29 @@ func (m *member) leave(why error) <-chan struct{} {
 	return ended
 }
 
+// dismiss is for a caller that has fallen silent. It releases no batch, since the caller may be at work on it through another node.
+func (m *member) dismiss() {
+	m.end(errSilentMember)
+	m.close()
+	_ = client.Dismiss(context.Background(), m.Member) // If that fails, the lease expires or is another node's.
+}
+
+// close takes no more acknowledgements, and returns the batches that have had none.
+func (m *member) close() map[uint64]*client.Batch {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	batches := m.batches
+	m.batches = nil
+	return batches
+}
+
 // finish ends the call. Unless the member is leaving, its caller may still be at work, and so its lease must run out.
 func (m *member) finish(why error) error {
 	m.silence.Stop()
-	switch why {
-	case errLeft:
+	if why == errLeft {
 		return nil
-	case errSilentMember:
-	default:
-		m.Abandon()
 	}
+	m.Abandon()
 	return why
 }
 
@@ -191,7 +251,7 @@ func (g *Gateway) Acknowledge(ctx context.Context, r *api.AcknowledgeRequest) (*
 		}
 		if r.Leave {
 			select {
-			case <-m.leave(errLeft):
+			case <-m.leave():
 				return new(api.AcknowledgeResponse), nil
 			case <-ctx.Done():
 				return nil, ctx.Err()
@@ -213,6 +273,9 @@ func (m *member) acknowledge(r *api.AcknowledgeRequest) bool {
 		return false
 	}
 	m.silence.Reset(host.Padded(m.ttl))
+	if r.Drain {
+		m.Drain()
+	}
 	settle := func(id uint64, how func(*client.Batch)) {
 		if b := m.batches[id]; b != nil {
 			how(b)
@@ -224,11 +287,18 @@ func (m *member) acknowledge(r *api.AcknowledgeRequest) bool {
 		if f.Interrupted {
 			settle(f.Id, func(b *client.Batch) { b.Release(int(f.Handled)) })
 		} else {
-			settle(f.Id, func(b *client.Batch) { b.Fail(int(f.Handled), errors.New(f.Error)) })
+			settle(f.Id, func(b *client.Batch) { b.Fail(int(f.Handled), failureOf(f)) })
 		}
 	}
 	for _, id := range r.Ids {
 		settle(id, (*client.Batch).Ack)
 	}
 	return true
+}
+
+func failureOf(f *api.AcknowledgeRequest_Failure) error {
+	if f.RetryAfterMs > 0 {
+		return client.RetryAfter(duration(f.RetryAfterMs), errors.New(f.Error))
+	}
+	return errors.New(f.Error)
 }

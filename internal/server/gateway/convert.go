@@ -105,6 +105,9 @@ func fromEvent(e client.Event, cursor client.Cursor) *api.Event {
 	if e.Type == client.Appended || e.Type == client.StreamDeleted {
 		event.Stream, event.Data, event.TimeMs, event.Headers = e.Name, e.Data, e.UnixMs(), e.Headers
 	}
+	if e.Attempt > 0 {
+		event.Attempt = new(uint32(e.Attempt))
+	}
 	if e.WasParked {
 		event.WasParked = new(true)
 	}

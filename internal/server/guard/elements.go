@@ -22,6 +22,8 @@ func ElementBytes(request any) (total int) {
 		}
 	case *api.RenewManyRequest:
 		return renewalBytes * len(r.Leases)
+	case *api.ConsumeRequest:
+		return itemBytes * (len(r.Resume.GetInHand()) + len(r.Resume.GetAcknowledged()))
 	case *api.DiscoverRequest:
 		return itemBytes * len(r.Meta)
 	case interface{ GetRegistration() *api.Registration }:

@@ -43,6 +43,21 @@ type generation struct {
 	inHand     map[string][]*Member
 	// lastTaker is the member that last took events of each stream.
 	lastTaker map[string]*Member
+	members   []*Member
+}
+
+// unblamedDeaths is how many members die with an event before one's death counts as its failure.
+const unblamedDeaths = 4
+
+// blames returns how many deaths of members may have counted as an event's failures.
+func (g *generation) blames() uint32 {
+	deaths := uint32(0)
+	for _, m := range g.members {
+		if m.lease.ended != nil && !m.left {
+			deaths++
+		}
+	}
+	return deaths - min(deaths, unblamedDeaths)
 }
 
 type consumedShard struct {
@@ -164,7 +179,7 @@ func (c *consumption) parked(at *entry, g *generation, change *groups.Change) {
 			continue
 		}
 		f, after := g.fate(c.at(at.shard, p.Key.Offset)), g.definition.ParkAfter
-		if f.parked = true; after == 0 || f.failures < after {
+		if f.parked = true; after == 0 || f.failures+g.blames() < after {
 			c.failf("G1", "%v parks offset %d after %d failures, and the group asked for %d", at, p.Key.Offset, f.failures, after)
 		}
 	}
@@ -205,7 +220,12 @@ func (m *Member) Left() { m.left = !m.waived && m.lease.ended == nil }
 // Member notes that a member has been registered.
 func (c *Checker) Member(group string, ref *api.GroupRef) *Member {
 	shard := record.ShardID(api.ShardOf(api.MembersOf(group), c.ledger.Shards))
-	return &Member{c.consumption, c.consumption.generations[generationName{group, ref.Generation}], c.leases.all[incarnation{shard, ref.Incarnation}], map[record.ShardID][]*fate{}, false}
+	g := c.consumption.generations[generationName{group, ref.Generation}]
+	m := &Member{c.consumption, g, c.leases.all[incarnation{shard, ref.Incarnation}], map[record.ShardID][]*fate{}, false}
+	if g != nil && m.lease != nil { // Either may be among records whose loss was accepted.
+		g.members = append(g.members, m)
+	}
+	return m
 }
 
 // Took checks events that the member's handler is given.

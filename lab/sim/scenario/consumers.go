@@ -39,6 +39,8 @@ func (s *story) newTeam() *team {
 		k := machine.NewConsumer(t.group)
 		k.TTL, k.Window = pick(s.Rand, time.Second, 4*time.Second), pick(s.Rand, 200, 1<<20)
 		k.Concurrency, k.MaxBatch = pick(s.Rand, 1, 8), pick(s.Rand, 1, 4)
+		k.Budget, k.Mute = pick(s.Rand, 100, 1<<20), s.Chance(0.15)
+		k.RetryAfter = pick(s.Rand, 0, 0, 300*time.Millisecond)
 		k.Handle = func(b *clientcore.Batch) (time.Duration, int) {
 			if s.over {
 				return 100 * time.Microsecond, len(b.Entries)
@@ -67,6 +69,11 @@ func (t *team) work() {
 		{6, func() { anyone().Start() }},
 		{2, func() { anyone().Leave() }},
 		{1, func() { anyone().Kill() }},
+		{2, func() {
+			if s.Map().ClusterVersion() >= api.ClusterVersion4 {
+				anyone().Resume()
+			}
+		}},
 		{1, func() { s.forAWhile(anyone().machine.Freeze()) }},
 		{1, func() { anyone().machine.Disconnect() }},
 		{2, func() {
