@@ -214,8 +214,8 @@ export class Tideline implements AsyncDisposable {
    * the group if need be, for all streams whose names start with the prefix `streams`.
    *
    * `handler` gets each stream's events one at a time, in order, and at least once. To return acknowledges
-   * the event. If it throws, the event is tried again after a growing pause, and only its own stream waits.
-   * An event's type is APPENDED or STREAM_DELETED.
+   * the event. If it throws, the event is tried again after a growing pause, or as a `RetryAfter` says. Only its own
+   * stream waits. A node's failure or restart interrupts no handler. An event's type is APPENDED or STREAM_DELETED.
    */
   async consume(group: string, streams: string, handler: Handler, options: ConsumeOptions = {}): Promise<void> {
     await consume(this.#cluster, group, streams, handler, options);

@@ -99,3 +99,15 @@ export function isTransient(error: unknown): boolean {
 export function lastAnswer(error: unknown): unknown {
   return error instanceof UnknownOutcomeError ? error.cause : error;
 }
+
+/** A handler throws this to have its event tried again no sooner than `ms`, up to an hour. It counts as a failure. */
+export class RetryAfter extends Error {
+  override readonly name = "RetryAfter";
+  readonly ms: number;
+
+  constructor(ms: number, message = "the handler has asked for a retry", options?: ErrorOptions) {
+    super(message, options);
+    if (Number.isNaN(Number(ms))) throw new RangeError(`RetryAfter takes milliseconds, and not ${String(ms)}`);
+    this.ms = Math.min(Math.max(Math.ceil(ms), 1), 3_600_000);
+  }
+}

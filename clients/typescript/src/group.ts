@@ -3,21 +3,26 @@ import { setImmediate } from "node:timers/promises";
 import { inspect } from "node:util";
 
 import type { Cluster } from "./cluster.js";
-import { type Call, Connection, prepare } from "./connection.js";
-import { hasCode, LeaseLostError, TidelineError } from "./errors.js";
-import type { AcknowledgeRequest_Failure as Failure, Batch, Event } from "./generated/tideline.js";
+import { Connection, prepare, type Request } from "./connection.js";
+import { hasCode, LeaseLostError, RetryAfter, TidelineError } from "./errors.js";
+import type { Batch, ConsumeRequest_Resume as Resume, Event } from "./generated/tideline.js";
 import { DEFAULT_TTL } from "./lease.js";
-import { uint32 } from "./numbers.js";
+import { uint32, uint64 } from "./numbers.js";
+import { Receipts } from "./receipts.js";
 import { Condition, now, onAbort, pause, RETRY_PAUSE } from "./waiting.js";
 import { mayResume } from "./watch.js";
 
 /** How long a node has to take a new member in, and to let one go. */
 const JOIN_TIMEOUT = 10_000;
 const LEAVE_TIMEOUT = 2000;
+/** The least time that a node has to answer a member which could go on at another. */
+const LEAST_PATIENCE = 250;
 /** A member that can't acknowledge waits twice as long each time before it joins again, until one has lasted for STEADY. */
 const FIRST_BACKOFF = 100;
 const LONGEST_BACKOFF = 10_000;
 const STEADY = 10_000;
+/** Node.js fires a longer timer at once. */
+const LONGEST_TIMER = 2 ** 31 - 1;
 
 export interface ConsumeOptions {
   /**
@@ -31,20 +36,31 @@ export interface ConsumeOptions {
   ttlMs?: number;
   /** How many streams are handled side by side. The default is 32, and the limit 1,000. */
   concurrency?: number;
+  /** No more events are begun while those in hand have about so many bytes. The default is 256 MiB. */
+  maxBytes?: number;
+  /** How long running handlers may go on once `signal` has aborted. By default theirs aborts at once. */
+  drainMs?: number;
   /**
    * Hears that retention may have removed events before the group got to them. The default is a process warning.
    * Like the handler, it is awaited, and is tried again if it throws.
    */
   onResync?: (event: Event) => unknown;
-  /** Ends the member. `consume` waits for its handlers, passes its streams on, and returns. */
+  /** Ends the member. `consume` passes on the streams that it is not handling, waits for its handlers, and returns. */
   signal?: AbortSignal;
 }
 
 export interface Delivery {
-  /** Aborts when the member ends or its lease is at risk. Another member may then be given the event. */
+  /**
+   * Aborts when the handler must stop. If the reason is a `LeaseLostError`, another member may be given the event.
+   * Otherwise the member has been stopped, and `drainMs` is over.
+   */
   signal: AbortSignal;
+  /** Aborts when the member has been stopped, and takes no more events. The handler may still finish, unless `signal` has aborted too. */
+  draining: AbortSignal;
   /** How often this event has failed. */
   failures: number;
+  /** One more than that. */
+  attempt: number;
   /** It was parked, and comes again on request, out of its stream's order. */
   wasParked: boolean;
 }
@@ -59,16 +75,17 @@ export async function consume(
   options: ConsumeOptions,
 ): Promise<void> {
   const { from, parkAfter, ttlMs, concurrency, signal } = options;
-  const request = { group, streams, from, parkAfter, ttlMs, maxBatches: uint32("concurrency", concurrency ?? 0) };
+  const maxBatches = uint32("concurrency", concurrency ?? 0);
+  const maxBytes = uint64("maxBytes", options.maxBytes ?? 0);
+  const request = { group, streams, from, parkAfter, ttlMs, maxBatches, maxBytes };
+  uint32("drainMs", options.drainMs ?? 0);
   prepare("consume", request); // A bad argument fails at once, even in an outage.
   const asked = now();
   try {
     for (let joined = false, generation = 0n, backoff = FIRST_BACKOFF; ;) {
-      const { addr } = await cluster.current(Infinity, signal);
-      // A member that moves leaves its streams waiting for a TTL. So it has a connection of its own, and stays while its lease does.
-      const member = new Member(new Connection(addr, cluster.config), handler, options);
+      const member = new Member(cluster, await cluster.current(Infinity, signal), handler, options);
       const began = now();
-      const running = member.run(cluster, prepare("consume", { ...request, generation, ...cluster.date(asked) }));
+      const running = member.run({ ...request, generation, ...cluster.date(asked) });
       cluster.farewell(running);
       const why = await running;
       joined ||= member.joined;
@@ -90,70 +107,157 @@ export async function consume(
   }
 }
 
-/** One call of Consume. */
+/** One registration in a group. It lasts through any number of calls of Consume, at any nodes. */
 class Member {
   generation = 0n;
   /** Aborts when no more work may begin. */
+  readonly #taking = new AbortController();
+  /** Aborts if that is because its caller has stopped it. */
+  readonly #draining = new AbortController();
+  /** Aborts when the work that has begun must stop too. */
   readonly #work = new AbortController();
   readonly #changed = new Condition();
+  readonly #receipts = new Receipts();
+  /** The call's own connection, which the member keeps when the client leaves a node. It is unset between calls. */
+  #connection?: Connection;
   #name = "";
+  /** Set once a node has said that another can take the member over. */
+  #portable = false;
+  #term = 0n;
+  #resumedAt = -Infinity;
+  #resumePause = RETRY_PAUSE;
+  /** Set once no node has the member, or can be given it. */
+  #lost = false;
   #validUntil = 0;
   #expiry?: NodeJS.Timeout;
+  #drained?: NodeJS.Timeout;
   #running = 0;
-  /** What the next Acknowledge has to say. */
-  readonly #handled: bigint[] = [];
-  readonly #unfinished: Failure[] = [];
 
   constructor(
-    private readonly connection: Connection,
+    private readonly cluster: Cluster,
+    /** The client's connection when the last call was made. */
+    private via: Connection,
     private readonly handler: Handler,
     private readonly options: ConsumeOptions,
   ) {
-    setMaxListeners(0, this.#work.signal);
+    setMaxListeners(0, this.#draining.signal, this.#work.signal);
   }
 
   get joined(): boolean {
     return this.#name !== "";
   }
 
+  /** One that has never acknowledged has nothing to keep, and may fail alike at every node. */
+  get #resumable(): boolean {
+    return this.#portable && this.#validUntil > 0;
+  }
+
   /** Returns why the member has ended, once no handler runs. */
-  async run(cluster: Cluster, call: Call<Batch>): Promise<unknown> {
-    const unhook = onAbort([this.options.signal, cluster.closing], this.#end);
+  async run(request: Request<"consume">): Promise<unknown> {
+    const unhooks = [onAbort([this.options.signal], this.#drain), onAbort([this.cluster.closing], this.#end)];
+    await this.#join(request);
+    // This goes on while handlers finish, or their streams could pass to another member under them.
+    for (let leaveBy = Infinity; !this.#lost && now() < leaveBy;) {
+      if (this.#isOver()) leaveBy = Math.min(leaveBy, now() + LEAVE_TIMEOUT);
+      await (this.#connection ? this.#report(this.#connection, leaveBy) : this.#resume(request, leaveBy));
+    }
+    while (this.#running > 0) await this.#changed.wait(Infinity);
+    for (const unhook of unhooks) unhook();
+    clearTimeout(this.#expiry);
+    clearTimeout(this.#drained);
+    this.#hangUp();
+    return this.#taking.signal.reason;
+  }
+
+  async #join(request: Request<"consume">): Promise<void> {
     this.#expireIn(JOIN_TIMEOUT);
-    this.#receive(call).catch(this.#end);
-    while (!this.joined && !this.#work.signal.aborted) {
+    this.#call(request);
+    while (!this.joined && !this.#taking.signal.aborted) {
       await this.#changed.wait(1000);
-      if (!this.joined && cluster.addr !== this.connection.addr) {
+      if (!this.joined && this.cluster.addr !== this.via.addr) {
         this.#end(new TidelineError("UNAVAILABLE", "the client has left the node that was to take the member in"));
       }
     }
+    this.#lost = !this.joined;
+  }
 
-    // This goes on while handlers finish, or their streams could pass to another member under them.
-    const interval = Math.min((this.options.ttlMs || DEFAULT_TTL) / 4, 2000);
-    while (!this.#isOver()) {
-      try {
-        await this.#acknowledge(false, 2 * interval);
-        if (this.#handled.length + this.#unfinished.length === 0 && !this.#isOver()) await this.#changed.wait(interval);
-      } catch (error) {
-        if (!mayResume(error, true)) this.#end(error);
-        await pause(RETRY_PAUSE);
+  /** Has the client's present node take the member over. */
+  async #resume(request: Request<"consume">, leaveBy: number): Promise<void> {
+    if (now() - this.#resumedAt >= STEADY) this.#resumePause = RETRY_PAUSE;
+    await pause(this.#resumePause);
+    if (this.cluster.closed.aborted) this.#lost = true;
+    if (!this.cluster.node || this.#lost) return;
+    this.via = this.cluster.node;
+    this.#resumedAt = now();
+    this.#resumePause = Math.min(1.5 * this.#resumePause, LEAST_PATIENCE);
+    const resume: Resume = { member: this.#name, term: ++this.#term, ...this.#receipts.toResume() };
+    const deadline = Math.min(now() + this.#patience(JOIN_TIMEOUT, 2), leaveBy);
+    const call = this.#call({ ...request, generation: this.generation, resume });
+    while (!call.answered && this.#connection && now() < deadline) await this.#changed.wait(deadline - now());
+    if (!call.answered) this.#hangUp();
+  }
+
+  /** Sends one Acknowledge, and waits until the next is due. */
+  async #report(connection: Connection, leaveBy: number): Promise<void> {
+    const ttl = this.options.ttlMs || DEFAULT_TTL;
+    const interval = Math.min(ttl / 4, 2000);
+    const [sent, leave, drain] = [now(), leaveBy < Infinity, this.#taking.signal.aborted];
+    const outcomes = this.#receipts.toAcknowledge();
+    try {
+      const call = prepare("acknowledge", { member: this.#name, ...outcomes, leave, drain });
+      const timeout = leave ? leaveBy - sent : this.#resumable ? this.#patience(2 * interval, 4) : 2 * interval;
+      const { validMs } = await connection.unary(call, timeout);
+      if (leave) {
+        this.#lost = true;
+        return;
       }
+      this.#receipts.acknowledged(outcomes);
+      this.#validUntil = Math.max(this.#validUntil, sent + validMs);
+      this.#expireIn(Math.max(this.#validUntil - now(), 0));
+      this.#changed.notify();
+      // The node is late in renewing the lease, and the client has found another.
+      const elsewhere = this.cluster.node && this.cluster.node !== this.via;
+      if (this.#resumable && validMs < ttl / 2 && elsewhere) this.#hangUp();
+    } catch (error) {
+      // The call may have ended by now, with a better reason.
+      await pause(RETRY_PAUSE);
+      if (connection !== this.#connection) return;
+      if (this.#resumable && (mayResume(error, true) || hasCode(error, "NOT_FOUND"))) this.#hangUp();
+      else if (leave || !mayResume(error, true)) this.#lose(error);
+      return;
     }
-    if (this.joined) await this.#acknowledge(true, LEAVE_TIMEOUT).catch(() => undefined); // Or else the lease expires.
-    unhook();
-    clearTimeout(this.#expiry);
-    this.connection.close();
-    return this.#work.signal.reason;
+    const idle = !this.#receipts.hasOutcomes() && drain === this.#taking.signal.aborted && !this.#isOver();
+    if (idle && this.#connection) await this.#changed.wait(interval);
+  }
+
+  /** How long a node may take, so that the lease has time left for another. */
+  #patience(longest: number, parts: number): number {
+    const left = this.#validUntil - now();
+    return left > 0 ? Math.min(Math.max(left / parts, LEAST_PATIENCE), longest) : longest;
   }
 
   #isOver(): boolean {
-    return this.#work.signal.aborted && this.#running === 0;
+    return this.#taking.signal.aborted && this.#running === 0;
   }
 
+  readonly #drain = (why: unknown) => {
+    this.#draining.abort(why);
+    this.#taking.abort(why);
+    if (this.options.drainMs) this.#drained ??= setTimeout(this.#end, Math.min(this.options.drainMs, LONGEST_TIMER), why);
+    else this.#end(why);
+    this.#changed.notify();
+  };
+
   readonly #end = (why: unknown) => {
+    this.#taking.abort(why);
     this.#work.abort(why);
     this.#changed.notify();
   };
+
+  #lose(why: unknown): void {
+    this.#lost = true;
+    this.#end(hasCode(why, "NOT_FOUND") ? new LeaseLostError("NOT_FOUND", "the member has ended") : why);
+  }
 
   readonly #expire = () => this.#end(new LeaseLostError("DEADLINE_EXCEEDED", "the member's lease is at risk"));
 
@@ -168,51 +272,71 @@ class Member {
     return !this.#work.signal.aborted;
   }
 
-  async #acknowledge(leave: boolean, timeoutMs: number): Promise<void> {
-    const [sent, ids, failures] = [now(), [...this.#handled], [...this.#unfinished]];
-    const call = prepare("acknowledge", { member: this.#name, ids, failures, leave });
-    const { validMs } = await this.connection.unary(call, timeoutMs);
-    this.#handled.splice(0, ids.length);
-    this.#unfinished.splice(0, failures.length);
-    this.#validUntil = Math.max(this.#validUntil, sent + validMs);
-    this.#expireIn(Math.max(this.#validUntil - now(), 0));
+  #call(request: Request<"consume">): { answered: boolean } {
+    const call = { answered: false };
+    const connection = (this.#connection = new Connection(this.via.addr, this.cluster.config));
+    this.#receive(connection, request, call).catch((error: unknown) => {
+      if (connection !== this.#connection) return;
+      if (!this.joined) this.#end(error);
+      else if (this.#resumable && (mayResume(error, true) || (call.answered && hasCode(error, "NOT_FOUND")))) this.#hangUp();
+      else this.#lose(error);
+    });
+    return call;
+  }
+
+  /** Ends the call. None of its batches begins from now on. */
+  #hangUp(): void {
+    this.#connection?.close();
+    this.#connection = undefined;
     this.#changed.notify();
   }
 
-  async #receive(call: Call<Batch>): Promise<void> {
-    for await (const batch of this.connection.stream(call, Infinity)) {
-      if (!this.joined) {
+  async #receive(connection: Connection, request: Request<"consume">, call: { answered: boolean }): Promise<void> {
+    for await (const batch of connection.stream(prepare("consume", request), Infinity)) {
+      if (connection !== this.#connection) return;
+      this.#portable ||= batch.resumable;
+      if (!call.answered) {
+        call.answered = true;
         this.#name = batch.member;
         this.generation = batch.generation;
         this.#changed.notify();
-        while (this.#validUntil === 0) await this.#changed.wait(Infinity, this.#work.signal);
+        while (this.#validUntil === 0 && !this.#lost) await this.#changed.wait(Infinity, this.#work.signal);
       }
-      if (batch.events.length > 0 && this.#mayWork()) void this.#handle(batch);
+      // An older node doesn't drain, and would send again at once what is given back.
+      if (batch.events.length > 0 && (this.#portable || !this.#taking.signal.aborted)) void this.#handle(batch);
     }
   }
 
-  async #handle({ id, events, failures, wasParked }: Batch): Promise<void> {
-    const { signal } = this.#work;
+  async #handle(batch: Batch): Promise<void> {
+    const { events, failures, wasParked } = batch;
+    const rest = { id: batch.id, handled: 0, error: "", interrupted: true, retryAfterMs: 0 };
     this.#running++;
-    let handled = 0;
+    this.#receipts.take(batch);
     try {
       for (const event of events) {
-        if (!this.#mayWork()) signal.throwIfAborted();
+        if (!this.#mayWork() || this.#taking.signal.aborted) break;
+        const failed = rest.handled === 0 ? failures : 0;
+        const signals = { signal: this.#work.signal, draining: this.#draining.signal };
         if (event.type === "RESYNC") await (this.options.onResync ?? warn)(event);
-        else await this.handler(event, { signal, wasParked, failures: handled === 0 ? failures : 0 });
-        handled++;
+        else await this.handler(event, { ...signals, wasParked, failures: failed, attempt: failed + 1 });
+        rest.handled++;
         await setImmediate(); // A handler that never waits must not keep the acknowledgements from going out.
       }
-      this.#handled.push(id);
     } catch (error) {
-      const interrupted = !this.#mayWork(); // That is no fault of the event's.
-      const text = error instanceof Error ? String(error) : inspect(error);
-      if (!interrupted) process.emitWarning(`an event of ${events[0].stream} has failed: ${text}`, "TidelineWarning");
-      this.#unfinished.push({ id, handled, error: text.slice(0, 1000), interrupted });
+      // An interruption is no fault of the event's.
+      rest.interrupted = !this.#mayWork() || isAbort(error, this.#draining.signal);
+      rest.error = (error instanceof Error ? String(error) : inspect(error)).slice(0, 1000);
+      if (error instanceof RetryAfter) rest.retryAfterMs = error.ms;
+      else if (!rest.interrupted) process.emitWarning(`an event of ${events[0].stream} has failed: ${rest.error}`, "TidelineWarning");
     }
+    this.#receipts.finish(rest);
     this.#running--;
     this.#changed.notify();
   }
+}
+
+function isAbort(error: unknown, signal: AbortSignal): boolean {
+  return signal.aborted && (error === signal.reason || (error instanceof Error && error.cause === signal.reason));
 }
 
 function warn({ shard }: Event): void {

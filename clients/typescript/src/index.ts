@@ -16,6 +16,7 @@ export {
   GapError,
   LeaseLostError,
   RefusedError,
+  RetryAfter,
   TidelineError,
   UnknownOutcomeError,
 } from "./errors.js";

@@ -43,11 +43,12 @@ type member struct {
 	ttl  time.Duration
 	term uint64
 	end  context.CancelCauseFunc
-	// room has a token for each batch in batches.
+	// room has a token for each batch in batches, but for excess of them.
 	room chan struct{}
 
 	mu      sync.Mutex
 	batches map[uint64]*client.Batch
+	excess  int
 	silence *time.Timer
 }
 
@@ -280,7 +281,7 @@ func (m *member) acknowledge(r *api.AcknowledgeRequest) bool {
 		if b := m.batches[id]; b != nil {
 			how(b)
 			delete(m.batches, id)
-			<-m.room
+			m.freeSlot()
 		}
 	}
 	for _, f := range r.Failures {
@@ -294,6 +295,14 @@ func (m *member) acknowledge(r *api.AcknowledgeRequest) bool {
 		settle(id, (*client.Batch).Ack)
 	}
 	return true
+}
+
+func (m *member) freeSlot() {
+	if m.excess > 0 {
+		m.excess--
+	} else {
+		<-m.room
+	}
 }
 
 func failureOf(f *api.AcknowledgeRequest_Failure) error {

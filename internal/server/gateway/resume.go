@@ -22,8 +22,8 @@ var errCannotResume = status.Error(codes.Unavailable, "this node can't resume a 
 
 // resume takes a member over from the node that had its last call, with the batches that its caller has in hand.
 func (m *member) resume(ctx context.Context, c *client.Client, r *api.ConsumeRequest, options client.ConsumeOptions) error {
-	if len(r.Resume.InHand) > cap(m.room) {
-		return badRequest("resume has more batches in hand than max_batches")
+	if len(r.Resume.InHand) > 2*cap(m.room) { // An Acknowledge whose answer was lost has made room for as many again.
+		return badRequest("resume has more batches in hand than max_batches allows")
 	}
 	resumption, err := toResumption(r)
 	if err != nil {
@@ -38,7 +38,11 @@ func (m *member) resume(ctx context.Context, c *client.Client, r *api.ConsumeReq
 	m.Member = resumed
 	for i, b := range batches {
 		m.batches[resumption.InHand[i].Id] = b
-		m.room <- struct{}{}
+		select {
+		case m.room <- struct{}{}:
+		default:
+			m.excess++
+		}
 	}
 	return nil
 }

@@ -5,7 +5,16 @@ Answers are the messages of api/tideline.proto, which are all in `api`.
 
 from . import tideline_pb2 as api
 from ._client import Tideline
-from ._errors import ConflictError, GapError, LeaseLostError, RefusedError, TidelineError, UnknownOutcomeError
+from ._errors import (
+    ConflictError,
+    GapError,
+    LeaseLostError,
+    RefusedError,
+    RetryAfter,
+    TidelineError,
+    UnknownOutcomeError,
+)
+from ._group import draining
 from ._lease import Lease
 from ._lock import Lock
 from ._staleness import WatchedList
@@ -20,10 +29,12 @@ __all__ = [
     "LeaseLostError",
     "Lock",
     "RefusedError",
+    "RetryAfter",
     "Tideline",
     "TidelineError",
     "UnknownOutcomeError",
     "WatchedList",
     "api",
+    "draining",
     "offered",
 ]

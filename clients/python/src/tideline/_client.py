@@ -1,4 +1,5 @@
 import asyncio
+import math
 import os
 from collections.abc import AsyncGenerator, Awaitable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
@@ -14,7 +15,7 @@ from ._config import configure
 from ._connection import SERVICE, Connection
 from ._errors import ConflictError
 from ._lease import Lease, register
-from ._numbers import ms, ttl_ms, whole
+from ._numbers import ms, number, ttl_ms, whole
 from ._staleness import WatchedList
 
 Response = TypeVar("Response", bound=Message)
@@ -277,14 +278,18 @@ class Tideline:
         park_after: int = 0,
         ttl: float = 10,
         concurrency: int = 32,
+        max_bytes: int = 256 << 20,
+        drain: float = 0,
         on_resync: _group.Handler = _group.warn,
     ) -> None:
         """Is a member of a consumer group, through any outage, until it is cancelled. It then passes its streams on.
 
         `handler` gets each stream's events one at a time, in order, and at least once. To return acknowledges the
-        event. If it raises, the event is tried again after a growing pause, and only its own stream waits.
-        It is cancelled when the member ends or its lease is at risk, since another may then be given the event.
-        An event's type is APPENDED or STREAM_DELETED.
+        event. If it raises, the event is tried again after a growing pause, or as a `RetryAfter` says. Only its own
+        stream waits. An event's `attempt` counts its tries from 1, and its type is APPENDED or STREAM_DELETED.
+
+        A handler is cancelled when the member's lease is at risk, since another may then be given the event. The
+        CancelledError's argument is then a LeaseLostError. A node's failure or restart cancels none.
 
         Args:
             streams: The prefix of the streams' names. The group is created if need be.
@@ -293,6 +298,9 @@ class Tideline:
             park_after: For a new group: an event that has failed so often is set aside. With 0 none ever is.
             ttl: How long this member's streams wait for it if it dies.
             concurrency: How many streams are handled side by side, up to 1,000.
+            max_bytes: No more events are begun while those in hand have about so many bytes.
+            drain: How long running handlers may go on once this call has been cancelled. See `draining`.
+                A second cancellation, or closing the client, cancels them at once.
             on_resync: Hears that retention may have removed events before the group got to them.
         """
         request = api.ConsumeRequest(
@@ -301,9 +309,10 @@ class Tideline:
             park_after=whole("park_after", park_after),
             ttl_ms=ttl_ms(ttl),
             max_batches=whole("concurrency", concurrency),
+            max_bytes=whole("max_bytes", max_bytes, 63),
         )
         setattr(request, "from", start)
-        await _group.consume(self._cluster, request, handler, on_resync)
+        await _group.consume(self._cluster, request, handler, on_resync, number("drain", drain, 0, math.inf))
 
     async def call(self, method: str, request: Message, response: type[Response]) -> Response:
         """Makes any call of api/tideline.proto that has one answer, such as those that manage groups and fences.

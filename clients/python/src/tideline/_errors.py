@@ -1,3 +1,5 @@
+import math
+
 import grpc
 
 from .status_pb2 import Status
@@ -38,6 +40,17 @@ class UnknownOutcomeError(TidelineError):
 
 class LeaseLostError(TidelineError):
     """A lease has ended, or has gone a TTL without a renewal. Another holder may have taken over."""
+
+
+class RetryAfter(Exception):  # noqa: N818
+    """A handler raises this to have its event tried again no sooner than `seconds`, up to an hour.
+
+    It counts as a failure.
+    """
+
+    def __init__(self, seconds: float, message: str = "the handler has asked for a retry") -> None:
+        super().__init__(seconds, message)
+        self.ms = math.ceil(min(max(seconds * 1000.0, 1), 3_600_000))
 
 
 _NAMES = {code.value[0]: code.name for code in grpc.StatusCode}
