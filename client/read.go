@@ -24,6 +24,9 @@ type ReadOptions struct {
 	// ListRemoved has ReadShard set Page.Floors without SkipTrimmed. It is off since only a backup
 	// needs that, to go by the trims of its own moment (journal/backup-at-one-moment.md).
 	ListRemoved bool
+	// Before, unless it is 0, ends a page of ReadShard before this offset, which the shard must have reached.
+	// With it, several stretches of one shard can be read at once.
+	Before uint64
 	// Limit is the most events in the page. By default the node decides.
 	Limit int
 	// MaxStaleness lets any replica answer that is at most this far behind. By
@@ -139,6 +142,9 @@ func (c *Client) readAfter(ctx context.Context, deadline time.Duration, shard ui
 		}
 		scan.From, scan.History = &from, new(historyOf(o.After))
 	}
+	if o.Before > 0 && filter.Kind == api.Filter_SHARD {
+		scan.To = &o.Before
+	}
 	page, err := c.scan(ctx, deadline, shard, scan)
 	if gap, ok := errors.AsType[*GapError](err); ok {
 		gap.Resume = gap.Resume.notBefore(after.NotBefore)
@@ -150,6 +156,7 @@ func (c *Client) readAfter(ctx context.Context, deadline time.Duration, shard ui
 		page.Events, page.Next = page.Events[:o.Limit], page.Events[o.Limit].Offset
 	}
 	page.Next = max(page.Next, scan.GetFrom()) // A replica that is behind must not move the cursor back.
+	page.End = max(page.End, page.applied)
 	page.More = page.Next < page.End
 	page.StartMayBeTrimmed = !resumed && page.Horizon > 0
 	if !o.Until.IsZero() {

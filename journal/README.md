@@ -24,6 +24,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [A node's right to accept tokens is a lease](authority-lapses.md)
 - [A backup cuts every shard at one moment](backup-at-one-moment.md)
 - [Backup: copy the events, not the disks](backup.md)
+- [A backup reads ahead, in the command's own process](backups-that-keep-up.md)
 - [A node with a bad link loses its shards within a second](bad-links.md)
 - [A client behind one address keeps links to two nodes](behind-a-load-balancer.md)
 - [Bounding a shard's state](bounding-a-shards-state.md)

@@ -77,7 +77,7 @@ func TestNoRequestCrashesANodeOrReachesAnotherTenant(t *testing.T) {
 	// Whatever was stored must survive a restart of every node, and a backup.
 	localcluster.Kill(c.Nodes()...)
 	check(t, c.Boot(deadline(t)))
-	check(t, backup.Take(deadline(t), c.admin, func(*api.BackupPart) error { return nil }))
+	check(t, backup.Take(deadline(t), c.admin, backup.ReadAhead, func(*api.BackupPart) error { return nil }))
 	for _, n := range c.Nodes() {
 		// The HTTP server recovers from a handler's panic, and only logs it.
 		if log, _ := os.ReadFile(n.Log); bytes.Contains(log, []byte("panic")) || bytes.Contains(log, []byte(f.token)) {

@@ -112,7 +112,7 @@ func TestABackupThatRetentionOvertakesHasTheNewestEvents(t *testing.T) {
 		source.run("append", stream, "newest")
 	})
 	var parts []*api.BackupPart
-	check(t, backup.Take(t.Context(), old, func(part *api.BackupPart) error {
+	check(t, backup.Take(t.Context(), old, backup.ReadAhead, func(part *api.BackupPart) error {
 		if parts = append(parts, part); len(part.GetPage().GetEvents()) > 0 {
 			overtake()
 		}

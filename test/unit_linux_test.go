@@ -128,7 +128,7 @@ func TestANodeMakesOnlyTheSystemCallsThatItsUnitAllows(t *testing.T) {
 	})
 	takeBackup := func() {
 		t.Helper()
-		if err := backup.Take(deadline(t), c.admin, func(*api.BackupPart) error { return nil }); err != nil {
+		if err := backup.Take(deadline(t), c.admin, backup.ReadAhead, func(*api.BackupPart) error { return nil }); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -108,7 +108,7 @@ func TestRestoreHidesNoGap(t *testing.T) {
 
 	// A second backup and restore must not forget what the first one knew.
 	var second []*api.BackupPart
-	check(t, Take(t.Context(), c, func(part *api.BackupPart) error { second = append(second, part); return nil }))
+	check(t, Take(t.Context(), c, ReadAhead, func(part *api.BackupPart) error { second = append(second, part); return nil }))
 	again, _, _ := restore(t, fileOf(t, second))
 
 	for _, c := range []*client.Client{c, again} {

@@ -40,7 +40,7 @@ func TestABackupCarriesTheLead(t *testing.T) {
 	_, err := operator.New(old).BeginRestore(t.Context(), 0, above, false)
 	check(t, err)
 	var parts []*api.BackupPart
-	check(t, Take(t.Context(), old, func(part *api.BackupPart) error {
+	check(t, Take(t.Context(), old, ReadAhead, func(part *api.BackupPart) error {
 		parts = append(parts, proto.CloneOf(part))
 		return nil
 	}))

@@ -2,15 +2,17 @@ package backup
 
 import (
 	"bufio"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
-	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/harborline/tideline/api"
 )
@@ -25,6 +27,9 @@ var formatLine = fmt.Sprintf("%s%d\n", formatName, api.BackupFormat)
 // MaxPartBytes is well above the largest page that a node returns.
 const MaxPartBytes = 64 << 20
 
+// partsAtOnce is how many pieces of a file are compressed or decoded side by side.
+const partsAtOnce = 8
+
 // ErrDamaged means that a file is cut short, or is not as it was written.
 var ErrDamaged = errors.New("the backup is damaged or incomplete")
 
@@ -34,12 +39,14 @@ func Write(w io.Writer, next func() (*api.BackupPart, error), progress func(*Con
 	if _, err := io.WriteString(w, formatLine); err != nil {
 		return nil, err
 	}
-	compressed, err := zstd.NewWriter(w, zstd.WithEncoderCRC(true), zstd.WithEncoderLevel(zstd.SpeedFastest))
+	compressed, err := zstd.NewWriter(w, zstd.WithEncoderCRC(true), zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), partsAtOnce)), zstd.WithWindowSize(1<<20))
 	if err != nil {
 		return nil, err
 	}
 	defer compressed.Close()
 	contents := new(Contents)
+	var encoded []byte
 	for !contents.ended {
 		part, err := next()
 		if err != nil {
@@ -48,12 +55,46 @@ func Write(w io.Writer, next func() (*api.BackupPart, error), progress func(*Con
 		if err := contents.add(part); err != nil {
 			return nil, err
 		}
-		if _, err := protodelim.MarshalTo(compressed, part); err != nil {
+		if encoded, err = appendPart(encoded[:0], part); err != nil {
+			return nil, err
+		}
+		if _, err := compressed.Write(encoded); err != nil {
 			return nil, err
 		}
 		progress(contents)
 	}
 	return contents, compressed.Close()
+}
+
+// appendPart adds a part after its length.
+func appendPart(to []byte, part *api.BackupPart) ([]byte, error) {
+	size := part.SizeVT()
+	to = slices.Grow(binary.AppendUvarint(to, uint64(size)), size)
+	_, err := part.MarshalToSizedBufferVT(to[len(to) : len(to)+size])
+	return to[:len(to)+size], err
+}
+
+// readPart returns one that is still encoded, and io.EOF only between parts.
+func readPart(r *bufio.Reader) ([]byte, error) {
+	size, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, err
+	}
+	if size > MaxPartBytes {
+		return nil, fmt.Errorf("it has a part of %d bytes", size)
+	}
+	encoded := make([]byte, size)
+	if _, err := io.ReadFull(r, encoded); err != nil {
+		return nil, fmt.Errorf("a part is cut short: %w", err)
+	}
+	return encoded, nil
+}
+
+// decodeLater begins to decode a part, and returns a function that waits for it.
+func decodeLater(encoded []byte) func() (*api.BackupPart, error) {
+	part, failure := new(api.BackupPart), make(chan error, 1)
+	go func() { failure <- part.UnmarshalVT(encoded) }()
+	return func() (*api.BackupPart, error) { return part, <-failure }
 }
 
 // Verify reads a whole file, and says what it holds. It calls progress after each part.
@@ -106,10 +147,20 @@ func parts(r io.Reader) iter.Seq2[*api.BackupPart, error] {
 		}
 		defer compressed.Close()
 		plain := bufio.NewReader(compressed)
-		for {
-			part := new(api.BackupPart)
-			switch err := (protodelim.UnmarshalOptions{MaxSize: MaxPartBytes}).UnmarshalFrom(plain, part); {
-			case err == io.EOF:
+		var decoding []func() (*api.BackupPart, error)
+		for readErr := error(nil); ; decoding = decoding[1:] {
+			for readErr == nil && len(decoding) < partsAtOnce {
+				var encoded []byte
+				if encoded, readErr = readPart(plain); readErr == nil {
+					decoding = append(decoding, decodeLater(encoded))
+				}
+			}
+			var part *api.BackupPart
+			if err = readErr; len(decoding) > 0 {
+				part, err = decoding[0]()
+			}
+			switch {
+			case err == io.EOF && len(decoding) == 0:
 				return
 			case err != nil:
 				yield(nil, fmt.Errorf("%w: %w", ErrDamaged, err))

@@ -58,10 +58,14 @@ func (t *taking) fill(s *takingShard, part *api.BackupPart_Page, page client.Pag
 		// Below a floor only a stream's last event leaves a stub, which may lie beyond the end.
 		if floor := min(uint64(f.Offset), page.Next, m.end); floor > s.next {
 			part.ThinnedBelow = max(part.ThinnedBelow, floor)
-			s.outdated = s.outdated || record.Offset(floor) > m.floors.Of([]byte(f.Prefix))
+			if record.Offset(floor) > m.floors.Of([]byte(f.Prefix)) {
+				s.noteRemoval()
+			}
 		}
 	}
-	for _, e := range page.Events {
+	events := make([]api.Event, len(page.Events))
+	for i := range page.Events {
+		e := &page.Events[i]
 		switch {
 		case e.Type != client.Appended || e.Offset >= m.end:
 		case !m.retains(e.Name, e.Offset):
@@ -69,7 +73,8 @@ func (t *taking) fill(s *takingShard, part *api.BackupPart_Page, page client.Pag
 			gone.Add(&api.BackupPart_Floor{Name: e.Name, Offset: e.Offset + 1})
 		default:
 			t.copied.add(e.Name)
-			part.Events = append(part.Events, &api.Event{Stream: e.Name, Data: e.Data, Epoch: e.Epoch, Offset: e.Offset, Unsure: e.Unsure, TimeMs: e.UnixMs(), Headers: e.Headers})
+			events[i] = api.Event{Stream: e.Name, Data: e.Data, Epoch: e.Epoch, Offset: e.Offset, Unsure: e.Unsure, TimeMs: e.UnixMs(), Headers: e.Headers}
+			part.Events = append(part.Events, &events[i])
 		}
 	}
 	noted := map[string]bool{}
@@ -82,7 +87,9 @@ func (t *taking) fill(s *takingShard, part *api.BackupPart_Page, page client.Pag
 		if lacks(f.Name, f.Offset-1); offset < s.firstFloors.Of(name) {
 			continue
 		}
-		s.outdated = s.outdated || m.retains(f.Name, f.Offset-1)
+		if m.retains(f.Name, f.Offset-1) {
+			s.noteRemoval()
+		}
 		part.Overtaken = part.Overtaken || offset < namespaces.Of(name) && !t.trims(namespaces[namespaces.Index(name)].Prefix)
 		if t.copied.mayHave(f.Name) && !noted[f.Name] {
 			part.Floors, noted[f.Name] = append(part.Floors, f), true

@@ -42,7 +42,7 @@ func TestWhatIsTrimmedDuringABackupLeavesNoGapAndWhatWasDeletedStaysSo(t *testin
 
 	kept, fit := events, int(1000*events/counted(t, c, "ring").UsedBytes)
 	var parts []*api.BackupPart
-	check(t, Take(ctx, c, func(part *api.BackupPart) error {
+	check(t, Take(ctx, c, ReadAhead, func(part *api.BackupPart) error {
 		if parts = append(parts, part); len(part.GetPage().GetEvents()) == 0 || trimAt == "" {
 			return nil
 		}

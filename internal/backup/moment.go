@@ -34,6 +34,22 @@ func (m *moment) recordsFrom(offset uint64) uint64 {
 	return m.void.Gaps(record.Range{From: record.Offset(offset), To: record.Offset(m.end)}).Count()
 }
 
+// after returns the offset that follows so many records from an offset on, or the end if there are no more.
+func (m *moment) after(offset, records uint64) uint64 {
+	for _, r := range m.void.Gaps(record.Range{From: record.Offset(offset), To: record.Offset(m.end)}) {
+		if records == 0 {
+			break
+		}
+		taken := min(records, uint64(r.To-r.From))
+		offset = uint64(r.From) + taken
+		records -= taken
+	}
+	if records > 0 {
+		return m.end
+	}
+	return offset
+}
+
 func fromWire(wire []*api.Loss) (ranges record.Ranges) {
 	for _, r := range wire {
 		ranges = ranges.Add(record.Range{From: record.Offset(r.From), To: record.Offset(r.To)})

@@ -320,13 +320,15 @@ func (r *restoring) trimming(ctx context.Context) bool {
 }
 
 // horizons goes no further than each shard's last event.
-func (r *restoring) horizons(ctx context.Context) (horizons []uint64, _ error) {
-	for shard := range uint32(len(r.ends)) {
+func (r *restoring) horizons(ctx context.Context) ([]uint64, error) {
+	horizons := make([]uint64, len(r.ends))
+	err := sideBySide(len(r.ends), cursorsInFlight, func(shard uint32) error {
 		page, err := firstPage(ctx, r.client, shard)
-		if err != nil {
-			return nil, err
-		}
-		horizons = append(horizons, min(page.Horizon, *r.ends[shard]))
+		horizons[shard] = min(page.Horizon, *r.ends[shard])
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	return horizons, nil
 }

@@ -25,7 +25,7 @@ func TestASlowBackupHasAnEventThatWasRetainedWhenItBegan(t *testing.T) {
 		ack, err := c.Append(t.Context(), "s", []byte("x"))
 		check(t, err)
 		began, copied := false, false
-		check(t, Take(t.Context(), c, func(part *api.BackupPart) error {
+		check(t, Take(t.Context(), c, ReadAhead, func(part *api.BackupPart) error {
 			if page := part.GetPage(); page != nil && !began {
 				began, retained = true, page.Horizon <= ack.Offset
 				outlast(t, c, ack.Offset)
@@ -68,7 +68,7 @@ func TestSteadyRetentionOvertakesNoBackupAndGoesOnAfterwards(t *testing.T) {
 	})
 	take := func(stall func()) Contents {
 		var contents Contents
-		check(t, Take(t.Context(), c, func(part *api.BackupPart) error {
+		check(t, Take(t.Context(), c, ReadAhead, func(part *api.BackupPart) error {
 			if len(part.GetPage().GetEvents()) > 0 && contents.Events == 0 {
 				stall()
 			}

@@ -34,7 +34,7 @@ func start(t *testing.T, shards int, args ...string) (*client.Client, *localclus
 func take(t *testing.T, c *client.Client, between func(*api.BackupPart)) []byte {
 	var parts []*api.BackupPart
 	var contents Contents
-	check(t, Take(t.Context(), c, func(part *api.BackupPart) error {
+	check(t, Take(t.Context(), c, ReadAhead, func(part *api.BackupPart) error {
 		parts = append(parts, part)
 		between(part)
 		return contents.add(part)

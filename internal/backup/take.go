@@ -20,10 +20,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -36,17 +37,17 @@ import (
 // Rounds is how many turns each shard has. The last holds every shard's newest records.
 const Rounds = 32
 
-// Take gives send the parts of a backup, in order.
-func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) error) error {
+// Take gives send the parts of a backup, in order, from any goroutine. It holds about readAhead bytes of events that have yet to be sent.
+func Take(ctx context.Context, c *client.Client, readAhead int, send func(*api.BackupPart) error) error {
 	cluster, err := c.Cluster(ctx)
 	if err != nil {
 		return err
 	}
 	release := operator.New(c).HoldRetention(ctx)
 	defer release()
-	t := taking{client: c, cluster: cluster, send: send, copied: new(nameFilter)}
+	t := taking{client: c, cluster: cluster, send: send, readAhead: readAhead, copied: new(nameFilter)}
 	for id := range uint32(cluster.Shards) {
-		t.shards = append(t.shards, &takingShard{id: id, voided: record.Floors{{}}})
+		t.shards = append(t.shards, &takingShard{id: id, stretchRecords: firstStretch, voided: record.Floors{{}}})
 	}
 	if err := t.horizons(ctx); err != nil {
 		return err
@@ -61,7 +62,7 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if err := t.copyEvents(ctx); err != nil {
 		return err
 	}
-	if err := t.eachShard(func(s *takingShard) error { return t.copyHeads(ctx, s) }); err != nil {
+	if err := t.sideBySide(max(t.window, 1), func(s *takingShard) error { return t.copyHeads(ctx, s) }); err != nil {
 		return err
 	}
 	if err := t.eachShard(t.finish); err != nil {
@@ -82,7 +83,13 @@ type taking struct {
 	cluster client.Cluster
 	send    func(*api.BackupPart) error
 	shards  []*takingShard
+	// sending guards send and events.
+	sending sync.Mutex
 	events  uint64
+	// window is how many stretches are read ahead, within readAhead bytes.
+	window, readAhead int
+	// passedHoles is set once pages have been read ahead of one with holes, as only those of the first moment are. See readahead.go.
+	isFirstMoment, passedHoles bool
 	// copied has the streams with events so far. See floors.go.
 	copied *nameFilter
 	// together says that the shards' moments are one, and namespaces has those of that time.
@@ -101,6 +108,9 @@ type takingShard struct {
 	moment *moment
 	// outdated is set once some events of that moment may have gone before they were copied.
 	outdated bool
+	// removals counts the pages that showed that, and stretchRecords is how many records are expected to fit one.
+	removals       int
+	stretchRecords uint64
 	// firstFloors has the floors from when the backup began.
 	firstFloors                 record.Floors
 	next, horizon, thinnedBelow uint64
@@ -109,6 +119,12 @@ type takingShard struct {
 	voided    record.Floors
 	// firstLoss is where that ends, or 0.
 	firstLoss uint64
+}
+
+// noteRemoval is called when a page lacks what the backup's moment may have had.
+func (s *takingShard) noteRemoval() {
+	s.outdated = true
+	s.removals++
 }
 
 func (t *taking) eachShard(do func(*takingShard) error) error {
@@ -120,16 +136,35 @@ func (t *taking) eachShard(do func(*takingShard) error) error {
 	return nil
 }
 
+// sideBySide is eachShard for so many at a time.
+func (t *taking) sideBySide(limit int, do func(*takingShard) error) error {
+	return sideBySide(len(t.shards), limit, func(shard uint32) error {
+		if err := do(t.shards[shard]); err != nil {
+			return fmt.Errorf("reading shard %d: %w", shard, err)
+		}
+		return nil
+	})
+}
+
+// sideBySide calls do for so many shards at a time, until one fails. It returns the error of the lowest that has.
+func sideBySide(shards, limit int, do func(shard uint32) error) error {
+	errs := make([]error, shards)
+	doing, failed := errgroup.WithContext(context.Background())
+	doing.SetLimit(limit)
+	for shard := 0; shard < shards && failed.Err() == nil; shard++ {
+		doing.Go(func() error {
+			errs[shard] = do(uint32(shard))
+			return errs[shard]
+		})
+	}
+	_ = doing.Wait() // It is among errs.
+	return cmp.Or(errs...)
+}
+
 // horizons notes where each shard begins, so that whatever retention removes from then on shows.
 // It asks all at once, since one that is down would keep the others' from being noted in time.
 func (t *taking) horizons(ctx context.Context) error {
-	errs := make([]error, len(t.shards))
-	var reading sync.WaitGroup
-	for _, s := range t.shards {
-		reading.Go(func() { errs[s.id] = t.horizon(ctx, s) })
-	}
-	reading.Wait()
-	return t.eachShard(func(s *takingShard) error { return errs[s.id] })
+	return t.sideBySide(len(t.shards), func(s *takingShard) error { return t.horizon(ctx, s) })
 }
 
 // A node lets only a few reads wait for shards that are down. The others try again for as long as those wait.
@@ -188,15 +223,14 @@ const maxMoments = 12
 // later moment, at which they were gone anyway. Each time there is only what came since the last, so it catches up.
 func (t *taking) copyEvents(ctx context.Context) error {
 	for try := range maxMoments {
+		t.isFirstMoment = try == 0
 		if err := t.moveToNow(ctx); err != nil {
 			return err
 		}
-		for left := max(uint64(Rounds)>>(2*try), 1); left > 0; left-- {
-			if err := t.eachShard(func(s *takingShard) error { return t.turn(ctx, s, left) }); err != nil {
-				return err
-			}
+		if err := t.copyRounds(ctx, max(uint64(Rounds)>>(2*try), 1)); err != nil {
+			return err
 		}
-		if !slices.ContainsFunc(t.shards, func(s *takingShard) bool { return s.outdated }) {
+		if !(t.isFirstMoment && t.passedHoles) && !slices.ContainsFunc(t.shards, func(s *takingShard) bool { return s.outdated }) {
 			break
 		}
 	}
@@ -216,32 +250,15 @@ func (t *taking) finish(s *takingShard) error {
 	return nil
 }
 
-// turn sends a share of what is left of a shard. It rounds down, so that the newest record is in the last.
-func (t *taking) turn(ctx context.Context, s *takingShard, turnsLeft uint64) error {
-	records := s.moment.recordsFrom(s.next)
-	later := records - records/turnsLeft
-	for s.next < s.moment.end {
-		due := max(s.moment.recordsFrom(s.next), later) - later
-		if due == 0 && turnsLeft > 1 { // The last turn also meets any loss with which the shard ends.
-			break
-		}
-		if err := t.page(ctx, s, int(min(max(due, 1), math.MaxInt32))); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 var errRecovered = errors.New("the cluster was recovered while it was being read: take the backup again")
 
-// page sends at most limit records, or a gap.
-func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
-	page, err := t.read(ctx, s.id, client.ReadOptions{After: t.cluster.CursorAt(s.id, s.next), Limit: limit, IncludeUnsure: true, ListRemoved: true})
+// page sends what a read from the shard's next offset gave: records, or a gap.
+func (t *taking) page(ctx context.Context, s *takingShard, page client.Page, err error) error {
 	part := &api.BackupPart_Page{End: page.End}
 	switch gap, _ := errors.AsType[*client.GapError](err); {
 	case gap != nil && errors.Is(err, client.ErrTrimmed):
 		t.passHorizon(s, part, gap.Next)
-		s.outdated = true
+		s.noteRemoval()
 	case gap != nil && t.wasRecovered(ctx):
 		return errRecovered
 	case gap != nil:
@@ -251,6 +268,9 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 		return err
 	default:
 		t.fill(s, part, page)
+		if page.ThinnedBelow > 0 {
+			t.noteHoles(s)
+		}
 		s.next = min(page.Next, s.moment.end)
 	}
 	return t.sendPage(s, part)
@@ -258,6 +278,8 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 
 func (t *taking) sendPage(s *takingShard, page *api.BackupPart_Page) error {
 	page.Shard, page.Horizon, s.thinnedBelow = s.id, s.horizon, max(s.thinnedBelow, page.ThinnedBelow)
+	t.sending.Lock()
+	defer t.sending.Unlock()
 	t.events += uint64(len(page.Events))
 	return t.send(&api.BackupPart{Part: &api.BackupPart_Page_{Page: page}})
 }

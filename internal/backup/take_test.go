@@ -62,7 +62,7 @@ func TestWhatIsTrimmedWhileABackupWaitsForTheCursorsHasOvertakenIt(t *testing.T)
 		check(t, err)
 		defer c.Close()
 		var contents Contents
-		if check(t, Take(t.Context(), c, contents.add)); contents.Overtaken != 1 {
+		if check(t, Take(t.Context(), c, ReadAhead, contents.add)); contents.Overtaken != 1 {
 			t.Error("the backup passes for complete")
 		}
 	})
@@ -98,7 +98,7 @@ func TestABackupOutwaitsManyShardsThatAreDownAsItBegins(t *testing.T) {
 		})
 		check(t, err)
 		defer c.Close()
-		check(t, Take(t.Context(), c, new(Contents).add))
+		check(t, Take(t.Context(), c, ReadAhead, new(Contents).add))
 	})
 }
 
@@ -126,7 +126,7 @@ func TestABackupOutwaitsAShardThatHangsOnceItHasBegun(t *testing.T) {
 				c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() clientcore.LocalConn { return node })
 				check(t, err)
 				defer c.Close()
-				check(t, Take(t.Context(), c, func(part *api.BackupPart) error {
+				check(t, Take(t.Context(), c, ReadAhead, func(part *api.BackupPart) error {
 					if part.GetPage() == nil {
 						return nil
 					}

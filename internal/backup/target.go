@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,10 +68,8 @@ func (r *restoring) outwaitSkips(ctx context.Context) error {
 
 // findData names a kind of clients' data that a cluster has, or returns "". Registrations don't count, since a restore leaves them alone.
 func findData(ctx context.Context, c *client.Client, cluster client.Cluster) (string, error) {
-	for shard := range uint32(cluster.Shards) {
-		if found, err := findEvents(ctx, c, shard); found != "" || err != nil {
-			return found, err
-		}
+	if found, err := findInShards(cluster, func(shard uint32) (string, error) { return findEvents(ctx, c, shard) }); found != "" || err != nil {
+		return found, err
 	}
 	if values, err := c.SavedCursors(ctx); len(values) > 0 || err != nil {
 		return "values or saved cursors", err
@@ -79,13 +78,28 @@ func findData(ctx context.Context, c *client.Client, cluster client.Cluster) (st
 		return "fences", err
 	}
 	for _, machine := range operation.BackedUp() {
-		for shard := range uint32(cluster.Shards) {
-			if entries, err := operator.New(c).ExportState(ctx, machine, shard, ""); len(entries) > 0 || err != nil {
-				return machine, err
+		found, err := findInShards(cluster, func(shard uint32) (string, error) {
+			entries, err := operator.New(c).ExportState(ctx, machine, shard, "")
+			if len(entries) == 0 {
+				return "", err
 			}
+			return machine, err
+		})
+		if found != "" || err != nil {
+			return found, err
 		}
 	}
 	return "", nil
+}
+
+// findInShards returns what find has found in the lowest shard, or "".
+func findInShards(cluster client.Cluster, find func(shard uint32) (string, error)) (string, error) {
+	found := make([]string, cluster.Shards)
+	err := sideBySide(cluster.Shards, cursorsInFlight, func(shard uint32) (err error) {
+		found[shard], err = find(shard)
+		return err
+	})
+	return cmp.Or(found...), err
 }
 
 func findEvents(ctx context.Context, c *client.Client, shard uint32) (string, error) {

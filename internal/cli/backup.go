@@ -80,11 +80,7 @@ func runBackup(ctx context.Context, in invocation) error {
 		return fmt.Errorf("no backup was made: %s is apart from %s, and it could be of either. Check --addr, and stop any node that was removed."+
 			" If the cluster has split, stop one side while you back up the other", node, strings.Join(apart, ", "))
 	}
-	cluster, err := in.client.Cluster(ctx)
-	if err != nil {
-		return err
-	}
-	next, stop := backupParts(ctx, in, cluster.ID, node)
+	next, stop := backupParts(ctx, in.client)
 	defer stop()
 	return saveBackup(in.out, in.args[0], clusterHasLost, next)
 }

@@ -55,7 +55,7 @@ func TestABackupThatMeetsALossFailsUntilThatIsAccepted(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer c.Close()
-		next, stop := partsFromClient(t.Context(), invocation{client: c})
+		next, stop := backupParts(t.Context(), c)
 		defer stop()
 		dir := t.TempDir()
 		err = saveBackup(&output{stdout: io.Discard, stderr: io.Discard}, filepath.Join(dir, "backup"), clusterHasLost, next)

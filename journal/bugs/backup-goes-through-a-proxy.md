@@ -8,6 +8,6 @@
 
 **Fix.** The command tells gRPC to use no proxy.
 
-**Test.** `TestABackupGoesThroughNoProxy`.
+**Later.** The command [no longer uses gRPC](../backups-that-keep-up.md), and the test went with that code.
 
 **Cost.** None.

@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
-// backupBytes is about what a backup holds: its filter of names, and a page as it was read and as it is sent.
-const backupBytes = 12 << 20
+// backupBytes is about what a backup holds: its filter of names, the pages that it reads ahead, and one as it is sent.
+const backupBytes, backupReadAhead = 12 << 20, 2 << 20
 
 var errNoRoomForBackup = status.Error(codes.ResourceExhausted, "the token has no room on this node for a backup: end some of its watches or backups, or call another node")
 
@@ -35,7 +35,7 @@ func (g *Gateway) Backup(r *api.BackupRequest, stream api.Tideline_BackupServer)
 	if !room.Take(backupBytes) {
 		return errNoRoomForBackup
 	}
-	if err := backup.Take(ctx, t.client, stream.Send); err != nil {
+	if err := backup.Take(ctx, t.client, backupReadAhead, stream.Send); err != nil {
 		return toStatus(cmp.Or(context.Cause(ctx), err))
 	}
 	return nil
