@@ -8,4 +8,4 @@
 
 **Not chosen.** The checker could have excused writes that came after a watcher stopped. Then nobody would check that the last writes of an overload are delivered.
 
-**What remains.** The parts of a run on several machines have no channel between them, so each still goes by its own last answer. Waiting out the 30 s in which another part's append may be answered would lengthen every such run. The workloads' README says so.
+**Parts.** The parts of a run on several machines at first went by their own last answers. Waiting out the 30 s in which another part's append may be answered would have lengthened every such run. Now each appends one event to a stream of the run when it is done, and reads that stream until all have. `TestNoDeliveryIsOwedBecauseOnePartEndsLate` fails without it. The floor has no streams for that, so runs against it keep the old rule.

@@ -249,7 +249,7 @@ func (r *run) direct(ctx context.Context, workers []*worker) (problems []error, 
 	if r.CountAllocations {
 		helpers.Go(func() (err error) { r.allocations, err = countAllocations(ctx, r.own); return err })
 	}
-	helpers.Go(func() error { announceQuiet(workers); return nil })
+	helpers.Go(func() error { r.announceQuiet(ctx, workers); return nil })
 	for _, w := range workers {
 		helpers.Go(w.wait)
 	}

@@ -17,8 +17,12 @@ import (
 
 func TestPartsMergeIntoOneRun(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Config{Shards: 8})
-	config := Config{Binary: clustertest.Binary(t), Addrs: cluster.Addrs(), Workload: smallWorkload(t, "")}
+	playTwoParts(t, Config{Binary: clustertest.Binary(t), Workload: smallWorkload(t, "")})
+}
+
+// playTwoParts starts them in three seconds, and wants their merged records to pass.
+func playTwoParts(t *testing.T, config Config) {
+	config.Addrs = clustertest.Start(t, localcluster.Config{Shards: 8}).Addrs()
 	start := time.Now().Add(3 * time.Second)
 	var records [2]bytes.Buffer
 	var parts errgroup.Group

@@ -152,11 +152,16 @@ func (r *run) startWorker(ctx context.Context, o orders) (*worker, error) {
 	return w, nil
 }
 
-// announceQuiet tells the workers when the last of them has stopped writing, or has ended.
-func announceQuiet(workers []*worker) {
+// announceQuiet tells the workers when the last of them has stopped writing or has ended, and so have the other parts.
+func (r *run) announceQuiet(ctx context.Context, workers []*worker) {
 	for _, w := range workers {
 		_, _ = io.Copy(io.Discard, w.writing)
 		w.writing.Close()
+	}
+	if r.Part != nil && !r.Floor {
+		if err := load.AwaitParts(ctx, r.own, r.Part.Share); err != nil {
+			r.say("the other parts may still be writing, which would count as undelivered: %v", err)
+		}
 	}
 	for _, w := range workers {
 		_ = w.input.Encode("quiet") // If it has died, wait will say how.

@@ -93,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 	if g.AwaitOthers != nil {
 		g.AwaitOthers(ctx)
 	}
-	g.quiet.Store(int64(g.Clock.Now() + time.Second)) // The other parts of a run may be a little behind.
+	g.quiet.Store(int64(g.Clock.Now() + time.Second)) // On the floor, the other parts of a run may be a little behind.
 	g.await(ctx, catchUpWait, func() bool { return g.lagging.Load() == 0 })
 	return ctx.Err()
 }
