@@ -97,13 +97,20 @@ func (c secureCluster) subscribe(conn net.Conn, writer string, count int) map[ap
 // how many subscriptions that is. They last until the session is closed.
 func (c secureCluster) leaveWatchRoom(addr, token string, subscriptions, bytes int) net.Conn {
 	c.t.Helper()
+	conn := c.takeWatchRoom(addr, token, subscriptions, bytes)
+	go io.Copy(io.Discard, conn)
+	return conn
+}
+
+// takeWatchRoom is leaveWatchRoom for a caller that reads the session's further answers itself.
+func (c secureCluster) takeWatchRoom(addr, token string, subscriptions, bytes int) net.Conn {
+	c.t.Helper()
 	writer, err := c.Writer(deadline(c.t), api.ShardOf("app/s", shards))
 	check(c.t, err)
 	conn, count := c.session(addr, token), subscriptions-bytes/api.SubscriptionBytes
 	if got := c.subscribe(conn, writer.Addr, count); got[api.Code_OK] != count {
 		c.t.Fatalf("%d subscriptions got %v", count, got)
 	}
-	go io.Copy(io.Discard, conn)
 	return conn
 }
 

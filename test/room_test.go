@@ -119,14 +119,39 @@ func TestAnAnswerThatOutgrowsItsRoomAsJSONIsRefusedClearly(t *testing.T) {
 func TestAMemberIsChargedForAnEventThatIsLargerThanItsBuffers(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{Args: leastMemory})
-	token := c.token("member", client.Rights{Admin: []string{"app/"}})
-	c.leaveWatchRoom(c.addrs[0], token, guard.MinBytes/2/api.SubscriptionBytes, 900<<10)
+	for try, end := 0, time.Now().Add(patience); time.Now().Before(end); try++ {
+		name := fmt.Sprintf("app/large%d.", try)
+		token := c.token(name, client.Rights{Admin: []string{"app/"}})
+		watches := c.takeWatchRoom(c.addrs[0], token, guard.MinBytes/2/api.SubscriptionBytes, 900<<10)
+		ended := make(chan api.Code, 1)
+		go func() { ended <- firstFailure(watches) }()
+		err := c.handleLargeEvents(token, name)
+		if status.Code(err) == codes.ResourceExhausted {
+			return
+		}
+		// A writer that stalls or is replaced ends the watches that fill the token's room, and the event then fits.
+		select {
+		case code := <-ended:
+			if err == nil && code != api.Code_OK {
+				t.Logf("the watches got %v, so the case is set up again", code)
+				continue
+			}
+		case <-time.After(time.Second):
+		}
+		t.Fatalf("a member without room for its event got %v", err)
+	}
+	t.Fatal("the watches never kept their room")
+}
+
+// handleLargeEvents has a member handle three events of 500 KiB. It returns the outcome for one of 1 MiB.
+func (c secureCluster) handleLargeEvents(token, name string) error {
+	t := c.t
 	ctx, calls := c.machine(token)
-	batches, err := calls.Consume(ctx, &api.ConsumeRequest{Group: "app/group", Streams: new("app/large"), TtlMs: 60_000})
+	batches, err := calls.Consume(ctx, &api.ConsumeRequest{Group: name, Streams: &name, TtlMs: 60_000})
 	check(t, err)
 	check(t, errOf(batches.Recv()))
 	handle := func(bytes int) error {
-		check(t, errOf(c.admin.Append(deadline(t), "app/large", make([]byte, bytes))))
+		check(t, errOf(c.admin.Append(deadline(t), name, make([]byte, bytes))))
 		for {
 			if b, err := batches.Recv(); err != nil {
 				return err
@@ -138,7 +163,5 @@ func TestAMemberIsChargedForAnEventThatIsLargerThanItsBuffers(t *testing.T) {
 	for range 3 { // More than fit, unless each gives its room back.
 		check(t, handle(500<<10))
 	}
-	if err := handle(1 << 20); status.Code(err) != codes.ResourceExhausted {
-		t.Errorf("a member without room for its event got %v", err)
-	}
+	return handle(1 << 20)
 }

@@ -1,10 +1,13 @@
 package test
 
 import (
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
@@ -145,12 +148,44 @@ func TestAClientThatReachesTwoHistoriesStopsTheEarlier(t *testing.T) {
 	}
 }
 
+// slowToConnect returns an address at which each connection waits for a while, and is then passed on to a node.
+func slowToConnect(t *testing.T, addr string, wait time.Duration) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { listener.Close() })
+	pass := func(caller net.Conn) {
+		defer caller.Close()
+		time.Sleep(wait)
+		node, err := net.Dial("tcp", addr)
+		if err != nil {
+			return
+		}
+		go func() {
+			defer node.Close()
+			io.Copy(node, caller)
+		}()
+		io.Copy(caller, node)
+	}
+	go func() {
+		for {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go pass(caller)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// The exchange takes four connections, one after another, so slow ones make it outlast the command's own work.
 func TestACommandThatEndsAtOnceStopsTheEarlierHistory(t *testing.T) {
 	t.Parallel()
 	c, _, hidden := startTwoHistories(t)
 	for _, addr := range hidden[:2] { // Status doesn't wait for one node to start once another has answered.
 		c.run("status", "--certs", c.Node(0).Certs(), "--addr", addr)
 	}
-	c.run("status", "--certs", c.Node(0).Certs(), "--addr", hidden[0]+","+hidden[1])
+	const wait = 200 * time.Millisecond
+	c.run("status", "--certs", c.Node(0).Certs(), "--addr", slowToConnect(t, hidden[0], wait)+","+slowToConnect(t, hidden[1], wait))
 	c.expectToBeStopped(c.Node(1))
 }

@@ -8,4 +8,4 @@
 
 **Cost.** Only a command that has met two histories waits. That lasts 5 s if a node stops during the exchange. Go's `Close` still doesn't wait, and a command that has had its answer from one side doesn't look for the other.
 
-**Test.** `TestACommandThatEndsAtOnceStopsTheEarlierHistory`. Its first form failed before the fix, and also 2 runs of 30 after it, while nodes were starting. The present form waits for them, and passed once without the fix on quiet cores, so it guards the fix only on a slow machine. A real partition confirmed the fix.
+**Test.** `TestACommandThatEndsAtOnceStopsTheEarlierHistory`. Its first form failed before the fix, and also 2 runs of 30 after it, while nodes were starting. A second form waited for them, and passed without the fix on quiet cores. The present one delays each connection by 200 ms, so that the exchange outlasts the command's own work on any machine. A real partition confirmed the fix too.
