@@ -33,7 +33,7 @@ The marker is a field of the shard's snapshot, so it follows eras and shares the
 
 The registry goes on, so that services stay discoverable during a move. So does groups' progress, which a restore may then lack: groups deliver at least once.
 
-Disks that were copied before the stop know nothing of it. If they are started, they are another history, in another era. Until that has uploaded a snapshot of some shard, a restore gives the finished one as whole: [an open bug](bugs/old-disks-write-behind-a-finished-archive.md).
+Disks that were copied before the stop know nothing of it. If they are started, they are another history, in another era. Until that has uploaded a snapshot of some shard, a restore gives the finished one as whole: [a stated limit](bugs/old-disks-write-behind-a-finished-archive.md).
 
 ## The model
 

@@ -7,7 +7,7 @@
 **Fix.** A writer that applies a trim or a deletion after its count says so at its next sweep. The leader then has that round trim nothing more, and begins another.
 
 **Limits.**
-- A trim that is decided in the 0.3 s before that report arrives goes ahead. We weighed making each deletion wait for the round's trim to reach the map. Readers couldn't tell the difference, since trimmed events stay readable until a checkpoint has passed them, and every deletion in a full namespace would wait.
+- A trim that is decided in the 0.3 s before that report arrives [goes ahead](deletion-just-before-a-quotas-trim.md). We weighed making each deletion wait for the round's trim to reach the map. Readers couldn't tell the difference, since trimmed events stay readable until a checkpoint has passed them, and every deletion in a full namespace would wait.
 - If every deletion called off its round, a namespace in which streams are deleted all the time would never be trimmed, and would fill the disks. So the third such round in a row stands.
 
 In both cases the namespace was over its quota at a moment of that round.

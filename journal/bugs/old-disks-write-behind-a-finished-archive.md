@@ -1,8 +1,10 @@
 # A restore knows nothing of writes that disks from before a finish have taken
 
-**Open.** Rank 110: If disks that were copied before `tideline archive finish` are started, they take writes. Until they have uploaded a snapshot, a restore from the archive lacks those writes and records no loss. Don't start such disks beside a finished archive that you will restore.
+**Closed, and not fixed.** [An independent review](../reviews/of-what-no-system-can-do.md#a-later-verdict) agreed that nothing in reach of a restore can tell. [The guarantees](../../docs/guarantees.md#beyond-the-model) state it.
 
-**Found by** the author of [the final marker](../finishing-the-archive.md), as a doubt. The search `finish/open-bug/a-copy-that-has-uploaded-nothing` shows it in 15 steps.
+**The limit.** If disks that were copied before `tideline archive finish` are started, they take writes. Until they have uploaded a snapshot, a restore from the archive lacks those writes and records no loss. Don't start such disks beside a finished archive that you will restore.
+
+**Found by** the author of [the final marker](../finishing-the-archive.md), as a doubt. The search `finish/limit/a-copy-that-has-uploaded-nothing` shows it in 15 steps.
 
 **How it shows.** A cluster is finished. Every disk is then put back to an earlier copy, or a removed member's disk is recovered from. That cluster acknowledges writes, and is lost before any snapshot of its era reaches the bucket. The restore has every write of the finished history, and none of the later one. The time is short while the bucket works and some shard has archived before. Otherwise it lasts until the first upload is due, or the bucket is back.
 
@@ -16,6 +18,4 @@
 | The same, with a time limit | It narrows the hole only where that is already short, and slows every cold start. |
 | A restore never trusts a marker | Every planned move would end in a loss. |
 
-**Its rank.** It takes old copies of more than one disk, which the guarantees already say a cluster can't always tell. It may belong there as a stated limit. No independent review has judged that yet.
-
-**Test.** `TestARestoreEndsInALossAfterACopyFromBeforeTheFinishHasTakenWrites` is expected to fail.
+**Test.** `TestACopyFromBeforeTheFinishCountsOnlyOnceItHasReachedTheBucket` asserts the stated behaviour, and that the hole closes once the bucket is back.

@@ -13,6 +13,18 @@ An earlier review held that six of 0.4.0's known bugs can't be fixed by any syst
 | [A new process group](../bugs/new-process-group-outlives-the-lock.md) | Agreed. | A PID namespace would end the script's own case, a supervisor that is frozen and killed. But it breaks healthy commands, and leaves starvation and a frozen machine, so a lock needs its fence either way. Promise 43 has the exception, if "starved" is read to include a supervisor that is frozen. |
 | [Tokens go back with the clocks](../bugs/fencing-tokens-go-back-with-the-clocks.md) | Agreed. | It takes two disasters, a disk from before the first, and most clocks wrong together. To demand `--above` always would only make operators guess. |
 
+### A later verdict
+
+Another model, which had written none of it, judged [old disks behind a finished archive](../bugs/old-disks-write-behind-a-finished-archive.md), and **agreed**. Disks from before the finish, with the bucket out of reach, have the input of an ordinary cluster after a power cut while its bucket is down. Promise 91 has that cluster take appends. The restore has only the bucket, which is unchanged. It takes old copies of more than one disk, and the restore is true of the history that was finished.
+
+| the attempt to refute it | why it fails |
+| --- | --- |
+| Have the disks of a cluster that may ever be finished wait for the bucket | Every cluster with an archive may be. |
+| Let `finish` revoke something that the old disks need | They need nothing outside themselves. An operator can do it by replacing the certificates. |
+| Have a starting cluster look for a final marker, and stop if it finds one | That narrows only the case of a working bucket, which a snapshot already closes. It would also stop a drill. |
+
+One part could be narrowed, and was not: a copy that has never archived anything uploads no snapshot until its first upload is due.
+
 ## Misfiled
 
 | bug | verdict | why |

@@ -37,7 +37,7 @@ var Searches = []model.Search{
 	{Name: "finish/a-fault-and-a-delay", Explore: config{writes: 1, finishes: 2, faults: 1, delays: 1, kinds: failover | handover | coldStart | recovery}.explore},
 	{Name: "finish/two-faults", Explore: config{writes: 1, finishes: 1, faults: 2, kinds: failover | handover | coldStart | recovery}.explore},
 	{Name: "finish/two-writes", Explore: config{writes: 2, finishes: 2, faults: 1, kinds: failover | handover | coldStart | recovery}.explore},
-	{Name: "finish/open-bug/a-copy-that-has-uploaded-nothing", Unsafe: true, Quick: true, Explore: config{writes: 1, finishes: 1, faults: 1, kinds: oldCopy, noException: true}.explore},
+	{Name: "finish/limit/a-copy-that-has-uploaded-nothing", Unsafe: true, Quick: true, Explore: config{writes: 1, finishes: 1, faults: 1, kinds: oldCopy, noException: true}.explore},
 	failovers.search("flaw/one-member-is-enough", oneMemberIsEnough),
 	coldStarts.search("flaw/hearing-is-enough", hearingIsEnough),
 	failovers.search("flaw/ends-at-the-commit", endsAtTheCommit),

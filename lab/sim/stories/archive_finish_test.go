@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/lab/sim"
@@ -274,14 +273,14 @@ func TestAnArchiveIsFinishedAfterAWholeRestartOnlyOnceItsNewEraHasTheMarkers(t *
 	s.expectList(s.expectOpenEnded(0), "last")
 }
 
-func TestARestoreEndsInALossAfterACopyFromBeforeTheFinishHasTakenWrites(t *testing.T) {
-	if knownbug.Expect(t, "old-disks-write-behind-a-finished-archive", "a restore would end 0 shards in a loss") {
-		return
-	}
+// The bucket is as it would be had the copy never started, so a restore gives the finished history, whole.
+func TestACopyFromBeforeTheFinishCountsOnlyOnceItHasReachedTheBucket(t *testing.T) {
 	s := startCopyFromBeforeAFinish(t)
 	s.Bucket.Down = false
 	_, contents := s.salvageArchive()
-	s.expect(contents.OpenEnded == 3, "a restore would end %d shards in a loss", contents.OpenEnded)
+	s.expect(contents.OpenEnded == 0, "a restore would end %d shards in a loss", contents.OpenEnded)
+	s.Run(30 * time.Second)
+	s.expectOpenEnded(3)
 }
 
 func TestALateOrderToFinishOrResumeDoesNothing(t *testing.T) {
