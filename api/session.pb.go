@@ -898,8 +898,10 @@ type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The cluster that the client expects, or 0 for any.
-	Cluster       uint64 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	Cluster uint64 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Token   string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// The client heeds Response.spacing_us, so the node may hold its answers back too.
+	Spaced        bool `protobuf:"varint,50,opt,name=spaced,proto3" json:"spaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,13 @@ func (x *Hello) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *Hello) GetSpaced() bool {
+	if x != nil {
+		return x.Spaced
+	}
+	return false
 }
 
 // A Write sets exactly one of events, register, update, deregister, cursor,
@@ -3264,6 +3273,10 @@ type Response struct {
 	RationedBy string `protobuf:"bytes,40,opt,name=rationed_by,json=rationedBy,proto3" json:"rationed_by,omitempty"`
 	// With the answer to a Want, from a node that rations: credit for appends of this cost.
 	Granted *uint32 `protobuf:"varint,41,opt,name=granted,proto3,oneof" json:"granted,omitempty"`
+	// With id 0, if the Hello had spaced: the node is short of packets or CPU, or with 0 no longer is. Send it
+	// one packet in so many microseconds, and wait for an answer before the next, for up to three times as long.
+	// Renewals, pings, hedges and credit need not wait. The node may hold an answer for this long, and a delivery for twice that.
+	SpacingUs *uint32 `protobuf:"varint,50,opt,name=spacing_us,json=spacingUs,proto3,oneof" json:"spacing_us,omitempty"`
 	// With FULL: the limit that refused a write, unless that is a disk's.
 	Limit Response_Limit `protobuf:"varint,130,opt,name=limit,proto3,enum=tideline.v1.Response_Limit" json:"limit,omitempty"`
 	// The answer to list_namespaces.
@@ -3644,6 +3657,13 @@ func (x *Response) GetRationedBy() string {
 func (x *Response) GetGranted() uint32 {
 	if x != nil && x.Granted != nil {
 		return *x.Granted
+	}
+	return 0
+}
+
+func (x *Response) GetSpacingUs() uint32 {
+	if x != nil && x.SpacingUs != nil {
+		return *x.SpacingUs
 	}
 	return 0
 }
@@ -5328,11 +5348,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\"$\n" +
 	"\n" +
 	"Informants\x12\x16\n" +
-	"\x06before\x18\x01 \x03(\tR\x06before\"Q\n" +
+	"\x06before\x18\x01 \x03(\tR\x06before\"i\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\x82\t\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12\x16\n" +
+	"\x06spaced\x182 \x01(\bR\x06spaced\"\x82\t\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -5588,7 +5609,7 @@ const file_api_session_proto_rawDesc = "" +
 	"lifetimeMs\x12\x18\n" +
 	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
 	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
-	"\x06_maker\"\xf8\x0f\n" +
+	"\x06_maker\"\xab\x10\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -5644,7 +5665,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0elost_before_ms\x18\x85\x02 \x01(\x03R\flostBeforeMs\x12\x1f\n" +
 	"\vrationed_by\x18( \x01(\tR\n" +
 	"rationedBy\x12\x1d\n" +
-	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x122\n" +
+	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"spacing_us\x182 \x01(\rH\x01R\tspacingUs\x88\x01\x01\x122\n" +
 	"\x05limit\x18\x82\x01 \x01(\x0e2\x1b.tideline.v1.Response.LimitR\x05limit\x12<\n" +
 	"\n" +
 	"namespaces\x18\x84\x01 \x01(\v2\x1b.tideline.v1.NamespaceTableR\n" +
@@ -5660,7 +5683,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04RATE\x10\x02\x12\v\n" +
 	"\aSTOPPED\x10\x03B\n" +
 	"\n" +
-	"\b_grantedJ\x04\b\\\x10]\"\xe1\x02\n" +
+	"\b_grantedB\r\n" +
+	"\v_spacing_usJ\x04\b\\\x10]\"\xe1\x02\n" +
 	"\x05Entry\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.tideline.v1.Entry.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

@@ -104,6 +104,8 @@ func New(config Config) (*Client, error) {
 		Log:       config.Logger,
 		Dial:      c.openLink,
 		Send:      func(id clientcore.LinkID, r *api.Request) { c.link(id).send(r) },
+		Hold:      func(id clientcore.LinkID, hold bool) { c.link(id).hold(hold) },
+		DelayAcks: func(id clientcore.LinkID, delay bool) { c.link(id).conn.DelayAcks(delay) },
 		Close:     c.closeLink,
 		LastByte:  func(id clientcore.LinkID) time.Duration { return time.Duration(c.link(id).lastByte.Load()) },
 		Resending: func(id clientcore.LinkID) bool { return c.link(id).conn.Resending() },

@@ -48,7 +48,9 @@ type link struct {
 	idle, closed bool
 	// unflushed is set while the link is in Client.unflushed.
 	unflushed bool
-	sentAt    time.Duration
+	// held is set while the session keeps the queued requests back.
+	held   bool
+	sentAt time.Duration
 	// Writes may be large and many, so everything else, renewals above all, goes first.
 	others, writes queue[*batch]
 	backlog        int // the bytes in both
@@ -130,7 +132,17 @@ func (l *link) send(r *api.Request) {
 	if l.enqueue(lane, r); l.backlog/backlogFactor > max(l.client.config.MaxPendingBytes, api.MaxBatchBytes) {
 		l.close(errBacklog)
 	}
-	if l.idle && !l.unflushed {
+	l.flushSoon()
+}
+
+// hold implements clientcore.World.Hold.
+func (l *link) hold(hold bool) {
+	l.held = hold
+	l.flushSoon()
+}
+
+func (l *link) flushSoon() {
+	if l.idle && !l.unflushed && !l.held && l.backlog > 0 {
 		l.unflushed, l.client.unflushed = true, append(l.client.unflushed, l)
 	}
 }

@@ -67,7 +67,7 @@ func (t *attempts) find(id uint64) *attempt {
 func (s *Session) send(a *attempt, n *node, l *link, sh *shard, r *api.Request) {
 	s.begin(a, n, l, sh, r)
 	a.await(a.sent)
-	s.world.Send(l.id, r)
+	l.send(r)
 }
 
 // begin is send without the sending.

@@ -99,7 +99,7 @@ func (n *node) askForRoom(w *write, l *link) {
 	n.want.least = int(r.Least)
 	// Its turn may be seconds away, which is no silence. The link's own pings find out if it has failed.
 	n.s.begin(&n.want.attempt, n, l, nil, request)
-	n.s.world.Send(l.id, request)
+	l.send(request)
 	if due := n.want.sent + probeSubscribed; l.check.at > due {
 		n.s.timers.set(&l.check, due)
 	}

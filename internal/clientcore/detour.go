@@ -57,7 +57,7 @@ func (n *node) sendScouts() {
 		sc.owner, n.scouts = sc, append(n.scouts, sc)
 		r := &api.Request{Ping: true, RoutesVersion: s.version}
 		s.begin(&sc.attempt, n, l, nil, r)
-		s.world.Send(l.id, r)
+		l.send(r)
 		l.sendProbe() // The link answers for this. A scout's silence may be n's.
 		sent++
 	}

@@ -122,7 +122,7 @@ func (s *Session) hedgeAll() {
 func (s *Session) sendHedge(a *attempt, n *node, l *link, sh *shard, r *api.Request) {
 	r.Hedge = true
 	s.begin(a, n, l, sh, r)
-	s.world.Send(l.id, r)
+	l.send(r)
 }
 
 // adopt makes a hedge its work's own attempt, if it is in flight just where that would be sent.

@@ -67,6 +67,7 @@ type link struct {
 	member string
 	// cutOff is what its node last said of itself. See cutoff.go.
 	cutOff bool
+	gate   gate
 
 	// Requests and responses only update the evidence below. The check's timer, which is
 	// rarely moved, draws the conclusions.
@@ -145,7 +146,7 @@ func (l *link) asked(now time.Duration) {
 func (l *link) heard(now time.Duration) {
 	l.silentSince, l.owed, l.excuses = now, false, 0
 	for _, r := range l.cancellations {
-		l.s.world.Send(l.id, r)
+		l.send(r)
 	}
 	l.cancellations = nil
 	if l.state == suspect && !l.losing(now) {
@@ -159,7 +160,7 @@ func (l *link) cancel(r *api.Request) {
 	if l.node.silent && l.owed {
 		l.cancellations = append(l.cancellations, r)
 	} else {
-		l.s.world.Send(l.id, r)
+		l.send(r)
 	}
 }
 
@@ -171,7 +172,7 @@ func (l *link) sendProbe() {
 	if l.joined() {
 		r.Ping, r.Informants = true, l.newRank()
 	} else {
-		r.Hello = &api.Hello{Version: api.Version, Cluster: l.s.cluster, Token: l.s.token}
+		r.Hello = &api.Hello{Version: api.Version, Cluster: l.s.cluster, Token: l.s.token, Spaced: l.s.world.Hold != nil}
 	}
 	if !l.informant {
 		r.RoutesVersion = l.s.version

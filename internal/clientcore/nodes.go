@@ -235,6 +235,8 @@ func (s *Session) hangUp(l *link, why error) {
 	delete(s.links, l.id)
 	s.release(&l.probe)
 	s.timers.stop(&l.check)
+	s.timers.stop(&l.gate.opening)
+	l.gate = gate{}
 	s.world.Close(l.id)
 	if !hadWork {
 		return

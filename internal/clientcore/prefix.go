@@ -216,7 +216,7 @@ func (b *bundle) reportDropped() {
 // steer sends a request that is about a subscription, and has no answer of its own.
 func (s *Session) steer(a *attempt, r *api.Request) {
 	r.Id, r.To = a.id, a.forwardedTo()
-	s.world.Send(a.link.id, r)
+	a.link.send(r)
 }
 
 func (b *bundle) onAnswer(r *api.Response) {

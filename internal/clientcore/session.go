@@ -46,6 +46,10 @@ type World struct {
 	// Send sends an immutable request. Requests keep their order, except that
 	// others may overtake writes.
 	Send func(id LinkID, r *api.Request)
+	// Hold, if set, says whether a link is to keep back what it is sent. When that ends, all of it should leave in one packet. See gate.go.
+	Hold func(id LinkID, hold bool)
+	// DelayAcks, if set, says whether TCP's acknowledgements on a link should wait for a request to carry them.
+	DelayAcks func(id LinkID, delay bool)
 	// Close is called once for each Dial. Later inputs for the link are ignored.
 	Close func(id LinkID)
 	// LastByte, if set, says when the link last received any bytes, so that a
@@ -208,6 +212,8 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 		s.fail(l, answerError(r)) // It has not read the Hello, so it may be another cluster's.
 	case r.Id == 0 && r.Code == api.Code_DENIED:
 		s.deny(l, answerError(r))
+	case r.SpacingUs != nil:
+		l.setSpacing(time.Duration(*r.SpacingUs) * time.Microsecond)
 	case r.RationedBy != "":
 		s.onRationed(r.RationedBy)
 	case r.Arriving:
@@ -226,6 +232,7 @@ func (s *Session) receiveAnswer(a *attempt, r *api.Response) {
 	now := s.world.Now()
 	if a.awaited {
 		s.lastAnswered = answered{sent: a.sent, took: now - a.sent}
+		l.noteAnswer()
 	}
 	if r.Code != api.Code_UNREACHABLE { // That is a forwarder's word.
 		n.heard(now, a.awaited)

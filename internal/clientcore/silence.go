@@ -37,7 +37,8 @@ type vigil struct {
 
 // silentAt returns when n will have been quiet for too long.
 func (v *vigil) silentAt(n *node) time.Duration {
-	return min(max(n.quietSince+v.patience, v.alarmEnds, v.rushEnds), n.quietSince+rushPatiences*v.patience)
+	since := n.quietSince + n.spacing()
+	return min(max(since+v.patience, v.alarmEnds, v.rushEnds), since+rushPatiences*v.patience)
 }
 
 // await counts a among the attempts that its link and its node must answer.
@@ -49,7 +50,7 @@ func (a *attempt) await(now time.Duration) {
 		return
 	}
 	if n.awaited == 0 {
-		n.quietSince, v.checkAt = now, min(v.checkAt, now+v.patience)
+		n.quietSince, v.checkAt = now, min(v.checkAt, now+a.link.gate.spacing+v.patience)
 	}
 	n.awaited++
 	v.awaited++

@@ -96,7 +96,7 @@ func (u *Subscription) topUp() {
 	room := u.config.Window - u.held - u.credit
 	if u.link != nil && !u.awaited && room > 0 && room >= u.config.Window/2 {
 		u.credit += room
-		u.s.world.Send(u.link.id, &api.Request{Id: u.id, Shard: u.shard.id, To: u.forwardedTo(), Credit: uint32(room)})
+		u.link.send(&api.Request{Id: u.id, Shard: u.shard.id, To: u.forwardedTo(), Credit: uint32(room)})
 	}
 }
 

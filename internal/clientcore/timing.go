@@ -35,6 +35,9 @@ const (
 	AdminInterval = 100 * time.Millisecond
 )
 
+// longestHold is the longest that a request waits for its link's next packet. See gate.go.
+const longestHold = 150 * time.Millisecond
+
 // surveyPatience is how long a mark waits for a shard that doesn't answer.
 const surveyPatience = 250 * time.Millisecond
 

@@ -127,6 +127,7 @@ func (l *eventLoop) step() (next time.Duration) {
 	l.inputs.flushing = at - handled
 	l.inTurns += at - began
 	l.noteReach(at)
+	l.poller.SetLeastGap(l.node.TurnGap())
 	if m := l.node.Map(); m != nil && (m.Cluster != l.cluster.Load() || uint32(m.ClusterVersion()) != l.clusterVersion.Load()) {
 		l.clusterVersion.Store(uint32(m.ClusterVersion()))
 		l.cluster.Store(m.Cluster)

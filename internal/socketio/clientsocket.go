@@ -3,6 +3,7 @@ package socketio
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -16,6 +17,7 @@ type socket struct {
 	raw         syscall.RawConn // nil unless Conn is TCP
 	handshaking bool
 	arrived     []byte // what Read has left to give
+	delaysAcks  atomic.Bool
 
 	mu     sync.Mutex // TLS also writes while it reads: alerts, and answers to new keys.
 	unsent []byte     // what the socket had no room for, until flush has written it
@@ -100,6 +102,9 @@ func (s *socket) readAll(take func([]byte) error) (err error) {
 	closed := s.raw.Read(func(fd uintptr) (done bool) {
 		buffer := buffers.Get().(*[bufferBytes]byte)
 		defer buffers.Put(buffer)
+		if s.delaysAcks.Load() {
+			delayAck(fd)
+		}
 		for n := 0; err == nil; err = take(buffer[:n]) {
 			if n, err = Read(fd, buffer[:]); n == 0 {
 				break

@@ -58,6 +58,10 @@ func (c *Conn) Write(p []byte) error {
 	return nil
 }
 
+// DelayAcks says whether TCP's acknowledgements should wait for a write to carry them. That saves
+// a packet for most reads, and costs a system call for each. Any goroutine may call it.
+func (c *Conn) DelayAcks(delay bool) { c.socket.delaysAcks.Store(delay) }
+
 // Resending reports whether TCP is resending on the socket beneath c: see SendState.
 func (c *Conn) Resending() (resending bool) {
 	conn := c.socket.Conn

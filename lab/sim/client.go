@@ -86,6 +86,8 @@ func (c *Cluster) newClient(config clientcore.Config) *Client {
 		Log:  c.logger(cl),
 		Dial: cl.dial,
 		Send: func(id clientcore.LinkID, r *api.Request) { cl.links[id].request(r) },
+		Hold: func(id clientcore.LinkID, hold bool) { cl.links[id].requests.set(hold) },
+		DelayAcks: func(id clientcore.LinkID, delay bool) { cl.links[id].packets.delaysAcks = delay },
 		Close: func(id clientcore.LinkID) {
 			cl.links[id].close()
 			delete(cl.links, id)

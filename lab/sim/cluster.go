@@ -78,6 +78,8 @@ type Config struct {
 	FiniteCPU bool
 	// LinkRate, if set, is the bytes a second that each node's link carries each way: see wire.go.
 	LinkRate int
+	// PacketRate, if set, is the packets a second that each node may receive: see packets.go.
+	PacketRate int
 	// Tamper, if set, returns the envelope that travels in place of the one that a node sent.
 	Tamper func(*peer.Envelope) *peer.Envelope
 	// Unfounded makes New return before any node has started. See Init.

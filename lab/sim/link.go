@@ -37,6 +37,9 @@ type link struct {
 	closed    bool // At the client's end.
 
 	reassuredAt time.Duration
+
+	requests, responses hold
+	packets             packets
 }
 
 // A pipe is one direction of a link.
@@ -66,7 +69,7 @@ func (l *link) request(r *api.Request) {
 	if !r.IsFlowControl() {
 		x = c.checker.Sent(r)
 	}
-	l.push(&l.up, r, func() {
+	arrive := func() {
 		l.process.request(requestCost(r), func() {
 			if c.tracing() && !r.Ping {
 				c.Tracef("%v gets from %s: %v", l.machine, l.name, r)
@@ -77,7 +80,8 @@ func (l *link) request(r *api.Request) {
 			}
 			l.handle(r)
 		})
-	})
+	}
+	l.requests.pass(func() { l.rationRequest(func() { l.push(&l.up, r, arrive) }) })
 }
 
 // handle gives an append to the node as a server does, in memory that the node may overwrite.
@@ -144,11 +148,14 @@ func (l *link) Send(r *api.Response) {
 	}
 	snapshots := min(len(r.Snapshot), 1)
 	l.snapshots += snapshots
-	l.push(&l.down, r, func() {
-		l.snapshots -= snapshots
-		if !l.closed {
-			l.receive(r)
-		}
+	l.responses.pass(func() {
+		l.acknowledge()
+		l.push(&l.down, r, func() {
+			l.snapshots -= snapshots
+			if !l.closed {
+				l.receive(r)
+			}
+		})
 	})
 }
 
@@ -164,7 +171,7 @@ func (l *link) close() {
 		return
 	}
 	l.closed = true
-	l.push(&l.up, new(api.Request), l.end)
+	l.rationRequest(func() { l.push(&l.up, new(api.Request), l.end) })
 }
 
 // reset breaks the link at both ends at once. What is on its way is lost.

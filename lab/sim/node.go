@@ -30,6 +30,8 @@ type Node struct {
 	SyncTime time.Duration
 	// Busy is the time that its processes have spent working, if its CPU is finite.
 	Busy time.Duration
+	// Packets counts those that it has been sent, if they are rationed.
+	Packets int
 	// RanOut counts the times that a write had to wait for room.
 	RanOut int
 	// ReadTime is added to each read of its disk.
@@ -67,6 +69,7 @@ type Node struct {
 	// in and out are its link, and lanes its connections to each node, if the rate is limited.
 	in, out wire
 	lanes   [maxNodes][peer.Lanes]path
+	ration  ration
 
 	diskStalled bool
 	diskDelay   time.Duration
@@ -120,6 +123,9 @@ func (n *Node) Status() *api.NodeStatus { return n.process.node.Status() }
 
 // GroupStreams returns how many streams the node keeps in memory for consumer groups.
 func (n *Node) GroupStreams() int { return n.process.node.GroupStreams() }
+
+// Spacing returns the time that a running node has its clients leave between their packets.
+func (n *Node) Spacing() time.Duration { return n.process.node.Spacing() }
 
 // InTouch reports whether the node's pipelines would keep callers that have no work.
 func (n *Node) InTouch() bool { return n.Reach().InTouch() }

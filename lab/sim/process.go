@@ -43,6 +43,8 @@ type process struct {
 	flushAt time.Duration // When the next Flush is due, in true time.
 	alarmAt time.Duration // When alarm will next be called, no later than flushAt.
 	alarm   func()
+	// earliestFlush keeps to the node's gap between turns.
+	earliestFlush time.Duration
 
 	diskFree [memdisk.Queues]time.Duration // When each queue's last operation finishes.
 	stalled  []func()
@@ -222,7 +224,7 @@ func (p *process) input(f func()) {
 }
 
 func (p *process) flushBy(at time.Duration) {
-	p.flushAt = min(p.flushAt, at)
+	p.flushAt = min(p.flushAt, max(at, p.earliestFlush))
 	if p.flushAt < p.alarmAt {
 		p.alarmAt = p.flushAt
 		p.cluster.time.At(p.alarmAt, p.alarm)
@@ -246,7 +248,7 @@ func (p *process) flush() {
 	n, c := p.machine, p.cluster
 	next := p.clock.when(p.node.Flush())
 	c.observe(p)
-	p.flushAt = never
+	p.flushAt, p.earliestFlush = never, c.Now()+p.node.TurnGap()
 	p.flushBy(max(next, c.Now()+time.Microsecond))
 
 	switch err := p.node.Err(); {

@@ -44,6 +44,10 @@ func (n *Node) SetLinkRate(rate int) {
 
 // carry takes a message across its sender's link and its receiver's, and then calls done.
 func (c *Cluster) carry(m Message, done func()) {
+	if c.config.PacketRate > 0 {
+		passed := done
+		done = func() { c.time.At(m.To.takePacket(), passed) }
+	}
 	if c.config.LinkRate == 0 {
 		done()
 		return

@@ -89,6 +89,8 @@ type Queueing struct {
 	Own time.Duration
 	// Longest is the wait with any that has no fault.
 	Longest time.Duration
+	// Least is the wait that the pongs of all partners in reach share. Neither jitter nor a slow partner adds much to it.
+	Least time.Duration
 }
 
 // Queueing is as of the last tick.
@@ -102,6 +104,9 @@ func (d *Detector) measureQueueing() (q Queueing) {
 			continue
 		}
 		s := d.state(m.ID)
+		if len(delays) == 0 || s.queueing() < q.Least {
+			q.Least = s.queueing()
+		}
 		delay := max(s.queueing(), s.beat.Queueing)
 		if delays = append(delays, delay); m.Fault == health.None {
 			q.Longest = max(q.Longest, delay)

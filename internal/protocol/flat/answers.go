@@ -22,6 +22,8 @@ type Answer interface {
 	Response() *api.Response
 	// SetHistory sets the field of that name, before the answer is sent.
 	SetHistory(uint64)
+	// RequestID returns the Response's id.
+	RequestID() uint64
 }
 
 // A Conn is a connection that takes Answers as well as Responses.
@@ -38,6 +40,9 @@ type Ack struct {
 
 // AckBytes is about the size of an encoded Ack.
 const AckBytes = 48
+
+// RequestID implements Answer.
+func (a *Ack) RequestID() uint64 { return a.ID }
 
 // SetHistory implements Answer.
 func (a *Ack) SetHistory(history uint64) { a.History = history }
@@ -71,6 +76,9 @@ type Entry struct {
 	// described is made for the first of them that is converted.
 	described *api.Entry
 }
+
+// RequestID implements Answer.
+func (d *Delivery) RequestID() uint64 { return d.ID }
 
 // SetHistory implements Answer.
 func (d *Delivery) SetHistory(history uint64) { d.History = history }

@@ -178,6 +178,12 @@ func (n *Node) Map() *shardmap.Map { return n.host.Map }
 // Status describes the node, and the cluster as it sees it.
 func (n *Node) Status() *api.NodeStatus { return n.admin.Status() }
 
+// Spacing returns the time that clients leave between their packets. It is 0 unless packets or CPU are scarce.
+func (n *Node) Spacing() time.Duration { return n.sessions.Spacing().Now() }
+
+// TurnGap returns the least time that the driver should leave between turns, so that partners get fewer packets too.
+func (n *Node) TurnGap() time.Duration { return n.sessions.Spacing().TurnGap() }
+
 // GroupStreams returns how many streams the node keeps in memory for consumer groups.
 func (n *Node) GroupStreams() int { return n.groups.Streams() }
 
@@ -267,6 +273,7 @@ func (n *Node) Flush() (next time.Duration) {
 	next = min(next, cmp.Or(n.sessions.PushRoutes(now), next))
 	n.channels.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
+	next = min(next, cmp.Or(n.sessions.ReleaseAnswers(now), next))
 	return min(next, cmp.Or(n.sessions.EndTurn(now), next))
 }
 
@@ -314,6 +321,7 @@ func (n *Node) tick(now time.Duration) {
 	n.clock.Tick(now)
 	n.detector.Tick()
 	n.sessions.TickRationing(now, now-n.lastTick, n.log)
+	n.sessions.TickSpacing(now-n.lastTick, n.toldToStop != 0)
 	n.store.Tick()
 	n.continueLeaving(now)
 	n.detector.Beat(n.health(now))

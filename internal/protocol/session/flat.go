@@ -44,5 +44,8 @@ func (s *Session) SendFlat(a flat.Answer, bytes int) {
 	}
 	s.noteAnswer(api.Code_OK)
 	a.SetHistory(s.set.host.From.History)
+	if s.exchanges.IsSpaced() {
+		s.exchanges.Sending(a.RequestID(), bytes)
+	}
 	conn.SendFlat(a, bytes)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/prefetch"
 	"github.com/harborline/tideline/internal/protocol/auth"
+	"github.com/harborline/tideline/internal/protocol/exchange"
 	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/operation"
 	"github.com/harborline/tideline/internal/protocol/watch"
@@ -43,6 +44,7 @@ type Session struct {
 	tenant       access.Tenant
 	lastProducer producerID
 	credits      credit
+	exchanges    exchange.Link
 	// caller is nil until a request has been forwarded.
 	caller *forward.Caller
 	// forwarded is set if the client is another node's.
@@ -69,6 +71,7 @@ func (s *Session) Close() {
 		return
 	}
 	s.closed = true
+	s.exchanges.Leave()
 	s.set.rationing.gate.Withdraw(&s.credits.want)
 	if s.caller != nil {
 		s.caller.Close()
@@ -98,6 +101,9 @@ func (s *Session) Send(r *api.Response) {
 		r.History = history
 	}
 	s.noteSnapshot(r)
+	if s.exchanges.IsSpaced() {
+		s.exchanges.Sending(r.Id, r.SizeVT())
+	}
 	if !s.closed {
 		s.conn.Send(r)
 	}
@@ -121,6 +127,7 @@ func (s *Session) Fail(r *api.Request, code api.Code, message string) {
 
 // Handle takes a request, which the node may keep.
 func (s *Session) Handle(r *api.Request) {
+	s.exchanges.Asked(r)
 	switch {
 	case s.closed:
 	case len(r.Write.GetIdempotencyKey()) > 0 && s.set.node.MayHaveOldInput():
@@ -191,5 +198,8 @@ func (s *Session) hello(r *api.Request) {
 	default:
 		s.routed, s.claimed, s.quiet = s.set.routes.now, stampOf(r.RoutesVersion), r.RoutesVersion != 0
 		s.Send(&api.Response{Id: r.Id, Writer: s.set.host.From.Addr, Routes: s.set.routes.message(update{after: stampOf(r.RoutesVersion)}).Routes})
+		if r.Hello.Spaced {
+			s.joinExchanges()
+		}
 	}
 }

@@ -5,7 +5,7 @@
 //
 //   - its token, and its producers' ids (caller.go), and its budget of memory (budget.go);
 //   - the routes that its client lacks (routes.go), and when it hears of them (push.go);
-//   - its credit for appends, under overload (rationing.go);
+//   - its credit for appends, under overload (rationing.go), and the spacing of its packets (spacing.go);
 //   - its subscriptions and their progress marks (subscriptions.go, bundles.go, groups.go);
 //   - large answers that wait for room in its connection (congestion.go), and go in pages (transfers.go).
 //
@@ -24,6 +24,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/dispatch"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
+	"github.com/harborline/tideline/internal/protocol/exchange"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/host"
@@ -95,6 +96,8 @@ type Set struct {
 	routes          routes
 	pushes          pushes
 	rationing       rationing
+	spacing         exchange.Spacing
+	exchanges       exchange.Schedule
 	appending       appending
 	// tickedAt is the time of the node's last tick, which spares each append a reading of the clock.
 	tickedAt time.Duration

@@ -58,6 +58,10 @@ type Conn struct {
 	// layers is for prefetching.
 	layers [4]any
 
+	// held has what was sent while holding. Both belong to the owner's turns.
+	held    []letter
+	holding bool
+
 	// These belong to the thread that serves the set.
 	frames frame.Splitter
 	// countedIn is the last window of the pace in which the connection was counted.
@@ -93,8 +97,22 @@ func (c *Conn) Set() int { return c.set.number }
 // Send queues a message of about size bytes, which must not change afterwards.
 // It is for the owner's turns, and the message leaves when the turn has ended.
 func (c *Conn) Send(m Message, size int) {
+	if c.holding {
+		c.held = append(c.held, c.letter(m, size))
+		return
+	}
 	c.set.sent = append(c.set.sent, c.letter(m, size))
 	c.set.prefetchSent()
+}
+
+// Hold keeps back what Send is given, until Release. It counts as unsent meanwhile. Both are for the owner's turns.
+func (c *Conn) Hold() { c.holding = true }
+
+// Release lets what was held leave when the turn has ended, in one write if it fits.
+func (c *Conn) Release() {
+	c.set.sent = append(c.set.sent, c.held...)
+	clear(c.held)
+	c.held, c.holding = c.held[:0], false
 }
 
 // SendNow is Send for any goroutine.

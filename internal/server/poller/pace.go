@@ -61,6 +61,8 @@ func (l *load) countClient(c *Conn, window uint64) {
 type pace struct {
 	// gap is the time between rounds, or 0 while they are not paced.
 	gap atomic.Int64
+	// least is a floor for the time between turns.
+	least atomic.Int64
 	// This window began at began, and has had the load that follows. Its number goes by the clock, since windows
 	// end late when the CPU is short. If they were counted, a crowd would then pass for clients that wait for each answer.
 	window                      atomic.Uint64
@@ -110,10 +112,13 @@ func stretchFor(starved float64) float64 {
 func (p *Poller) turnGap() time.Duration {
 	gap := time.Duration(p.pace.gap.Load())
 	if p.crew.working.Load() > 0 {
-		return gap / turnsPerRound
+		gap /= turnsPerRound
 	}
-	return gap
+	return max(gap, time.Duration(p.pace.least.Load()))
 }
+
+// SetLeastGap keeps turns at least this far apart, whatever the load.
+func (p *Poller) SetLeastGap(gap time.Duration) { p.pace.least.Store(int64(gap)) }
 
 // gapFor returns the time between rounds, given the frames of a countWindow.
 func gapFor(frames float64, crowded, helped bool) time.Duration {

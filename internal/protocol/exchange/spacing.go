@@ -1,0 +1,57 @@
+package exchange
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/flow"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+const (
+	// With fewer than leastPackets a second from clients, those are not what is scarce. Spacing them would only add a wait.
+	leastPackets = 2000
+	// Clients are told of the spacing again when it has changed by one part in restateShare.
+	restateShare = 8
+	// A node's turns are one part in turnsPerSpacing apart. An append waits for about four of them.
+	turnsPerSpacing = 12
+)
+
+// A Spacing finds T. It grows quickly while a queue stands, and shrinks slowly otherwise, so the queue is mostly empty.
+type Spacing struct {
+	exact, stated time.Duration
+	// standingFor is how long the delay has been above its target.
+	standingFor time.Duration
+	packets     flow.Recent
+}
+
+// Now returns T.
+func (s *Spacing) Now() time.Duration { return s.stated }
+
+// TurnGap returns the least time between the node's turns. Each costs a packet to every partner.
+func (s *Spacing) TurnGap() time.Duration { return s.stated / turnsPerSpacing }
+
+// Tick lets a step of time pass, in which clients have sent so many packets, and work has waited in queues for delay.
+func (s *Spacing) Tick(step, delay time.Duration, packets int) {
+	s.packets.Fade(step, timing.IntakeMemory)
+	s.packets.Add(packets)
+	many := float64(s.packets) > leastPackets*timing.IntakeMemory.Seconds()
+	excess := delay - timing.SpaceAtDelay - s.TurnGap()
+	if s.standingFor += step; excess <= 0 {
+		s.standingFor = 0
+	}
+	switch {
+	case !many || excess <= 0:
+		s.exact -= scale(s.exact+timing.SpacingTail, step, timing.SpacingFalls)
+	case s.standingFor >= timing.SpaceAfter || s.exact > 0:
+		s.exact += scale(min(excess, timing.LongestExcess)+s.exact/8, step, timing.SpacingRises)
+	}
+	s.exact = min(max(s.exact, 0), timing.LongestSpacing)
+	if (s.exact - s.stated).Abs() > s.stated/restateShare {
+		s.stated = s.exact.Truncate(time.Microsecond)
+	}
+}
+
+// scale returns the share of d that a step is of a period.
+func scale(d, step, period time.Duration) time.Duration {
+	return time.Duration(float64(d) * float64(step) / float64(period))
+}

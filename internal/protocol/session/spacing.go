@@ -1,0 +1,35 @@
+package session
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/exchange"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// This file has the sessions take part in exchanges, if their clients ask for that. See package exchange.
+
+// lagPerSpacingDelay scales the wait of clients' requests to one of a ping. The former includes the gaps between rounds.
+const lagPerSpacingDelay = 2
+
+// TickSpacing measures the delay for the last step of time. A node that is stopping holds nothing back.
+func (set *Set) TickSpacing(step time.Duration, stopping bool) {
+	delay := max(set.detector.Queueing().Least, set.rationing.writeLag()/lagPerSpacingDelay)
+	set.spacing.Tick(min(step, timing.LongestTick), delay, set.exchanges.TakePackets())
+	if stopping {
+		set.spacing = exchange.Spacing{}
+	}
+	set.exchanges.SetSpacing(set.spacing.Now())
+}
+
+// Spacing returns the node's spacing, which only the Set may change.
+func (set *Set) Spacing() *exchange.Spacing { return &set.spacing }
+
+// ReleaseAnswers must follow a turn's last answer. It returns when it must be called again, or 0.
+func (set *Set) ReleaseAnswers(now time.Duration) time.Duration { return set.exchanges.Flush(now) }
+
+func (s *Session) joinExchanges() {
+	if conn, ok := s.conn.(exchange.Conn); ok {
+		s.exchanges.Join(&s.set.exchanges, conn)
+	}
+}

@@ -1,0 +1,21 @@
+package timing
+
+import "time"
+
+// Spacing clients' packets. See package exchange.
+const (
+	// The spacing begins to grow once work has waited in queues for over SpaceAtDelay, for SpaceAfter.
+	// That takes several pings, so one late turn starts nothing.
+	SpaceAtDelay = 4 * time.Millisecond
+	SpaceAfter   = 50 * time.Millisecond
+	// In each SpacingRises, it grows by the delay beyond that, up to LongestExcess, and by an eighth of itself.
+	SpacingRises  = 60 * time.Millisecond
+	LongestExcess = 20 * time.Millisecond
+	// With no queue it shrinks to about a third in SpacingFalls. It heads for -SpacingTail, and so reaches 0.
+	SpacingFalls = 1500 * time.Millisecond
+	SpacingTail  = 5 * time.Millisecond
+	// LongestSpacing is well below the silence after which a client suspects its link.
+	LongestSpacing = 100 * time.Millisecond
+	// AckRides is a little less than the 40 ms for which Linux holds an acknowledgement back, for data to carry it.
+	AckRides = 35 * time.Millisecond
+)

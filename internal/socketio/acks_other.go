@@ -1,0 +1,5 @@
+//go:build !linux
+
+package socketio
+
+func delayAck(uintptr) {}
