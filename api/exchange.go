@@ -12,7 +12,10 @@ func (r *Request) BeginsExchange() bool {
 }
 
 // WaitsForExchange reports whether a client may hold r for its next packet. Renewals, pings and hedges
-// are about failures, and credit or a Want would hold up far more than itself.
+// are about failures. A watch's credit, or a Want for a full packet, would hold up far more than itself.
 func (r *Request) WaitsForExchange() bool {
+	if r.Want != nil {
+		return r.Want.Most < FullExchangeBytes
+	}
 	return r.Renew == nil && (r.BeginsExchange() || r.Subscribe != nil || r.Cancel)
 }

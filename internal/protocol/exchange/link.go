@@ -78,7 +78,7 @@ func (l *Link) Asked(r *api.Request) {
 		l.urgent = true
 		l.touch()
 		return
-	case r.IsFlowControl() || r.Subscribe != nil: // A subscription may be cancelled before its first answer, so none is owed.
+	case r.IsFlowControl(), r.WaitsForExchange() && !r.BeginsExchange(): // Any answer is held as a delivery is.
 		return
 	}
 	if l.owed == nil {

@@ -13,7 +13,7 @@ const (
 	// Clients are told of the spacing again when it has changed by one part in restateShare.
 	restateShare = 8
 	// A node's turns are one part in turnsPerSpacing apart. An append waits for about four of them.
-	turnsPerSpacing = 12
+	turnsPerSpacing = 8
 )
 
 // A Spacing finds T. It grows quickly while a queue stands, and shrinks slowly otherwise, so the queue is mostly empty.
@@ -32,15 +32,14 @@ func (s *Spacing) TurnGap() time.Duration { return s.stated / turnsPerSpacing }
 
 // Tick lets a step of time pass, in which clients have sent so many packets, and work has waited in queues for delay.
 func (s *Spacing) Tick(step, delay time.Duration, packets int) {
-	s.packets.Fade(step, timing.IntakeMemory)
+	s.packets.Fade(step, timing.PacketMemory)
 	s.packets.Add(packets)
-	many := float64(s.packets) > leastPackets*timing.IntakeMemory.Seconds()
 	excess := delay - timing.SpaceAtDelay - s.TurnGap()
 	if s.standingFor += step; excess <= 0 {
 		s.standingFor = 0
 	}
 	switch {
-	case !many || excess <= 0:
+	case !s.hasManyPackets() || excess <= 0:
 		s.exact -= scale(s.exact+timing.SpacingTail, step, timing.SpacingFalls)
 	case s.standingFor >= timing.SpaceAfter || s.exact > 0:
 		s.exact += scale(min(excess, timing.LongestExcess)+s.exact/8, step, timing.SpacingRises)
@@ -49,6 +48,15 @@ func (s *Spacing) Tick(step, delay time.Duration, packets int) {
 	if (s.exact - s.stated).Abs() > s.stated/restateShare {
 		s.stated = s.exact.Truncate(time.Microsecond)
 	}
+}
+
+// MayDrain reports whether a queue may yet drain by the spacing alone. Rationing would add packets, and cut the work that is done.
+func (s *Spacing) MayDrain() bool {
+	return s.stated > 0 && s.standingFor < timing.SpacingDrains
+}
+
+func (s *Spacing) hasManyPackets() bool {
+	return float64(s.packets) > leastPackets*timing.PacketMemory.Seconds()
 }
 
 // scale returns the share of d that a step is of a period.

@@ -57,6 +57,9 @@ func (set *Set) TickRationing(now, step time.Duration, log *shardlog.Log) {
 	if view := set.detector.View(); view.Member(view.Self).Said.Busy {
 		delay = max(queueing, lag) / lagPerDelay
 	}
+	if !was && set.spacing.MayDrain() {
+		delay = min(delay, timing.RationAtDelay/2)
+	}
 	if r.full = was && log.Backlog() > grantingBacklog; r.full {
 		delay = max(delay, 2*timing.TargetDelay)
 	}

@@ -14,6 +14,10 @@ const (
 	// With no queue it shrinks to about a third in SpacingFalls. It heads for -SpacingTail, and so reaches 0.
 	SpacingFalls = 1500 * time.Millisecond
 	SpacingTail  = 5 * time.Millisecond
+	// SpacingDrains is how long a queue gets to drain by the spacing alone, before appends may be rationed too.
+	SpacingDrains = time.Second
+	// PacketMemory is the time over which a node counts its clients' packets.
+	PacketMemory = 200 * time.Millisecond
 	// LongestSpacing is well below the silence after which a client suspects its link.
 	LongestSpacing = 100 * time.Millisecond
 	// AckRides is a little less than the 40 ms for which Linux holds an acknowledgement back, for data to carry it.
