@@ -13,7 +13,7 @@ const (
 	// Clients are told of the spacing again when it has changed by one part in restateShare.
 	restateShare = 8
 	// A node's turns are one part in turnsPerSpacing apart. An append waits for about four of them.
-	turnsPerSpacing = 8
+	turnsPerSpacing = 12
 )
 
 // A Spacing finds T. It grows quickly while a queue stands, and shrinks slowly otherwise, so the queue is mostly empty.
@@ -46,7 +46,7 @@ func (s *Spacing) Tick(step, delay time.Duration, packets int) {
 	}
 	s.exact = min(max(s.exact, 0), timing.LongestSpacing)
 	if (s.exact - s.stated).Abs() > s.stated/restateShare {
-		s.stated = s.exact.Truncate(time.Microsecond)
+		s.stated = s.exact
 	}
 }
 
