@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/input"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -19,6 +20,19 @@ func (s *Store) NeededToReplaceVoter() bool {
 	quorumWithout := view.Majority(votes, func(v *health.Member) bool { return canSync(v) && v.ID != s.host.ID() })
 	replaceable := len(m.VoterList()) > shardmap.Voters || m.NextVoter(s.couldVote) != 0
 	return quorumWith && !quorumWithout && replaceable
+}
+
+// AwaitsMoveOfVote reports whether this node, which is stopping, votes and can be replaced. If it
+// exited first, another voter's crash would stop the store. A leader of release 0.4.0 won't replace it.
+func (s *Store) AwaitsMoveOfVote() bool {
+	m, view := s.host.Map, s.view()
+	isOld := func(v *health.Member) bool {
+		return v.Said.Leads && v.Reachable && v.Said.NewestVersion < api.ClusterVersion4
+	}
+	if s.raft == nil || view.Any(isOld) || !view.Majority(votes, canSync) {
+		return false
+	}
+	return len(m.VoterList()) > shardmap.Voters || s.isVoter(m) && m.NextVoter(s.couldVote) != 0
 }
 
 // canSync reports whether a member could acknowledge an entry now.
@@ -56,7 +70,9 @@ func (s *Store) isFailing(n shardmap.Member) bool {
 	case voter.State != shardmap.Active || s.keepsRestarting(n.ID):
 		return true
 	case voter.Fault == health.Silent:
-		return voter.Silence > timing.ReplaceVoterAfter
+		return voter.SeemsDead()
+	case voter.Said.Leaving:
+		return true
 	}
 	limping := (voter.Relieved || voter.Fault == health.SlowDisk) && voter.FaultFor > timing.ReplaceVoterAfter
 	return limping && voter.ID != s.host.ID() && !s.keepsVoteForZone(voter)
@@ -122,7 +138,7 @@ func (s *Store) unfitness(n shardmap.Member) unfitness {
 	switch failing := s.isFailing(n); {
 	case failing && (!canSync(voter) || s.keepsRestarting(n.ID)):
 		return useless
-	case failing && (n.State != shardmap.Active || !voter.IsSlow()):
+	case failing && (n.State != shardmap.Active || voter.Said.Leaving || !voter.IsSlow()):
 		return leaving
 	case failing:
 		return slow

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A View is how the cluster looks from one node, at one moment. It is never modified.
@@ -99,6 +100,9 @@ func (m *Member) able() bool { return m.Reachable && !m.isDown() }
 
 // isDown reports whether the member can't work, or is stopping.
 func (m *Member) isDown() bool { return m.Said.Leaving || (m.Fault != None && !m.IsSlow()) }
+
+// SeemsDead reports whether the member has been silent for longer than a stall lasts.
+func (m *Member) SeemsDead() bool { return m.Fault == Silent && m.Silence > timing.DeadAfter }
 
 // IsSlow reports whether the member works, but is late in some way.
 func (m *Member) IsSlow() bool { return m.Fault == Slow || m.Fault == SlowDisk }

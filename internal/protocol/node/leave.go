@@ -7,8 +7,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// A node that is told to stop hands over its shards, and then retires from the epoch
-// store. If another node is down at that time, it first helps the cluster to stop
+// A node that is told to stop hands over its shards and, if a node is spare, its vote. It then retires
+// from the epoch store. If another node is down at that time, it first helps the cluster to stop
 // depending on that one, since after a restart it could no longer speak for its disk.
 
 // Leave begins handing this node's work to others, so that it can stop unnoticed.
@@ -30,7 +30,7 @@ func (n *Node) continueLeaving(now time.Duration) {
 	}
 	replaceable := n.otherWorkers() >= 2
 	handedOver := !replaceable || !n.shards.HasReplica()
-	needed := now-n.toldToStop < timing.HelpLimit && (n.store.NeededToReplaceVoter() || n.neededToDropAbsentReplica())
+	needed := now-n.toldToStop < timing.HelpLimit && (n.store.AwaitsMoveOfVote() || n.store.NeededToReplaceVoter() || n.neededToDropAbsentReplica())
 	timersOwed := n.shards.OwesTimers(now)
 	handedOver = handedOver && (n.host.Map == n.host.Map.Recorded() || !n.store.Available())
 	if n.store.Retiring() || (handedOver && !needed && !timersOwed && !n.store.Joining()) {

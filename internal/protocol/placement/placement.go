@@ -4,8 +4,8 @@
 // Moving a writer is cheap, and dropping a copy is not. So there are three rules:
 //
 //   - A change that appends wait for is never delayed.
-//   - Health moves writers. A follower that stops taking records keeps its place for a
-//     while, and for as long as nobody can replace it. No probation costs a copy or a zone.
+//   - Health moves writers. A follower that stops taking records keeps its place until it
+//     seems dead, or else for a while, and for as long as nobody can replace it. No probation costs a copy or a zone.
 //   - Every other move is damped.
 //
 // The files:

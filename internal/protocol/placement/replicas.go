@@ -35,7 +35,7 @@ func (c *Cluster) replicas(s Shard, writer *health.Member) []shardmap.Replica {
 				best = next
 			}
 		}
-		if best.fitness == unfit {
+		if best.fitness == unfit || best.fitness == notYet {
 			break
 		}
 		chosen = append(chosen, best.Replica())
@@ -50,6 +50,8 @@ const (
 	unfit fitness = iota
 	// A lastResort has the place only if no member is fit for it.
 	lastResort
+	// notYet is a stand-in that is fit, while the place is kept empty. See keepsPlaceEmpty.
+	notYet
 	fit
 )
 
@@ -98,9 +100,12 @@ func fitnessToCommit(s Shard, m *health.Member, linked bool) fitness {
 }
 
 // fitnessAsThird judges a member as the second follower. Commits don't wait for that one,
-// and most absences are short, so a replica that is out of reach or stuck keeps its place.
+// and most absences are short, so a replica that is out of reach or stuck keeps its place for a while.
 func (c *Cluster) fitnessAsThird(s Shard, m *health.Member, linked bool) fitness {
 	if linked && m.Usable && m.Fault != health.Stuck && !s.follower(m).Stalled {
+		if !s.has(m) && !slices.Contains(s.Homes, m.ID) && c.keepsPlaceEmpty(s) {
+			return notYet
+		}
 		return fit
 	}
 	// A restart leaves only one replica that can speak for its disk. That one can end an
@@ -111,11 +116,22 @@ func (c *Cluster) fitnessAsThird(s Shard, m *health.Member, linked bool) fitness
 		return unfit
 	case m.Fault == health.Stuck && m.StuckFor >= timing.ReplaceAfter:
 		return lastResort // IdleFor begins again with each epoch, so it could keep its place for good.
-	case s.follower(m).IdleFor < c.replaceAfter(m):
+	case !m.SeemsDead() && s.follower(m).IdleFor < c.replaceAfter(m):
 		return fit
 	}
 	return lastResort
 }
+
+// keepsPlaceEmpty reports whether a dead follower's place should wait for a home. A stand-in takes CPU just when a cluster
+// without room lacks a node. An epoch of two replicas takes none, and either can end it alone, so it outlives a second failure too.
+// A node that keeps failing gets a stand-in all the same, or each of its returns would cost two epochs.
+func (c *Cluster) keepsPlaceEmpty(s Shard) bool {
+	open := s.Open()
+	emptied := len(open.Replicas) < shardmap.Copies && open.Reason == shardmap.FollowerFailed && s.Age < timing.LatestReplacement
+	return (emptied || slices.ContainsFunc(open.Replicas, c.seemsDead)) && s.Backoff.probation() < timing.LatestReplacement && !c.HasRoom()
+}
+
+func (c *Cluster) seemsDead(r shardmap.Replica) bool { return c.Member(r.Node).SeemsDead() }
 
 // replaceAfter returns how long a follower may take no records before another takes its place.
 // A stand-in has to be sent the shard's state, so a cluster without room waits for longer. Not

@@ -142,9 +142,10 @@ func (c *Cluster) reviewAsWriter(s Shard) Change {
 		return Change{Reason: shardmap.FloorRaised, Writer: c.Self}
 	}
 	if reason := c.reviewFollowers(s, want); reason != shardmap.NoReason {
-		// Events are held back while a follower is full. While one has restarted or is lost,
+		// Events are held back while a follower is full. While one has restarted, or is dead or lost,
 		// no other node could end the epoch without the writer.
-		urgent := !s.canCommit() || reason == shardmap.FollowerDiskFull || reason == shardmap.FollowerRestarted || reason == shardmap.FollowerLost
+		dropsDead := slices.ContainsFunc(s.Open().Replicas, func(r shardmap.Replica) bool { return c.seemsDead(r) && !slices.Contains(want, r) })
+		urgent := !s.canCommit() || dropsDead || reason == shardmap.FollowerDiskFull || reason == shardmap.FollowerRestarted || reason == shardmap.FollowerLost
 		return Change{Reason: reason, Writer: c.Self, Paced: !urgent}
 	}
 	next := c.nextWriter(s, func(m *health.Member) bool {

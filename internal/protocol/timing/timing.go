@@ -108,12 +108,15 @@ const (
 	// FinishForWriterAfter how long a sealed follower does while the writer is well.
 	FinishAfter          = 300 * time.Millisecond
 	FinishForWriterAfter = 2 * time.Second
-	// ReplaceAfter is how long a follower may take no records before another takes its place,
-	// if commits go on without it. Most stalls and broken links are over sooner.
+	// DeadAfter is how long a node may be silent before it loses its vote and its places as a follower. Until
+	// then, a second failure stops shards. It outlasts most stalls, and the failover that the silence sets off.
+	DeadAfter = 650 * time.Millisecond
+	// ReplaceAfter is how long a follower that others still hear may take no records before another
+	// takes its place, if commits go on without it. Most broken links are mended sooner.
 	ReplaceAfter = 1500 * time.Millisecond
 	// ReplaceSlowAfter is how long two replicas of a shard may be slow before one is replaced.
 	ReplaceSlowAfter = 3 * time.Second
-	// LatestReplacement is ReplaceAfter in a cluster that has no room for more work.
+	// LatestReplacement is ReplaceAfter in a cluster that has no room for more work. A dead follower's place stays empty there for as long.
 	LatestReplacement = 20 * time.Second
 	// ReseatGap is the least time between two epochs that begin because a follower was left behind.
 	ReseatGap = 20 * time.Second
@@ -288,9 +291,7 @@ const (
 	RaftStatusMemory = time.Second
 	// SaveCommitAfter is how long a commit index may wait for a later entry to carry it to the disk.
 	SaveCommitAfter = time.Second
-	// ReplaceVoterAfter is how long a voter may be silent or limping before another takes its
-	// vote. Until then, a second voter's crash stops the store. The wait keeps the change
-	// out of the way of the failover that the same silence sets off.
+	// ReplaceVoterAfter is how long a voter may be limping before another takes its vote.
 	ReplaceVoterAfter = 2 * time.Second
 	// VoteMove is how long a restarted node's fence may wait for a vote that is being moved.
 	VoteMove = 500 * time.Millisecond

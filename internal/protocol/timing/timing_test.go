@@ -12,6 +12,8 @@ import (
 func TestTheDurationsFitTogether(t *testing.T) {
 	// promisedExpiry is how long docs/guarantees.md lets a silent lease outlive its TTL without a warning.
 	const promisedExpiry = 2 * time.Second
+	// promisedReadiness is how long after a crash docs/guarantees.md lets a second one stop shards.
+	const promisedReadiness = time.Second
 	// promisedReplacement is how long docs/failures.md lets a follower go without taking records.
 	const promisedReplacement = 30 * time.Second
 
@@ -33,7 +35,9 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{GatherCloses, RecoveryRetry, "a close that waits for others would be queued twice"},
 		{RecoveryRetry + GatherCloses + Tick, Stagger, "one lost message would make a second replica compete with a recovery"},
 		{RecoveryRetry + GatherCloses + Tick, FinishAfter, "one lost message would make a sealed follower take over from a healthy writer"},
-		{2 * Stagger, ReplaceAfter, "followers would be replaced while shards still wait for a writer"},
+		{2 * Stagger, DeadAfter, "followers would be replaced while shards still wait for a writer"},
+		{DeadAfter, ReplaceAfter, "a dead follower would outstay one whose link is broken"},
+		{DeadAfter + LeaderDutyGap + LongestDrain, promisedReadiness, "a second failure would stop shards for longer than promised"},
 		{FinishAfter + 2*Stagger, FinishForWriterAfter, "a sealed follower would compete with its sealed writer"},
 		{ReplaceAfter, LatestReplacement, "a busy cluster would replace a follower sooner than an idle one"},
 		{max(LatestReplacement, ReseatGap) + 2*MovesTake, promisedReplacement, "a shard would be short of a replica for longer than promised"},
@@ -63,7 +67,7 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{CampaignRetry, BriskElection, "a second election would get no more time than the first"},
 		{BriskElection, LongestElection, "an election on slow disks would get no more time than on fast ones"},
 		{2 * AskGap, RaftStatusMemory, "one lost answer would make a member seem absent"},
-		{FinishAfter + 2*Stagger, ReplaceVoterAfter, "a voter would be replaced in the middle of the failover that its silence set off"},
+		{FinishAfter + 2*Stagger, DeadAfter, "a voter would be replaced in the middle of the failover that its silence set off"},
 		{ReplaceVoterAfter, AwayAfter, "a node's history would be copied before its vote was moved"},
 		{Sweep, RebuildDelay, "a writer's last confirmation would be too old to show that its epoch was open"},
 

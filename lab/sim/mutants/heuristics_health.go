@@ -190,7 +190,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"late-replacement", "a busy cluster catches up stand-ins just when it lacks a node",
 		story("TestABusyClusterWaitsLongerForAFrozenFollower"), []Edit{
-			{"protocol/placement/replicas.go", "return timing.LatestReplacement", "return timing.ReplaceAfter"},
+			{"protocol/placement/replicas.go", "return notYet", "return fit"},
 		}},
 	{"slow-disks-need-room", "a busy cluster catches up stand-ins for two slow disks, which costs more than they do",
 		story("TestABusyClusterKeepsItsCopiesOnTwoSlowDisks"), []Edit{

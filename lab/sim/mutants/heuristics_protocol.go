@@ -138,9 +138,18 @@ var protocolHeuristics = []Heuristic{
 		story("TestALeaderIsSoonElectedAfterManySpoiltElections"), []Edit{
 			{"protocol/epochstore/campaign.go", "min(s.electionTime, timing.BriskElection)", "s.electionTime"},
 		}},
-	{"replace-voter-after", "a voter loses its vote to a pause of one second",
+	{"replace-voter-after", "a voter loses its vote to a pause of half a second",
 		story("TestAVoterKeepsItsVoteThroughAShortPause"), []Edit{
-			{"protocol/epochstore/members.go", "voter.Silence > timing.ReplaceVoterAfter", "true"},
+			{"protocol/epochstore/members.go", "return voter.SeemsDead()", "return true"},
+		}},
+	{"vote-moves-before-stop", "a voter that has stopped keeps its vote, and a second one's crash stops the store",
+		story("TestANodeMayCrashJustAsAnotherHasStopped"), []Edit{
+			{"protocol/node/leave.go", "n.store.AwaitsMoveOfVote() ||", ""},
+			{"protocol/epochstore/members.go", "case voter.Said.Leaving:", "case false:"},
+		}},
+	{"dead-follower-goes-at-once", "shards that share a dead follower stop if another node crashes a second later",
+		story("TestASecondNodeMayCrashASecondAfterTheFirst"), []Edit{
+			{"protocol/placement/replicas.go", "!m.SeemsDead() && ", ""},
 		}},
 	{"wait-for-raft", "nodes ask for whole maps that Raft is about to bring",
 		story("TestANodeDoesNotAskForMapsThatRaftIsBringing"), []Edit{

@@ -70,7 +70,7 @@ func TestAVoterKeepsItsVoteThroughAShortPause(t *testing.T) {
 	voters := s.Voters()
 	paused := slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == s.Leader() })[0]
 	paused.Pause()
-	s.Run(time.Second)
+	s.Run(500 * time.Millisecond)
 	paused.Resume()
 	s.Run(5 * time.Second)
 	s.expect(slices.Equal(s.Voters(), voters), "the voters are %v, and were %v", s.Voters(), voters)

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -198,7 +199,7 @@ func TestVotersThatGiveWayStandIfNobodyElseCanWin(t *testing.T) {
 	others := slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == leader })
 	well := others[0]
 	well.Crash()
-	s.Run(700 * time.Millisecond)
+	s.Run(timing.DeadAfter / 2) // It must still be a voter when it is back.
 	// The closes for the full disks stay uncommitted, so no map brings them to the restarted voter.
 	acknowledgements := s.Drop(all(from(others[1]), to(leader), func(m sim.Message) bool { return len(m.Raft) > 0 }))
 	leader.FillDisk()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -100,7 +101,11 @@ func TestAStandInDoesNotWaitForALimpingSource(t *testing.T) {
 	s.trickle()
 	writer, follower, _ := s.cast()
 	writer.SlowDisk(500 * time.Millisecond)
-	s.Run(3 * time.Second)
+	s.until(func() bool { // Under so light a load that takes seconds.
+		return !slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool {
+			return !slices.ContainsFunc(n.Status().Members, func(m *api.MemberStatus) bool { return m.Address == writer.Addr && m.Fault != "" })
+		})
+	})
 	asked := s.overhear(all(to(writer), fetches))
 	follower.Crash()
 	s.Run(timing.ReplaceAfter + 3*time.Second)
