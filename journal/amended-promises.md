@@ -230,3 +230,9 @@ These lines stand as they were, so the runs count as breaches. Only the pages ha
 
 - **89:** in a storm of restarts and partitions, five nodes took 155 appends in 10 s at a rate of 10. The line allows 150. That is now [an open bug](bugs/faults-let-more-than-the-rate-through.md), and no exception.
 - **27:** with `--pack-after 2s` under load, trimmed events left the disks after 44 to 58 s, where the page gave 24. The line's two hours are for the default. [The cause is not found](measurements/slow-purge-under-load.md).
+
+## 134: ready for a second failure
+
+- **Old:** A silent follower is replaced after 1.5 s (20 s if busy), and a dead voter after 2 s, given a spare node. (F, G)
+- **New:** Given a spare node, a node that falls silent loses its vote and its places as a follower within 1 s, busy or not, and one that is stopped by SIGTERM before it exits; a second failure then stops no shard. A busy cluster may leave those places empty for 20 s. (F, G)
+- **Why:** stronger: see [ready for a second failure](second-failure.md). The price is that a stall of 0.65 to 1.5 s now moves followers, and one of up to 2 s a vote.

@@ -126,9 +126,14 @@ func (c *Cluster) fitnessAsThird(s Shard, m *health.Member, linked bool) fitness
 // without room lacks a node. An epoch of two replicas takes none, and either can end it alone, so it outlives a second failure too.
 // A node that keeps failing gets a stand-in all the same, or each of its returns would cost two epochs.
 func (c *Cluster) keepsPlaceEmpty(s Shard) bool {
+	lacksFollower := s.hasEmptiedPlace() || slices.ContainsFunc(s.Open().Replicas, c.seemsDead)
+	return lacksFollower && s.Backoff.probation() < timing.LatestReplacement && !c.HasRoom()
+}
+
+// hasEmptiedPlace reports whether the shard has lately dropped a follower, and taken no other.
+func (s Shard) hasEmptiedPlace() bool {
 	open := s.Open()
-	emptied := len(open.Replicas) < shardmap.Copies && open.Reason == shardmap.FollowerFailed && s.Age < timing.LatestReplacement
-	return (emptied || slices.ContainsFunc(open.Replicas, c.seemsDead)) && s.Backoff.probation() < timing.LatestReplacement && !c.HasRoom()
+	return len(open.Replicas) < shardmap.Copies && open.Reason == shardmap.FollowerFailed && s.Age < timing.LatestReplacement
 }
 
 func (c *Cluster) seemsDead(r shardmap.Replica) bool { return c.Member(r.Node).SeemsDead() }

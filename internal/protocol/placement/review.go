@@ -198,9 +198,13 @@ func (s Shard) canCommit() bool {
 func (c *Cluster) reviewFollowers(s Shard, want []shardmap.Replica) (reason shardmap.Reason) {
 	open := s.Open()
 	if slices.ContainsFunc(want, func(r shardmap.Replica) bool { return !slices.Contains(open.Replicas, r) }) {
-		reason = shardmap.ReplicaMovingHome
-		if !s.canCommit() {
+		switch {
+		case !s.canCommit():
 			reason = shardmap.FollowerFailed
+		case s.hasEmptiedPlace() && slices.Contains(s.Homes, want[len(want)-1].Node):
+			reason = shardmap.FollowerLeftBehind // It starts again, and may have to take the shard back at once.
+		default:
+			reason = shardmap.ReplicaMovingHome
 		}
 	}
 	for i, r := range open.Replicas[1:] {

@@ -19,7 +19,7 @@ const now = 24 * time.Hour
 //	. well        b restarted a moment ago    p well for a second    B well, and busy
 //	d dead        u out of reach from here    f full                 q stopping
 //	s slow, and relieved                      k slow to sync
-//	z silent here, but heard by the other members
+//	z silent here, but heard by the other members                    D dead for a minute
 func member(kind rune) (m health.Member) {
 	m.Boot, m.Reachable, m.Usable, m.Partner, m.FaultFor, m.StuckFor = 1, true, true, true, time.Minute, time.Minute
 	m.Said = peer.Health{Busy: kind == 'B', Leaving: kind == 'q'}
@@ -30,7 +30,7 @@ func member(kind rune) (m health.Member) {
 		m.Boot = 2
 	case 'p':
 		m.WellFor = time.Second
-	case 'd', 'z':
+	case 'd', 'z', 'D':
 		m.Reachable, m.Usable, m.Fault, m.Relieved = false, false, health.Silent, true
 	case 'u':
 		m.Reachable, m.Usable = false, false
@@ -42,6 +42,9 @@ func member(kind rune) (m health.Member) {
 		m.Fault, m.Relieved = health.Slow, true
 	case 'k':
 		m.Fault, m.WellFor = health.SlowDisk, time.Hour
+	}
+	if kind == 'D' {
+		m.Silence = time.Minute
 	}
 	if m.Said.Busy {
 		m.Use = 0.85
@@ -77,7 +80,7 @@ func (s situation) build() (*Cluster, Shard) {
 			m.Zone = s.zones[i : i+1]
 		}
 		for j, other := range s.nodes {
-			if other == 'd' || other == 'z' && m.ID == s.self {
+			if other == 'd' || other == 'D' || other == 'z' && m.ID == s.self {
 				m.Unheard = append(m.Unheard, shardmap.NodeID(j+1))
 			}
 		}
@@ -143,7 +146,13 @@ func TestReview(t *testing.T) {
 		{"and is then replaced", situation{self: 1, nodes: "..d.", replicas: "123", idleFor: long}, paced(shardmap.FollowerFailed)},
 		{"later if there is no room", situation{self: 1, nodes: "BBdB", replicas: "123", idleFor: long}, Change{}},
 		{"and never if nobody can replace it", situation{self: 1, nodes: "..d", replicas: "123", idleFor: time.Hour}, Change{}},
-		{"unless a replica is stopping", situation{self: 1, nodes: ".qd", replicas: "123"}, paced(shardmap.FollowerFailed)},
+		{"however long it is silent", situation{self: 1, nodes: "..D", replicas: "123"}, Change{}},
+		{"one that has long been silent goes at once", situation{self: 1, nodes: "..D.", replicas: "123"}, atOnce(shardmap.FollowerFailed)},
+		{"even if there is no room", situation{self: 1, nodes: "BBDB", replicas: "123"}, atOnce(shardmap.FollowerFailed)},
+		{"where no stand-in fills its place", situation{self: 1, nodes: "BBDB", replicas: "12", began: shardmap.FollowerFailed}, Change{}},
+		{"until there is room", situation{self: 1, nodes: "..D.", replicas: "12", began: shardmap.FollowerFailed}, paced(shardmap.ReplicaMovingHome)},
+		{"but it does itself", situation{self: 1, nodes: "BBpB", replicas: "12", began: shardmap.FollowerFailed, struck: true}, paced(shardmap.FollowerLeftBehind)},
+		{"a dead follower that nobody can replace goes if a replica is stopping", situation{self: 1, nodes: ".qd", replicas: "123"}, paced(shardmap.FollowerFailed)},
 		{"of two dead followers, one goes at once", situation{self: 1, nodes: ".dd.", replicas: "123"}, atOnce(shardmap.FollowerFailed)},
 		{"so does an only one", situation{self: 1, nodes: ".dp", replicas: "12", struck: true}, atOnce(shardmap.FollowerFailed)},
 		{"and one whose disk is gone", situation{self: 1, nodes: "...", replicas: "127"}, atOnce(shardmap.FollowerLost)},

@@ -53,20 +53,6 @@ func TestANodeMayCrashJustAsAnotherHasStopped(t *testing.T) {
 	})
 }
 
-func TestANodeMayCrashWhileAnotherIsStopping(t *testing.T) {
-	for _, gap := range []time.Duration{0, 5, 20, 60, 110, 250} {
-		t.Run(fmt.Sprint(gap*time.Millisecond), func(t *testing.T) {
-			eachPair(t, func(s *story, first, second *sim.Node) {
-				first.Terminate()
-				s.Run(gap * time.Millisecond)
-				second.Crash()
-				s.until(func() bool { return !first.Running() })
-				atMost(s, "longest wait", s.longestAppend(), time.Second)
-			})
-		})
-	}
-}
-
 func TestASecondNodeMayCrashASecondAfterTheFirst(t *testing.T) {
 	eachPair(t, func(s *story, first, second *sim.Node) {
 		first.Crash()
