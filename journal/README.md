@@ -103,6 +103,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Archives, lone disks and other shards all go through the ordinary restore](salvage.md)
 - [Scaling out](scaling-out.md)
 - [The scrub is paced by a period, and an overdue check fails status](scrub-period.md)
+- [Ready for a second failure](second-failure.md)
 - [Tenants are seen through the status, which a token that only monitors may read](seeing-tenants.md)
 - [gRPC streams against framed TCP, for the Go client](sessions-over-framed-tcp.md)
 - [One loop, which shares its applying by fork and join](several-loops.md)
