@@ -142,9 +142,10 @@ func (c *Cluster) reviewAsWriter(s Shard) Change {
 		return Change{Reason: shardmap.FloorRaised, Writer: c.Self}
 	}
 	if reason := c.reviewFollowers(s, want); reason != shardmap.NoReason {
-		// Events are held back while a follower is full. While one has restarted or is lost,
+		// Events are held back while a follower is full. While one has restarted, or is dead or lost,
 		// no other node could end the epoch without the writer.
-		urgent := !s.canCommit() || reason == shardmap.FollowerDiskFull || reason == shardmap.FollowerRestarted || reason == shardmap.FollowerLost
+		dropsDead := slices.ContainsFunc(s.Open().Replicas, func(r shardmap.Replica) bool { return c.seemsDead(r) && !slices.Contains(want, r) })
+		urgent := !s.canCommit() || dropsDead || reason == shardmap.FollowerDiskFull || reason == shardmap.FollowerRestarted || reason == shardmap.FollowerLost
 		return Change{Reason: reason, Writer: c.Self, Paced: !urgent}
 	}
 	next := c.nextWriter(s, func(m *health.Member) bool {
@@ -197,9 +198,13 @@ func (s Shard) canCommit() bool {
 func (c *Cluster) reviewFollowers(s Shard, want []shardmap.Replica) (reason shardmap.Reason) {
 	open := s.Open()
 	if slices.ContainsFunc(want, func(r shardmap.Replica) bool { return !slices.Contains(open.Replicas, r) }) {
-		reason = shardmap.ReplicaMovingHome
-		if !s.canCommit() {
+		switch {
+		case !s.canCommit():
 			reason = shardmap.FollowerFailed
+		case s.hasEmptiedPlace() && slices.Contains(s.Homes, want[len(want)-1].Node):
+			reason = shardmap.FollowerLeftBehind // It starts again, and may have to take the shard back at once.
+		default:
+			reason = shardmap.ReplicaMovingHome
 		}
 	}
 	for i, r := range open.Replicas[1:] {
