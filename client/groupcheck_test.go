@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/operator"
 )
 
@@ -45,9 +44,6 @@ func TestCreatingAGroupAgainHasEachShardBegin(t *testing.T) {
 }
 
 func TestALargeEventInHandHoldsUpNoOtherStream(t *testing.T) {
-	if knownbug.Expect(t, "large-event-holds-up-its-member", "another stream's event did not come") {
-		return
-	}
 	ctx, c := connect(t, client.Config{})
 	cluster, name := must(c.Cluster(ctx)), newName()
 	other := name + "/"

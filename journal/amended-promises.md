@@ -224,6 +224,18 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **New:** The same. Each shard then ends in a loss, unless `archive finish` had returned and writes had not resumed, in which case it has every acknowledged write that the cluster had.
 - **Why:** stronger: [no reader passes over writes that were never uploaded](bugs/half-uploaded-archive-restores-with-success.md).
 
+## 78: which streams move
+
+- **Old:** Neither a failover nor a clean leave repeats an event, even together, unless the shard is down for over 6 s. A join moves streams only to the newcomer, and a leave only the leaver's.
+- **New:** Neither a failover, a move nor a clean leave repeats an event, even together, unless the shard is down for over 6 s. While every member has a free slot, a join moves streams only to the newcomer, and a leave only the leaver's. Otherwise a stream also moves as 156 says, and later back.
+- **Why:** the old line kept a task waiting at a busy member beside idle ones: with one slot each, the p99 wait was 30 to 42 s. See [long tasks](long-tasks.md). Order, one member at a time and the absence of repeats are unchanged, and now cover those moves. Lines 156 to 161 are new.
+
+## 126: retries
+
+- **Old:** A failed event is retried after 100 ms, doubling to 30 s, and is parked only after N failures. Retrying an aged-out one counts a gap.
+- **New:** A failed event is retried after 100 ms, doubling to 30 s, or as 160 says, and is parked only after N failures, which the deaths of 161 count among. Retrying an aged-out one counts a gap.
+- **Why:** a handler can now choose its pause, and [an event that ends its members](bugs/event-that-crashes-its-member-is-never-parked.md) is parked.
+
 ## Exceptions that were noted after failing runs
 
 These lines stand as they were, so the runs count as breaches. Only the pages have changed, to say what an independent check measured.

@@ -1,15 +1,13 @@
-# An event that crashes its member is never parked
+# An event that crashed its member was never parked
 
-**Open.** Rank 308: An event that ends the process of each member that takes it, as by using up its memory, or whose handler never returns, is never parked, so its stream waits for good. Give the handler a time limit, or run it as the COMMAND of `tideline consume`.
+**Fixed.** With `--park-after 3`, a member crashed on one event 30 times in a minute, and the stream's next event still waited. A reading of the manual found it.
 
-**How it shows.** A reading of the manual found it. With `--park-after 3`, a member has crashed on one event 30 times in a minute, and the stream's next event still waits.
+**Cause.** Only a member's own report counted as a failure.
 
-**Cause.** Only a member's own report counts as a failure.
+**Options.** To count each expiry against all that was in hand parks good events after a kill or a partition. To run each suspect alone stops a member's other streams after every death, for minutes if tasks are long.
 
-**What is fixed.** The usual crash was a Go handler's panic. `Consume` now logs that, and reports it as a failure, as the packages do an exception (`TestAHandlersPanicIsAFailureOfItsEvent`).
+**Fix.** Deaths first only set suspects apart from each other: after two, a member has at most 16 in hand, then 4, then one, beside any other work (`dispatch/suspects.go`). It asks its node before it begins one, so an event that merely waited is not blamed. From the fifth, each death is a failure of that one event. So parking takes four more deaths than `--park-after`, and an unlucky good event would have to be in hand at all of them. A new writer counts the first four anew.
 
-**What could be done.** Count a lease's expiry against an event that was alone in hand, and hand out suspects alone. A handler that hangs can't be told from a slow one without a time limit, so the test leaves that out.
+**What is left.** A handler that never returns, while its member lives, can't be told from a slow one. The manual says to give it a time limit.
 
-That was thought through, and not built. A writer knows only what it has sent, so the member would have to run a suspect alone, and first have that confirmed. Its other streams would wait meanwhile, after every death of a member. Counting expiries without that parks good events after a kill or a partition, which is worse.
-
-**Test.** `TestAnEventThatCrashesEveryMemberIsParked` is expected to fail.
+**Test.** `TestAnEventThatCrashesEveryMemberIsParked`.

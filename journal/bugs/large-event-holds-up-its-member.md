@@ -1,11 +1,11 @@
-# A large event in a slow handler holds up its member's other streams
+# Events in slow handlers held up their member's other streams
 
-**Open.** Rank 354: While a member of a group handles an event as large as its buffer (1 MiB in Go, 128 KiB over gRPC and HTTP), it gets no other stream's events from that node. Nothing is lost. In Go, set `BufferBytes` to several times the largest event. Otherwise keep such handlers short.
+**Fixed.** Events in hand took room in a member's buffer for their node (1 MiB in Go, 128 KiB over gRPC and HTTP). One large event stopped that node's other streams. A review found that ordinary ones did too: with tasks of 16 KB and a concurrency of 200, the packages ran 27.
 
-**How it shows.** A seat's credit comes back only when an event has been handled (`clientcore/seat.go`). A stream is held to a quarter of the window, but one event may exceed that.
+**Cause.** A seat's credit came back only when an event had been handled.
 
-**What could be done.** Give the credit back when a batch is taken, since the caller already bounds those in hand. That is safe in Go. But a gateway would then hold up to 1,000 large batches for a member, so it must first charge those to the token.
+**Tried, and undone.** Giving the credit back whenever a batch was taken. A gateway's member then took more than its token had room for, was ended, and never acknowledged anything. `consume` also fetched 60 MB a second of events that it had set aside.
 
-**What was tried.** Giving that credit back was built, and undone after an independent test. A gateway's member then took more than its token had room for, was ended, and never acknowledged anything. `consume` also fetched 60 MB a second of events that it had set aside. Credit must wait for room.
+**Fix.** A batch in hand counts in a budget of its own, of 256 MiB by default, and keeps its credit only while that is full (`clientcore/budget.go`). A gateway gives the credit back once it has sent the batch on, and then drops the payloads, so the token is charged no more than before. `consume` runs one COMMAND at a time, and has no such budget.
 
-**Test.** `TestALargeEventInHandHoldsUpNoOtherStream` is expected to fail.
+**Test.** `TestALargeEventInHandHoldsUpNoOtherStream`.

@@ -243,7 +243,8 @@ class Member {
   readonly #drain = (why: unknown) => {
     this.#draining.abort(why);
     this.#taking.abort(why);
-    if (this.options.drainMs) this.#drained ??= setTimeout(this.#end, Math.min(this.options.drainMs, LONGEST_TIMER), why);
+    if (this.options.drainMs)
+      this.#drained ??= setTimeout(this.#end, Math.min(this.options.drainMs, LONGEST_TIMER), why);
     else this.#end(why);
     this.#changed.notify();
   };
@@ -278,7 +279,8 @@ class Member {
     this.#receive(connection, request, call).catch((error: unknown) => {
       if (connection !== this.#connection) return;
       if (!this.joined) this.#end(error);
-      else if (this.#resumable && (mayResume(error, true) || (call.answered && hasCode(error, "NOT_FOUND")))) this.#hangUp();
+      else if (this.#resumable && (mayResume(error, true) || (call.answered && hasCode(error, "NOT_FOUND"))))
+        this.#hangUp();
       else this.#lose(error);
     });
     return call;
@@ -327,7 +329,8 @@ class Member {
       rest.interrupted = !this.#mayWork() || isAbort(error, this.#draining.signal);
       rest.error = (error instanceof Error ? String(error) : inspect(error)).slice(0, 1000);
       if (error instanceof RetryAfter) rest.retryAfterMs = error.ms;
-      else if (!rest.interrupted) process.emitWarning(`an event of ${events[0].stream} has failed: ${rest.error}`, "TidelineWarning");
+      else if (!rest.interrupted)
+        process.emitWarning(`an event of ${events[0].stream} has failed: ${rest.error}`, "TidelineWarning");
     }
     this.#receipts.finish(rest);
     this.#running--;

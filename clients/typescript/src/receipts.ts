@@ -19,7 +19,7 @@ interface Held {
   handled: number;
   stream: string | number;
   /** A later batch with the same key makes this one's receipt needless. */
-  key: string | bigint;
+  key: string | number | bigint;
 }
 
 /** What a member has to tell its node of its batches, and what another node needs to take it over. */
@@ -29,7 +29,7 @@ export class Receipts {
   readonly #byStream = new Map<string | number, bigint>();
   readonly #outcomes: Outcomes = { ids: [], failures: [] };
   /** The oldest comes first. */
-  readonly #acknowledged = new Map<string | bigint, Acknowledged>();
+  readonly #acknowledged = new Map<string | number | bigint, Acknowledged>();
   #bytes = 0;
 
   take({ id, receipt, events, wasParked }: Batch): void {
@@ -87,7 +87,7 @@ export class Receipts {
     this.#bytes += held.receipt.length;
   }
 
-  #forget(key: string | bigint): void {
+  #forget(key: string | number | bigint): void {
     this.#bytes -= this.#acknowledged.get(key)?.receipt.length ?? 0;
     this.#acknowledged.delete(key);
   }

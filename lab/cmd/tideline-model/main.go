@@ -16,13 +16,14 @@ import (
 	"github.com/harborline/tideline/lab/model/authority"
 	"github.com/harborline/tideline/lab/model/eras"
 	"github.com/harborline/tideline/lab/model/finish"
+	"github.com/harborline/tideline/lab/model/groups"
 	"github.com/harborline/tideline/lab/model/histories"
 	"github.com/harborline/tideline/lab/model/leaps"
 	"github.com/harborline/tideline/lab/model/recovery"
 	"github.com/harborline/tideline/lab/model/restart"
 )
 
-var searches = slices.Concat(restart.Searches, recovery.Searches(), authority.Searches, eras.Searches, finish.Searches, histories.Searches, leaps.Searches)
+var searches = slices.Concat(restart.Searches, recovery.Searches(), authority.Searches, eras.Searches, finish.Searches, groups.Searches, histories.Searches, leaps.Searches)
 
 func main() {
 	list := flag.Bool("list", false, "print the names of the searches, and run none")

@@ -6,14 +6,10 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
 func TestAnEventThatCrashesEveryMemberIsParked(t *testing.T) {
-	if knownbug.Expect(t, "event-that-crashes-its-member-is-never-parked", `after \d\d+ crashes, 0 events are parked`) {
-		return
-	}
 	s := beginGroup(t, sim.Config{}, 3, 1)
 	member, crashes := s.members[0], 0
 	member.Handle = func(b *clientcore.Batch) (time.Duration, int) {
@@ -33,9 +29,6 @@ func TestAnEventThatCrashesEveryMemberIsParked(t *testing.T) {
 }
 
 func TestBacklogsBehindSlowHandlersHoldUpNoOtherStream(t *testing.T) {
-	if knownbug.Expect(t, "slow-streams-fill-their-member", "another stream's event was not handled") {
-		return
-	}
 	s := beginGroup(t, sim.Config{}, 0, 1)
 	s.everyHandler(takes(10 * time.Second))
 	for i := range 4 * 30 {

@@ -42,7 +42,7 @@ class LeaseLostError(TidelineError):
     """A lease has ended, or has gone a TTL without a renewal. Another holder may have taken over."""
 
 
-class RetryAfter(Exception):  # noqa: N818
+class RetryAfter(Exception):
     """A handler raises this to have its event tried again no sooner than `seconds`, up to an hour.
 
     It counts as a failure.

@@ -39,7 +39,9 @@ async def warn(event: api.Event) -> None:
     log.warning("events of shard %d may have been gone before the group got to them", event.shard)
 
 
-async def consume(cluster: Cluster, request: api.ConsumeRequest, handler: Handler, on_resync: Handler, drain: float) -> None:
+async def consume(
+    cluster: Cluster, request: api.ConsumeRequest, handler: Handler, on_resync: Handler, drain: float
+) -> None:
     joined, backoff, asked = False, FIRST_BACKOFF, monotonic()
     while not cluster.halted:
         via = await cluster.current(math.inf)
