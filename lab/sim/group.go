@@ -313,6 +313,13 @@ func (k *Consumer) Leave() {
 	}
 }
 
+// Drain has it begin no more batches, and stay a member.
+func (k *Consumer) Drain() {
+	if m := k.current; m != nil {
+		k.client.after(0, func() { m.Drain() })
+	}
+}
+
 // Kill ends it without a word.
 func (k *Consumer) Kill() {
 	if m := k.stop(); m != nil {

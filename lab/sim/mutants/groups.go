@@ -30,7 +30,7 @@ var ofGroups = []Mutant{
 		{"protocol/dispatch/seat.go", "s.runs[id].endRun()", "s.runs[id].release()"},
 	}},
 	{"G3d", "a member begins events while its lease is at risk", []Edit{
-		{"clientcore/runs.go", "lease.State != Held || m.s.world.Now() >= lease.Until", "lease.State == Ended"},
+		{"clientcore/batches.go", "lease.State == Held && m.s.world.Now() < lease.Until", "lease.State != Ended"},
 	}},
 	{"G3e", "a roster is settled while a stream is still being recalled", []Edit{
 		{"protocol/dispatch/owner.go", "return s.holder != nil && s.holder != s.findOwner()", "return false"},
@@ -41,7 +41,7 @@ var ofGroups = []Mutant{
 	{"G4", "a member that has been replaced keeps its seat, and its acknowledgements count", []Edit{
 		{"protocol/dispatch/seat.go", `s.end(api.Code_NO_LEASE, "")`, ""},
 		{"protocol/dispatch/stream.go", "delete(s.run.seat.runs, s.run.id)", "if s.holder.listed { delete(s.run.seat.runs, s.run.id) }"},
-		{"clientcore/seat.go", "t.freed >= t.m.config.Window/16", "true"}, // Or the member would hear of its end first.
+		{"clientcore/seat.go", "max(t.freed, t.handled) >= t.m.config.Window/16", "true"}, // Or the member would hear of its end first.
 	}},
 	{"G5", "a member leaves before what it has handled is committed", []Edit{
 		{"clientcore/member.go", " && !m.awaitsCommit()", ""},
