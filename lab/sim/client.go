@@ -81,12 +81,12 @@ func (c *Cluster) newClient(config clientcore.Config) *Client {
 		behindBalancer: slices.Contains(config.Seeds, balancerAddr),
 	}
 	cl.session = clientcore.New(config, clientcore.World{
-		Now:  cl.now,
-		Rand: rand.New(rand.NewPCG(c.Rand.Uint64(), 0)),
-		Log:  c.logger(cl),
-		Dial: cl.dial,
-		Send: func(id clientcore.LinkID, r *api.Request) { cl.links[id].request(r) },
-		Hold: func(id clientcore.LinkID, hold bool) { cl.links[id].requests.set(hold) },
+		Now:       cl.now,
+		Rand:      rand.New(rand.NewPCG(c.Rand.Uint64(), 0)),
+		Log:       c.logger(cl),
+		Dial:      cl.dial,
+		Send:      func(id clientcore.LinkID, r *api.Request) { cl.links[id].request(r) },
+		Hold:      func(id clientcore.LinkID, hold bool) { cl.links[id].requests.set(hold) },
 		DelayAcks: func(id clientcore.LinkID, delay bool) { cl.links[id].packets.delaysAcks = delay },
 		Close: func(id clientcore.LinkID) {
 			cl.links[id].close()

@@ -35,6 +35,27 @@ var ofGroups = []Mutant{
 	{"G3e", "a roster is settled while a stream is still being recalled", []Edit{
 		{"protocol/dispatch/owner.go", "return s.holder != nil && s.holder != s.findOwner()", "return false"},
 	}},
+	{"G3f", "a stream is lent though its owner has not released it in this epoch", []Edit{
+		{"protocol/dispatch/loans.go", "s.holder != nil || s.releasedBy != owner", "s.holder != nil"},
+	}},
+	{"G3g", "a new writer forgets the loans", []Edit{
+		{"protocol/dispatch/dormant.go", "s.takeLoan()", ""},
+	}},
+	{"G3h", "a stream is given out while its loan is being committed", []Edit{
+		{"protocol/dispatch/stream.go", " || s.moving", ""},
+	}},
+	{"G3i", "a member's end moves its streams before the shard has committed it", []Edit{
+		{"protocol/dispatch/owner.go", "d.departedAt > d.admitted && s.borrower != owner", "false"},
+	}},
+	{"G3j", "a resumed member gets events before the shard has committed its term", []Edit{
+		{"protocol/dispatch/owner.go", "needed := owner.termAt", "needed := uint64(0)"},
+	}},
+	{"G3k", "a member answers a barrier at once, and its holds are ignored", []Edit{
+		{"protocol/dispatch/seat.go", "d.noteHold(ack.Stream, s.member)", ""},
+	}},
+	{"G3l", "a resumed member doesn't know what its caller has in hand", []Edit{
+		{"clientcore/receipts.go", "st.busy, st.confirms = true, true", "st.confirms = true"},
+	}},
 	{"G3s", "groups with members share no bound on their streams", []Edit{
 		{"protocol/dispatch/share.go", "maxWindows = 384", "maxWindows = 38400"},
 	}},

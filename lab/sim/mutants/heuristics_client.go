@@ -40,6 +40,10 @@ var clientHeuristics = []Heuristic{
 		sessionTest("TestABusyClusterIsSentNoHedgeUntilItHasRoomAgain"), []Edit{
 			{"clientcore/hedge.go", "welcome := now < b.welcomeUntil", "welcome := true"},
 		}},
+	{"slot-patience", "streams move between members whose handlers are quick, at a commit and a read each",
+		story("TestStreamsStayWithMembersThatAreFullOnlyForMoments"), []Edit{
+			{"protocol/timing/groups.go", "SlotPatience = 20 * time.Millisecond", "SlotPatience = time.Microsecond"},
+		}},
 	{"twin-links", "a client behind a load balancer waits for seconds when its node freezes",
 		story("TestClientsBehindABalancerRideThroughTheLossOfAnyNode"), []Edit{
 			{"clientcore/twin.go", "if !s.isBehindOneAddress() {", "if true {"},
