@@ -110,7 +110,7 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             (partial(client.discover, name), ["max_staleness"]),
             (partial(client.put, name, "x"), ["if_revision"]),
             (partial(client.delete, name), ["if_revision"]),
-            (partial(client.consume, name, name, print), ["ttl", "park_after", "concurrency"]),
+            (partial(client.consume, name, name, print), ["ttl", "park_after", "concurrency", "max_bytes", "drain"]),
             (Tideline, ["timeout", "max_pending_bytes"]),
         ]:
             for option, value in itertools.product(options, ["5", timedelta(seconds=5), math.nan, -1]):

@@ -277,7 +277,8 @@ class Member {
     const call = { answered: false };
     const connection = (this.#connection = new Connection(this.via.addr, this.cluster.config));
     this.#receive(connection, request, call).catch((error: unknown) => {
-      if (connection !== this.#connection) return;
+      // A leave ends the call before its answer.
+      if (connection !== this.#connection || (call.answered && this.#isOver())) return;
       if (!this.joined) this.#end(error);
       else if (this.#resumable && (mayResume(error, true) || (call.answered && hasCode(error, "NOT_FOUND"))))
         this.#hangUp();

@@ -61,7 +61,7 @@ test("a number of the wrong type is refused by name, and has no effect", async (
     ["size", (size) => client.watchInstances(name, { subset: { key: "k", size } }).next()],
     ["revision", (ifRevision) => client.put(name, "x", { ifRevision })],
     ["token", (token) => client.append(name, "x", { fence: { lock: "l", token } })],
-    ...["ttlMs", "parkAfter", "concurrency"].map((option) => [
+    ...["ttlMs", "parkAfter", "concurrency", "maxBytes", "drainMs"].map((option) => [
       option,
       (value) => client.consume(name, name, () => {}, { [option]: value, signal }),
     ]),

@@ -126,7 +126,7 @@ class _Member:
         # The call's own connection, which the member keeps when the client leaves a node. It is None between calls.
         self._node: Connection | None = cluster.dial(via.addr)
         self._receiver: _Receiver | None = None
-        self._answered = False
+        self._answered = self._leaving = False
         # Set once a node has said that another can take the member over, and once no node has it or can be given it.
         self._portable = self._lost = False
         self._term, self._resumed_at, self._resume_pause = 0, -math.inf, FIRST_RESUME_PAUSE
@@ -187,6 +187,7 @@ class _Member:
 
     async def _leave(self) -> None:
         """If this fails, the lease expires."""
+        self._leaving = True
         deadline = monotonic() + LEAVE_TIMEOUT
         while self.name and not self._lost and (seconds := deadline - monotonic()) > 0:
             if not self._node:
@@ -238,6 +239,7 @@ class _Member:
 
     def _lose(self, why: TidelineError) -> None:
         self._lost = True
+        self._changed.set()
         self.end(LeaseLostError(why.code, why.message) if self.name and why.code == "NOT_FOUND" else why)
 
     def _stop(self) -> None:
@@ -322,7 +324,7 @@ class _Member:
                 if batch.events:
                     self._begin(batch)
         except TidelineError as error:
-            if node is not self._node:
+            if node is not self._node or (self._leaving and self._answered):  # A leave ends the call before its answer.
                 return
             if self._is_resumable() and (may_resume(error, True) or (self._answered and error.code == "NOT_FOUND")):
                 self._hang_up()
